@@ -1,0 +1,86 @@
+//! The framing of stored metadata: magic (4 bytes), format version (u32), postcard body, and a
+//! CRC-32C (u32) of everything before it. Integers are little-endian.
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::compute_checksum;
+
+/// A value that is stored in an envelope.
+pub trait StoredFormat: Serialize + DeserializeOwned {
+    const MAGIC: [u8; 4];
+    /// Must increase with any change to the serialized fields, since postcard has no field names.
+    const FORMAT_VERSION: u32;
+
+    fn encode(&self) -> Bytes {
+        let header = [Self::MAGIC, Self::FORMAT_VERSION.to_le_bytes()].concat();
+        let mut encoded = postcard::to_extend(self, header).expect("stored types are serializable");
+        encoded.extend_from_slice(&compute_checksum(&encoded).to_le_bytes());
+        encoded.into()
+    }
+
+    fn decode(encoded: &[u8]) -> Result<Self, FormatError> {
+        let (content, checksum) = encoded.split_last_chunk().ok_or(FormatError::Truncated)?;
+        let (magic, rest) = content.split_first_chunk().ok_or(FormatError::Truncated)?;
+        let (version, body) = rest.split_first_chunk().ok_or(FormatError::Truncated)?;
+        if *magic != Self::MAGIC {
+            return Err(FormatError::WrongMagic { expected: Self::MAGIC, actual: *magic });
+        }
+        if compute_checksum(content) != u32::from_le_bytes(*checksum) {
+            return Err(FormatError::ChecksumMismatch);
+        }
+        let version = u32::from_le_bytes(*version);
+        if version != Self::FORMAT_VERSION {
+            let supported = Self::FORMAT_VERSION;
+            return Err(FormatError::UnsupportedVersion { version, supported });
+        }
+        postcard::from_bytes(body).map_err(|error| FormatError::Malformed(error.to_string()))
+    }
+}
+
+/// Why stored bytes cannot be decoded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    #[error("the data is truncated")]
+    Truncated,
+    #[error("expected magic \"{}\", found \"{}\"", expected.escape_ascii(), actual.escape_ascii())]
+    WrongMagic { expected: [u8; 4], actual: [u8; 4] },
+    #[error("checksum mismatch")]
+    ChecksumMismatch,
+    #[error("format version {version} is not supported; this release reads version {supported}")]
+    UnsupportedVersion { version: u32, supported: u32 },
+    #[error("malformed content: {0}")]
+    Malformed(String),
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::Deserialize;
+
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Example<const VERSION: u32>(u64);
+
+    impl<const VERSION: u32> StoredFormat for Example<VERSION> {
+        const MAGIC: [u8; 4] = *b"TEST";
+        const FORMAT_VERSION: u32 = VERSION;
+    }
+
+    #[test]
+    fn detects_every_flipped_bit() {
+        let encoded = Example::<1>(300).encode();
+        assert_eq!(Example::<1>::decode(&encoded), Ok(Example(300)));
+        for bit in 0..encoded.len() * 8 {
+            let mut corrupt = encoded.to_vec();
+            corrupt[bit / 8] ^= 1 << (bit % 8);
+            assert!(Example::<1>::decode(&corrupt).is_err());
+        }
+    }
+
+    #[test]
+    fn refuses_a_newer_version() {
+        let error = Example::<1>::decode(&Example::<2>(0).encode()).unwrap_err();
+        assert_eq!(error, FormatError::UnsupportedVersion { version: 2, supported: 1 });
+    }
+}

@@ -1,0 +1,22 @@
+//! The data model of pagestore: identifiers, records, commits and client-visible errors.
+
+mod commit;
+pub mod envelope;
+mod error;
+mod identifiers;
+mod names;
+mod record;
+mod scalars;
+pub mod varint;
+
+pub use commit::{Commit, CommitInfo, RecordBatch, RecordBatchBuilder, WriterEpochStart};
+pub use error::{ApiError, ErrorCode, ServerAddress};
+pub use identifiers::{ClusterId, DatabaseId, LogId, WriterToken};
+pub use names::{DatabaseName, ServerId};
+pub use record::{Operation, Record, RecordError};
+pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};
+
+/// Computes the CRC-32C that protects all stored data.
+pub fn compute_checksum(data: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(data)
+}
