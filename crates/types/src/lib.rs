@@ -7,6 +7,7 @@ mod identifiers;
 mod names;
 mod record;
 mod scalars;
+mod status;
 pub mod varint;
 
 pub use commit::{Commit, CommitInfo, RecordBatch, RecordBatchBuilder, WriterEpochStart};
@@ -15,6 +16,9 @@ pub use identifiers::{ClusterId, DatabaseId, LogId, WriterToken};
 pub use names::{DatabaseName, ServerId};
 pub use record::{Operation, Record, RecordError};
 pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};
+pub use status::{
+    ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LayerDiagnostics, VersionQuery,
+};
 
 /// Computes the CRC-32C that protects all stored data.
 pub fn compute_checksum(data: &[u8]) -> u32 {

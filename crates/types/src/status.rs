@@ -1,0 +1,90 @@
+//! What a page server reports about a database.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DatabaseId, Generation, Lsn, PageSize, Timestamp, WriterEpoch};
+
+/// The state of a database, confirmed to be current after the request arrived.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseStatus {
+    pub id: DatabaseId,
+    pub generation: Generation,
+    pub page_size: PageSize,
+    /// The page count at `durable_lsn`.
+    pub page_count: u64,
+    pub durable_lsn: Lsn,
+    pub oldest_lsn: Lsn,
+    pub retention_s: Option<u64>,
+    pub writer_epoch: WriterEpoch,
+}
+
+/// Selects the last commit at or before an LSN or a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VersionQuery {
+    Lsn(Lsn),
+    Time(Timestamp),
+}
+
+/// Load counters of one attachment. The first two count from the start of the attachment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseLoad {
+    pub read_count: u64,
+    pub ingested_bytes: u64,
+    pub stored_bytes: u64,
+}
+
+/// Explains a slow or stuck database. It is local state that needs no object store request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseDiagnostics {
+    pub status: DatabaseStatus,
+    /// `active`, `throttled`, `stopping` or `stopped`.
+    pub state: String,
+    /// The end of the log, including commits that are not durable yet.
+    pub admitted_lsn: Lsn,
+    pub flushed_lsn: Lsn,
+    pub unflushed_bytes: u64,
+    pub stored_bytes: u64,
+    pub local_bytes: u64,
+    /// The most delta files that a read of the latest version may have to search.
+    pub read_depth: usize,
+    pub last_error: Option<String>,
+    /// The tasks and operations inside the gate, each with its count.
+    pub gate_holders: Vec<(String, usize)>,
+    pub layer_count: usize,
+    /// The newest layers, at most [`Self::MAX_LAYER_COUNT`], ordered by `end_lsn`.
+    pub layers: Vec<LayerDiagnostics>,
+}
+
+impl DatabaseDiagnostics {
+    pub const MAX_LAYER_COUNT: usize = 1000;
+}
+
+/// One rectangle of the layer map: pages `first_page..=last_page`, LSNs above `start_lsn` through
+/// `end_lsn`. An image has equal LSNs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerDiagnostics {
+    pub name: String,
+    /// `open`, `frozen`, `delta` or `image`.
+    pub kind: String,
+    pub first_page: u64,
+    pub last_page: u64,
+    pub start_lsn: Lsn,
+    pub end_lsn: Lsn,
+    pub byte_count: u64,
+    pub is_local: bool,
+}
+
+/// What changed in a database after one LSN through another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeSet {
+    /// The end of the reported range: the durable LSN.
+    pub lsn: Lsn,
+    /// The page count at `lsn`.
+    pub page_count: u64,
+    /// Any page at or above this number may have changed, because of a shrink.
+    pub min_page_count: u64,
+    /// A sorted superset of the pages that records changed. `None` means that any page may have
+    /// changed: the list is too long, or the range starts in expired history.
+    pub pages: Option<Vec<u64>>,
+}
