@@ -1,0 +1,113 @@
+//! The interface to one bucket at one endpoint: single requests, without timeouts or retries.
+
+use std::{fmt, ops::Range};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+use crate::{ListedObject, ObjectVersion, Payload};
+
+/// The S3 limit on the keys in one LIST response and in one bulk DELETE request.
+pub(crate) const MAX_KEYS_PER_REQUEST: usize = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum RequestKind {
+    Get,
+    Put,
+    Delete,
+    List,
+}
+
+impl RequestKind {
+    pub const ALL: [Self; 4] = [Self::Get, Self::Put, Self::Delete, Self::List];
+
+    pub const fn as_str(self) -> &'static str {
+        match self {
+            Self::Get => "GET",
+            Self::Put => "PUT",
+            Self::Delete => "DELETE",
+            Self::List => "LIST",
+        }
+    }
+}
+
+impl fmt::Display for RequestKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Precondition {
+    None,
+    Absent,
+    Version(ObjectVersion),
+}
+
+impl Precondition {
+    pub fn is_satisfied_by(&self, current: Option<&ObjectVersion>) -> bool {
+        match self {
+            Self::None => true,
+            Self::Absent => current.is_none(),
+            Self::Version(expected) => current == Some(expected),
+        }
+    }
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum RequestError {
+    /// Status 412, or 409, which does not imply that the precondition is false.
+    #[error("the store reported a failed precondition or a conflicting request")]
+    PreconditionFailed,
+    /// A retry may succeed. A write may have been applied.
+    #[error("{0}")]
+    Transient(String),
+    #[error("{0}")]
+    Permanent(String),
+}
+
+/// A GET response whose headers have arrived.
+pub(crate) struct Download {
+    pub version: ObjectVersion,
+    pub byte_count: u64,
+    pub body: BoxFuture<'static, Result<Bytes, RequestError>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ListRequest<'a> {
+    pub prefix: &'a str,
+    /// Groups the keys that contain `/` after `prefix` into directories.
+    pub is_delimited: bool,
+    pub page_token: Option<&'a str>,
+}
+
+#[derive(Default)]
+pub(crate) struct ListPage {
+    pub objects: Vec<ListedObject>,
+    /// Each starts with the prefix and has no trailing `/`.
+    pub directories: Vec<String>,
+    pub next_page_token: Option<String>,
+}
+
+#[async_trait]
+pub(crate) trait Backend: Send + Sync {
+    /// Returns `None` if `key` does not exist. `range` is not empty, and is clamped to the object.
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Download>, RequestError>;
+
+    async fn put(
+        &self,
+        key: &str,
+        content: &Payload,
+        precondition: &Precondition,
+    ) -> Result<ObjectVersion, RequestError>;
+
+    /// Takes 1 to [`MAX_KEYS_PER_REQUEST`] keys. A key that does not exist is not an error.
+    async fn delete(&self, keys: &[&str]) -> Result<(), RequestError>;
+
+    async fn list(&self, request: ListRequest<'_>) -> Result<ListPage, RequestError>;
+}

@@ -1,0 +1,264 @@
+//! Logical operations on a bucket.
+//!
+//! Invariants:
+//! - Every operation ends within the bound of its [`RetryPolicy`], per page or batch for `list` and
+//!   `delete`.
+//! - No operation spawns a task, so dropping its future stops it. A write that has already been
+//!   sent may still be applied.
+//! - A conditional write reports a conflict only after a read has shown that the key holds other
+//!   bytes and that the precondition is false.
+
+use std::{
+    fmt,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tokio::time::Instant;
+
+use crate::{
+    BucketError, BucketStatistics, ListedObject, ObjectVersion, Payload, RequestKind, Result,
+    RetryPolicy, StoredObject, WriteOutcome,
+    backend::{Backend, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
+    routing::Routes,
+    statistics::BucketCounters,
+};
+
+/// A handle to the object storage of a cluster. Clones share connections and counters.
+#[derive(Clone)]
+pub struct Bucket {
+    routes: Arc<Routes>,
+    counters: Arc<BucketCounters>,
+    retry_policy: RetryPolicy,
+}
+
+impl Bucket {
+    pub(crate) fn new(routes: Routes) -> Self {
+        Self {
+            routes: Arc::new(routes),
+            counters: Arc::default(),
+            retry_policy: RetryPolicy::default(),
+        }
+    }
+
+    #[must_use]
+    pub fn with_retry_policy(self, retry_policy: RetryPolicy) -> Self {
+        Self { retry_policy, ..self }
+    }
+
+    pub fn get_statistics(&self) -> BucketStatistics {
+        self.counters.get_statistics()
+    }
+
+    /// Reads a whole object. Returns `None` if `key` does not exist.
+    pub async fn get(&self, key: &str) -> Result<Option<StoredObject>> {
+        let attempt = || self.send_get(self.routes.find_backend(key), key, None);
+        self.retry_policy.run_with_retries(RequestKind::Get, key, attempt).await
+    }
+
+    /// Reads `range` of an object. The result is shorter only if the object ends before
+    /// `range.end`. An empty `range` sends no request.
+    pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let attempt = || self.send_get(self.routes.find_backend(key), key, Some(range.clone()));
+        match self.retry_policy.run_with_retries(RequestKind::Get, key, attempt).await? {
+            Some(object) => Ok(object.content),
+            None => Err(BucketError::NotFound { key: key.to_owned() }),
+        }
+    }
+
+    /// Writes unconditionally. Use it only for a key that never has other content, because a
+    /// request that timed out can be applied after a later one.
+    pub async fn put(&self, key: &str, content: impl Into<Payload>) -> Result<()> {
+        let content = content.into();
+        let backend = self.routes.find_backend(key);
+        let attempt = || self.send_put(backend, key, &content, &Precondition::None);
+        self.retry_policy.run_with_retries(RequestKind::Put, key, attempt).await.map(drop)
+    }
+
+    /// Writes if `key` does not exist. An existing object with identical bytes counts as written,
+    /// so competing writers must write distinct bytes. After an error the outcome is unknown, and
+    /// repeating the call with the same bytes is safe.
+    pub async fn create(&self, key: &str, content: impl Into<Payload>) -> Result<WriteOutcome> {
+        self.write_conditionally(key, &content.into(), &Precondition::Absent).await
+    }
+
+    /// Writes if `key` has the version `expected`. The rules of [`Self::create`] apply.
+    pub async fn replace(
+        &self,
+        key: &str,
+        expected: &ObjectVersion,
+        content: impl Into<Payload>,
+    ) -> Result<WriteOutcome> {
+        let precondition = Precondition::Version(expected.clone());
+        self.write_conditionally(key, &content.into(), &precondition).await
+    }
+
+    /// Deletes `keys` in no particular order. A key that does not exist is not an error. After an
+    /// error, any subset may have been deleted.
+    pub async fn delete(&self, keys: &[String]) -> Result<()> {
+        let backends = self.routes.get_backends();
+        let mut keys_by_backend = vec![Vec::new(); backends.len()];
+        for key in keys {
+            keys_by_backend[self.routes.find_backend_index(key)].push(key.as_str());
+        }
+        let deletions = (backends.iter().zip(&keys_by_backend))
+            .map(|(backend, keys)| self.delete_from_backend(backend.as_ref(), keys));
+        try_join_all(deletions).await.map(drop)
+    }
+
+    /// Lists the objects whose keys start with `prefix`, sorted by key. It is not a snapshot: an
+    /// object that is created or deleted during the call may be missing.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<ListedObject>> {
+        let pages = self.list_pages(prefix, false).await?;
+        let mut objects: Vec<_> = pages.flat_map(|page| page.objects).collect();
+        objects.sort();
+        Ok(objects)
+    }
+
+    /// Lists the sorted, distinct names `N` for which a key starts with `{prefix}N/`.
+    pub async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
+        let mut names: Vec<_> = (self.list_pages(prefix, true).await?)
+            .flat_map(|page| page.directories)
+            .filter_map(|directory| directory.strip_prefix(prefix).map(str::to_owned))
+            .collect();
+        names.sort();
+        names.dedup();
+        Ok(names)
+    }
+
+    async fn write_conditionally(
+        &self,
+        key: &str,
+        content: &Payload,
+        precondition: &Precondition,
+    ) -> Result<WriteOutcome> {
+        let backend = self.routes.find_backend(key);
+        // After a lost response the retry fails its precondition, and the read finds `content`.
+        let attempt = || async move {
+            match self.send_put(backend, key, content, precondition).await {
+                Err(RequestError::PreconditionFailed) => {}
+                result => return result.map(WriteOutcome::Written),
+            }
+            let current = self.send_get(backend, key, None).await?;
+            match current {
+                Some(object) if content.is_equal_to(&object.content) => {
+                    Ok(WriteOutcome::Written(object.version))
+                }
+                _ if precondition.is_satisfied_by(current.as_ref().map(|it| &it.version)) => {
+                    Err(RequestError::PreconditionFailed)
+                }
+                _ => Ok(WriteOutcome::Conflict(current)),
+            }
+        };
+        self.retry_policy.run_with_retries(RequestKind::Put, key, attempt).await
+    }
+
+    async fn delete_from_backend(&self, backend: &dyn Backend, keys: &[&str]) -> Result<()> {
+        for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
+            let attempt = || {
+                let request = self.retry_policy.run_with_timeout(0, backend.delete(batch));
+                self.count_request(RequestKind::Delete, request)
+            };
+            self.retry_policy.run_with_retries(RequestKind::Delete, batch[0], attempt).await?;
+        }
+        Ok(())
+    }
+
+    async fn list_pages(
+        &self,
+        prefix: &str,
+        is_delimited: bool,
+    ) -> Result<impl Iterator<Item = ListPage> + use<>> {
+        let listings = (self.routes.find_backends_for_prefix(prefix).iter())
+            .map(|backend| self.list_backend(backend.as_ref(), prefix, is_delimited));
+        Ok(try_join_all(listings).await?.into_iter().flatten())
+    }
+
+    async fn list_backend(
+        &self,
+        backend: &dyn Backend,
+        prefix: &str,
+        is_delimited: bool,
+    ) -> Result<Vec<ListPage>> {
+        let mut pages = Vec::new();
+        let mut page_token = None;
+        loop {
+            let request = ListRequest { prefix, is_delimited, page_token: page_token.as_deref() };
+            let attempt = || {
+                let request = self.retry_policy.run_with_timeout(0, backend.list(request));
+                self.count_request(RequestKind::List, request)
+            };
+            let mut page =
+                self.retry_policy.run_with_retries(RequestKind::List, prefix, attempt).await?;
+            page_token = page.next_page_token.take();
+            pages.push(page);
+            if page_token.is_none() {
+                return Ok(pages);
+            }
+        }
+    }
+
+    pub(crate) async fn send_get(
+        &self,
+        backend: &dyn Backend,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<StoredObject>, RequestError> {
+        let policy = &self.retry_policy;
+        self.count_request(RequestKind::Get, async {
+            let Some(download) = policy.run_with_timeout(0, backend.get(key, range)).await? else {
+                return Ok(None);
+            };
+            let content = policy.run_with_timeout(download.byte_count, download.body).await?;
+            self.count_bytes(RequestKind::Get, download.byte_count);
+            Ok(Some(StoredObject { content, version: download.version }))
+        })
+        .await
+    }
+
+    pub(crate) async fn send_put(
+        &self,
+        backend: &dyn Backend,
+        key: &str,
+        content: &Payload,
+        precondition: &Precondition,
+    ) -> Result<ObjectVersion, RequestError> {
+        let byte_count = content.get_byte_count();
+        let request =
+            self.retry_policy.run_with_timeout(byte_count, backend.put(key, content, precondition));
+        let version = self.count_request(RequestKind::Put, request).await?;
+        self.count_bytes(RequestKind::Put, byte_count);
+        Ok(version)
+    }
+
+    async fn count_request<T>(
+        &self,
+        kind: RequestKind,
+        request: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        let counters = self.counters.get_counters(kind);
+        counters.request_count.fetch_add(1, Relaxed);
+        let start_time = Instant::now();
+        let result = request.await;
+        counters.duration_us.fetch_add(start_time.elapsed().as_micros() as u64, Relaxed);
+        if matches!(result, Err(RequestError::Transient(_) | RequestError::Permanent(_))) {
+            counters.failure_count.fetch_add(1, Relaxed);
+        }
+        result
+    }
+
+    fn count_bytes(&self, kind: RequestKind, byte_count: u64) {
+        self.counters.get_counters(kind).byte_count.fetch_add(byte_count, Relaxed);
+    }
+}
+
+impl fmt::Debug for Bucket {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Bucket").finish_non_exhaustive()
+    }
+}

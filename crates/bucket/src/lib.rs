@@ -1,0 +1,25 @@
+//! The object storage client.
+//!
+//! [`Bucket`] turns single requests to a store into logical operations with timeouts, retries and
+//! unambiguous conditional writes. The store is an S3 endpoint in production and a [`MemoryStore`]
+//! in tests.
+
+mod backend;
+mod bucket;
+mod error;
+mod memory;
+mod object;
+mod retry;
+mod routing;
+mod statistics;
+
+pub use backend::RequestKind;
+pub use bucket::Bucket;
+pub use error::{BucketError, Result};
+pub use memory::{
+    Interception, InterceptionHandle, LoggedRequest, MemoryFaults, MemoryStore, RequestFilter,
+};
+pub use object::{ListedObject, ObjectVersion, Payload, StoredObject, WriteOutcome};
+pub use retry::RetryPolicy;
+pub use routing::LOG_PREFIX;
+pub use statistics::{BucketStatistics, RequestStatistics};

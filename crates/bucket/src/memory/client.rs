@@ -1,0 +1,185 @@
+//! Executes the requests of one client of a [`MemoryStore`] and applies the faults to them.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use futures::{FutureExt, future};
+use rand::Rng;
+
+use super::{Interception, LoggedRequest, MAX_LOGGED_REQUESTS, MemoryStore, objects::ObjectMap};
+use crate::{
+    ObjectVersion, Payload, RequestKind,
+    backend::{Backend, Download, ListPage, ListRequest, Precondition, RequestError},
+};
+
+pub(super) struct MemoryClient {
+    pub store: MemoryStore,
+    pub name: Arc<str>,
+}
+
+#[derive(PartialEq)]
+enum Fault {
+    Error,
+    Disconnection,
+    LostResponse,
+    LateWrite(Duration),
+}
+
+struct RequestPlan {
+    fault: Option<Fault>,
+    request_delay: Duration,
+    response_delay: Duration,
+}
+
+impl MemoryClient {
+    /// Logs a request and draws its random faults.
+    fn plan_request(&self, kind: RequestKind, keys: &[&str]) -> RequestPlan {
+        let state = &mut *self.store.state.lock();
+        for key in keys {
+            if state.request_log.len() == MAX_LOGGED_REQUESTS {
+                state.request_log.pop_front();
+            }
+            let (client_name, key) = (self.name.clone(), (*key).to_owned());
+            state.request_log.push_back(LoggedRequest { client_name, kind, key });
+        }
+        let (faults, random) = (&state.faults, &mut state.random);
+        let is_write = matches!(kind, RequestKind::Put | RequestKind::Delete);
+        let fault = if state.disconnected_clients.contains(&*self.name) {
+            Some(Fault::Disconnection)
+        } else if state.has_outage || random.random_bool(faults.error_probability) {
+            Some(Fault::Error)
+        } else if random.random_bool(faults.lost_response_probability) {
+            Some(Fault::LostResponse)
+        } else if is_write && random.random_bool(faults.late_write_probability) {
+            Some(Fault::LateWrite(random.random_range(faults.late_write_delay.clone())))
+        } else {
+            None
+        };
+        let latency = random.random_range(faults.latency.clone());
+        // Tokio rounds each sleep up to a millisecond, so only one of the two has a fraction.
+        let request_delay =
+            Duration::from_millis(random.random_range(0..=latency.as_millis() as u64));
+        RequestPlan { fault, request_delay, response_delay: latency - request_delay }
+    }
+
+    async fn execute_request<T: Send + 'static>(
+        &self,
+        kind: RequestKind,
+        keys: &[&str],
+        operation: impl FnOnce(&mut ObjectMap) -> Result<T, RequestError> + Send + 'static,
+    ) -> Result<T, RequestError> {
+        let plan = self.plan_request(kind, keys);
+        let store = self.store.clone();
+        let apply_operation = move || operation(&mut store.state.lock().objects);
+        let create_error = |reason| Err(RequestError::Transient(format!("injected {reason}")));
+
+        delay_task(plan.request_delay).await;
+        match plan.fault {
+            Some(Fault::Error) => return create_error("error"),
+            Some(Fault::Disconnection) => return future::pending().await,
+            Some(Fault::LateWrite(delay)) => {
+                tokio::spawn(tokio::time::sleep(delay).map(|()| drop(apply_operation())));
+                return create_error("late write");
+            }
+            Some(Fault::LostResponse) | None => {}
+        }
+
+        let rule = (self.store.state.lock().rules.iter())
+            .find(|rule| rule.try_match(&self.name, kind, keys))
+            .cloned();
+        let result = match rule.map(|rule| (rule.interception, rule)) {
+            None => apply_operation(),
+            Some((Interception::Fail, _)) => create_error("error"),
+            Some((Interception::LoseResponse, _)) => {
+                drop(apply_operation());
+                create_error("lost response")
+            }
+            Some((Interception::Stall, rule)) => {
+                rule.wait_until_released().await;
+                apply_operation()
+            }
+            Some((Interception::StallThenApply, rule)) => {
+                let task = tokio::spawn(async move {
+                    rule.wait_until_released().await;
+                    apply_operation()
+                });
+                task.await.unwrap_or_else(|error| Err(RequestError::Transient(error.to_string())))
+            }
+            Some((Interception::StallResponse, rule)) => {
+                let result = apply_operation();
+                rule.wait_until_released().await;
+                result
+            }
+        };
+        delay_task(plan.response_delay).await;
+        if plan.fault == Some(Fault::LostResponse) { create_error("lost response") } else { result }
+    }
+
+    fn draw_conflict(&self) -> bool {
+        let state = &mut *self.store.state.lock();
+        state.random.random_bool(state.faults.conflict_probability)
+    }
+}
+
+/// Yields even if `delay` is zero, because a real request always lets other tasks run.
+async fn delay_task(delay: Duration) {
+    if delay.is_zero() { tokio::task::yield_now().await } else { tokio::time::sleep(delay).await }
+}
+
+#[async_trait]
+impl Backend for MemoryClient {
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Download>, RequestError> {
+        let owned_key = key.to_owned();
+        let operation = move |objects: &mut ObjectMap| Ok(objects.get(&owned_key).cloned());
+        let object = self.execute_request(RequestKind::Get, &[key], operation).await?;
+        Ok(object.map(|object| {
+            let Range { start, end } = range.unwrap_or(0..u64::MAX);
+            let clamp_offset = |offset: u64| offset.min(object.content.len() as u64) as usize;
+            let content = object.content.slice(clamp_offset(start)..clamp_offset(end));
+            let byte_count = content.len() as u64;
+            Download { version: object.version, byte_count, body: future::ok(content).boxed() }
+        }))
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        content: &Payload,
+        precondition: &Precondition,
+    ) -> Result<ObjectVersion, RequestError> {
+        let has_conflict = !matches!(precondition, Precondition::None) && self.draw_conflict();
+        let (owned_key, content) = (key.to_owned(), content.concatenate_chunks());
+        let precondition = precondition.clone();
+        self.execute_request(RequestKind::Put, &[key], move |objects| {
+            let version = objects.get(&owned_key).map(|object| &object.version);
+            if has_conflict || !precondition.is_satisfied_by(version) {
+                return Err(RequestError::PreconditionFailed);
+            }
+            Ok(objects.insert(&owned_key, content))
+        })
+        .await
+    }
+
+    async fn delete(&self, keys: &[&str]) -> Result<(), RequestError> {
+        let owned_keys: Vec<String> = keys.iter().map(|key| (*key).to_owned()).collect();
+        self.execute_request(RequestKind::Delete, keys, move |objects| {
+            owned_keys.iter().for_each(|key| objects.remove(key));
+            Ok(())
+        })
+        .await
+    }
+
+    async fn list(&self, request: ListRequest<'_>) -> Result<ListPage, RequestError> {
+        let (prefix, is_delimited) = (request.prefix.to_owned(), request.is_delimited);
+        let page_token = request.page_token.map(str::to_owned);
+        self.execute_request(RequestKind::List, &[request.prefix], move |objects| {
+            let page_token = page_token.as_deref();
+            Ok(objects.list_page(ListRequest { prefix: &prefix, is_delimited, page_token }))
+        })
+        .await
+    }
+}

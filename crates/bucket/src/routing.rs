@@ -1,0 +1,56 @@
+//! Maps keys to the backends that store them.
+
+use std::sync::Arc;
+
+use pagestore_types::compute_checksum;
+
+use crate::backend::Backend;
+
+/// Keys with this prefix are stored in the log bucket, if one is configured.
+pub const LOG_PREFIX: &str = "logs/";
+
+/// The mapping is part of the storage format: a change makes existing objects unreachable.
+pub(crate) struct Routes {
+    /// The endpoints of the main bucket, followed by those of the log bucket.
+    backends: Vec<Arc<dyn Backend>>,
+    main_backend_count: usize,
+}
+
+impl Routes {
+    /// `main_backends` must not be empty.
+    pub fn new(main_backends: Vec<Arc<dyn Backend>>, log_backends: Vec<Arc<dyn Backend>>) -> Self {
+        let main_backend_count = main_backends.len();
+        Self { backends: [main_backends, log_backends].concat(), main_backend_count }
+    }
+
+    pub fn get_backends(&self) -> &[Arc<dyn Backend>] {
+        &self.backends
+    }
+
+    pub fn find_backend(&self, key: &str) -> &dyn Backend {
+        self.backends[self.find_backend_index(key)].as_ref()
+    }
+
+    pub fn find_backend_index(&self, key: &str) -> usize {
+        let (first_index, count) = match self.backends.len() - self.main_backend_count {
+            count if count > 0 && key.starts_with(LOG_PREFIX) => (self.main_backend_count, count),
+            _ => (0, self.main_backend_count),
+        };
+        // A CRC is linear, so its low bits correlate for keys that differ in a counter. The
+        // multiplication mixes all bits into the high ones, which select the backend.
+        let hash = compute_checksum(key.as_bytes()).wrapping_mul(0x9e37_79b9);
+        first_index + ((u64::from(hash) * count as u64) >> 32) as usize
+    }
+
+    /// Returns the backends that can hold a key that starts with `prefix`.
+    pub fn find_backends_for_prefix(&self, prefix: &str) -> &[Arc<dyn Backend>] {
+        let (main_backends, log_backends) = self.backends.split_at(self.main_backend_count);
+        if prefix.starts_with(LOG_PREFIX) && !log_backends.is_empty() {
+            log_backends
+        } else if LOG_PREFIX.starts_with(prefix) {
+            &self.backends
+        } else {
+            main_backends
+        }
+    }
+}
