@@ -1,0 +1,366 @@
+//! A disk in memory, with fault injection, for tests and simulation.
+//!
+//! Invariants:
+//! - Every operation takes effect atomically under one mutex, after its latency has elapsed.
+//! - The parent of every entry is a directory; the root is implicit.
+//! - A file's bytes count against the capacity until its last name and open handle are gone.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::{DirectoryEntry, Disk, DiskFile, OperationGuard, validate_path, validate_range};
+
+/// An in-memory [`Disk`]. Clones share one directory tree.
+#[derive(Clone, Default)]
+pub struct MemoryDisk {
+    state: Arc<Mutex<DiskState>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskOperationKind {
+    WriteFile,
+    OpenFile,
+    ReadRange,
+    Rename,
+    HardLink,
+    RemoveFile,
+    CreateDirectory,
+    RemoveDirectory,
+    ListDirectory,
+}
+
+/// An attempted operation. For a rename or a link, `path` is the destination.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DiskOperation {
+    pub kind: DiskOperationKind,
+    pub path: PathBuf,
+}
+
+#[derive(Default)]
+struct DiskState {
+    entries: BTreeMap<PathBuf, Entry>,
+    used_bytes: Arc<AtomicU64>,
+    capacity_bytes: Option<u64>,
+    latency: Duration,
+    is_failing: bool,
+    operation_log: Option<Vec<DiskOperation>>,
+}
+
+#[derive(Clone)]
+enum Entry {
+    Directory,
+    File(Arc<Inode>),
+}
+
+struct Inode {
+    content: Mutex<Bytes>,
+    used_bytes: Arc<AtomicU64>,
+}
+
+impl Drop for Inode {
+    fn drop(&mut self) {
+        self.used_bytes.fetch_sub(self.content.get_mut().len() as u64, Ordering::Relaxed);
+    }
+}
+
+impl MemoryDisk {
+    /// Creates an empty disk without a capacity limit or latency.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Makes a write fail with `StorageFull` if usage would exceed `capacity_bytes`.
+    pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
+        self.state.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Delays every later operation by `latency`.
+    pub fn set_latency(&self, latency: Duration) {
+        self.state.lock().latency = latency;
+    }
+
+    /// Makes every operation fail with `EIO` while `is_failing` is set.
+    pub fn set_failing(&self, is_failing: bool) {
+        self.state.lock().is_failing = is_failing;
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.state.lock().used_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the path and length of every file, sorted by path.
+    pub fn list_files(&self) -> Vec<(PathBuf, u64)> {
+        let state = self.state.lock();
+        let files = state.entries.iter().filter(|(_, entry)| matches!(entry, Entry::File(_)));
+        files.map(|(path, entry)| (path.clone(), entry.get_byte_count())).collect()
+    }
+
+    /// Inverts bit `bit_index` of a file, modulo its length. Open handles see the change.
+    pub fn flip_bit(&self, path: &Path, bit_index: u64) -> io::Result<()> {
+        let inode = self.state.lock().get_inode(path)?;
+        let mut content = inode.content.lock();
+        let mut bytes = content.to_vec();
+        let byte_index =
+            (bit_index / 8).checked_rem(bytes.len() as u64).ok_or(ErrorKind::UnexpectedEof)?;
+        bytes[byte_index as usize] ^= 1 << (bit_index % 8);
+        *content = bytes.into();
+        Ok(())
+    }
+
+    /// Shortens a file to at most `byte_count` bytes, as a power loss can.
+    pub fn truncate_file(&self, path: &Path, byte_count: usize) -> io::Result<()> {
+        let inode = self.state.lock().get_inode(path)?;
+        let mut content = inode.content.lock();
+        let removed_bytes = content.len().saturating_sub(byte_count);
+        inode.used_bytes.fetch_sub(removed_bytes as u64, Ordering::Relaxed);
+        content.truncate(byte_count);
+        Ok(())
+    }
+
+    /// Returns an independent disk with the current files and no injected faults. Hard links
+    /// become separate files.
+    #[must_use]
+    pub fn create_snapshot(&self) -> Self {
+        let mut snapshot = DiskState::default();
+        for (path, entry) in &self.state.lock().entries {
+            let copy = match entry {
+                Entry::Directory => Entry::Directory,
+                Entry::File(inode) => snapshot.allocate_file(inode.content.lock().clone()),
+            };
+            snapshot.entries.insert(path.clone(), copy);
+        }
+        Self { state: Arc::new(Mutex::new(snapshot)) }
+    }
+
+    /// Starts to record operations, with an empty log.
+    pub fn start_operation_log(&self) {
+        self.state.lock().operation_log = Some(Vec::new());
+    }
+
+    /// Returns the operations recorded since the log was started or last taken.
+    pub fn take_operations(&self) -> Vec<DiskOperation> {
+        self.state.lock().operation_log.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
+    async fn run_operation<T>(
+        &self,
+        kind: DiskOperationKind,
+        path: &Path,
+        operation: impl FnOnce(&mut DiskState) -> io::Result<T>,
+    ) -> io::Result<T> {
+        validate_path(path)?;
+        let latency = self.state.lock().latency;
+        if !latency.is_zero() {
+            tokio::time::sleep(latency).await;
+        }
+        let mut state = self.state.lock();
+        if let Some(operation_log) = &mut state.operation_log {
+            operation_log.push(DiskOperation { kind, path: path.to_owned() });
+        }
+        if state.is_failing {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
+        operation(&mut state)
+    }
+}
+
+impl Entry {
+    fn get_byte_count(&self) -> u64 {
+        match self {
+            Self::Directory => 0,
+            Self::File(inode) => inode.content.lock().len() as u64,
+        }
+    }
+}
+
+impl DiskState {
+    fn allocate_file(&self, content: Bytes) -> Entry {
+        self.used_bytes.fetch_add(content.len() as u64, Ordering::Relaxed);
+        let used_bytes = Arc::clone(&self.used_bytes);
+        Entry::File(Arc::new(Inode { content: Mutex::new(content), used_bytes }))
+    }
+
+    fn get_inode(&self, path: &Path) -> io::Result<Arc<Inode>> {
+        match self.entries.get(path) {
+            Some(Entry::File(inode)) => Ok(Arc::clone(inode)),
+            Some(Entry::Directory) => Err(ErrorKind::IsADirectory.into()),
+            None => Err(ErrorKind::NotFound.into()),
+        }
+    }
+
+    fn require_directory(&self, path: &Path) -> io::Result<()> {
+        match self.entries.get(path) {
+            Some(Entry::Directory) => Ok(()),
+            Some(Entry::File(_)) => Err(ErrorKind::NotADirectory.into()),
+            None if path.as_os_str().is_empty() => Ok(()),
+            None => Err(ErrorKind::NotFound.into()),
+        }
+    }
+
+    fn require_parent(&self, path: &Path) -> io::Result<()> {
+        self.require_directory(path.parent().ok_or(ErrorKind::InvalidInput)?)
+    }
+
+    fn require_unused_name(&self, path: &Path) -> io::Result<()> {
+        self.require_parent(path)?;
+        if self.entries.contains_key(path) { Err(ErrorKind::AlreadyExists.into()) } else { Ok(()) }
+    }
+
+    /// Iterates over `root` and all entries below it.
+    fn iterate_subtree(&self, root: &Path) -> impl Iterator<Item = (&PathBuf, &Entry)> {
+        self.entries.range(root.to_owned()..).take_while(move |(path, _)| path.starts_with(root))
+    }
+
+    fn remove_subtree(&mut self, root: &Path) -> Vec<(PathBuf, Entry)> {
+        let paths: Vec<_> = self.iterate_subtree(root).map(|(path, _)| path.clone()).collect();
+        paths.iter().filter_map(|path| self.entries.remove_entry(path)).collect()
+    }
+
+    fn rename(&mut self, from: &Path, to: &Path) -> io::Result<()> {
+        self.require_parent(to)?;
+        match (self.entries.get(from), self.entries.get(to)) {
+            (None, _) => return Err(ErrorKind::NotFound.into()),
+            (Some(Entry::File(_)), Some(Entry::Directory)) => {
+                return Err(ErrorKind::IsADirectory.into());
+            }
+            (Some(Entry::Directory), Some(Entry::File(_))) => {
+                return Err(ErrorKind::NotADirectory.into());
+            }
+            (Some(Entry::Directory), _) if self.iterate_subtree(to).count() > 1 => {
+                return Err(ErrorKind::DirectoryNotEmpty.into());
+            }
+            _ => {}
+        }
+        for (path, entry) in self.remove_subtree(from) {
+            let suffix = path.components().skip(from.components().count());
+            self.entries.insert(to.components().chain(suffix).collect(), entry);
+        }
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Disk for MemoryDisk {
+    async fn write_file(
+        &self,
+        path: &Path,
+        content: Bytes,
+        _guard: OperationGuard,
+    ) -> io::Result<()> {
+        self.run_operation(DiskOperationKind::WriteFile, path, |state| {
+            state.require_unused_name(path)?;
+            let required_bytes = state.used_bytes.load(Ordering::Relaxed) + content.len() as u64;
+            if state.capacity_bytes.is_some_and(|capacity_bytes| required_bytes > capacity_bytes) {
+                return Err(io::Error::from_raw_os_error(libc::ENOSPC));
+            }
+            let file = state.allocate_file(content);
+            state.entries.insert(path.to_owned(), file);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn open_file(
+        &self,
+        path: &Path,
+        _guard: OperationGuard,
+    ) -> io::Result<Arc<dyn DiskFile>> {
+        let kind = DiskOperationKind::OpenFile;
+        let inode = self.run_operation(kind, path, |state| state.get_inode(path)).await?;
+        Ok(Arc::new(MemoryFile { disk: self.clone(), path: path.to_owned(), inode }))
+    }
+
+    async fn rename(&self, from: &Path, to: &Path, _guard: OperationGuard) -> io::Result<()> {
+        self.run_operation(DiskOperationKind::Rename, to, |state| state.rename(from, to)).await
+    }
+
+    async fn hard_link(&self, from: &Path, to: &Path, _guard: OperationGuard) -> io::Result<()> {
+        self.run_operation(DiskOperationKind::HardLink, to, |state| {
+            let inode = state.get_inode(from)?;
+            state.require_unused_name(to)?;
+            state.entries.insert(to.to_owned(), Entry::File(inode));
+            Ok(())
+        })
+        .await
+    }
+
+    async fn remove_file(&self, path: &Path, _guard: OperationGuard) -> io::Result<()> {
+        self.run_operation(DiskOperationKind::RemoveFile, path, |state| {
+            state.get_inode(path)?;
+            state.entries.remove(path);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn create_directory(&self, path: &Path, _guard: OperationGuard) -> io::Result<()> {
+        self.run_operation(DiskOperationKind::CreateDirectory, path, |state| {
+            let mut directory = PathBuf::new();
+            for component in path.components() {
+                directory.push(component);
+                state.entries.entry(directory.clone()).or_insert(Entry::Directory);
+                state.require_directory(&directory)?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn remove_directory(&self, path: &Path, _guard: OperationGuard) -> io::Result<()> {
+        self.run_operation(DiskOperationKind::RemoveDirectory, path, |state| {
+            state.require_directory(path)?;
+            state.remove_subtree(path);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn list_directory(&self, path: &Path) -> io::Result<Vec<DirectoryEntry>> {
+        self.run_operation(DiskOperationKind::ListDirectory, path, |state| {
+            state.require_directory(path)?;
+            let children =
+                state.iterate_subtree(path).filter(|(child, _)| child.parent() == Some(path));
+            let entries = children.map(|(child, entry)| DirectoryEntry {
+                name: child.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+                byte_count: entry.get_byte_count(),
+            });
+            Ok(entries.collect())
+        })
+        .await
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    path: PathBuf,
+    inode: Arc<Inode>,
+}
+
+#[async_trait]
+impl DiskFile for MemoryFile {
+    async fn read_range(
+        &self,
+        offset: u64,
+        length: usize,
+        _guard: OperationGuard,
+    ) -> io::Result<Bytes> {
+        let read_content = |_: &mut DiskState| {
+            let content = self.inode.content.lock();
+            let end = validate_range(offset, length, content.len() as u64)?;
+            Ok(content.slice(offset as usize..end as usize))
+        };
+        self.disk.run_operation(DiskOperationKind::ReadRange, &self.path, read_content).await
+    }
+}

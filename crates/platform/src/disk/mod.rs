@@ -1,0 +1,96 @@
+//! The local cache directory of a server.
+//!
+//! Files are written once and never synchronized: after a crash any of them can be missing,
+//! truncated or corrupt, and readers must validate what they read.
+
+mod memory;
+mod system;
+
+use std::{
+    io,
+    path::{Component, Path},
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+pub use memory::{DiskOperation, DiskOperationKind, MemoryDisk};
+pub use system::{DiskOptions, SystemDisk};
+
+/// A value, usually a gate guard, that lives until an operation's system calls have finished, even
+/// if the operation's future is dropped earlier.
+pub type OperationGuard = Box<dyn Send + 'static>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DirectoryEntry {
+    pub name: String,
+    /// The length of a file, including any padding; 0 for a directory.
+    pub byte_count: u64,
+}
+
+/// A directory tree. Paths are relative to its root, and the empty path is the root itself.
+#[async_trait]
+pub trait Disk: Send + Sync {
+    /// Creates a file that does not exist yet in a directory that does.
+    ///
+    /// The file may be padded with zeros to a multiple of 4,096 bytes. A failed write leaves no
+    /// file behind.
+    async fn write_file(
+        &self,
+        path: &Path,
+        content: Bytes,
+        guard: OperationGuard,
+    ) -> io::Result<()>;
+
+    /// Opens a file for reading. It stays readable after it has been renamed or removed.
+    async fn open_file(&self, path: &Path, guard: OperationGuard) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Renames a file, replacing any file at `to`, or a directory.
+    async fn rename(&self, from: &Path, to: &Path, guard: OperationGuard) -> io::Result<()>;
+
+    /// Gives the file `from` the additional name `to`, which must not exist.
+    async fn hard_link(&self, from: &Path, to: &Path, guard: OperationGuard) -> io::Result<()>;
+
+    async fn remove_file(&self, path: &Path, guard: OperationGuard) -> io::Result<()>;
+
+    /// Creates a directory and its missing parents. Succeeds if it exists.
+    async fn create_directory(&self, path: &Path, guard: OperationGuard) -> io::Result<()>;
+
+    /// Removes a directory and its contents. Fails with `NotFound` if it does not exist.
+    async fn remove_directory(&self, path: &Path, guard: OperationGuard) -> io::Result<()>;
+
+    /// Lists the files and directories in `path`, sorted by name.
+    async fn list_directory(&self, path: &Path) -> io::Result<Vec<DirectoryEntry>>;
+}
+
+#[async_trait]
+pub trait DiskFile: Send + Sync {
+    /// Reads exactly `length` bytes at any `offset`, or fails with `UnexpectedEof`.
+    ///
+    /// The result may share a larger allocation, so copy it before caching it.
+    async fn read_range(
+        &self,
+        offset: u64,
+        length: usize,
+        guard: OperationGuard,
+    ) -> io::Result<Bytes>;
+}
+
+/// Rejects a path that could refer to something outside the root.
+fn validate_path(path: &Path) -> io::Result<()> {
+    if path.components().all(|component| matches!(component, Component::Normal(_))) {
+        return Ok(());
+    }
+    let message = format!("path {} must be relative and contain no dot segments", path.display());
+    Err(io::Error::new(io::ErrorKind::InvalidInput, message))
+}
+
+/// Returns the end of the range of `length` bytes at `offset`, if a file of `byte_count` has it.
+fn validate_range(offset: u64, length: usize, byte_count: u64) -> io::Result<u64> {
+    offset.checked_add(length as u64).filter(|end| *end <= byte_count).ok_or_else(|| {
+        let message =
+            format!("cannot read {length} bytes at offset {offset} of a {byte_count}-byte file");
+        io::Error::new(io::ErrorKind::UnexpectedEof, message)
+    })
+}

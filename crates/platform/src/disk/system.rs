@@ -1,0 +1,164 @@
+//! A directory of the local file system.
+//!
+//! Invariant: an operation's guard is owned by the blocking closure that makes its system calls,
+//! never by the future that awaits them.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use super::{DirectoryEntry, Disk, DiskFile, OperationGuard, validate_path, validate_range};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskOptions {
+    /// Bypass the page cache, if the file system supports `O_DIRECT`.
+    pub direct_io: bool,
+    /// Read through io_uring on single-threaded runtimes, if the kernel permits it.
+    pub io_uring: bool,
+}
+
+impl Default for DiskOptions {
+    fn default() -> Self {
+        Self { direct_io: true, io_uring: true }
+    }
+}
+
+/// A [`Disk`] in a directory that this process has locked exclusively.
+pub struct SystemDisk {
+    root: PathBuf,
+    options: DiskOptions,
+    _root_lock: File,
+}
+
+impl SystemDisk {
+    /// Creates `root` if necessary and locks it. Fails with `ResourceBusy` if it is already locked.
+    pub fn open(root: impl Into<PathBuf>, options: DiskOptions) -> io::Result<Self> {
+        let root = root.into();
+        fs::create_dir_all(&root)?;
+        let root_lock = File::open(&root)?;
+        root_lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::new(
+                ErrorKind::ResourceBusy,
+                format!("directory {} is locked by another process", root.display()),
+            ),
+            TryLockError::Error(error) => error,
+        })?;
+        Ok(Self { root, options, _root_lock: root_lock })
+    }
+
+    /// Returns the options in effect, without those that the system does not support.
+    pub fn get_options(&self) -> DiskOptions {
+        self.options
+    }
+
+    fn resolve_path(&self, path: &Path) -> io::Result<PathBuf> {
+        validate_path(path)?;
+        Ok(self.root.join(path))
+    }
+}
+
+/// Runs `operation` on the blocking pool of the current runtime and drops `guard` afterwards.
+pub(super) async fn run_blocking<T: Send + 'static>(
+    guard: OperationGuard,
+    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(move || {
+        let _guard = guard;
+        operation()
+    })
+    .await?
+}
+
+#[async_trait]
+impl Disk for SystemDisk {
+    async fn write_file(
+        &self,
+        path: &Path,
+        content: Bytes,
+        guard: OperationGuard,
+    ) -> io::Result<()> {
+        let path = self.resolve_path(path)?;
+        run_blocking(guard, move || File::create_new(path)?.write_all(&content)).await
+    }
+
+    async fn open_file(&self, path: &Path, guard: OperationGuard) -> io::Result<Arc<dyn DiskFile>> {
+        let path = self.resolve_path(path)?;
+        let file = run_blocking(guard, move || File::open(path)).await?;
+        Ok(Arc::new(SystemFile(Arc::new(file))))
+    }
+
+    async fn rename(&self, from: &Path, to: &Path, guard: OperationGuard) -> io::Result<()> {
+        let (from, to) = (self.resolve_path(from)?, self.resolve_path(to)?);
+        run_blocking(guard, move || fs::rename(from, to)).await
+    }
+
+    async fn hard_link(&self, from: &Path, to: &Path, guard: OperationGuard) -> io::Result<()> {
+        let (from, to) = (self.resolve_path(from)?, self.resolve_path(to)?);
+        run_blocking(guard, move || fs::hard_link(from, to)).await
+    }
+
+    async fn remove_file(&self, path: &Path, guard: OperationGuard) -> io::Result<()> {
+        let path = self.resolve_path(path)?;
+        run_blocking(guard, move || fs::remove_file(path)).await
+    }
+
+    async fn create_directory(&self, path: &Path, guard: OperationGuard) -> io::Result<()> {
+        let path = self.resolve_path(path)?;
+        run_blocking(guard, move || fs::create_dir_all(path)).await
+    }
+
+    async fn remove_directory(&self, path: &Path, guard: OperationGuard) -> io::Result<()> {
+        let path = self.resolve_path(path)?;
+        run_blocking(guard, move || fs::remove_dir_all(path)).await
+    }
+
+    async fn list_directory(&self, path: &Path) -> io::Result<Vec<DirectoryEntry>> {
+        let path = self.resolve_path(path)?;
+        run_blocking(Box::new(()), move || list_entries(&path)).await
+    }
+}
+
+fn list_entries(directory: &Path) -> io::Result<Vec<DirectoryEntry>> {
+    let mut entries = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let byte_count = match entry.metadata() {
+            Ok(metadata) if metadata.is_dir() => 0,
+            Ok(metadata) => metadata.len(),
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            Err(error) => return Err(error),
+        };
+        let name = entry.file_name().to_string_lossy().into_owned();
+        entries.push(DirectoryEntry { name, byte_count });
+    }
+    entries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+    Ok(entries)
+}
+
+struct SystemFile(Arc<File>);
+
+#[async_trait]
+impl DiskFile for SystemFile {
+    async fn read_range(
+        &self,
+        offset: u64,
+        length: usize,
+        guard: OperationGuard,
+    ) -> io::Result<Bytes> {
+        let file = Arc::clone(&self.0);
+        run_blocking(guard, move || {
+            validate_range(offset, length, file.metadata()?.len())?;
+            let mut buffer = vec![0; length];
+            file.read_exact_at(&mut buffer, offset)?;
+            Ok(buffer.into())
+        })
+        .await
+    }
+}

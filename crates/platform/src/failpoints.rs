@@ -1,0 +1,175 @@
+//! Named points at which a test can suspend or fail production code.
+//!
+//! Invariants:
+//! - `is_any_armed` equals `!armed.is_empty()` whenever the registry's mutex is free.
+//! - Releasing a failpoint resumes every caller that it holds, so dropping its handle, as a failing
+//!   test does, leaves no thread stuck.
+
+use std::{
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use pagestore_types::DatabaseId;
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::watch;
+
+/// What a caller does when it reaches an armed failpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FailpointAction {
+    /// Awaits the release. The caller can be cancelled.
+    Pause,
+    /// Occupies its thread with a CPU loop until the release.
+    Spin,
+    /// Blocks its thread in a system call until the release.
+    Block,
+    /// Returns [`InjectedFailure`].
+    Fail,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("injected failure at failpoint {name}")]
+pub struct InjectedFailure {
+    pub name: &'static str,
+}
+
+/// The failpoints of one [`Environment`](crate::Environment). Clones share one registry.
+#[derive(Clone, Default)]
+pub struct Failpoints {
+    registry: Arc<Registry>,
+}
+
+#[derive(Default)]
+struct Registry {
+    is_any_armed: AtomicBool,
+    armed: Mutex<Vec<Arc<ArmedFailpoint>>>,
+}
+
+struct ArmedFailpoint {
+    name: String,
+    database_id: Option<DatabaseId>,
+    action: FailpointAction,
+    hit_count: watch::Sender<u64>,
+    is_released: watch::Sender<bool>,
+    /// Orders a blocked thread's check of `is_released` with the notification of `release_signal`.
+    release_mutex: Mutex<()>,
+    release_signal: Condvar,
+}
+
+impl Failpoints {
+    /// Arms the failpoint `name` for `database_id`, or for every caller if that is `None`.
+    pub fn arm(
+        &self,
+        name: &str,
+        database_id: Option<DatabaseId>,
+        action: FailpointAction,
+    ) -> FailpointHandle {
+        let failpoint = Arc::new(ArmedFailpoint {
+            name: name.to_owned(),
+            database_id,
+            action,
+            hit_count: watch::Sender::new(0),
+            is_released: watch::Sender::new(false),
+            release_mutex: Mutex::new(()),
+            release_signal: Condvar::new(),
+        });
+        let mut armed = self.registry.armed.lock();
+        armed.push(Arc::clone(&failpoint));
+        self.registry.is_any_armed.store(true, Ordering::Relaxed);
+        FailpointHandle { registry: Arc::clone(&self.registry), failpoint }
+    }
+
+    /// Performs the action of the failpoint `name`. Costs one relaxed load when none is armed.
+    pub async fn reach(
+        &self,
+        name: &'static str,
+        database_id: Option<DatabaseId>,
+    ) -> Result<(), InjectedFailure> {
+        if !self.registry.is_any_armed.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        // Boxed, so that the rare path adds little to the size of every calling future.
+        Box::pin(self.perform_action(name, database_id)).await
+    }
+
+    async fn perform_action(
+        &self,
+        name: &'static str,
+        database_id: Option<DatabaseId>,
+    ) -> Result<(), InjectedFailure> {
+        let is_match = |failpoint: &&Arc<ArmedFailpoint>| {
+            failpoint.name == name
+                && (failpoint.database_id.is_none() || failpoint.database_id == database_id)
+        };
+        let Some(failpoint) = self.registry.armed.lock().iter().find(is_match).cloned() else {
+            return Ok(());
+        };
+        failpoint.hit_count.send_modify(|hit_count| *hit_count += 1);
+        match failpoint.action {
+            FailpointAction::Fail => return Err(InjectedFailure { name }),
+            FailpointAction::Pause => {
+                // The wait cannot fail, because `failpoint` owns the sender.
+                let _ = failpoint.is_released.subscribe().wait_for(|released| *released).await;
+            }
+            FailpointAction::Spin => {
+                while !*failpoint.is_released.borrow() {
+                    std::hint::spin_loop();
+                }
+            }
+            FailpointAction::Block => {
+                let mut lock = failpoint.release_mutex.lock();
+                failpoint
+                    .release_signal
+                    .wait_while(&mut lock, |()| !*failpoint.is_released.borrow());
+            }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for Failpoints {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let armed = self.registry.armed.lock();
+        formatter.debug_list().entries(armed.iter().map(|failpoint| &failpoint.name)).finish()
+    }
+}
+
+/// An armed failpoint. Dropping the handle releases it.
+#[must_use = "the failpoint is released when the handle is dropped"]
+pub struct FailpointHandle {
+    registry: Arc<Registry>,
+    failpoint: Arc<ArmedFailpoint>,
+}
+
+impl FailpointHandle {
+    /// Waits until at least one caller has reached the failpoint.
+    pub async fn wait_until_reached(&self) {
+        // The wait cannot fail, because `self.failpoint` owns the sender.
+        let _ = self.failpoint.hit_count.subscribe().wait_for(|hit_count| *hit_count > 0).await;
+    }
+
+    pub fn get_hit_count(&self) -> u64 {
+        *self.failpoint.hit_count.borrow()
+    }
+
+    /// Disarms the failpoint and resumes every caller that it holds.
+    pub fn release(&self) {
+        let mut armed = self.registry.armed.lock();
+        armed.retain(|failpoint| !Arc::ptr_eq(failpoint, &self.failpoint));
+        self.registry.is_any_armed.store(!armed.is_empty(), Ordering::Relaxed);
+        drop(armed);
+
+        let _lock = self.failpoint.release_mutex.lock();
+        self.failpoint.is_released.send_replace(true);
+        self.failpoint.release_signal.notify_all();
+    }
+}
+
+impl Drop for FailpointHandle {
+    fn drop(&mut self) {
+        self.release();
+    }
+}

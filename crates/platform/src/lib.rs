@@ -1,0 +1,19 @@
+//! Every source of nondeterminism in pagestore: wall clock, randomness, network, disk and threads.
+//!
+//! The other crates reach these only through [`Environment`] and [`Disk`], so the same code runs
+//! on the operating system and in a seeded single-threaded simulation.
+
+mod backoff;
+mod disk;
+mod environment;
+mod failpoints;
+mod network;
+
+pub use backoff::Backoff;
+pub use disk::{
+    DirectoryEntry, Disk, DiskFile, DiskOperation, DiskOperationKind, DiskOptions, MemoryDisk,
+    OperationGuard, SystemDisk,
+};
+pub use environment::Environment;
+pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};
+pub use network::{AcceptedConnection, Listener, Network, Stream, TcpNetwork};

@@ -1,0 +1,40 @@
+//! Reliable byte streams between processes.
+
+mod tcp;
+
+use std::io;
+
+use async_trait::async_trait;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub use tcp::TcpNetwork;
+
+/// A bidirectional byte stream.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// Opens streams. Addresses have the form `host:port`.
+#[async_trait]
+pub trait Network: Send + Sync {
+    /// Connects to `address`. The caller supplies the timeout.
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
+
+    /// Listens on `address`. Port 0 selects a free port.
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+}
+
+#[async_trait]
+pub trait Listener: Send {
+    /// Waits for the next connection. Cancel-safe.
+    async fn accept(&mut self) -> io::Result<Box<dyn AcceptedConnection>>;
+
+    fn get_local_address(&self) -> String;
+}
+
+/// A connection that is not yet bound to a runtime, so that it can move to another thread.
+#[async_trait]
+pub trait AcceptedConnection: Send {
+    /// Registers the connection with the calling runtime.
+    async fn into_stream(self: Box<Self>) -> io::Result<Box<dyn Stream>>;
+}
