@@ -1,0 +1,75 @@
+//! The shape of a local cluster.
+
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
+
+/// Describes the cluster that [`LocalCluster::start`](crate::LocalCluster::start) starts.
+#[derive(Clone)]
+pub struct ClusterConfig {
+    /// The `pagestore` executable.
+    pub executable: PathBuf,
+    /// The cluster directory. A cluster started again on it has the same data.
+    pub data_directory: PathBuf,
+    /// The parent of the object servers' data directories, if not `data_directory`.
+    pub object_store_directory: Option<PathBuf>,
+    /// The port of the first controller. Other nodes take the following ports. `None` selects
+    /// free ports.
+    pub first_port: Option<u16>,
+    /// A delay that the object servers add to every request.
+    pub object_store_latency: Duration,
+    /// Whether the controller moves databases by load.
+    pub rebalance: bool,
+    /// One entry per page server: `server-0`, `server-1` and so on.
+    pub servers: Vec<NodeConfig>,
+    /// One entry per controller. Those after the first start as standbys.
+    pub controllers: Vec<NodeConfig>,
+    /// One entry per object server. The count is fixed at the first start.
+    pub object_servers: Vec<NodeConfig>,
+}
+
+impl ClusterConfig {
+    /// Describes one object server, one controller and `server_count` servers on free ports.
+    pub fn new(
+        executable: impl Into<PathBuf>,
+        data_directory: impl Into<PathBuf>,
+        server_count: usize,
+    ) -> Self {
+        Self {
+            executable: executable.into(),
+            data_directory: data_directory.into(),
+            object_store_directory: None,
+            first_port: None,
+            object_store_latency: Duration::ZERO,
+            rebalance: false,
+            servers: vec![NodeConfig::default(); server_count],
+            controllers: vec![NodeConfig::default()],
+            object_servers: vec![NodeConfig::default()],
+        }
+    }
+}
+
+/// The settings of one node, applied at each of its starts.
+#[derive(Clone, Default)]
+pub struct NodeConfig {
+    /// The memory limit of a page server.
+    pub memory_bytes: Option<u64>,
+    /// The local disk limit of a page server.
+    pub local_disk_bytes: Option<u64>,
+    /// Appended to the command line.
+    pub extra_arguments: Vec<String>,
+    pub environment_variables: Vec<(String, String)>,
+    pub pre_exec_hook: Option<PreExecHook>,
+}
+
+/// Runs in the child between `fork` and `exec`, for example to enter a cgroup or to set the CPU
+/// affinity.
+#[derive(Clone)]
+pub struct PreExecHook(pub(crate) Arc<dyn Fn() -> io::Result<()> + Send + Sync>);
+
+impl PreExecHook {
+    /// # Safety
+    ///
+    /// `hook` must be async-signal-safe: it may not allocate or take a lock.
+    pub unsafe fn new(hook: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> Self {
+        Self(Arc::new(hook))
+    }
+}

@@ -1,0 +1,81 @@
+//! Translates a [`ClusterConfig`] into the options of each node.
+
+use std::{fmt::Display, path::Path};
+
+use crate::{ClusterConfig, ClusterError, Node, Role, Secrets, write_private_file};
+
+/// The name of the bucket on the object servers.
+pub(crate) const BUCKET_NAME: &str = "pagestore";
+
+/// What all nodes of a cluster have in common.
+pub(crate) struct SharedOptions<'a> {
+    pub config: &'a ClusterConfig,
+    pub secrets: &'a Secrets,
+    pub executable: &'a Path,
+    pub config_directory: &'a Path,
+    pub controller_urls: String,
+    pub object_server_urls: String,
+}
+
+impl SharedOptions<'_> {
+    /// Writes the secret options of `node` to its configuration file, and returns its command.
+    pub(crate) fn prepare_command(&self, node: &Node) -> Result<Vec<String>, ClusterError> {
+        let options = self.collect_options(node);
+        let config_path = self.config_directory.join(format!("{}.toml", node.id));
+        write_private_file(&config_path, options.secrets.to_string().as_bytes())?;
+        let mut command = vec![self.executable.display().to_string(), node.role.to_string()];
+        command.extend(["--config".to_owned(), config_path.display().to_string()]);
+        command.extend(options.flags);
+        command.extend_from_slice(&node.config.extra_arguments);
+        Ok(command)
+    }
+
+    fn collect_options(&self, node: &Node) -> NodeOptions {
+        let mut options = NodeOptions::default();
+        options.add_flag("listen", node.get_address());
+        match node.role {
+            Role::ObjectServer => {
+                options.add_flag("data-dir", node.data_directory.display());
+                options
+                    .add_flag("latency-ms", self.config.object_store_latency.as_secs_f64() * 1e3);
+                options.add_secret("access_key_id", &self.secrets.access_key_id);
+                options.add_secret("secret_access_key", &self.secrets.secret_access_key);
+                return options;
+            }
+            Role::Controller => options.add_flag("rebalance", self.config.rebalance),
+            Role::Server => {
+                options.add_flag("id", &node.id);
+                options.add_flag("data-dir", node.data_directory.display());
+                options.add_flag("controller", &self.controller_urls);
+                if let Some(memory_bytes) = node.config.memory_bytes {
+                    options.add_flag("memory-limit", memory_bytes);
+                }
+                if let Some(local_disk_bytes) = node.config.local_disk_bytes {
+                    options.add_flag("local-disk-limit", local_disk_bytes);
+                }
+            }
+        }
+        options.add_flag("s3-endpoints", &self.object_server_urls);
+        options.add_flag("s3-bucket", BUCKET_NAME);
+        options.add_secret("s3_access_key_id", &self.secrets.access_key_id);
+        options.add_secret("s3_secret_access_key", &self.secrets.secret_access_key);
+        options.add_secret("admin_token", &self.secrets.admin_token);
+        options
+    }
+}
+
+#[derive(Default)]
+struct NodeOptions {
+    flags: Vec<String>,
+    secrets: toml::Table,
+}
+
+impl NodeOptions {
+    fn add_flag(&mut self, name: &str, value: impl Display) {
+        self.flags.extend([format!("--{name}"), value.to_string()]);
+    }
+
+    fn add_secret(&mut self, key: &str, value: &str) {
+        self.secrets.insert(key.to_owned(), value.into());
+    }
+}

@@ -1,0 +1,75 @@
+//! Port selection.
+//!
+//! A node must keep its port across restarts, so it cannot bind port 0. Concurrent launchers
+//! exclude each other by binding the UDP port with the same number, which the kernel releases
+//! when a launcher exits. Free ports come from below the ephemeral range, so that no outgoing
+//! connection takes one while its node is down.
+
+use std::{
+    net::{Ipv4Addr, TcpListener, UdpSocket},
+    ops::Range,
+};
+
+use crate::ClusterError;
+
+const FREE_PORT_RANGE: Range<u16> = 10_000..32_000;
+const MAX_ATTEMPT_COUNT: usize = 1000;
+
+pub(crate) struct PortReservation {
+    port: u16,
+    _lock: UdpSocket,
+}
+
+impl PortReservation {
+    /// Reserves `count` ports from `first_port` upward, or any free ones.
+    pub(crate) fn reserve_ports(
+        first_port: Option<u16>,
+        count: usize,
+    ) -> Result<Vec<Self>, ClusterError> {
+        match first_port {
+            None => (0..count).map(|_| Self::reserve_free_port()).collect(),
+            Some(first_port) if first_port > 0 && (first_port..=u16::MAX).len() >= count => {
+                (first_port..=u16::MAX).take(count).map(Self::reserve_port).collect()
+            }
+            Some(first_port) => Err(ClusterError::InvalidConfig(format!(
+                "{count} ports starting at port {first_port} are not all between 1 and 65535"
+            ))),
+        }
+    }
+
+    fn reserve_free_port() -> Result<Self, ClusterError> {
+        (0..MAX_ATTEMPT_COUNT)
+            .find_map(|_| Self::reserve_port(rand::random_range(FREE_PORT_RANGE)).ok())
+            .ok_or(ClusterError::NoFreePort)
+    }
+
+    fn reserve_port(port: u16) -> Result<Self, ClusterError> {
+        let address = (Ipv4Addr::LOCALHOST, port);
+        UdpSocket::bind(address)
+            .and_then(|lock| TcpListener::bind(address).map(|_| Self { port, _lock: lock }))
+            .map_err(|cause| ClusterError::PortUnavailable { port, cause })
+    }
+
+    pub(crate) fn get_address(&self) -> String {
+        format!("{}:{}", Ipv4Addr::LOCALHOST, self.port)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserved_port_is_refused_to_other_launchers_but_free_for_the_node() {
+        let reservation = PortReservation::reserve_free_port().unwrap();
+        let second_attempt = PortReservation::reserve_port(reservation.port);
+        assert!(matches!(second_attempt, Err(ClusterError::PortUnavailable { .. })));
+        TcpListener::bind(reservation.get_address()).unwrap();
+    }
+
+    #[test]
+    fn range_beyond_the_last_port_is_refused() {
+        let result = PortReservation::reserve_ports(Some(65_535), 2);
+        assert!(matches!(result, Err(ClusterError::InvalidConfig(_))));
+    }
+}
