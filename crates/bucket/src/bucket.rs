@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::{
     BucketError, BucketStatistics, ListedObject, ObjectVersion, Payload, RequestKind, Result,
-    RetryPolicy, StoredObject, WriteOutcome,
+    RetryPolicy, StorePosition, StoredObject, WriteOutcome,
     backend::{Backend, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
     routing::Routes,
     statistics::BucketCounters,
@@ -131,6 +131,14 @@ impl Bucket {
         Ok(names)
     }
 
+    /// Returns one handle per store, which sends all keys to that store.
+    pub(crate) fn split_into_stores(&self) -> impl Iterator<Item = (StorePosition, Self)> {
+        self.routes.get_backends().iter().enumerate().map(|(index, backend)| {
+            let routes = Arc::new(Routes::new(vec![backend.clone()], Vec::new()));
+            (self.routes.get_position(index), Self { routes, ..self.clone() })
+        })
+    }
+
     async fn write_conditionally(
         &self,
         key: &str,
@@ -203,7 +211,7 @@ impl Bucket {
         }
     }
 
-    pub(crate) async fn send_get(
+    async fn send_get(
         &self,
         backend: &dyn Backend,
         key: &str,
@@ -221,7 +229,7 @@ impl Bucket {
         .await
     }
 
-    pub(crate) async fn send_put(
+    async fn send_put(
         &self,
         backend: &dyn Backend,
         key: &str,

@@ -6,15 +6,20 @@
 
 mod backend;
 mod bucket;
+mod cluster;
+mod config;
 mod error;
 mod memory;
 mod object;
 mod retry;
 mod routing;
+mod s3;
 mod statistics;
 
 pub use backend::RequestKind;
 pub use bucket::Bucket;
+pub use cluster::{CLUSTER_KEY, StorePosition, VerificationError, verify_cluster};
+pub use config::{BucketConfig, ConfigError, Secret};
 pub use error::{BucketError, Result};
 pub use memory::{
     Interception, InterceptionHandle, LoggedRequest, MemoryFaults, MemoryStore, RequestFilter,

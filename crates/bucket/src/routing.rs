@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pagestore_types::compute_checksum;
 
-use crate::backend::Backend;
+use crate::{StorePosition, backend::Backend};
 
 /// Keys with this prefix are stored in the log bucket, if one is configured.
 pub const LOG_PREFIX: &str = "logs/";
@@ -25,6 +25,12 @@ impl Routes {
 
     pub fn get_backends(&self) -> &[Arc<dyn Backend>] {
         &self.backends
+    }
+
+    pub fn get_position(&self, index: usize) -> StorePosition {
+        let main_store_count = self.main_backend_count;
+        let log_store_count = self.backends.len() - main_store_count;
+        StorePosition { index, main_store_count, log_store_count }
     }
 
     pub fn find_backend(&self, key: &str) -> &dyn Backend {

@@ -1,0 +1,112 @@
+//! The options that select the object storage of a cluster.
+
+use std::{convert::Infallible, fmt, io, path::PathBuf, str::FromStr};
+
+/// A string whose `Debug` output is redacted.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Secret(String);
+
+impl Secret {
+    pub fn expose_secret(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<&str> for Secret {
+    fn from(text: &str) -> Self {
+        Self(text.to_owned())
+    }
+}
+
+impl FromStr for Secret {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        Ok(text.into())
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("<redacted>")
+    }
+}
+
+const DEFAULT_BUCKET: &str = "pagestore";
+const DEFAULT_REGION: &str = "us-east-1";
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Object storage")]
+pub struct BucketConfig {
+    /// URLs of independent S3 stores. Keys are spread over them, so their number and order are
+    /// fixed when the cluster is created
+    #[arg(long, value_name = "URL", value_delimiter = ',', required = true)]
+    pub s3_endpoints: Vec<String>,
+
+    /// The bucket at each endpoint. It must exist
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_BUCKET)]
+    pub s3_bucket: String,
+
+    /// The region that requests are signed for
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_REGION)]
+    pub s3_region: String,
+
+    /// The access key id of static credentials
+    #[arg(long, value_name = "ID")]
+    pub s3_access_key_id: Option<String>,
+
+    /// The secret key of static credentials
+    #[arg(long, value_name = "SECRET", hide_env_values = true)]
+    pub s3_secret_access_key: Option<Secret>,
+
+    /// Fetch credentials from the EC2 instance metadata service instead of using static ones
+    #[arg(long)]
+    pub s3_instance_credentials: bool,
+
+    /// A PEM file with the only certificate authorities to trust [default: those of the system]
+    #[arg(long, value_name = "FILE")]
+    pub s3_ca_file: Option<PathBuf>,
+
+    /// A separate low-latency bucket for commit logs, fixed when the cluster is created. A name
+    /// that ends in `--x-s3` selects S3 Express One Zone
+    #[arg(long, value_name = "NAME")]
+    pub s3_log_bucket: Option<String>,
+
+    /// URLs of the stores that hold the log bucket [default: --s3-endpoints]
+    #[arg(long, value_name = "URL", value_delimiter = ',', requires = "s3_log_bucket")]
+    pub s3_log_endpoints: Vec<String>,
+}
+
+impl BucketConfig {
+    /// Returns the default options for one endpoint with static credentials.
+    pub fn new(endpoint: impl Into<String>, access_key_id: &str, secret_access_key: &str) -> Self {
+        Self {
+            s3_endpoints: vec![endpoint.into()],
+            s3_bucket: DEFAULT_BUCKET.to_owned(),
+            s3_region: DEFAULT_REGION.to_owned(),
+            s3_access_key_id: Some(access_key_id.to_owned()),
+            s3_secret_access_key: Some(secret_access_key.into()),
+            s3_instance_credentials: false,
+            s3_ca_file: None,
+            s3_log_bucket: None,
+            s3_log_endpoints: Vec::new(),
+        }
+    }
+}
+
+/// An invalid [`BucketConfig`].
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("s3-endpoints must contain at least one URL")]
+    NoEndpoints,
+    #[error("S3 endpoint {0:?} must be a URL that starts with http:// or https://")]
+    InvalidEndpoint(String),
+    #[error("set either s3-access-key-id and s3-secret-access-key, or s3-instance-credentials")]
+    InvalidCredentials,
+    #[error("s3-access-key-id and s3-region must consist of printable ASCII characters")]
+    InvalidCharacter,
+    #[error("cannot read s3-ca-file {}: {source}", path.display())]
+    CaFile { path: PathBuf, source: io::Error },
+    #[error("cannot create the S3 client: {0}")]
+    Client(#[from] object_store::Error),
+}
