@@ -8,6 +8,7 @@ mod disk;
 mod environment;
 mod failpoints;
 mod network;
+mod simulated;
 
 pub use backoff::Backoff;
 pub use disk::{
@@ -17,3 +18,4 @@ pub use disk::{
 pub use environment::Environment;
 pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};
 pub use network::{AcceptedConnection, Listener, Network, Stream, TcpNetwork};
+pub use simulated::SimulatedNetwork;
