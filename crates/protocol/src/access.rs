@@ -1,0 +1,109 @@
+//! Who may do what.
+
+use std::fmt;
+
+use pagestore_platform::Environment;
+use pagestore_types::{ApiError, DatabaseId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// What a database token allows. `Write` includes `Read`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Access {
+    Read,
+    Write,
+}
+
+impl fmt::Display for Access {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Read => "read",
+            Self::Write => "write",
+        })
+    }
+}
+
+/// The content of a database token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseGrant {
+    pub database_id: DatabaseId,
+    pub access: Access,
+    pub expires_at: Timestamp,
+}
+
+/// What a request requires of its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Permission {
+    /// Any unexpired token. A lookup by name also needs [`Principal::authorize_lookup`].
+    Authenticated,
+    Database(DatabaseId, Access),
+    Admin,
+}
+
+/// The holder of a verified token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Principal {
+    Admin,
+    Database(DatabaseGrant),
+}
+
+impl Principal {
+    /// Checks one request. It is called for every request, so a token also expires on an
+    /// established connection. The admin path does not read the clock.
+    #[inline]
+    pub fn authorize(
+        &self,
+        permission: Permission,
+        environment: &Environment,
+    ) -> Result<(), ApiError> {
+        match self {
+            Self::Admin => Ok(()),
+            Self::Database(grant) => grant.authorize(permission, environment.get_wall_time()),
+        }
+    }
+
+    /// Checks the result of a lookup by name. The refusal does not reveal the id that was found.
+    pub fn authorize_lookup(&self, found_id: DatabaseId) -> Result<(), ApiError> {
+        match self {
+            Self::Database(grant) if grant.database_id != found_id => {
+                Err(grant.create_denial("a token for another database"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl fmt::Display for Principal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Admin => formatter.write_str("admin"),
+            Self::Database(grant) => write!(formatter, "{}:{}", grant.access, grant.database_id),
+        }
+    }
+}
+
+impl DatabaseGrant {
+    fn authorize(&self, permission: Permission, now: Timestamp) -> Result<(), ApiError> {
+        if now >= self.expires_at {
+            return Err(ApiError::unauthenticated(format!(
+                "the token expired {} s ago",
+                (now.0 - self.expires_at.0) / 1_000_000
+            )));
+        }
+        let requirement = match permission {
+            Permission::Authenticated => return Ok(()),
+            Permission::Database(id, _) if id != self.database_id => "a token for another database",
+            Permission::Database(_, access) if access <= self.access => return Ok(()),
+            Permission::Database(..) => "write access",
+            Permission::Admin => "the admin token",
+        };
+        Err(self.create_denial(requirement))
+    }
+
+    fn create_denial(&self, requirement: &str) -> ApiError {
+        ApiError::permission_denied(format!(
+            "the request requires {requirement}; the token grants {} access to database {}",
+            self.access, self.database_id
+        ))
+    }
+}

@@ -1,0 +1,257 @@
+//! The control messages that the controller answers. Each variant names its reply type.
+
+use pagestore_types::{
+    ApiError, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress, ServerId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, DatabaseGrant, Permission, Secret};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum ControllerRequest {
+    /// -> [`DatabaseInfo`]. Idempotent.
+    CreateDatabase { name: DatabaseName, options: CreateOptions },
+    /// -> [`DatabaseInfo`]. This is the route lookup.
+    GetDatabase { database: DatabaseSelector },
+    /// -> [`DatabaseList`], in name order.
+    ListDatabases {
+        cursor: Option<DatabaseName>,
+        limit: Option<usize>,
+        #[serde(default)]
+        include_importing: bool,
+    },
+    /// -> [`DatabaseInfo`], once `server` serves the database.
+    MoveDatabase { database: DatabaseSelector, server: ServerId },
+    /// -> `()`, once the tombstone is durable.
+    DeleteDatabase { database: DatabaseSelector },
+    /// -> [`DatabaseInfo`].
+    UpdateDatabase { database: DatabaseSelector, update: DatabaseUpdate },
+    /// -> [`IssuedToken`], bound to the database's id.
+    IssueToken { database: DatabaseSelector, access: Access, ttl_s: u64 },
+    /// -> `Vec<`[`ServerInfo`]`>`.
+    ListServers,
+    /// -> [`ServerInfo`], once the server has no database. It gets none until `ActivateServer`.
+    DrainServer { server: ServerId },
+    /// -> [`ServerInfo`].
+    ActivateServer { server: ServerId },
+    /// -> `()`. Forgets a server that is down and has no database.
+    RemoveServer { server: ServerId },
+    /// -> [`ClusterInfo`].
+    GetCluster,
+    /// -> [`ClusterInfo`].
+    SetRebalancePaused { is_paused: bool },
+    /// -> [`HeartbeatReply`]. The first one registers the server.
+    Heartbeat(Heartbeat),
+    /// -> `()`, once the databases have moved away, or at once if no other server can take them.
+    /// The server is active again when it registers with another log.
+    PrepareShutdown { server: ServerId, log_id: LogId },
+}
+
+impl ControllerRequest {
+    /// The handler of `GetDatabase` must also check [`Principal::authorize_lookup`].
+    ///
+    /// [`Principal::authorize_lookup`]: crate::Principal::authorize_lookup
+    pub fn get_required_permission(&self) -> Permission {
+        match self {
+            Self::GetDatabase { database } => match database.id {
+                Some(id) => Permission::Database(id, Access::Read),
+                None => Permission::Authenticated,
+            },
+            _ => Permission::Admin,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IssuedToken {
+    pub token: Secret,
+    #[serde(flatten)]
+    pub grant: DatabaseGrant,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CreateOptions {
+    pub page_size: Option<PageSize>,
+    pub retention_s: Option<u64>,
+    pub server: Option<ServerId>,
+    pub is_protected: bool,
+    /// Hides the database from lookups by name and from lists until it is published. The key
+    /// identifies the source: a create with the same key returns the same database.
+    pub import_key: Option<String>,
+}
+
+/// Selects a database by name, by id, or by a name that must still be bound to the id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseSelector {
+    pub name: Option<DatabaseName>,
+    pub id: Option<DatabaseId>,
+}
+
+impl From<DatabaseName> for DatabaseSelector {
+    fn from(name: DatabaseName) -> Self {
+        Self { name: Some(name), id: None }
+    }
+}
+
+impl From<DatabaseId> for DatabaseSelector {
+    fn from(id: DatabaseId) -> Self {
+        Self { name: None, id: Some(id) }
+    }
+}
+
+impl DatabaseSelector {
+    pub fn to_not_found_error(&self) -> ApiError {
+        ApiError::database_not_found(match (&self.name, self.id) {
+            (Some(name), Some(id)) => format!("name {name} is not bound to database id {id}"),
+            (Some(name), None) => format!("database {name} does not exist"),
+            (None, Some(id)) => format!("database id {id} does not exist"),
+            (None, None) => "the request has neither a database name nor an id".to_owned(),
+        })
+    }
+}
+
+/// Changes to the settings that the catalog holds. Retention is set on the owning server.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DatabaseUpdate {
+    /// A protected database cannot be deleted.
+    pub is_protected: Option<bool>,
+    /// Rebalancing does not move a pinned database.
+    pub is_pinned: Option<bool>,
+    /// Makes an importing database visible.
+    pub publish: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseInfo {
+    pub id: DatabaseId,
+    pub name: DatabaseName,
+    pub state: DatabaseState,
+    pub server: ServerAddress,
+    pub page_size: PageSize,
+    pub is_protected: bool,
+    pub is_pinned: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DatabaseState {
+    Active,
+    Importing,
+    Moving,
+    Deleting,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseList {
+    pub databases: Vec<DatabaseInfo>,
+    pub next_cursor: Option<DatabaseName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServerInfo {
+    pub id: ServerId,
+    pub address: String,
+    pub state: ServerState,
+    pub database_count: usize,
+    pub log_id: LogId,
+    /// From the latest heartbeat.
+    pub load: ServerLoad,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerState {
+    Active,
+    Draining,
+    Drained,
+    /// The process is shutting down.
+    Stopping,
+    /// Heartbeats are overdue, but the server has not been failed over.
+    Unreachable,
+    /// Its log is sealed or about to be.
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterInfo {
+    pub database_count: usize,
+    pub servers: Vec<ServerInfo>,
+    pub rebalance_state: RebalanceState,
+    pub operation_count: usize,
+    /// The oldest operations in progress, at most 100.
+    pub operations: Vec<OperationInfo>,
+    /// Deleted databases whose objects may still exist.
+    pub pending_purge_count: usize,
+    /// Logs of ended processes that are not fully trimmed.
+    pub retired_log_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RebalanceState {
+    Disabled,
+    Paused,
+    Running,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperationInfo {
+    pub database: DatabaseName,
+    /// `create`, `delete`, `move`, `drain`, `shutdown`, `recovery`, `refill` or `rebalance`.
+    pub kind: String,
+    pub server: ServerId,
+    pub destination: Option<ServerId>,
+    pub elapsed_ms: u64,
+    /// Why the latest attempt failed.
+    pub last_error: Option<String>,
+}
+
+/// Its size does not depend on the server's database count. Sending it needs no object storage.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub server: ServerAddress,
+    pub log_id: LogId,
+    /// How long the commit log has had pending work without any successful object store request.
+    pub storage_stall_ms: u64,
+    pub load: ServerLoad,
+    /// The busiest databases by reads, by ingest and by stored bytes, at most
+    /// [`Self::MAX_DATABASE_COUNT`]. `None` keeps the previous list.
+    pub busiest_databases: Option<Vec<(DatabaseId, LoadRates)>>,
+}
+
+impl Heartbeat {
+    pub const MAX_DATABASE_COUNT: usize = 96;
+}
+
+/// Rates over about the last second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LoadRates {
+    pub reads_per_s: u64,
+    pub ingested_bytes_per_s: u64,
+    pub stored_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ServerLoad {
+    /// The sum over all attached databases.
+    pub total: LoadRates,
+    pub attached_database_count: usize,
+    pub memory_bytes: u64,
+    pub memory_limit_bytes: u64,
+    pub local_disk_bytes: u64,
+    pub local_disk_limit_bytes: u64,
+    pub read_p99_us: u64,
+    pub commit_p99_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    /// The delay until the next heartbeat, and a suitable timeout for it is four times that.
+    pub interval_ms: u64,
+    /// The log is sealed or about to be. An idle server would not notice that by itself.
+    pub is_fenced: bool,
+}

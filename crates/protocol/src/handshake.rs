@@ -1,0 +1,154 @@
+//! The first exchange on a connection: version, token and limits.
+
+use std::time::Duration;
+
+use pagestore_platform::{Environment, Stream};
+use pagestore_types::ApiError;
+use serde::{Deserialize, Serialize};
+use tokio::{io::AsyncReadExt, time::timeout};
+
+use crate::{
+    Authenticator, FrameWriter, Principal, Secret,
+    frame::{
+        Frame, FrameHeader, HEADER_BYTES, RequestId, create_transport_error, decode_json,
+        encode_json, kind,
+    },
+};
+
+pub const PROTOCOL_VERSION: u32 = 1;
+/// How long a node waits for the magic bytes, and then for `Hello`.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The first byte starts neither an HTTP request nor a TLS record.
+pub(crate) const MAGIC: [u8; 4] = *b"\x89PGS";
+const MAX_HANDSHAKE_BYTES: usize = 4096;
+
+/// The credit window and other limits that a node announces to a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectionLimits {
+    /// The most requests without a response. Pings do not count.
+    pub max_requests_in_flight: usize,
+    /// The most record bytes in commits without a response. A commit may exceed the limit if no
+    /// other commit is in flight.
+    pub max_bytes_in_flight: usize,
+    /// The most record bytes in one commit.
+    pub max_commit_bytes: usize,
+}
+
+impl Default for ConnectionLimits {
+    fn default() -> Self {
+        Self {
+            max_requests_in_flight: 1024,
+            max_bytes_in_flight: 32 << 20,
+            max_commit_bytes: 1 << 30,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    /// The highest version that the client speaks.
+    version: u32,
+    #[serde(default)]
+    token: Secret,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Welcome {
+    /// The version of this connection.
+    version: u32,
+    #[serde(flatten)]
+    limits: ConnectionLimits,
+}
+
+/// Runs the node's side of the handshake, after [`detect_protocol`](crate::detect_protocol).
+///
+/// On failure the client has been sent the reason, and the caller drops the stream.
+pub async fn accept_handshake(
+    stream: &mut dyn Stream,
+    authenticator: &Authenticator,
+    environment: &Environment,
+    limits: ConnectionLimits,
+) -> Result<Principal, ApiError> {
+    let result = apply_handshake_timeout(read_hello(stream))
+        .await
+        .and_then(|hello| authenticator.authenticate(hello.token.expose(), environment));
+    let mut output = FrameWriter::new();
+    match &result {
+        Ok(_) => {
+            let welcome = encode_json(&Welcome { version: PROTOCOL_VERSION, limits });
+            output.push_frame(kind::WELCOME, RequestId::CONNECTION, &[], &[welcome]);
+        }
+        Err(error) => output.push_error(RequestId::CONNECTION, error),
+    }
+    let flush_result = apply_handshake_timeout(output.flush(stream)).await;
+    result.and_then(|principal| flush_result.map(|()| principal))
+}
+
+async fn read_hello(stream: &mut dyn Stream) -> Result<Hello, ApiError> {
+    let frame = read_handshake_frame(stream).await?;
+    if frame.kind != kind::HELLO {
+        return Err(ApiError::unauthenticated(format!(
+            "the first frame has kind {}; expected Hello",
+            frame.kind
+        )));
+    }
+    // The parser's message could quote the token.
+    let hello: Hello = decode_json(&frame.payload).map_err(|_| {
+        ApiError::invalid_argument("Hello must be JSON with an integer version and a string token")
+    })?;
+    if hello.version < PROTOCOL_VERSION {
+        return Err(create_version_error(hello.version));
+    }
+    Ok(hello)
+}
+
+/// Runs the client's side of the handshake. The caller applies a timeout.
+pub(crate) async fn initiate_handshake(
+    stream: &mut dyn Stream,
+    token: &Secret,
+) -> Result<ConnectionLimits, ApiError> {
+    let hello = encode_json(&Hello { version: PROTOCOL_VERSION, token: token.clone() });
+    let mut output = FrameWriter::new();
+    output.push_inline(&MAGIC);
+    output.push_frame(kind::HELLO, RequestId::CONNECTION, &[], &[hello]);
+    output.flush(stream).await?;
+
+    let create_peer_error =
+        || create_transport_error("the peer is not a pagestore node, or it requires TLS");
+    let frame = read_handshake_frame(stream)
+        .await
+        .map_err(|error| if error.is_retryable() { error } else { create_peer_error() })?;
+    match frame.kind {
+        kind::WELCOME => match decode_json(&frame.payload)? {
+            Welcome { version: PROTOCOL_VERSION, limits } => Ok(limits),
+            Welcome { version, .. } => Err(create_version_error(version)),
+        },
+        kind::ERROR => Err(decode_json(&frame.payload)?),
+        _ => Err(create_peer_error()),
+    }
+}
+
+/// Reads exactly one frame, which leaves pipelined requests in the stream.
+async fn read_handshake_frame(stream: &mut dyn Stream) -> Result<Frame, ApiError> {
+    let mut header = [0; HEADER_BYTES];
+    stream.read_exact(&mut header).await.map_err(create_transport_error)?;
+    let header = FrameHeader::decode(header, MAX_HANDSHAKE_BYTES)?;
+    let mut payload = vec![0; header.payload_bytes];
+    stream.read_exact(&mut payload).await.map_err(create_transport_error)?;
+    Ok(Frame { kind: header.kind, request_id: header.request_id, payload: payload.into() })
+}
+
+pub(crate) async fn apply_handshake_timeout<T>(
+    step: impl Future<Output = Result<T, ApiError>>,
+) -> Result<T, ApiError> {
+    timeout(HANDSHAKE_TIMEOUT, step).await.unwrap_or_else(|_| {
+        Err(ApiError::unavailable(format!("the handshake exceeded {HANDSHAKE_TIMEOUT:?}")))
+    })
+}
+
+fn create_version_error(version: u32) -> ApiError {
+    ApiError::invalid_argument(format!(
+        "protocol version {version} is not supported; the supported version is {PROTOCOL_VERSION}"
+    ))
+}

@@ -1,0 +1,30 @@
+//! The binary protocol that clients and nodes speak. `docs/protocol.md` is its specification.
+//!
+//! A client uses [`Connection`]. A node calls [`detect_protocol`] and [`accept_handshake`], and
+//! then either [`serve_requests`] or its own loop over [`FrameReader`] and [`FrameWriter`].
+
+mod access;
+mod connection;
+pub mod control;
+mod detection;
+mod frame;
+mod frame_reader;
+mod frame_writer;
+mod handshake;
+mod request;
+mod request_table;
+mod response;
+mod service;
+mod token;
+
+pub use access::{Access, DatabaseGrant, Permission, Principal};
+pub use connection::{Connection, PendingResponse};
+pub use detection::{DetectedProtocol, detect_protocol};
+pub use frame::{Frame, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, RequestId};
+pub use frame_reader::FrameReader;
+pub use frame_writer::FrameWriter;
+pub use handshake::{ConnectionLimits, HANDSHAKE_TIMEOUT, PROTOCOL_VERSION, accept_handshake};
+pub use request::{CommitRequest, MAX_PAGES_PER_READ, PageNumbers, ReadRequest, Request};
+pub use response::{Pages, Response, WriterState};
+pub use service::serve_requests;
+pub use token::{Authenticator, Secret};

@@ -1,0 +1,263 @@
+//! Requests and their encoding.
+
+use std::slice;
+
+use bytes::Bytes;
+use pagestore_types::ErrorCode;
+use pagestore_types::{ApiError, Commit, DatabaseId, Lsn, RecordBatch, WriterEpoch, WriterToken};
+use smallvec::SmallVec;
+
+use crate::{
+    Access, FrameWriter, Permission,
+    control::{ControllerRequest, ServerRequest},
+    frame::{FieldReader, Frame, RequestId, encode_json, kind},
+};
+
+/// The most pages that one `ReadPages` request may name.
+pub const MAX_PAGES_PER_READ: usize = 128;
+
+const ABSENT_LSN: u64 = u64::MAX;
+const PIPELINED_FLAG: u32 = 1;
+/// Smaller record batches are copied, so that they do not keep a receive buffer allocated.
+const MIN_SHARED_BATCH_BYTES: usize = 4096;
+
+pub type PageNumbers = SmallVec<[u64; 2]>;
+
+/// A request from a client or from another node.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Request {
+    /// Answered with `Pong` at once, outside the credit window.
+    Ping,
+    /// Answered with `Pages`.
+    ReadPages(ReadRequest),
+    /// Answered with `WriterOpened`.
+    OpenWriter { database_id: DatabaseId, token: WriterToken },
+    /// Leading records of the `Commit` that follows with the same request id. It has no response.
+    /// The frames of one commit are contiguous on their connection.
+    CommitPart { database_id: DatabaseId, batch: RecordBatch },
+    /// Answered with `Committed`.
+    Commit(CommitRequest),
+    /// Answered with the JSON of a `DatabaseStatus`.
+    GetStatus { database_id: DatabaseId },
+    /// A control message for a page server. Answered with JSON.
+    Server { database_id: DatabaseId, request: Box<ServerRequest> },
+    /// A control message for the controller. Answered with JSON.
+    Controller(Box<ControllerRequest>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadRequest {
+    pub database_id: DatabaseId,
+    pub lsn: Lsn,
+    /// The client's promise that the pages did not change after this LSN through `lsn`.
+    pub not_modified_since: Option<Lsn>,
+    /// How long the server may wait for the LSN to become durable.
+    pub timeout_ms: u32,
+    /// From 1 to [`MAX_PAGES_PER_READ`] page numbers.
+    pub pages: PageNumbers,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommitRequest {
+    pub database_id: DatabaseId,
+    pub epoch: WriterEpoch,
+    /// Whether the commit before this one was unacknowledged when this one was sent.
+    pub is_pipelined: bool,
+    /// The number of `CommitPart` frames that precede this frame. Encoding ignores it.
+    pub part_count: u32,
+    /// Encoding sends all batches but the last as `CommitPart` frames. Decoding yields only the
+    /// last batch; the receiver prepends the parts.
+    pub commit: Commit,
+}
+
+impl CommitRequest {
+    /// Makes the `lsn_conflict` of a pipelined commit retryable. Its predecessor may have been
+    /// refused with a retryable error, in which case the conflict is not the sender's fault.
+    pub fn convert_refusal(is_pipelined: bool, error: ApiError) -> ApiError {
+        if is_pipelined && error.code == ErrorCode::LsnConflict {
+            return ApiError::unavailable(format!(
+                "resend from the first unacknowledged commit: {}",
+                error.message
+            ));
+        }
+        error
+    }
+}
+
+impl Request {
+    /// Returns what a principal must be allowed to do to send this request.
+    pub fn get_required_permission(&self) -> Permission {
+        match self {
+            Self::Ping => Permission::Authenticated,
+            Self::ReadPages(ReadRequest { database_id, .. }) | Self::GetStatus { database_id } => {
+                Permission::Database(*database_id, Access::Read)
+            }
+            Self::OpenWriter { database_id, .. }
+            | Self::CommitPart { database_id, .. }
+            | Self::Commit(CommitRequest { database_id, .. }) => {
+                Permission::Database(*database_id, Access::Write)
+            }
+            Self::Server { database_id, request } => request.get_required_permission(*database_id),
+            Self::Controller(request) => request.get_required_permission(),
+        }
+    }
+
+    /// Returns the bytes that this request takes from the connection's credit window.
+    pub fn get_record_bytes(&self) -> usize {
+        match self {
+            Self::CommitPart { batch, .. } => batch.0.len(),
+            Self::Commit(request) => request.commit.get_byte_count(),
+            _ => 0,
+        }
+    }
+
+    /// Decodes a frame. After an error the connection remains usable.
+    #[inline]
+    pub fn decode(frame: &Frame) -> Result<Self, ApiError> {
+        let mut fields = FieldReader(&frame.payload);
+        let request = match frame.kind {
+            kind::PING => Self::Ping,
+            kind::READ_PAGES => Self::ReadPages(decode_read(&mut fields)?),
+            kind::OPEN_WRITER => Self::OpenWriter {
+                database_id: read_database_id(&mut fields)?,
+                token: WriterToken(fields.read_u128("token")?),
+            },
+            kind::COMMIT_PART => Self::CommitPart {
+                database_id: read_database_id(&mut fields)?,
+                batch: read_batch(&mut fields, &frame.payload),
+            },
+            kind::COMMIT => Self::Commit(decode_commit(&mut fields, &frame.payload)?),
+            kind::GET_STATUS => Self::GetStatus { database_id: read_database_id(&mut fields)? },
+            kind::SERVER_CONTROL => Self::Server {
+                database_id: read_database_id(&mut fields)?,
+                request: fields.read_json()?,
+            },
+            kind::CONTROLLER_CONTROL => Self::Controller(fields.read_json()?),
+            kind => {
+                return Err(ApiError::invalid_argument(format!(
+                    "frame kind {kind} is not a request"
+                )));
+            }
+        };
+        fields.check_end()?;
+        Ok(request)
+    }
+}
+
+#[inline]
+fn read_database_id(fields: &mut FieldReader<'_>) -> Result<DatabaseId, ApiError> {
+    fields.read_u128("database_id").map(DatabaseId)
+}
+
+fn read_batch(fields: &mut FieldReader<'_>, payload: &Bytes) -> RecordBatch {
+    let records = fields.read_remainder(payload);
+    let is_small = records.len() < MIN_SHARED_BATCH_BYTES;
+    RecordBatch(if is_small { Bytes::copy_from_slice(&records) } else { records })
+}
+
+#[inline]
+fn decode_read(fields: &mut FieldReader<'_>) -> Result<ReadRequest, ApiError> {
+    let database_id = read_database_id(fields)?;
+    let lsn = Lsn(fields.read_u64("lsn")?);
+    let not_modified_since = fields.read_u64("not_modified_since")?;
+    let not_modified_since = (not_modified_since != ABSENT_LSN).then_some(Lsn(not_modified_since));
+    let timeout_ms = fields.read_u32("timeout_ms")?;
+    let page_count = fields.read_u32("page_count")? as usize;
+    if page_count == 0 {
+        return Err(ApiError::invalid_argument("a read must name at least 1 page"));
+    }
+    if page_count > MAX_PAGES_PER_READ {
+        return Err(ApiError::too_large(format!(
+            "the read names {page_count} pages; the limit is {MAX_PAGES_PER_READ}"
+        )));
+    }
+    let mut pages = PageNumbers::with_capacity(page_count);
+    for _ in 0..page_count {
+        pages.push(fields.read_u64("pages")?);
+    }
+    Ok(ReadRequest { database_id, lsn, not_modified_since, timeout_ms, pages })
+}
+
+fn decode_commit(fields: &mut FieldReader<'_>, payload: &Bytes) -> Result<CommitRequest, ApiError> {
+    let database_id = read_database_id(fields)?;
+    let epoch = WriterEpoch(fields.read_u64("epoch")?);
+    let previous_lsn = Lsn(fields.read_u64("previous_lsn")?);
+    let lsn = Lsn(fields.read_u64("lsn")?);
+    let page_count = fields.read_u64("page_count")?;
+    let part_count = fields.read_u32("part_count")?;
+    let flags = fields.read_u32("flags")?;
+    if flags & !PIPELINED_FLAG != 0 {
+        return Err(ApiError::invalid_argument(format!("flags {flags:#x} has an unknown bit")));
+    }
+    let batch = read_batch(fields, payload);
+    let batches = if batch.0.is_empty() { Vec::new() } else { vec![batch] };
+    let commit = Commit { previous_lsn, lsn, page_count, batches };
+    Ok(CommitRequest { database_id, epoch, is_pipelined: flags != 0, part_count, commit })
+}
+
+impl FrameWriter {
+    pub fn push_request(&mut self, request_id: RequestId, request: &Request) {
+        match request {
+            Request::Ping => self.push_frame(kind::PING, request_id, &[], &[]),
+            Request::ReadPages(read) => self.push_read(request_id, read),
+            Request::OpenWriter { database_id, token } => {
+                let fields: &[&[u8]] = &[&database_id.0.to_le_bytes(), &token.0.to_le_bytes()];
+                self.push_frame(kind::OPEN_WRITER, request_id, fields, &[]);
+            }
+            Request::CommitPart { database_id, batch } => {
+                self.push_commit_part(request_id, *database_id, batch);
+            }
+            Request::Commit(commit) => self.push_commit(request_id, commit),
+            Request::GetStatus { database_id } => {
+                self.push_frame(kind::GET_STATUS, request_id, &[&database_id.0.to_le_bytes()], &[]);
+            }
+            Request::Server { database_id, request } => {
+                let fields: &[&[u8]] = &[&database_id.0.to_le_bytes()];
+                self.push_frame(kind::SERVER_CONTROL, request_id, fields, &[encode_json(request)]);
+            }
+            Request::Controller(request) => {
+                self.push_frame(kind::CONTROLLER_CONTROL, request_id, &[], &[encode_json(request)]);
+            }
+        }
+    }
+
+    fn push_read(&mut self, request_id: RequestId, read: &ReadRequest) {
+        let pages: SmallVec<[[u8; 8]; 2]> =
+            read.pages.iter().map(|page| page.to_le_bytes()).collect();
+        let fields: &[&[u8]] = &[
+            &read.database_id.0.to_le_bytes(),
+            &read.lsn.0.to_le_bytes(),
+            &read.not_modified_since.map_or(ABSENT_LSN, |lsn| lsn.0).to_le_bytes(),
+            &read.timeout_ms.to_le_bytes(),
+            &(pages.len() as u32).to_le_bytes(),
+            pages.as_flattened(),
+        ];
+        self.push_frame(kind::READ_PAGES, request_id, fields, &[]);
+    }
+
+    fn push_commit_part(&mut self, request_id: RequestId, id: DatabaseId, batch: &RecordBatch) {
+        let fields: &[&[u8]] = &[&id.0.to_le_bytes()];
+        self.push_frame(kind::COMMIT_PART, request_id, fields, slice::from_ref(&batch.0));
+    }
+
+    fn push_commit(&mut self, request_id: RequestId, request: &CommitRequest) {
+        let CommitRequest { database_id, epoch, is_pipelined, commit, .. } = request;
+        let (last_batch, parts) = match commit.batches.split_last() {
+            Some((last_batch, parts)) => (slice::from_ref(&last_batch.0), parts),
+            None => (&[][..], &[][..]),
+        };
+        for part in parts {
+            self.push_commit_part(request_id, *database_id, part);
+        }
+        let fields: &[&[u8]] = &[
+            &database_id.0.to_le_bytes(),
+            &epoch.0.to_le_bytes(),
+            &commit.previous_lsn.0.to_le_bytes(),
+            &commit.lsn.0.to_le_bytes(),
+            &commit.page_count.to_le_bytes(),
+            &(parts.len() as u32).to_le_bytes(),
+            &(if *is_pipelined { PIPELINED_FLAG } else { 0 }).to_le_bytes(),
+        ];
+        self.push_frame(kind::COMMIT, request_id, fields, last_batch);
+    }
+}

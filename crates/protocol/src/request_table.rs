@@ -1,0 +1,203 @@
+//! The requests of one client connection, from submission to response.
+//!
+//! Invariants:
+//! - Requests are encoded in submission order. One that exceeds the credit window waits in
+//!   `blocked_requests`, and so does every later one.
+//! - A sent request holds its credit and its slot until its response arrives, even if the caller
+//!   has stopped waiting, because the server still counts it.
+//! - A request that times out or is dropped while it is blocked is never sent.
+
+use std::{
+    collections::VecDeque,
+    task::{Poll, Waker},
+};
+
+use pagestore_types::ApiError;
+use slab::Slab;
+use tokio::time::Instant;
+
+use crate::{ConnectionLimits, FrameWriter, Request, RequestId, Response};
+
+/// The ids of pings have no slot.
+pub(crate) const PING_REQUEST_ID: RequestId = RequestId(u64::MAX);
+
+enum Caller {
+    Waiting { deadline: Instant, waker: Option<Waker> },
+    Ready(Result<Response, ApiError>),
+    Gone,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Blocked,
+    Sent { record_bytes: usize },
+    Finished,
+}
+
+struct Slot {
+    caller: Caller,
+    progress: Progress,
+}
+
+impl Slot {
+    fn deliver_result(&mut self, result: Result<Response, ApiError>) {
+        if let Caller::Waiting { waker, .. } = &mut self.caller {
+            let waker = waker.take();
+            self.caller = Caller::Ready(result);
+            if let Some(waker) = waker {
+                waker.wake();
+            }
+        }
+    }
+}
+
+pub(crate) struct RequestTable {
+    limits: ConnectionLimits,
+    /// The request id of a slot is its index plus 1.
+    slots: Slab<Slot>,
+    blocked_requests: VecDeque<(usize, Request)>,
+    sent_request_count: usize,
+    sent_record_bytes: usize,
+    /// Encoded frames that the connection's task has not taken yet.
+    pub output: FrameWriter,
+}
+
+impl RequestTable {
+    pub fn new(limits: ConnectionLimits) -> Self {
+        Self {
+            limits,
+            slots: Slab::new(),
+            blocked_requests: VecDeque::new(),
+            sent_request_count: 0,
+            sent_record_bytes: 0,
+            output: FrameWriter::new(),
+        }
+    }
+
+    pub fn has_sent_requests(&self) -> bool {
+        self.sent_request_count > 0
+    }
+
+    /// Submits a request and returns the index of its slot.
+    pub fn insert_request(&mut self, request: &Request, deadline: Instant) -> usize {
+        let caller = Caller::Waiting { deadline, waker: None };
+        let index = self.slots.insert(Slot { caller, progress: Progress::Blocked });
+        if self.blocked_requests.is_empty() && self.has_credit_for(request) {
+            self.encode_request(index, request);
+        } else {
+            self.blocked_requests.push_back((index, request.clone()));
+        }
+        index
+    }
+
+    /// Creates a slot that has already failed.
+    pub fn insert_failure(&mut self, error: ApiError) -> usize {
+        self.slots.insert(Slot { caller: Caller::Ready(Err(error)), progress: Progress::Finished })
+    }
+
+    fn has_credit_for(&self, request: &Request) -> bool {
+        let record_bytes = request.get_record_bytes();
+        self.sent_request_count < self.limits.max_requests_in_flight.max(1)
+            && (record_bytes == 0
+                || self.sent_record_bytes == 0
+                || self.sent_record_bytes + record_bytes <= self.limits.max_bytes_in_flight)
+    }
+
+    fn encode_request(&mut self, index: usize, request: &Request) {
+        let record_bytes = request.get_record_bytes();
+        self.slots[index].progress = Progress::Sent { record_bytes };
+        self.sent_request_count += 1;
+        self.sent_record_bytes += record_bytes;
+        self.output.push_request(RequestId(index as u64 + 1), request);
+    }
+
+    /// Delivers a response and spends the returned credit. It fails if no such request is in
+    /// flight.
+    pub fn complete_request(
+        &mut self,
+        request_id: RequestId,
+        result: Result<Response, ApiError>,
+    ) -> Result<(), ApiError> {
+        let index = request_id.0.wrapping_sub(1) as usize;
+        let Some(Progress::Sent { record_bytes }) = self.slots.get(index).map(|slot| slot.progress)
+        else {
+            return Err(ApiError::unavailable(format!(
+                "response has request_id {}, which is not in flight",
+                request_id.0
+            )));
+        };
+        self.sent_request_count -= 1;
+        self.sent_record_bytes -= record_bytes;
+        self.slots[index].deliver_result(result);
+        self.finish_slot(index);
+        self.send_blocked_requests();
+        Ok(())
+    }
+
+    fn send_blocked_requests(&mut self) {
+        while let Some((index, request)) = self.blocked_requests.pop_front() {
+            if !matches!(self.slots[index].caller, Caller::Waiting { .. }) {
+                self.finish_slot(index);
+            } else if self.has_credit_for(&request) {
+                self.encode_request(index, &request);
+            } else {
+                self.blocked_requests.push_front((index, request));
+                return;
+            }
+        }
+    }
+
+    fn finish_slot(&mut self, index: usize) {
+        self.slots[index].progress = Progress::Finished;
+        if matches!(self.slots[index].caller, Caller::Gone) {
+            self.slots.remove(index);
+        }
+    }
+
+    /// Takes the result of a slot, after which `index` is invalid.
+    pub fn poll_result(&mut self, index: usize, waker: &Waker) -> Poll<Result<Response, ApiError>> {
+        if let Caller::Waiting { waker: stored_waker, .. } = &mut self.slots[index].caller {
+            match stored_waker {
+                Some(stored_waker) => stored_waker.clone_from(waker),
+                None => *stored_waker = Some(waker.clone()),
+            }
+            return Poll::Pending;
+        }
+        Poll::Ready(self.release_slot(index).expect("a caller that is not waiting is ready"))
+    }
+
+    /// Ends the caller's interest in a slot, and returns the result if there is one.
+    pub fn release_slot(&mut self, index: usize) -> Option<Result<Response, ApiError>> {
+        let slot = &mut self.slots[index];
+        let caller = std::mem::replace(&mut slot.caller, Caller::Gone);
+        if slot.progress == Progress::Finished {
+            self.slots.remove(index);
+        }
+        match caller {
+            Caller::Ready(result) => Some(result),
+            Caller::Waiting { .. } | Caller::Gone => None,
+        }
+    }
+
+    /// Fails the requests whose deadline has passed.
+    pub fn expire_requests(&mut self, now: Instant, address: &str) {
+        for (_, slot) in &mut self.slots {
+            if matches!(slot.caller, Caller::Waiting { deadline, .. } if deadline <= now) {
+                let message = format!("{address} did not respond before the request's deadline");
+                slot.deliver_result(Err(ApiError::unavailable(message)));
+            }
+        }
+        self.send_blocked_requests();
+    }
+
+    /// Fails all unfinished requests, because the connection has ended.
+    pub fn fail_requests(&mut self, error: &ApiError) {
+        self.blocked_requests = VecDeque::new();
+        self.output = FrameWriter::new();
+        self.slots.retain(|_, slot| {
+            slot.deliver_result(Err(error.clone()));
+            slot.progress = Progress::Finished;
+            !matches!(slot.caller, Caller::Gone)
+        });
+    }
+}

@@ -1,0 +1,88 @@
+//! A general request loop, for nodes whose requests are not latency-critical.
+
+use std::{future::poll_fn, task::Poll, time::Duration};
+
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use pagestore_platform::{Environment, Stream};
+use pagestore_types::ApiError;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    ConnectionLimits, FrameReader, FrameWriter, MAX_REQUEST_FRAME_BYTES, Principal, Request,
+    RequestId, Response,
+};
+
+/// The loop stops reading while this much output is waiting for the client.
+const MAX_QUEUED_OUTPUT_BYTES: usize = 1 << 20;
+/// A connection is closed after this long without a request or a running handler.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Serves an authenticated connection until it ends.
+///
+/// It answers pings, refuses malformed, unauthorized and excess requests, and calls
+/// `handle_request` for the rest in arrival order. The returned futures run concurrently in this
+/// task and are dropped with the connection, so a handler spawns work that must finish.
+pub async fn serve_requests<F: Future<Output = Result<Response, ApiError>>>(
+    mut stream: Box<dyn Stream>,
+    principal: Principal,
+    environment: &Environment,
+    limits: ConnectionLimits,
+    mut handle_request: impl FnMut(Request) -> F,
+) -> Result<(), ApiError> {
+    let mut input = FrameReader::new(MAX_REQUEST_FRAME_BYTES);
+    let mut output = FrameWriter::new();
+    let mut handlers = FuturesUnordered::new();
+    let mut idle_timer = std::pin::pin!(sleep(IDLE_TIMEOUT));
+    let mut last_activity = Instant::now();
+
+    let result = poll_fn(|context| {
+        loop {
+            while let Poll::Ready(Some((request_id, result))) = handlers.poll_next_unpin(context) {
+                output.push_result(request_id, &result);
+                last_activity = Instant::now();
+            }
+            let _ = output.poll_flush(context, &mut stream)?;
+            if idle_timer.poll_unpin(context).is_ready() {
+                let idle_start = if handlers.is_empty() { last_activity } else { Instant::now() };
+                if idle_start.elapsed() >= IDLE_TIMEOUT {
+                    let message = format!("the connection was idle for {IDLE_TIMEOUT:?}");
+                    return Poll::Ready(Err(ApiError::unavailable(message)));
+                }
+                idle_timer.as_mut().reset(idle_start + IDLE_TIMEOUT);
+                continue;
+            }
+            if output.get_queued_bytes() >= MAX_QUEUED_OUTPUT_BYTES {
+                return Poll::Pending;
+            }
+            let Some(frame) = std::task::ready!(input.poll_frame(context, &mut stream))? else {
+                return Poll::Ready(Ok(()));
+            };
+            last_activity = Instant::now();
+            let request_id = frame.request_id;
+            let request = Request::decode(&frame).and_then(|request| {
+                principal.authorize(request.get_required_permission(), environment)?;
+                Ok(request)
+            });
+            match request {
+                Ok(Request::Ping) => output.push_response(request_id, &Response::Pong),
+                Ok(_) if handlers.len() >= limits.max_requests_in_flight => {
+                    let message =
+                        format!("max_requests_in_flight is {}", limits.max_requests_in_flight);
+                    output.push_error(request_id, &ApiError::throttled(message));
+                }
+                Ok(request) => {
+                    handlers.push(handle_request(request).map(move |result| (request_id, result)));
+                }
+                Err(error) => output.push_error(request_id, &error),
+            }
+        }
+    })
+    .await;
+
+    if let Err(error) = &result {
+        output.push_error(RequestId::CONNECTION, error);
+        // The reason is a courtesy: a client that does not read cannot delay the close.
+        let _ = output.flush(&mut stream).now_or_never();
+    }
+    result
+}

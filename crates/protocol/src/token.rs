@@ -1,0 +1,176 @@
+//! Admin tokens and signed database tokens.
+//!
+//! A cluster has one secret: its list of admin tokens. Each admin token is also the source of a
+//! key that signs database tokens, so one rotation replaces both. The first entry is the one that
+//! a node presents and signs with; all entries are accepted.
+
+use std::{convert::Infallible, fmt, path::Path, str::FromStr, sync::Arc};
+
+use blake3::Hash;
+use pagestore_platform::Environment;
+use pagestore_types::{ApiError, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, DatabaseGrant, Permission, Principal};
+
+const DATABASE_TOKEN_PREFIX: &str = "psdb1";
+const SIGNING_KEY_CONTEXT: &str = "pagestore database token signing key, version 1";
+const MIN_ADMIN_TOKEN_BYTES: usize = 16;
+const MAX_ADMIN_TOKEN_BYTES: usize = 512;
+
+/// A token. `Debug` redacts it and there is no `Display`, so it cannot reach a log by accident.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Secret(Arc<str>);
+
+impl Secret {
+    pub fn new(text: &str) -> Self {
+        Self(text.into())
+    }
+
+    /// Generates a 256-bit admin token.
+    pub fn generate(environment: &Environment) -> Self {
+        let (high, low) = (environment.generate_u128(), environment.generate_u128());
+        Self::new(&format!("{high:032x}{low:032x}"))
+    }
+
+    pub fn expose(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Secret(<redacted>)")
+    }
+}
+
+impl FromStr for Secret {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        Ok(Self::new(text))
+    }
+}
+
+impl From<&str> for Secret {
+    fn from(text: &str) -> Self {
+        Self::new(text)
+    }
+}
+
+impl From<String> for Secret {
+    fn from(text: String) -> Self {
+        Self(text.into())
+    }
+}
+
+struct Key {
+    admin_token: Secret,
+    /// `Hash` compares in constant time.
+    admin_token_hash: Hash,
+    signing_key: [u8; blake3::KEY_LEN],
+}
+
+impl Key {
+    fn new(admin_token: &str) -> Result<Self, ApiError> {
+        let bytes = admin_token.as_bytes();
+        if !(MIN_ADMIN_TOKEN_BYTES..=MAX_ADMIN_TOKEN_BYTES).contains(&bytes.len())
+            || !bytes.iter().all(u8::is_ascii_graphic)
+        {
+            return Err(ApiError::invalid_argument(format!(
+                "an admin token must be {MIN_ADMIN_TOKEN_BYTES} to {MAX_ADMIN_TOKEN_BYTES} \
+                 printable ASCII characters without spaces; one has {} bytes",
+                bytes.len()
+            )));
+        }
+        Ok(Self {
+            admin_token: admin_token.into(),
+            admin_token_hash: blake3::hash(bytes),
+            signing_key: blake3::derive_key(SIGNING_KEY_CONTEXT, bytes),
+        })
+    }
+
+    fn sign(&self, claims: &str) -> Hash {
+        blake3::keyed_hash(&self.signing_key, claims.as_bytes())
+    }
+}
+
+/// Verifies and issues tokens. Clones share their keys.
+#[derive(Clone)]
+pub struct Authenticator {
+    /// Never empty.
+    keys: Arc<[Key]>,
+}
+
+impl Authenticator {
+    /// Parses admin tokens, one per line. Blank lines and lines that start with `#` are ignored.
+    pub fn parse(text: &str) -> Result<Self, ApiError> {
+        let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+        let tokens = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
+        let keys: Arc<[Key]> = tokens.map(Key::new).collect::<Result<_, _>>()?;
+        if keys.is_empty() {
+            return Err(ApiError::invalid_argument("at least one admin token is required"));
+        }
+        Ok(Self { keys })
+    }
+
+    /// Reads a file in the format of [`Self::parse`].
+    pub fn load(path: &Path) -> Result<Self, ApiError> {
+        let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
+        text.and_then(|text| Self::parse(&text).map_err(|error| error.message)).map_err(|cause| {
+            ApiError::invalid_argument(format!("admin token file {}: {cause}", path.display()))
+        })
+    }
+
+    /// Returns the token that this node presents to other nodes.
+    pub fn get_admin_token(&self) -> &Secret {
+        &self.keys[0].admin_token
+    }
+
+    pub fn issue_token(&self, grant: DatabaseGrant) -> Secret {
+        let DatabaseGrant { database_id, access, expires_at } = grant;
+        let claims = format!("{DATABASE_TOKEN_PREFIX}.{database_id}.{access}.{expires_at}");
+        format!("{claims}.{}", self.keys[0].sign(&claims)).into()
+    }
+
+    /// Verifies a token in time that does not depend on how much of it is right.
+    pub fn authenticate(
+        &self,
+        token: &str,
+        environment: &Environment,
+    ) -> Result<Principal, ApiError> {
+        let token_hash = blake3::hash(token.as_bytes());
+        if self.keys.iter().any(|key| key.admin_token_hash == token_hash) {
+            return Ok(Principal::Admin);
+        }
+        let grant = self.verify_database_token(token).ok_or_else(|| {
+            let problem = if token.is_empty() { "missing" } else { "not valid for this cluster" };
+            ApiError::unauthenticated(format!("the token is {problem}"))
+        })?;
+        let principal = Principal::Database(grant);
+        principal.authorize(Permission::Authenticated, environment)?;
+        Ok(principal)
+    }
+
+    fn verify_database_token(&self, token: &str) -> Option<DatabaseGrant> {
+        let (claims, signature) = token.rsplit_once('.')?;
+        let signature = Hash::from_hex(signature).ok()?;
+        self.keys.iter().find(|key| key.sign(claims) == signature)?;
+        let fields: Vec<&str> = claims.split('.').collect();
+        let [DATABASE_TOKEN_PREFIX, database_id, access, expires_at] = fields[..] else {
+            return None;
+        };
+        Some(DatabaseGrant {
+            database_id: database_id.parse().ok()?,
+            access: [Access::Read, Access::Write].into_iter().find(|a| a.to_string() == access)?,
+            expires_at: Timestamp(expires_at.parse().ok()?),
+        })
+    }
+}
+
+impl fmt::Debug for Authenticator {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Authenticator").field("key_count", &self.keys.len()).finish()
+    }
+}
