@@ -1,0 +1,197 @@
+//! Accepts connections, distributes them over runtimes and authenticates them.
+//!
+//! Invariants:
+//! - At most `max_connections` connections are served, and at most [`MAX_REFUSAL_COUNT`] more are
+//!   being told why they are refused. Any further connection is closed at once.
+//! - Every step before authentication has a timeout, so a silent client cannot keep its slot.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use axum::Router;
+use pagestore_platform::{AcceptedConnection, Environment, Listener, Stream};
+use pagestore_protocol::{
+    Authenticator, ConnectionLimits, DetectedProtocol, FrameWriter, HANDSHAKE_TIMEOUT, Principal,
+    RequestId, accept_handshake, detect_protocol,
+};
+use pagestore_types::ApiError;
+use tokio::{
+    io::{AsyncWriteExt, copy, sink},
+    runtime::Handle,
+    sync::Semaphore,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use crate::http::{create_refusal_router, serve_http};
+
+const MAX_REFUSAL_COUNT: usize = 128;
+/// How long a peer has to read the error that precedes a close.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The delay after a failed accept. The usual cause is the descriptor limit.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// A binary-protocol connection after its handshake.
+pub struct AuthenticatedConnection {
+    pub stream: Box<dyn Stream>,
+    pub principal: Principal,
+    /// The index in [`Acceptor::runtimes`] of the runtime that polls this connection.
+    pub runtime_index: usize,
+}
+
+/// The settings of one listening port, which serves both the binary protocol and HTTP.
+pub struct Acceptor {
+    pub environment: Environment,
+    pub authenticator: Authenticator,
+    pub limits: ConnectionLimits,
+    pub max_connections: usize,
+    /// A connection stays on the runtime that had the fewest connections. Must not be empty.
+    pub runtimes: Vec<Handle>,
+    pub router: Router,
+}
+
+impl Acceptor {
+    /// Calls `serve_connection` for each authenticated connection. It never returns; dropping the
+    /// future closes the listener and all connections.
+    pub async fn run<S, F>(self, mut listener: Box<dyn Listener>, serve_connection: S)
+    where
+        S: FnOnce(AuthenticatedConnection) -> F + Clone + Send + 'static,
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let acceptor = Arc::new(self);
+        let counts: Arc<[AtomicUsize]> = acceptor.runtimes.iter().map(|_| 0.into()).collect();
+        let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSAL_COUNT));
+        let mut tasks = JoinSet::new();
+        loop {
+            let result = tokio::select! {
+                biased;
+                Some(_) = tasks.join_next() => continue,
+                result = listener.accept() => result,
+            };
+            let connection = match result {
+                Ok(connection) => connection,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            let max_connections = acceptor.max_connections;
+            if let Some(slot) = ConnectionSlot::acquire(&counts, max_connections) {
+                let runtime = &acceptor.runtimes[slot.runtime_index];
+                let task = acceptor.clone().serve(connection, slot, serve_connection.clone());
+                tasks.spawn_on(task, runtime);
+            } else if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
+                tasks.spawn(async move {
+                    let _ = timeout(CLOSE_TIMEOUT, refuse(connection, max_connections)).await;
+                    drop(permit);
+                });
+            }
+        }
+    }
+
+    async fn serve<F: Future<Output = ()>>(
+        self: Arc<Self>,
+        connection: Box<dyn AcceptedConnection>,
+        slot: ConnectionSlot,
+        serve_connection: impl FnOnce(AuthenticatedConnection) -> F,
+    ) {
+        // The boxes keep the state of these steps out of the task of an established connection.
+        match Box::pin(open_stream(connection)).await {
+            Ok(DetectedProtocol::Http(stream)) => {
+                Box::pin(serve_http(stream, self.router.clone())).await;
+            }
+            Ok(DetectedProtocol::Binary(mut stream)) => {
+                let Self { authenticator, environment, limits, .. } = &*self;
+                let handshake = accept_handshake(&mut *stream, authenticator, environment, *limits);
+                match Box::pin(handshake).await {
+                    Ok(principal) => {
+                        let runtime_index = slot.runtime_index;
+                        let connection =
+                            AuthenticatedConnection { stream, principal, runtime_index };
+                        serve_connection(connection).await;
+                    }
+                    Err(error) => {
+                        tracing::debug!(%error, "handshake failed");
+                        let _ = timeout(CLOSE_TIMEOUT, Box::pin(discard_input(stream))).await;
+                    }
+                }
+            }
+            Err(error) => tracing::debug!(%error, "cannot open a connection"),
+        }
+    }
+}
+
+/// Counts one connection against its runtime until it is dropped.
+struct ConnectionSlot {
+    counts: Arc<[AtomicUsize]>,
+    runtime_index: usize,
+}
+
+impl ConnectionSlot {
+    /// Only the accept loop increments the counts, so the check cannot race with an increment.
+    fn acquire(counts: &Arc<[AtomicUsize]>, max_connections: usize) -> Option<Self> {
+        if counts.iter().map(|count| count.load(Relaxed)).sum::<usize>() >= max_connections {
+            return None;
+        }
+        let runtime_index = (0..counts.len()).min_by_key(|&index| counts[index].load(Relaxed))?;
+        counts[runtime_index].fetch_add(1, Relaxed);
+        Some(Self { counts: counts.clone(), runtime_index })
+    }
+}
+
+impl Drop for ConnectionSlot {
+    fn drop(&mut self) {
+        self.counts[self.runtime_index].fetch_sub(1, Relaxed);
+    }
+}
+
+async fn open_stream(
+    connection: Box<dyn AcceptedConnection>,
+) -> Result<DetectedProtocol, ApiError> {
+    let result = timeout(HANDSHAKE_TIMEOUT, connection.into_stream()).await;
+    let stream = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
+    detect_protocol(stream.map_err(|error| ApiError::unavailable(error.to_string()))?).await
+}
+
+async fn refuse(connection: Box<dyn AcceptedConnection>, max_connections: usize) {
+    let error =
+        ApiError::throttled(format!("the node has reached max_connections {max_connections}"));
+    match open_stream(connection).await {
+        Ok(DetectedProtocol::Http(stream)) => {
+            serve_http(stream, create_refusal_router(error)).await
+        }
+        Ok(DetectedProtocol::Binary(stream)) => {
+            close_with_error(stream, FrameWriter::new(), &error).await;
+        }
+        Err(_) => {}
+    }
+}
+
+/// Sends the frames in `output` and then `error` as the reason for the close, within 1 s.
+pub async fn close_with_error(
+    mut stream: Box<dyn Stream>,
+    mut output: FrameWriter,
+    error: &ApiError,
+) {
+    output.push_error(RequestId::CONNECTION, error);
+    let close = async {
+        if output.flush(&mut stream).await.is_ok() {
+            discard_input(stream).await;
+        }
+    };
+    let _ = timeout(CLOSE_TIMEOUT, close).await;
+}
+
+/// Waits for the peer to close. Closing a socket with unread input sends a reset, which can
+/// discard an error frame that the peer has not read yet.
+async fn discard_input(mut stream: Box<dyn Stream>) {
+    if stream.shutdown().await.is_ok() {
+        let _ = copy(&mut stream, &mut sink()).await;
+    }
+}

@@ -1,0 +1,12 @@
+//! What page servers and controllers share: the listener, security options, monitoring endpoints
+//! and process signals.
+
+mod acceptor;
+mod http;
+mod process;
+mod security;
+
+pub use acceptor::{Acceptor, AuthenticatedConnection, close_with_error};
+pub use http::create_monitoring_router;
+pub use process::{ProcessSignals, raise_descriptor_limit};
+pub use security::SecurityConfig;
