@@ -1,0 +1,308 @@
+//! The blocks of a layer file and their decoders. `docs/storage-format.md` has the byte layouts.
+//!
+//! Checksums form a tree: the manifest has the summary's, the summary has those of the index and
+//! commit blocks, and an index entry has its chunk's. A decoded block is fully validated, so using
+//! it cannot fail.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagestore_manifest::{Extent, LayerDescriptor, ObjectName};
+use pagestore_types::{
+    CommitInfo, DatabaseId, Lsn, Operation, PageSize, Timestamp, compute_checksum,
+    envelope::{FormatError, StoredFormat},
+    varint::read_varint,
+};
+use serde::{Deserialize, Serialize};
+use zerocopy::{
+    FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
+    little_endian::{U32, U64},
+};
+
+/// No chunk is larger than this before compression.
+pub(crate) const MAX_CHUNK_BYTES: usize = 1 << 20;
+const HAS_IMAGE_FLAG: u32 = 1 << 31;
+const COMPRESSED_FLAG: u32 = 1 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BlockKind {
+    Summary,
+    Index,
+    Commits,
+    Chunk { has_image: bool, is_compressed: bool },
+}
+
+/// Everything needed to fetch and decode one block of a known layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockAddress {
+    pub kind: BlockKind,
+    pub extent: Extent,
+}
+
+impl BlockAddress {
+    pub fn for_summary(descriptor: &LayerDescriptor) -> Self {
+        Self { kind: BlockKind::Summary, extent: descriptor.summary }
+    }
+}
+
+/// A decoded block. Clones share the content.
+#[derive(Clone, Debug)]
+pub enum Block {
+    Summary(Arc<Summary>),
+    Index(Arc<[IndexEntry]>),
+    Commits(Arc<[CommitEntry]>),
+    Chunk(Chunk),
+}
+
+impl Block {
+    /// Verifies and decodes `stored`. The result does not refer to `stored`, so a cached block
+    /// does not keep a larger buffer alive.
+    pub fn decode(
+        address: BlockAddress,
+        stored: &[u8],
+        page_size: PageSize,
+    ) -> Result<Self, FormatError> {
+        if stored.len() != address.extent.length as usize {
+            return Err(FormatError::Truncated);
+        }
+        if compute_checksum(stored) != address.extent.checksum {
+            return Err(FormatError::ChecksumMismatch);
+        }
+        Ok(match address.kind {
+            BlockKind::Summary => Self::Summary(Arc::new(Summary::decode(stored)?)),
+            BlockKind::Index => Self::Index(decode_array(stored)?),
+            BlockKind::Commits => Self::Commits(decode_array(stored)?),
+            BlockKind::Chunk { has_image, is_compressed } => {
+                let image_length = if has_image { page_size.as_usize() } else { 0 };
+                let chunk = if is_compressed {
+                    Chunk::decode(&decompress(stored)?, image_length, page_size)
+                } else {
+                    Chunk::decode(stored, image_length, page_size)
+                };
+                Self::Chunk(chunk?)
+            }
+        })
+    }
+
+    /// Returns the heap memory that the block occupies.
+    pub fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Summary(summary) => {
+                size_of::<Summary>()
+                    + size_of_val(&*summary.index_blocks)
+                    + size_of_val(&*summary.commit_blocks)
+                    + size_of_val(&*summary.shrinks)
+            }
+            Self::Index(entries) => size_of_val(&**entries),
+            Self::Commits(entries) => size_of_val(&**entries),
+            Self::Chunk(chunk) => chunk.image.len() + chunk.records.len(),
+        }
+    }
+}
+
+fn create_malformed_error(message: impl ToString) -> FormatError {
+    FormatError::Malformed(message.to_string())
+}
+
+fn decode_array<T: FromBytes + Immutable + Clone>(stored: &[u8]) -> Result<Arc<[T]>, FormatError> {
+    match <[T]>::ref_from_bytes(stored) {
+        Ok(entries) if !entries.is_empty() => Ok(entries.into()),
+        _ => Err(create_malformed_error("the block is not a nonempty array of whole entries")),
+    }
+}
+
+fn decompress(stored: &[u8]) -> Result<Vec<u8>, FormatError> {
+    let (length, compressed) = stored.split_first_chunk().ok_or(FormatError::Truncated)?;
+    let length = u32::from_le_bytes(*length) as usize;
+    if length > MAX_CHUNK_BYTES {
+        return Err(create_malformed_error(format!("chunk length {length} exceeds the limit")));
+    }
+    let mut content = vec![0; length];
+    match lz4_flex::block::decompress_into(compressed, &mut content) {
+        Ok(written_length) if written_length == length => Ok(content),
+        Ok(_) => Err(FormatError::Truncated),
+        Err(error) => Err(create_malformed_error(error)),
+    }
+}
+
+/// The root block of a layer file.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub database_id: DatabaseId,
+    pub name: ObjectName,
+    pub page_size: PageSize,
+    pub index_blocks: Vec<IndexBlockReference>,
+    pub commit_blocks: Vec<CommitBlockReference>,
+    /// The commits of the commit table that lowered the page count, in LSN order.
+    pub shrinks: Vec<Shrink>,
+}
+
+impl StoredFormat for Summary {
+    const MAGIC: [u8; 4] = *b"PSLS";
+    const FORMAT_VERSION: u32 = 1;
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IndexBlockReference {
+    pub first_page: u64,
+    pub first_lsn: Lsn,
+    pub extent: Extent,
+}
+
+impl IndexBlockReference {
+    pub fn get_address(&self) -> BlockAddress {
+        BlockAddress { kind: BlockKind::Index, extent: self.extent }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CommitBlockReference {
+    pub first_lsn: Lsn,
+    pub first_time: Timestamp,
+    pub extent: Extent,
+}
+
+impl CommitBlockReference {
+    pub fn get_address(&self) -> BlockAddress {
+        BlockAddress { kind: BlockKind::Commits, extent: self.extent }
+    }
+}
+
+/// A commit that dropped every page at or above `page_count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shrink {
+    pub lsn: Lsn,
+    pub page_count: u64,
+}
+
+/// Locates one chunk. Entries are sorted by page, and for one page they are in log order.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct IndexEntry {
+    page: U64,
+    first_lsn: U64,
+    offset: U64,
+    length_and_flags: U32,
+    checksum: U32,
+}
+
+impl IndexEntry {
+    pub(crate) fn new(
+        page: u64,
+        first_lsn: Lsn,
+        extent: Extent,
+        has_image: bool,
+        is_compressed: bool,
+    ) -> Self {
+        let flags =
+            (u32::from(has_image) * HAS_IMAGE_FLAG) | (u32::from(is_compressed) * COMPRESSED_FLAG);
+        Self {
+            page: page.into(),
+            first_lsn: first_lsn.0.into(),
+            offset: extent.offset.into(),
+            length_and_flags: (extent.length | flags).into(),
+            checksum: extent.checksum.into(),
+        }
+    }
+
+    #[inline]
+    pub fn get_page(&self) -> u64 {
+        self.page.get()
+    }
+
+    #[inline]
+    pub fn get_first_lsn(&self) -> Lsn {
+        Lsn(self.first_lsn.get())
+    }
+
+    #[inline]
+    pub fn has_image(&self) -> bool {
+        self.length_and_flags.get() & HAS_IMAGE_FLAG != 0
+    }
+
+    #[inline]
+    pub fn get_address(&self) -> BlockAddress {
+        let length_and_flags = self.length_and_flags.get();
+        let is_compressed = length_and_flags & COMPRESSED_FLAG != 0;
+        BlockAddress {
+            kind: BlockKind::Chunk { has_image: self.has_image(), is_compressed },
+            extent: Extent {
+                offset: self.offset.get(),
+                length: length_and_flags & !(HAS_IMAGE_FLAG | COMPRESSED_FLAG),
+                checksum: self.checksum.get(),
+            },
+        }
+    }
+}
+
+/// One row of a commit table.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct CommitEntry {
+    lsn: U64,
+    time: U64,
+    page_count: U64,
+}
+
+impl From<CommitInfo> for CommitEntry {
+    fn from(CommitInfo { lsn, time, page_count }: CommitInfo) -> Self {
+        Self { lsn: lsn.0.into(), time: time.0.into(), page_count: page_count.into() }
+    }
+}
+
+impl From<CommitEntry> for CommitInfo {
+    fn from(CommitEntry { lsn, time, page_count }: CommitEntry) -> Self {
+        Self { lsn: Lsn(lsn.get()), time: Timestamp(time.get()), page_count: page_count.get() }
+    }
+}
+
+/// Consecutive changes to one page: an optional image, then records. It is the unit of disk reads.
+#[derive(Clone, Debug, Default)]
+pub struct Chunk {
+    /// Empty if the chunk has no image. It has an allocation of its own, which is exactly one
+    /// allocator size class and is sent to sockets without a copy.
+    image: Bytes,
+    records: Bytes,
+}
+
+impl Chunk {
+    pub fn from_image(image: Bytes) -> Self {
+        Self { image, records: Bytes::new() }
+    }
+
+    pub(crate) fn decode(
+        content: &[u8],
+        image_length: usize,
+        page_size: PageSize,
+    ) -> Result<Self, FormatError> {
+        let (image, records) =
+            content.split_at_checked(image_length).ok_or(FormatError::Truncated)?;
+        let mut input = records;
+        while !input.is_empty() {
+            read_varint(&mut input).ok_or(FormatError::Truncated)?;
+            Operation::decode(&mut input)
+                .and_then(|operation| operation.validate(page_size))
+                .map_err(create_malformed_error)?;
+        }
+        Ok(Self { image: Bytes::copy_from_slice(image), records: Bytes::copy_from_slice(records) })
+    }
+
+    pub fn get_image(&self) -> Option<&Bytes> {
+        (!self.image.is_empty()).then_some(&self.image)
+    }
+
+    pub fn into_image(self) -> Option<Bytes> {
+        (!self.image.is_empty()).then_some(self.image)
+    }
+
+    /// Returns the records that follow the image. `first_lsn` comes from the index entry.
+    #[inline]
+    pub fn iter_records(&self, first_lsn: Lsn) -> impl Iterator<Item = (Lsn, Operation<'_>)> {
+        let mut input = &self.records[..];
+        let mut lsn = first_lsn;
+        std::iter::from_fn(move || {
+            lsn = Lsn(lsn.0.saturating_add(read_varint(&mut input)?));
+            Some((lsn, Operation::decode(&mut input).ok()?))
+        })
+    }
+}

@@ -1,0 +1,244 @@
+//! Decides how deltas are partitioned, which ones are merged, and when images are made.
+//!
+//! Bytes are rewritten only where that shortens reads. A flush writes straight into the partitions
+//! when it can. Small deltas are merged in size tiers. Large deltas are never rewritten: an image
+//! on top of them ends the search of a read instead. See `journal/layer-map-and-compaction.md`.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use pagestore_manifest::LayerKind;
+use pagestore_types::Lsn;
+
+use crate::{
+    LayerHandle, LayerMap,
+    partition::{estimate_page_count, find_last_stored_page, sum_bytes},
+};
+
+#[derive(Clone, Copy, Debug)]
+pub struct CompactionPolicy {
+    /// The size of a full memory layer, of a delta file, and of the image of a partition.
+    pub target_layer_bytes: u64,
+    /// This many small runs of similar size are merged.
+    pub merge_run_count: usize,
+    /// This many runs above an image get a new image, if they are twice as large as it will be.
+    /// Three times as many get one regardless.
+    pub image_run_count: usize,
+}
+
+pub enum CompactionJob<L> {
+    /// Replace `inputs`, which are in LSN order, by one run of partitioned deltas.
+    Merge { inputs: Vec<Arc<L>> },
+    /// Add an image of one partition.
+    Image { pages: RangeInclusive<u64>, lsn: Lsn },
+}
+
+/// Groups deltas that are sorted by LSN, in either direction, into runs.
+fn split_runs<'a, 'b, L: LayerHandle>(
+    deltas: &'a [&'b Arc<L>],
+) -> impl Iterator<Item = &'a [&'b Arc<L>]> {
+    deltas.chunk_by(|a, b| a.get_descriptor().start_lsn == b.get_descriptor().start_lsn)
+}
+
+impl CompactionPolicy {
+    /// Returns the most useful job, or `None` if reads are cheap enough. With `is_forced`, jobs are
+    /// returned until every partition has an image at the flushed LSN.
+    pub fn plan_job<L: LayerHandle>(
+        &self,
+        map: &LayerMap<L>,
+        is_forced: bool,
+    ) -> Option<CompactionJob<L>> {
+        if let Some(job) = self.plan_recent_merge(map, is_forced) {
+            return Some(job);
+        }
+        // An image may not be above a recent delta, or it would hide later merges from this plan.
+        let image_lsn = (map.recent_deltas.first())
+            .map_or(map.flushed.lsn, |layer| layer.get_descriptor().start_lsn);
+        let jobs = map.iter_partitions(0..=u64::MAX).filter_map(|(pages, partition)| {
+            let (image, deltas) = partition.list_visible_layers(Lsn::MAX);
+            let run_count = split_runs(&deltas).count();
+            let job = self.plan_partition_merge(map, &pages, &deltas, is_forced).or_else(|| {
+                let layers = deltas.iter().copied().chain(image);
+                let image_bytes = estimate_page_count(layers, &pages) * u64::from(map.page_size);
+                let is_due = run_count >= 3 * self.image_run_count
+                    || (run_count >= self.image_run_count
+                        && sum_bytes(deltas.iter().copied()) >= 2 * image_bytes)
+                    || (is_forced && run_count > 0);
+                let is_new = image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn);
+                (is_due && is_new && image_lsn >= map.oldest_lsn)
+                    .then_some(CompactionJob::Image { pages, lsn: image_lsn })
+            })?;
+            Some((run_count, job))
+        });
+        jobs.max_by_key(|(run_count, _)| *run_count).map(|(_, job)| job)
+    }
+
+    /// Plans the merge of the oldest recent deltas into the partitions.
+    fn plan_recent_merge<L: LayerHandle>(
+        &self,
+        map: &LayerMap<L>,
+        is_forced: bool,
+    ) -> Option<CompactionJob<L>> {
+        let deltas: Vec<_> = map.recent_deltas.iter().collect();
+        let has_expired = deltas.first()?.get_descriptor().start_lsn < map.oldest_lsn;
+        if !is_forced && !has_expired && split_runs(&deltas).count() < self.merge_run_count {
+            return None;
+        }
+        let mut inputs = Vec::new();
+        for run in split_runs(&deltas) {
+            if sum_bytes(&inputs) < 8 * self.target_layer_bytes {
+                inputs.extend(run.iter().copied().cloned());
+            }
+        }
+        Some(CompactionJob::Merge { inputs })
+    }
+
+    /// Plans the merge of the newest runs of a partition. `deltas` are newest first.
+    fn plan_partition_merge<L: LayerHandle>(
+        &self,
+        map: &LayerMap<L>,
+        pages: &RangeInclusive<u64>,
+        deltas: &[&Arc<L>],
+        is_forced: bool,
+    ) -> Option<CompactionJob<L>> {
+        let (mut inputs, mut run_count, mut total_bytes) = (Vec::new(), 0, 0);
+        for run in split_runs(deltas) {
+            let run_bytes = sum_bytes(run.iter().copied());
+            // A delta that other partitions share cannot be replaced by this one alone. One that
+            // is expiring would never be dropped if it kept absorbing newer records.
+            let is_replaceable = run.iter().map(|layer| layer.get_descriptor()).all(|layer| {
+                pages.contains(&layer.first_page)
+                    && pages.contains(&layer.last_page)
+                    && layer.start_lsn >= map.oldest_lsn
+            });
+            let is_in_tier = run_count == 0
+                || run_bytes <= (total_bytes + total_bytes / 2).max(self.target_layer_bytes / 512);
+            let is_small = run_bytes <= self.target_layer_bytes / 8;
+            if !is_replaceable
+                || !(is_forced || (is_small && is_in_tier))
+                || total_bytes + run_bytes > self.target_layer_bytes
+            {
+                break;
+            }
+            inputs.extend(run.iter().copied().cloned());
+            run_count += 1;
+            total_bytes += run_bytes;
+        }
+        inputs.reverse();
+        let min_run_count = if is_forced { 2 } else { self.merge_run_count };
+        (run_count >= min_run_count).then_some(CompactionJob::Merge { inputs })
+    }
+
+    /// Returns whether compaction is so far behind that the sender must wait.
+    pub fn is_in_debt(&self, read_depth: usize) -> bool {
+        read_depth >= 6 * self.image_run_count
+    }
+}
+
+impl<L: LayerHandle> LayerMap<L> {
+    /// Returns the most runs that a read of the latest version may have to search.
+    pub fn get_read_depth(&self) -> usize {
+        let count_runs = |deltas: Vec<_>| split_runs(&deltas).count();
+        let partitions = self.partitions.values();
+        let depths =
+            partitions.map(|partition| count_runs(partition.list_visible_layers(Lsn::MAX).1));
+        depths.max().unwrap_or(0) + count_runs(self.recent_deltas.iter().collect())
+    }
+}
+
+/// Assigns the ascending pages of one run to files.
+pub struct PartitionPlanner<'a, L> {
+    map: &'a LayerMap<L>,
+    target_layer_bytes: u64,
+    /// The kind of the current file.
+    kind: LayerKind,
+    /// The current file cannot hold pages above this one.
+    last_page: u64,
+    /// The pages from this one on have never been stored in the current partition.
+    first_new_page: u64,
+}
+
+impl<'a, L: LayerHandle> PartitionPlanner<'a, L> {
+    /// Plans partitioned deltas, starting with the file of page 0.
+    pub fn new(map: &'a LayerMap<L>, policy: &CompactionPolicy) -> Self {
+        let mut planner = Self {
+            map,
+            target_layer_bytes: policy.target_layer_bytes,
+            kind: LayerKind::UnpartitionedDelta,
+            last_page: u64::MAX,
+            first_new_page: u64::MAX,
+        };
+        planner.start_file(0, false);
+        planner
+    }
+
+    /// Plans the flush of `byte_count` bytes to the sorted `pages`. The files are partitioned
+    /// unless that would make many small ones, or put them below recent deltas.
+    pub fn for_flush(
+        map: &'a LayerMap<L>,
+        policy: &CompactionPolicy,
+        pages: &[u64],
+        byte_count: u64,
+    ) -> Self {
+        let (mut partition_count, mut remaining_pages) = (0, pages);
+        while let Some(&page) = remaining_pages.first() {
+            let last_page = *map.get_partition_pages(page).end();
+            remaining_pages =
+                &remaining_pages[remaining_pages.partition_point(|&p| p <= last_page)..];
+            partition_count += 1;
+        }
+        let planner = Self::new(map, policy);
+        let has_large_files = byte_count >= partition_count * (policy.target_layer_bytes / 32);
+        if map.recent_deltas.is_empty() && (partition_count <= 2 || has_large_files) {
+            return planner;
+        }
+        Self { kind: LayerKind::UnpartitionedDelta, last_page: u64::MAX, ..planner }
+    }
+
+    pub fn get_kind(&self) -> LayerKind {
+        self.kind
+    }
+
+    /// If `page` must start a new file after one of `file_bytes`, returns the kind of the file
+    /// that ends.
+    #[inline]
+    pub fn advance(&mut self, page: u64, file_bytes: u64) -> Option<LayerKind> {
+        let is_full = file_bytes >= self.target_layer_bytes + self.target_layer_bytes / 4;
+        if page <= self.last_page && !is_full {
+            return None;
+        }
+        let ended_kind = self.kind;
+        if ended_kind != LayerKind::UnpartitionedDelta {
+            self.start_file(page, is_full && page <= self.last_page);
+        }
+        Some(ended_kind)
+    }
+
+    /// Appended pages start a new partition once the current one is full, so a growing database
+    /// is partitioned without rewriting anything.
+    fn start_file(&mut self, page: u64, follows_full_file: bool) {
+        if follows_full_file {
+            if page >= self.first_new_page {
+                self.kind = LayerKind::Delta { partition_start: page };
+            }
+            return;
+        }
+        let pages = self.map.get_partition_pages(page);
+        let (image, mut layers) = self.map.get_partition(page).list_visible_layers(Lsn::MAX);
+        layers.extend(image);
+        let image_bytes =
+            estimate_page_count(layers.iter().copied(), &pages) * u64::from(self.map.page_size);
+        let is_partition_full =
+            image_bytes >= self.target_layer_bytes - self.target_layer_bytes / 4;
+        let last_stored_page = find_last_stored_page(layers, &pages);
+        self.first_new_page = last_stored_page.map_or(0, |page| page.saturating_add(1));
+        let (partition_start, last_page) = match last_stored_page.filter(|_| is_partition_full) {
+            Some(last_stored_page) if page <= last_stored_page => {
+                (*pages.start(), last_stored_page)
+            }
+            Some(last_stored_page) => (last_stored_page + 1, *pages.end()),
+            None => pages.into_inner(),
+        };
+        self.kind = LayerKind::Delta { partition_start };
+        self.last_page = last_page;
+    }
+}

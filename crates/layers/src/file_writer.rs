@@ -1,0 +1,247 @@
+//! Builds a delta or image file in memory.
+
+use bytes::Bytes;
+use pagestore_manifest::{CommitRange, Extent, LayerDescriptor, LayerKind, ObjectName};
+use pagestore_types::{
+    CommitInfo, DatabaseId, Lsn, Operation, PageSize, compute_checksum, envelope::StoredFormat,
+    varint::write_varint,
+};
+use zerocopy::IntoBytes;
+
+use crate::{
+    Chunk, IndexEntry, Shrink, Summary,
+    block::{CommitBlockReference, CommitEntry, IndexBlockReference, MAX_CHUNK_BYTES},
+};
+
+/// Ends every layer file, after the summary and its length.
+pub(crate) const TRAILER_MAGIC: [u8; 4] = *b"PSLF";
+const ENTRIES_PER_BLOCK: usize = 128;
+const MIN_COMPRESSED_CHUNK_BYTES: usize = 512;
+
+/// The commits of one LSN range, preceded by the commit at which the range starts.
+#[derive(Clone, Debug, Default)]
+pub struct CommitTable {
+    pub commits: Vec<CommitInfo>,
+    pub max_durability_delay_us: u64,
+}
+
+impl CommitTable {
+    /// Appends a table that starts where this one ends.
+    pub fn extend(&mut self, commits: &[CommitInfo], max_durability_delay_us: u64) {
+        if let Some(last_commit) = self.commits.pop() {
+            assert_eq!(Some(&last_commit), commits.first(), "commit tables must be adjacent");
+        }
+        self.commits.extend_from_slice(commits);
+        self.max_durability_delay_us = self.max_durability_delay_us.max(max_durability_delay_us);
+    }
+
+    fn list_shrinks(&self) -> Vec<Shrink> {
+        let shrinks = self.commits.array_windows().filter(|[a, b]| b.page_count < a.page_count);
+        shrinks.map(|[_, b]| Shrink { lsn: b.lsn, page_count: b.page_count }).collect()
+    }
+
+    fn summarize(&self, shrinks: &[Shrink]) -> Option<CommitRange> {
+        Some(CommitRange {
+            start_time: self.commits.first()?.time,
+            end_time: self.commits.last()?.time,
+            max_durability_delay_us: self.max_durability_delay_us,
+            min_page_count: self.commits.iter().map(|commit| commit.page_count).min()?,
+            min_shrunk_page_count: shrinks.iter().map(|shrink| shrink.page_count).min(),
+        })
+    }
+}
+
+struct OpenChunk {
+    page: u64,
+    first_lsn: Lsn,
+    last_lsn: Lsn,
+    offset: usize,
+    image_length: usize,
+}
+
+/// Accepts operations sorted by page, and in log order within a page.
+pub struct LayerFileWriter {
+    page_size: PageSize,
+    /// `None` disables compression.
+    compression_buffer: Option<Vec<u8>>,
+    content: Vec<u8>,
+    index: Vec<IndexEntry>,
+    open_chunk: Option<OpenChunk>,
+}
+
+impl LayerFileWriter {
+    pub fn new(page_size: PageSize, is_compressed: bool, capacity: usize) -> Self {
+        Self {
+            page_size,
+            compression_buffer: is_compressed.then(Vec::new),
+            content: Vec::with_capacity(capacity),
+            index: Vec::new(),
+            open_chunk: None,
+        }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.content.len() + size_of_val(&*self.index)
+    }
+
+    #[inline]
+    pub fn push(&mut self, page: u64, lsn: Lsn, operation: Operation<'_>) {
+        let image = operation.as_image(self.page_size);
+        let continues_chunk = image.is_none()
+            && self.open_chunk.as_ref().is_some_and(|chunk| {
+                let is_full = if lsn == chunk.last_lsn {
+                    self.content.len() - chunk.offset >= MAX_CHUNK_BYTES / 2
+                } else {
+                    self.is_long(chunk)
+                };
+                chunk.page == page && !is_full
+            });
+        if !continues_chunk {
+            self.end_chunk();
+        }
+        let chunk = self.open_chunk.get_or_insert(OpenChunk {
+            page,
+            first_lsn: lsn,
+            last_lsn: lsn,
+            offset: self.content.len(),
+            image_length: image.map_or(0, <[u8]>::len),
+        });
+        if let Some(image) = image {
+            self.content.extend_from_slice(image);
+        } else {
+            write_varint(&mut self.content, lsn.0 - chunk.last_lsn.0);
+            operation.encode(&mut self.content);
+            chunk.last_lsn = lsn;
+        }
+    }
+
+    /// An image after every two pages' worth of records bounds replay, and adds at most half to
+    /// the size of the log.
+    #[inline]
+    fn is_long(&self, chunk: &OpenChunk) -> bool {
+        let record_bytes = self.content.len() - chunk.offset - chunk.image_length;
+        record_bytes >= (2 * self.page_size.as_usize()).max(8192)
+    }
+
+    /// Returns the page and the last LSN of the open chunk if it has so many records that the
+    /// caller should push an image of the page at that LSN, once the commit has no more of them.
+    #[inline]
+    pub fn get_long_chunk(&self) -> Option<(u64, Lsn)> {
+        let chunk = self.open_chunk.as_ref().filter(|chunk| self.is_long(chunk))?;
+        Some((chunk.page, chunk.last_lsn))
+    }
+
+    /// If the open chunk starts with an image, returns its LSN and the result of applying the
+    /// chunk's records to it. That is the page unless a shrink has dropped it in between.
+    pub fn replay_open_chunk(&self) -> Option<(Lsn, Bytes)> {
+        let open_chunk = self.open_chunk.as_ref().filter(|chunk| chunk.image_length > 0)?;
+        let content = &self.content[open_chunk.offset..];
+        let chunk = Chunk::decode(content, open_chunk.image_length, self.page_size).ok()?;
+        let mut page = chunk.get_image()?.to_vec();
+        for (_, operation) in chunk.iter_records(open_chunk.first_lsn) {
+            operation.apply(&mut page);
+        }
+        Some((open_chunk.first_lsn, page.into()))
+    }
+
+    fn end_chunk(&mut self) {
+        let Some(OpenChunk { page, first_lsn, offset, image_length, .. }) = self.open_chunk.take()
+        else {
+            return;
+        };
+        let is_compressed = self.compress_from(offset);
+        let extent = self.get_extent_from(offset);
+        self.index.push(IndexEntry::new(page, first_lsn, extent, image_length > 0, is_compressed));
+    }
+
+    /// Compresses the content after `offset` in place if that saves an eighth of it.
+    fn compress_from(&mut self, offset: usize) -> bool {
+        let raw = &self.content[offset..];
+        let raw_length = raw.len();
+        let Some(buffer) = &mut self.compression_buffer else { return false };
+        if raw_length < MIN_COMPRESSED_CHUNK_BYTES {
+            return false;
+        }
+        buffer.resize(buffer.len().max(lz4_flex::block::get_maximum_output_size(raw_length)), 0);
+        match lz4_flex::block::compress_into(raw, buffer) {
+            Ok(length) if length <= raw_length - raw_length / 8 => {
+                self.content.truncate(offset);
+                self.content.extend_from_slice(&(raw_length as u32).to_le_bytes());
+                self.content.extend_from_slice(&buffer[..length]);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    fn get_extent_from(&self, offset: usize) -> Extent {
+        let block = &self.content[offset..];
+        let length = block.len().try_into().expect("a block is smaller than 4 GiB");
+        Extent { offset: offset as u64, length, checksum: compute_checksum(block) }
+    }
+
+    fn append_block(&mut self, block: &[u8]) -> Extent {
+        let offset = self.content.len();
+        self.content.extend_from_slice(block);
+        self.get_extent_from(offset)
+    }
+
+    /// Completes the file. The descriptor has the tight page range of a delta; the caller widens
+    /// that of an image. A file with a commit table always covers page 0.
+    pub fn finish(
+        mut self,
+        database_id: DatabaseId,
+        name: ObjectName,
+        kind: LayerKind,
+        (start_lsn, end_lsn): (Lsn, Lsn),
+        commit_table: &CommitTable,
+    ) -> (LayerDescriptor, Bytes) {
+        self.end_chunk();
+        let index = std::mem::take(&mut self.index);
+        let index_blocks = index
+            .chunks(ENTRIES_PER_BLOCK)
+            .map(|entries| IndexBlockReference {
+                first_page: entries[0].get_page(),
+                first_lsn: entries[0].get_first_lsn(),
+                extent: self.append_block(entries.as_bytes()),
+            })
+            .collect();
+        let commit_blocks = commit_table
+            .commits
+            .chunks(ENTRIES_PER_BLOCK)
+            .map(|commits| {
+                let entries: Vec<_> = commits.iter().copied().map(CommitEntry::from).collect();
+                let extent = self.append_block(entries.as_bytes());
+                CommitBlockReference {
+                    first_lsn: commits[0].lsn,
+                    first_time: commits[0].time,
+                    extent,
+                }
+            })
+            .collect();
+        let shrinks = commit_table.list_shrinks();
+        let commits = commit_table.summarize(&shrinks);
+        let page_size = self.page_size;
+        let summary =
+            Summary { database_id, name, page_size, index_blocks, commit_blocks, shrinks };
+        let summary = self.append_block(&summary.encode());
+        self.content.extend_from_slice(&summary.length.to_le_bytes());
+        self.content.extend_from_slice(&TRAILER_MAGIC);
+
+        let last_page = index.last().map_or(0, IndexEntry::get_page);
+        let descriptor = LayerDescriptor {
+            name,
+            kind,
+            first_page: index.first().filter(|_| commits.is_none()).map_or(0, IndexEntry::get_page),
+            last_page,
+            last_stored_page: last_page,
+            stored_page_count: index.chunk_by(|a, b| a.get_page() == b.get_page()).count() as u64,
+            start_lsn,
+            end_lsn,
+            byte_count: self.content.len() as u64,
+            summary,
+            commits,
+        };
+        (descriptor, self.content.into())
+    }
+}

@@ -1,0 +1,100 @@
+//! Operations on a whole layer file that is in memory.
+
+use pagestore_manifest::{Extent, ObjectName};
+use pagestore_types::{
+    CommitInfo, DatabaseId, PageSize, compute_checksum,
+    envelope::{FormatError, StoredFormat},
+};
+use serde::Serialize;
+
+use crate::{Block, BlockAddress, BlockKind, Shrink, Summary, file_writer::TRAILER_MAGIC};
+
+fn get_stored_bytes(content: &[u8], extent: Extent) -> Result<&[u8], FormatError> {
+    let range = extent.get_range();
+    content.get(range.start as usize..range.end as usize).ok_or(FormatError::Truncated)
+}
+
+/// Decodes the summary, every index and commit block, and the chunks that `is_chunk_selected`
+/// accepts, and passes each to `visit`.
+pub fn visit_blocks(
+    content: &[u8],
+    summary_extent: Extent,
+    page_size: PageSize,
+    mut is_chunk_selected: impl FnMut(BlockAddress) -> bool,
+    mut visit: impl FnMut(BlockAddress, Block),
+) -> Result<(), FormatError> {
+    let mut pending = vec![BlockAddress { kind: BlockKind::Summary, extent: summary_extent }];
+    while let Some(address) = pending.pop() {
+        let block = Block::decode(address, get_stored_bytes(content, address.extent)?, page_size)?;
+        match &block {
+            Block::Summary(summary) => {
+                pending.extend(summary.index_blocks.iter().map(|block| block.get_address()));
+                pending.extend(summary.commit_blocks.iter().map(|block| block.get_address()));
+            }
+            Block::Index(entries) => {
+                let addresses = entries.iter().map(|entry| entry.get_address());
+                pending.extend(addresses.filter(|&address| is_chunk_selected(address)));
+            }
+            Block::Commits(_) | Block::Chunk(_) => {}
+        }
+        visit(address, block);
+    }
+    Ok(())
+}
+
+/// What an offline inspection finds in a layer file.
+#[derive(Debug, Serialize)]
+pub struct LayerFileDescription {
+    pub database_id: DatabaseId,
+    pub name: ObjectName,
+    pub page_size: PageSize,
+    pub first_page: Option<u64>,
+    pub last_page: Option<u64>,
+    pub chunk_count: usize,
+    pub image_count: usize,
+    pub record_count: usize,
+    pub shrinks: Vec<Shrink>,
+    pub commits: Vec<CommitInfo>,
+}
+
+/// Verifies every block of a layer file without its manifest, and describes the file. Trailing
+/// zeros, with which a local copy may be padded, are ignored.
+pub fn describe_layer_file(content: &[u8]) -> Result<LayerFileDescription, FormatError> {
+    let content = &content[..content.iter().rposition(|&byte| byte != 0).map_or(0, |end| end + 1)];
+    let (rest, magic) = content.split_last_chunk().ok_or(FormatError::Truncated)?;
+    if *magic != TRAILER_MAGIC {
+        return Err(FormatError::WrongMagic { expected: TRAILER_MAGIC, actual: *magic });
+    }
+    let (rest, length) = rest.split_last_chunk().ok_or(FormatError::Truncated)?;
+    let length = u32::from_le_bytes(*length);
+    let offset = rest.len().checked_sub(length as usize).ok_or(FormatError::Truncated)?;
+    let Summary { database_id, name, page_size, shrinks, .. } = Summary::decode(&rest[offset..])?;
+    let extent =
+        Extent { offset: offset as u64, length, checksum: compute_checksum(&rest[offset..]) };
+
+    let (mut pages, mut commits) = (Vec::new(), Vec::<CommitInfo>::new());
+    let (mut image_count, mut record_count) = (0, 0);
+    let count_block = |_, block| match block {
+        Block::Summary(_) => {}
+        Block::Index(entries) => pages.extend(entries.iter().map(|entry| entry.get_page())),
+        Block::Commits(entries) => commits.extend(entries.iter().copied().map(CommitInfo::from)),
+        Block::Chunk(chunk) => {
+            image_count += usize::from(chunk.get_image().is_some());
+            record_count += chunk.iter_records(Default::default()).count();
+        }
+    };
+    visit_blocks(content, extent, page_size, |_| true, count_block)?;
+    commits.sort_by_key(|commit| commit.lsn);
+    Ok(LayerFileDescription {
+        database_id,
+        name,
+        page_size,
+        first_page: pages.iter().copied().min(),
+        last_page: pages.iter().copied().max(),
+        chunk_count: pages.len(),
+        image_count,
+        record_count,
+        shrinks,
+        commits,
+    })
+}

@@ -1,0 +1,236 @@
+//! The layer map: one immutable version of everything that a database stores.
+//!
+//! From newest to oldest it holds memory layers, a few recent delta files that span partitions,
+//! and a stack of delta and image files for each partition of the page numbers. A read searches
+//! one stack only, down to its newest image, however long the history is.
+//!
+//! Invariants, which [`LayerMap::check_invariants`] verifies:
+//! - Commit tables and memory layers cover the LSNs from `oldest_lsn` without gap or overlap.
+//! - No two deltas overlap in both pages and LSNs, so each record is in exactly one layer (I4).
+//! - For each page, recent deltas are newer than the deltas of its partition.
+//!
+//! The collections are persistent: a clone takes constant time and a change takes O(log n).
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use imbl::OrdMap;
+use pagestore_manifest::{LayerDescriptor, LayerId, LayerKind};
+use pagestore_types::{CommitInfo, Lsn, PageSize};
+
+use crate::{
+    MemoryLayer,
+    partition::{Partition, overlaps},
+};
+
+/// A layer file as the owner of the map represents it.
+pub trait LayerHandle: 'static {
+    fn get_descriptor(&self) -> &LayerDescriptor;
+}
+
+impl LayerHandle for LayerDescriptor {
+    fn get_descriptor(&self) -> &LayerDescriptor {
+        self
+    }
+}
+
+pub struct LayerMap<L> {
+    pub page_size: PageSize,
+    /// Reads below this LSN are refused.
+    pub oldest_lsn: Lsn,
+    /// The last commit that the files hold.
+    pub flushed: CommitInfo,
+    /// In LSN order. All but the last are frozen.
+    pub memory_layers: Vec<Arc<MemoryLayer>>,
+    /// In LSN order.
+    pub(crate) recent_deltas: Vec<Arc<L>>,
+    /// Keyed by first page. Page 0 always starts a partition.
+    pub(crate) partitions: OrdMap<u64, Partition<L>>,
+    /// The files that have a commit table, keyed by start LSN.
+    pub(crate) commit_layers: OrdMap<Lsn, Arc<L>>,
+    /// The commit layers that have a shrink, keyed by start LSN.
+    pub(crate) shrink_layers: OrdMap<Lsn, Arc<L>>,
+    files: OrdMap<LayerId, Arc<L>>,
+    stored_bytes: u64,
+}
+
+impl<L> Clone for LayerMap<L> {
+    fn clone(&self) -> Self {
+        Self {
+            memory_layers: self.memory_layers.clone(),
+            recent_deltas: self.recent_deltas.clone(),
+            partitions: self.partitions.clone(),
+            commit_layers: self.commit_layers.clone(),
+            shrink_layers: self.shrink_layers.clone(),
+            files: self.files.clone(),
+            ..*self
+        }
+    }
+}
+
+impl<L: LayerHandle> LayerMap<L> {
+    pub fn new(page_size: PageSize, flushed: CommitInfo, oldest_lsn: Lsn) -> Self {
+        Self {
+            page_size,
+            oldest_lsn,
+            flushed,
+            memory_layers: Vec::new(),
+            recent_deltas: Vec::new(),
+            partitions: OrdMap::unit(0, Partition::default()),
+            commit_layers: OrdMap::new(),
+            shrink_layers: OrdMap::new(),
+            files: OrdMap::new(),
+            stored_bytes: 0,
+        }
+    }
+
+    pub fn iter_files(&self) -> impl ExactSizeIterator<Item = &Arc<L>> {
+        self.files.values()
+    }
+
+    pub fn get_file(&self, id: LayerId) -> Option<&Arc<L>> {
+        self.files.get(&id)
+    }
+
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.stored_bytes
+    }
+
+    /// Advances the flushed commit, and drops the memory layers that the files now hold.
+    pub fn set_flushed(&mut self, flushed: CommitInfo) {
+        self.flushed = flushed;
+        self.memory_layers.retain(|layer| layer.start_lsn >= flushed.lsn);
+    }
+
+    pub fn insert_files(&mut self, layers: impl IntoIterator<Item = Arc<L>>) {
+        let mut layers: Vec<_> = layers.into_iter().collect();
+        layers.sort_by_key(|layer| layer.get_descriptor().start_lsn);
+        for layer in layers {
+            self.insert_file(layer);
+        }
+    }
+
+    fn insert_file(&mut self, layer: Arc<L>) {
+        let descriptor = layer.get_descriptor();
+        let is_above_recent = (self.recent_deltas.first())
+            .is_some_and(|oldest| oldest.get_descriptor().start_lsn <= descriptor.start_lsn);
+        match descriptor.kind {
+            LayerKind::Image => {
+                self.split_partition(descriptor.first_page);
+                if let Some(next_page) = descriptor.last_page.checked_add(1) {
+                    self.split_partition(next_page);
+                }
+                self.update_partitions(descriptor, |partition| partition.insert(&layer));
+            }
+            LayerKind::Delta { partition_start } if !is_above_recent => {
+                self.split_partition(partition_start);
+                self.update_partitions(descriptor, |partition| partition.insert(&layer));
+            }
+            _ => self.recent_deltas.push(layer.clone()),
+        }
+        if let Some(commits) = &descriptor.commits {
+            self.commit_layers.insert(descriptor.start_lsn, layer.clone());
+            if commits.min_shrunk_page_count.is_some() {
+                self.shrink_layers.insert(descriptor.start_lsn, layer.clone());
+            }
+        }
+        self.stored_bytes += descriptor.byte_count;
+        let replaced = self.files.insert(descriptor.name.id, layer.clone());
+        assert!(replaced.is_none(), "layer name {} is reused", descriptor.name);
+    }
+
+    pub fn remove_file(&mut self, id: LayerId) -> Option<Arc<L>> {
+        let layer = self.files.remove(&id)?;
+        let descriptor = layer.get_descriptor();
+        match self.recent_deltas.iter().position(|recent| Arc::ptr_eq(recent, &layer)) {
+            Some(index) => drop(self.recent_deltas.remove(index)),
+            None => self.update_partitions(descriptor, |partition| partition.remove(descriptor)),
+        }
+        if descriptor.commits.is_some() {
+            self.commit_layers.remove(&descriptor.start_lsn);
+            self.shrink_layers.remove(&descriptor.start_lsn);
+        }
+        self.stored_bytes -= descriptor.byte_count;
+        Some(layer)
+    }
+
+    #[inline]
+    pub(crate) fn get_partition(&self, page: u64) -> &Partition<L> {
+        self.partitions.get_prev(&page).expect("page 0 starts a partition").1
+    }
+
+    pub(crate) fn get_partition_pages(&self, page: u64) -> RangeInclusive<u64> {
+        let (&first_page, _) = self.partitions.get_prev(&page).expect("page 0 starts a partition");
+        let next = page.checked_add(1).and_then(|next_page| self.partitions.get_next(&next_page));
+        first_page..=next.map_or(u64::MAX, |(next_first_page, _)| next_first_page - 1)
+    }
+
+    pub(crate) fn iter_partitions(
+        &self,
+        pages: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = (RangeInclusive<u64>, &Partition<L>)> {
+        let first_page = *self.get_partition_pages(*pages.start()).start();
+        let partitions = self.partitions.range(first_page..=*pages.end());
+        partitions.map(|(&page, partition)| (self.get_partition_pages(page), partition))
+    }
+
+    fn split_partition(&mut self, page: u64) {
+        let (first_page, last_page) = self.get_partition_pages(page).into_inner();
+        if first_page != page {
+            let partition = self.get_partition(page).clone();
+            self.partitions.insert(first_page, partition.restrict(&(first_page..=page - 1)));
+            self.partitions.insert(page, partition.restrict(&(page..=last_page)));
+        }
+    }
+
+    fn update_partitions(&mut self, layer: &LayerDescriptor, update: impl Fn(&mut Partition<L>)) {
+        let partitions = self.iter_partitions(layer.first_page..=layer.last_page);
+        for first_page in partitions.map(|(pages, _)| *pages.start()).collect::<Vec<_>>() {
+            update(&mut self.partitions[&first_page]);
+        }
+    }
+
+    /// Returns the files from which the pages of one partition can be reconstructed at `lsn`.
+    pub fn list_visible_files(&self, pages: &RangeInclusive<u64>, lsn: Lsn) -> Vec<Arc<L>> {
+        let (image, deltas) = self.get_partition(*pages.start()).list_visible_layers(lsn);
+        let recent_deltas = self.recent_deltas.iter().filter(|layer| {
+            overlaps(layer.get_descriptor(), pages) && layer.get_descriptor().start_lsn < lsn
+        });
+        image.into_iter().chain(deltas).chain(recent_deltas).cloned().collect()
+    }
+
+    /// Returns the files from which every page can be reconstructed at the flushed LSN. A file
+    /// that overlaps several partitions is repeated.
+    pub fn iter_current_files(&self) -> impl Iterator<Item = Arc<L>> {
+        self.iter_partitions(0..=u64::MAX)
+            .flat_map(|(pages, _)| self.list_visible_files(&pages, self.flushed.lsn))
+    }
+
+    /// Panics if an invariant of this module does not hold. It takes O(n) time.
+    pub fn check_invariants(&self) {
+        let mut end_lsn = None;
+        for layer in self.commit_layers.values().map(|layer| layer.get_descriptor()) {
+            if layer.end_lsn > self.oldest_lsn {
+                match end_lsn.replace(layer.end_lsn) {
+                    Some(previous_end_lsn) => assert_eq!(layer.start_lsn, previous_end_lsn),
+                    None => assert!(layer.start_lsn <= self.oldest_lsn, "history is missing"),
+                }
+            }
+        }
+        assert_eq!(end_lsn.unwrap_or(self.oldest_lsn), self.flushed.lsn);
+        let mut end_lsn = self.flushed.lsn;
+        for layer in &self.memory_layers {
+            assert_eq!(layer.start_lsn, end_lsn, "memory layers must continue the files");
+            end_lsn = layer.lock_content().get_last_commit().lsn;
+        }
+        for partition in self.partitions.values() {
+            let deltas = partition.deltas.values().chain(&self.recent_deltas);
+            let deltas: Vec<_> = deltas.map(|layer| layer.get_descriptor()).collect();
+            for [older, newer] in deltas.array_windows() {
+                let is_same_run = (older.start_lsn, older.end_lsn)
+                    == (newer.start_lsn, newer.end_lsn)
+                    && !overlaps(older, &(newer.first_page..=newer.last_page));
+                assert!(is_same_run || older.end_lsn <= newer.start_lsn, "{older:?} {newer:?}");
+            }
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! The data structures of the page store, with no I/O.
+//!
+//! A [`LayerMap`] is an immutable version of a database: [`MemoryLayer`]s on top of delta and image
+//! files. Functions that need file content take a [`BlockSource`] and return `None` when it lacks a
+//! block. The caller fetches what was missing and calls again, so cached and uncached reads run
+//! the same code.
+
+mod block;
+mod change_search;
+mod commit_search;
+mod compaction_policy;
+mod file_writer;
+mod layer_file;
+mod layer_map;
+mod memory_layer;
+mod partition;
+mod reconstruct;
+mod retention_policy;
+mod source;
+
+pub use block::{Block, BlockAddress, BlockKind, Chunk, IndexEntry, Shrink, Summary};
+pub use compaction_policy::{CompactionJob, CompactionPolicy, PartitionPlanner};
+pub use file_writer::{CommitTable, LayerFileWriter};
+pub use layer_file::{LayerFileDescription, describe_layer_file, visit_blocks};
+pub use layer_map::{LayerHandle, LayerMap};
+pub use memory_layer::{MemoryContent, MemoryLayer};
+pub use source::{BaseKey, BlockSource};

@@ -1,0 +1,185 @@
+//! The in-memory layer: recent commits, as they arrived, with an index by page.
+//!
+//! Invariants:
+//! - Content is only appended, in LSN order, by one writer. An index into a page's records stays
+//!   valid after the lock is released.
+//! - A commit may be partly indexed while the lock is free. Readers never notice, because they read
+//!   at or below the durable LSN, which is published after [`MemoryLayer::append`] returns.
+//! - [`MemoryLayer::get_frozen_content`] is called only after the last append.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagestore_manifest::LayerId;
+use pagestore_types::{Commit, CommitInfo, Lsn, Operation, PageSize, Record, Timestamp};
+use parking_lot::{RwLock, RwLockReadGuard};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::{CommitTable, Shrink};
+
+/// Estimates of the index memory, allowing for the unused capacity of growing collections.
+const BYTES_PER_RECORD: u64 = 32;
+const BYTES_PER_COMMIT: u64 = 160;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RecordReference {
+    pub lsn: Lsn,
+    batch_index: u32,
+    /// The offset of the record in its batch, shifted left, with 1 added for an image.
+    offset_and_flag: u32,
+}
+
+impl RecordReference {
+    pub fn is_image(&self) -> bool {
+        self.offset_and_flag & 1 == 1
+    }
+}
+
+#[derive(Debug)]
+pub struct MemoryContent {
+    batches: Vec<(Lsn, Bytes)>,
+    pages: FxHashMap<u64, SmallVec<[RecordReference; 1]>>,
+    pub(crate) table: CommitTable,
+    pub(crate) shrinks: Vec<Shrink>,
+    pub(crate) min_page_count: u64,
+    byte_count: u64,
+}
+
+impl MemoryContent {
+    pub fn get_commit_table(&self) -> &CommitTable {
+        &self.table
+    }
+
+    pub fn get_last_commit(&self) -> CommitInfo {
+        *self.table.commits.last().expect("the table starts with the preceding commit")
+    }
+
+    /// Returns the sum of [`MemoryLayer::estimate_bytes`] over the commits.
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    /// Returns the pages that have records, in no particular order.
+    pub fn iter_pages(&self) -> impl ExactSizeIterator<Item = u64> {
+        self.pages.keys().copied()
+    }
+
+    pub fn iter_records(&self, page: u64) -> impl Iterator<Item = (Lsn, Operation<'_>)> {
+        self.get_records(page).iter().map(|record| (record.lsn, self.get_operation(record)))
+    }
+
+    /// Returns the page of each record above `lsn`.
+    pub(crate) fn iter_pages_changed_after(&self, lsn: Lsn) -> impl Iterator<Item = u64> {
+        let first_index = self.batches.partition_point(|(batch_lsn, _)| *batch_lsn <= lsn);
+        self.batches[first_index..].iter().flat_map(|(_, batch)| {
+            let mut input = &batch[..];
+            std::iter::from_fn(move || Record::decode(&mut input).ok().map(|record| record.page))
+        })
+    }
+
+    #[inline]
+    pub(crate) fn get_records(&self, page: u64) -> &[RecordReference] {
+        self.pages.get(&page).map_or(&[], SmallVec::as_slice)
+    }
+
+    #[inline]
+    pub(crate) fn get_operation(&self, record: &RecordReference) -> Operation<'_> {
+        let offset = (record.offset_and_flag >> 1) as usize;
+        let mut input = &self.batches[record.batch_index as usize].1[offset..];
+        Record::decode(&mut input).expect("ingest validated the record").operation
+    }
+
+    pub(crate) fn get_image(&self, record: &RecordReference, page_size: PageSize) -> Option<Bytes> {
+        let image = self.get_operation(record).as_image(page_size)?;
+        Some(self.batches[record.batch_index as usize].1.slice_ref(image))
+    }
+
+    fn index_batch(&mut self, lsn: Lsn, batch: &Bytes, page_size: PageSize) -> u64 {
+        let batch_index = self.batches.len().try_into().expect("a layer has under 2^32 batches");
+        assert!(batch.len() < 1 << 31, "a batch is smaller than 2 GiB");
+        self.batches.push((lsn, batch.clone()));
+        let (mut input, mut record_count) = (&batch[..], 0);
+        while !input.is_empty() {
+            let offset = (batch.len() - input.len()) as u32;
+            let record = Record::decode(&mut input).expect("ingest validated the record");
+            let is_image = record.operation.as_image(page_size).is_some();
+            let offset_and_flag = offset << 1 | u32::from(is_image);
+            let reference = RecordReference { lsn, batch_index, offset_and_flag };
+            self.pages.entry(record.page).or_default().push(reference);
+            record_count += 1;
+        }
+        record_count
+    }
+}
+
+/// The commits above `start_lsn`. It is open while ingest appends to it, and frozen afterwards.
+#[derive(Debug)]
+pub struct MemoryLayer {
+    pub id: LayerId,
+    pub start_lsn: Lsn,
+    page_size: PageSize,
+    content: RwLock<Arc<MemoryContent>>,
+}
+
+impl MemoryLayer {
+    pub fn new(id: LayerId, page_size: PageSize, previous_commit: CommitInfo) -> Self {
+        let content = MemoryContent {
+            batches: Vec::new(),
+            pages: FxHashMap::default(),
+            table: CommitTable { commits: vec![previous_commit], max_durability_delay_us: 0 },
+            shrinks: Vec::new(),
+            min_page_count: previous_commit.page_count,
+            byte_count: 0,
+        };
+        let content = RwLock::new(Arc::new(content));
+        Self { id, start_lsn: previous_commit.lsn, page_size, content }
+    }
+
+    /// Returns the memory that `commit` will occupy in a layer.
+    pub fn estimate_bytes(commit: &Commit, record_count: u64) -> u64 {
+        commit.get_byte_count() as u64 + record_count * BYTES_PER_RECORD + BYTES_PER_COMMIT
+    }
+
+    /// Adds a validated commit that was admitted at `time` and becomes the durable LSN at
+    /// `durable_time`. Returns the size of the layer.
+    pub fn append(&self, commit: &Commit, time: Timestamp, durable_time: Timestamp) -> u64 {
+        // The lock is taken per batch, so that a large commit does not block reads.
+        let record_count = (commit.batches.iter())
+            .map(|batch| {
+                self.update(|content| content.index_batch(commit.lsn, &batch.0, self.page_size))
+            })
+            .sum();
+        let &Commit { previous_lsn, lsn, page_count, .. } = commit;
+        self.update(|content| {
+            let previous_commit = content.get_last_commit();
+            assert_eq!(previous_commit.lsn, previous_lsn, "commits must form a chain");
+            if page_count < previous_commit.page_count {
+                content.shrinks.push(Shrink { lsn, page_count });
+                content.min_page_count = content.min_page_count.min(page_count);
+            }
+            content.table.commits.push(CommitInfo { lsn, time, page_count });
+            let max_delay_us = &mut content.table.max_durability_delay_us;
+            *max_delay_us = durable_time.0.saturating_sub(time.0).max(*max_delay_us);
+            content.byte_count += Self::estimate_bytes(commit, record_count);
+            content.byte_count
+        })
+    }
+
+    fn update<T>(&self, change: impl FnOnce(&mut MemoryContent) -> T) -> T {
+        change(
+            Arc::get_mut(&mut self.content.write()).expect("a frozen layer is never appended to"),
+        )
+    }
+
+    /// Locks the content against appends. The guard must not be held for long.
+    #[inline]
+    pub fn lock_content(&self) -> RwLockReadGuard<'_, Arc<MemoryContent>> {
+        self.content.read()
+    }
+
+    /// Returns the content of a frozen layer, for use without the lock.
+    pub fn get_frozen_content(&self) -> Arc<MemoryContent> {
+        self.content.read().clone()
+    }
+}

@@ -1,0 +1,124 @@
+//! Decides which history has expired and which files garbage collection can drop.
+
+use std::sync::Arc;
+
+use pagestore_types::{Lsn, Timestamp};
+
+use crate::{
+    BlockSource, CompactionJob, LayerHandle, LayerMap,
+    commit_search::{get_commit_range, search_commit_table},
+    partition::{estimate_page_count, sum_bytes},
+};
+
+/// Returns a time by which every commit of a commit layer had become durable.
+fn get_durable_time<L: LayerHandle>(layer: &Arc<L>) -> Timestamp {
+    let commits = get_commit_range(layer);
+    Timestamp(commits.end_time.0.saturating_add(commits.max_durability_delay_us))
+}
+
+impl<L: LayerHandle> LayerMap<L> {
+    fn iter_retained_commit_layers(&self) -> impl Iterator<Item = &Arc<L>> {
+        let first = self.commit_layers.get_prev(&self.oldest_lsn);
+        let layers = self.commit_layers.range(first.map_or(Lsn::ZERO, |(&lsn, _)| lsn)..);
+        layers
+            .map(|(_, layer)| layer)
+            .filter(|layer| layer.get_descriptor().end_lsn > self.oldest_lsn)
+    }
+
+    /// Returns the end of the oldest retained file if all of it was durable by `cutoff_time`.
+    pub fn find_expired_file_end(&self, cutoff_time: Timestamp) -> Option<Lsn> {
+        let layer = self.iter_retained_commit_layers().next()?;
+        (get_durable_time(layer) <= cutoff_time).then(|| layer.get_descriptor().end_lsn)
+    }
+
+    /// Returns the highest flushed LSN that was certainly durable by `cutoff_time`, or
+    /// `oldest_lsn`. No lower LSN has been the durable LSN since. `None` if `source` lacks a block.
+    pub fn find_retention_lsn(
+        &self,
+        source: &mut impl BlockSource<L>,
+        cutoff_time: Timestamp,
+    ) -> Option<Lsn> {
+        let mut layers = self.iter_retained_commit_layers();
+        let Some(layer) = layers.find(|layer| get_durable_time(layer) > cutoff_time) else {
+            return Some(self.flushed.lsn);
+        };
+        let delay_us = get_commit_range(layer).max_durability_delay_us;
+        let was_durable = |_, time: Timestamp| time.0.saturating_add(delay_us) <= cutoff_time.0;
+        Some(search_commit_table(layer, source, was_durable)?.lsn.max(self.oldest_lsn))
+    }
+
+    /// Returns the commit layers that have a shrink and lie wholly in expired history.
+    fn iter_expired_shrink_layers(&self) -> impl Iterator<Item = &Arc<L>> {
+        let layers = self.shrink_layers.values();
+        layers.take_while(|layer| layer.get_descriptor().end_lsn <= self.oldest_lsn)
+    }
+
+    /// Returns whether dropping `shrink_layer` could make a page of `layer` reappear.
+    fn is_hidden_by_shrink(layer: &Arc<L>, shrink_layer: &Arc<L>) -> bool {
+        let descriptor = layer.get_descriptor();
+        !Arc::ptr_eq(layer, shrink_layer)
+            && descriptor.stored_page_count > 0
+            && descriptor.start_lsn < shrink_layer.get_descriptor().end_lsn
+            && Some(descriptor.last_stored_page)
+                >= get_commit_range(shrink_layer).min_shrunk_page_count
+    }
+
+    /// Plans an image at `oldest_lsn` for a partition whose expired files are worth replacing.
+    ///
+    /// Garbage is tolerated up to a quarter of the retained files plus a sixteenth of the image, so
+    /// that a small change does not rewrite a partition. With `is_forced`, none is tolerated.
+    pub fn plan_retention_image(&self, is_forced: bool) -> Option<CompactionJob<L>> {
+        let lsn = self.oldest_lsn;
+        self.iter_partitions(0..=u64::MAX).find_map(|(pages, partition)| {
+            let (image, mut expired) = partition.list_visible_layers(lsn);
+            expired.retain(|layer| layer.get_descriptor().end_lsn <= lsn);
+            let has_records =
+                expired.iter().any(|layer| layer.get_descriptor().stored_page_count > 0);
+            expired.extend(image);
+            let has_dropped_pages = self.iter_expired_shrink_layers().any(|shrink_layer| {
+                expired.iter().any(|layer| Self::is_hidden_by_shrink(layer, shrink_layer))
+            });
+            let is_due = has_dropped_pages
+                || (has_records && {
+                    let image_bytes = estimate_page_count(expired.iter().copied(), &pages)
+                        * u64::from(self.page_size);
+                    let retained_bytes = sum_bytes(partition.iter_deltas(lsn, Lsn::MAX));
+                    let tolerated_bytes = image_bytes + image_bytes / 16 + retained_bytes / 4;
+                    is_forced || sum_bytes(expired.iter().copied()) > tolerated_bytes
+                });
+            is_due.then_some(CompactionJob::Image { pages, lsn })
+        })
+    }
+
+    /// Returns the files that no read at or above `oldest_lsn` needs.
+    pub fn list_garbage(&self) -> Vec<Arc<L>> {
+        let is_superseded = |layer: &&Arc<L>| {
+            let descriptor = layer.get_descriptor();
+            let is_empty_delta = descriptor.stored_page_count == 0 && !descriptor.is_image();
+            // A delta is superseded by an image at its end, and an image only by a later one.
+            let min_image_lsn = descriptor.end_lsn.0 + u64::from(descriptor.is_image());
+            let mut partitions = self.iter_partitions(descriptor.first_page..=descriptor.last_page);
+            descriptor.end_lsn <= self.oldest_lsn
+                && (is_empty_delta
+                    || partitions.all(|(_, partition)| {
+                        let image = partition.find_image(self.oldest_lsn);
+                        image.is_some_and(|image| image.get_descriptor().end_lsn.0 >= min_image_lsn)
+                    }))
+        };
+        // A shrink must stay as long as a read can reach a file with a page that it dropped.
+        let is_shrink_needed = |layer: &Arc<L>| {
+            let commits = layer.get_descriptor().commits;
+            commits.and_then(|commits| commits.min_shrunk_page_count).is_some_and(|page_count| {
+                self.iter_partitions(page_count..=u64::MAX).any(|(pages, _)| {
+                    let files = self.list_visible_files(&pages, self.oldest_lsn);
+                    files.iter().any(|file| Self::is_hidden_by_shrink(file, layer))
+                })
+            })
+        };
+        self.iter_files()
+            .filter(is_superseded)
+            .filter(|layer| !is_shrink_needed(layer))
+            .cloned()
+            .collect()
+    }
+}

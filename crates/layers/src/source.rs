@@ -1,0 +1,106 @@
+//! The interface through which layer code obtains file content.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagestore_manifest::LayerId;
+use pagestore_types::{CommitInfo, Lsn};
+
+use crate::{Block, BlockAddress, Chunk, IndexEntry, LayerHandle, Summary, block::CommitEntry};
+
+/// Identifies the state of a page at one position in one layer. Since layers only grow, that
+/// state never changes, and a cached copy needs no invalidation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct BaseKey {
+    pub layer_id: LayerId,
+    pub page: u64,
+    /// In a file: the offset of the chunk that comes next. In memory: the count of records applied.
+    pub position: u64,
+}
+
+/// Provides the blocks that are available without waiting.
+///
+/// Returning `None` from [`Self::get_block`] obliges the source to remember the request, so that
+/// its owner can fetch the block before the next attempt.
+pub trait BlockSource<L: LayerHandle> {
+    fn get_block(&mut self, layer: &Arc<L>, address: BlockAddress) -> Option<Block>;
+
+    /// Returns a page that an earlier read passed to [`Self::put_base`], if it was kept.
+    fn get_base(&mut self, key: BaseKey) -> Option<Bytes>;
+
+    /// Offers a reconstructed page that would shorten later reads.
+    fn put_base(&mut self, key: BaseKey, page: &[u8]);
+
+    fn get_summary(&mut self, layer: &Arc<L>) -> Option<Arc<Summary>> {
+        match self.get_block(layer, BlockAddress::for_summary(layer.get_descriptor()))? {
+            Block::Summary(summary) => Some(summary),
+            _ => unreachable!("a summary address yields a summary"),
+        }
+    }
+
+    fn get_index(&mut self, layer: &Arc<L>, address: BlockAddress) -> Option<Arc<[IndexEntry]>> {
+        match self.get_block(layer, address)? {
+            Block::Index(entries) => Some(entries),
+            _ => unreachable!("an index address yields an index block"),
+        }
+    }
+
+    fn get_commits(&mut self, layer: &Arc<L>, address: BlockAddress) -> Option<Arc<[CommitEntry]>> {
+        match self.get_block(layer, address)? {
+            Block::Commits(entries) => Some(entries),
+            _ => unreachable!("a commit block address yields a commit block"),
+        }
+    }
+
+    fn get_chunk(&mut self, layer: &Arc<L>, entry: &IndexEntry) -> Option<Chunk> {
+        match self.get_block(layer, entry.get_address())? {
+            Block::Chunk(chunk) => Some(chunk),
+            _ => unreachable!("a chunk address yields a chunk"),
+        }
+    }
+
+    /// Returns the whole index of `layer`.
+    fn list_index_entries(&mut self, layer: &Arc<L>) -> Option<Vec<IndexEntry>> {
+        let summary = self.get_summary(layer)?;
+        let blocks = summary.index_blocks.iter();
+        let blocks: Vec<_> =
+            blocks.map(|block| self.get_index(layer, block.get_address())).collect();
+        Some(blocks.into_iter().collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    /// Returns the whole commit table of `layer`.
+    fn list_commits(&mut self, layer: &Arc<L>) -> Option<Vec<CommitInfo>> {
+        let summary = self.get_summary(layer)?;
+        let blocks = summary.commit_blocks.iter();
+        let blocks: Vec<_> =
+            blocks.map(|block| self.get_commits(layer, block.get_address())).collect();
+        let entries = blocks.into_iter().collect::<Option<Vec<_>>>()?.concat();
+        Some(entries.into_iter().map(CommitInfo::from).collect())
+    }
+
+    /// Passes the chunks of `page` that start at or before `lsn` to `visit`, newest first, until
+    /// it returns `false`.
+    fn visit_chunks(
+        &mut self,
+        layer: &Arc<L>,
+        page: u64,
+        lsn: Lsn,
+        mut visit: impl FnMut(&mut Self, &IndexEntry) -> bool,
+    ) -> Option<()> {
+        let summary = self.get_summary(layer)?;
+        let blocks = &summary.index_blocks;
+        let block_count =
+            blocks.partition_point(|block| (block.first_page, block.first_lsn) <= (page, lsn));
+        for block in blocks[..block_count].iter().rev() {
+            let entries = self.get_index(layer, block.get_address())?;
+            let entry_count = entries
+                .partition_point(|entry| (entry.get_page(), entry.get_first_lsn()) <= (page, lsn));
+            for entry in entries[..entry_count].iter().rev() {
+                if entry.get_page() != page || !visit(self, entry) {
+                    return Some(());
+                }
+            }
+        }
+        Some(())
+    }
+}

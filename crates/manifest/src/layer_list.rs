@@ -1,0 +1,100 @@
+//! Keeps a manifest small by moving the descriptors of older layers into immutable objects.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_bucket::Bucket;
+use pagestore_types::{DatabaseId, envelope::StoredFormat};
+use serde::{Deserialize, Serialize};
+
+use crate::{LayerDescriptor, LayerId, Manifest, ManifestError, ObjectName, get_layer_prefix};
+
+const LOAD_CONCURRENCY: usize = 64;
+
+/// An immutable object that lists layers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerList {
+    pub name: ObjectName,
+    pub layers: Vec<Arc<LayerDescriptor>>,
+}
+
+impl StoredFormat for LayerList {
+    const MAGIC: [u8; 4] = *b"PSLL";
+    const FORMAT_VERSION: u32 = 1;
+}
+
+impl LayerList {
+    pub fn get_key(database_id: DatabaseId, name: ObjectName) -> String {
+        format!("{}{name}.list", get_layer_prefix(database_id))
+    }
+}
+
+/// A change to the set of layers.
+#[derive(Clone, Debug, Default)]
+pub struct LayerEdit {
+    pub added: Vec<Arc<LayerDescriptor>>,
+    pub removed: BTreeSet<LayerId>,
+}
+
+/// The content of the layer lists that one manifest version refers to.
+#[derive(Clone, Debug, Default)]
+pub struct LayerCatalog {
+    lists: Vec<Arc<LayerList>>,
+}
+
+impl LayerCatalog {
+    pub async fn load(bucket: &Bucket, manifest: &Manifest) -> Result<Self, ManifestError> {
+        let load_list = async |name| {
+            let key = LayerList::get_key(manifest.database_id, name);
+            let Some(object) = bucket.get(&key).await? else {
+                return Err(ManifestError::MissingLayerList { key });
+            };
+            LayerList::decode(&object.content)
+                .map(Arc::new)
+                .map_err(|source| ManifestError::Corrupt { key, source })
+        };
+        let requests: Vec<_> = manifest.layer_lists.iter().map(|&name| load_list(name)).collect();
+        Ok(Self { lists: stream::iter(requests).buffered(LOAD_CONCURRENCY).try_collect().await? })
+    }
+
+    /// Returns every layer of `manifest`, which must be the version that this catalog belongs to.
+    pub fn iter_layers<'a>(
+        &'a self,
+        manifest: &'a Manifest,
+    ) -> impl Iterator<Item = &'a Arc<LayerDescriptor>> {
+        self.lists.iter().flat_map(|list| &list.layers).chain(&manifest.layers)
+    }
+
+    /// Applies `edit` to `manifest` and to this catalog. Returns the new lists, which must be
+    /// stored before the manifest is.
+    ///
+    /// A list that loses a layer is dissolved into the manifest. Whenever the manifest itself has
+    /// twice `list_length` layers, the oldest `list_length` of them become a new list.
+    pub fn apply(
+        &mut self,
+        manifest: &mut Manifest,
+        edit: &LayerEdit,
+        list_length: usize,
+        mut allocate_name: impl FnMut() -> ObjectName,
+    ) -> Vec<Arc<LayerList>> {
+        let is_removed = |layer: &Arc<LayerDescriptor>| edit.removed.contains(&layer.name.id);
+        if manifest.layers.iter().filter(|layer| is_removed(layer)).count() < edit.removed.len() {
+            for list in self.lists.extract_if(.., |list| list.layers.iter().any(is_removed)) {
+                manifest.layers.extend_from_slice(&list.layers);
+            }
+        }
+        manifest.layers.retain(|layer| !is_removed(layer));
+        manifest.layers.extend_from_slice(&edit.added);
+        manifest.layers.sort_by_key(|layer| layer.end_lsn);
+
+        let spilled_list_count = (manifest.layers.len() / list_length).saturating_sub(1);
+        let spilled: Vec<_> = manifest.layers.drain(..spilled_list_count * list_length).collect();
+        let new_lists: Vec<_> = spilled
+            .chunks(list_length)
+            .map(|layers| Arc::new(LayerList { name: allocate_name(), layers: layers.to_vec() }))
+            .collect();
+        self.lists.extend_from_slice(&new_lists);
+        manifest.layer_lists = self.lists.iter().map(|list| list.name).collect();
+        new_lists
+    }
+}

@@ -1,0 +1,19 @@
+//! The manifest: the one mutable object of a database. It names the owner and lists the layers.
+//!
+//! A manifest changes only by compare-and-swap (CAS) and is never deleted: a deleted database
+//! keeps a tombstone, which fences every late writer.
+
+mod descriptor;
+mod keys;
+mod layer_list;
+mod manifest;
+mod store;
+
+pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind};
+pub use keys::{ObjectName, get_layer_prefix, get_manifest_key};
+pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
+pub use manifest::{Manifest, Ownership, VersionHold};
+pub use store::{
+    CasOutcome, ManifestError, StoredManifest, create_manifest, purge_objects, read_manifest,
+    replace_manifest, write_tombstone,
+};

@@ -1,0 +1,115 @@
+//! The content of a manifest.
+
+use std::sync::Arc;
+
+use pagestore_types::{
+    CommitInfo, DatabaseId, Generation, LogId, Lsn, PageSize, ServerAddress, Timestamp,
+    WriterEpoch, WriterEpochStart, envelope::StoredFormat,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{LayerDescriptor, ObjectName};
+
+/// Who may append to a database.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ownership {
+    /// Commits above the flushed LSN may exist in this log.
+    Owned { server: ServerAddress, log_id: LogId },
+    /// Everything is flushed. `successor` attaches on its first request, without the controller.
+    Released { successor: Option<ServerAddress> },
+    /// A tombstone. No later state exists.
+    Deleted,
+}
+
+impl Ownership {
+    /// Returns the server that serves the database, or will on its next request.
+    pub fn get_server(&self) -> Option<&ServerAddress> {
+        match self {
+            Self::Owned { server, .. } => Some(server),
+            Self::Released { successor } => successor.as_ref(),
+            Self::Deleted => None,
+        }
+    }
+}
+
+/// Keeps `oldest_lsn` at or below `lsn` until `expiration_time`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionHold {
+    pub id: u64,
+    pub lsn: Lsn,
+    pub expiration_time: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub database_id: DatabaseId,
+    /// Increases with every write, so that no two versions have the same ETag.
+    pub version: u64,
+    pub generation: Generation,
+    pub ownership: Ownership,
+    pub page_size: PageSize,
+    pub retention_s: Option<u64>,
+    /// The last commit that the layers hold.
+    pub flushed: CommitInfo,
+    pub oldest_lsn: Lsn,
+    /// The most recent writer epochs, in ascending order.
+    pub writer_epochs: Vec<WriterEpochStart>,
+    pub version_holds: Vec<VersionHold>,
+    /// Whether an earlier generation may have left objects that no manifest lists.
+    pub may_have_orphans: bool,
+    /// Immutable objects that list the older layers.
+    pub layer_lists: Vec<ObjectName>,
+    /// The layers that no object of `layer_lists` lists.
+    pub layers: Vec<Arc<LayerDescriptor>>,
+}
+
+impl StoredFormat for Manifest {
+    const MAGIC: [u8; 4] = *b"PSMF";
+    const FORMAT_VERSION: u32 = 1;
+}
+
+impl Manifest {
+    /// Returns the manifest of an empty database that `successor` attaches on first use.
+    pub fn new(
+        database_id: DatabaseId,
+        page_size: PageSize,
+        retention_s: Option<u64>,
+        successor: Option<ServerAddress>,
+    ) -> Self {
+        Self {
+            database_id,
+            version: 0,
+            generation: Generation::ZERO,
+            ownership: Ownership::Released { successor },
+            page_size,
+            retention_s,
+            flushed: CommitInfo::default(),
+            oldest_lsn: Lsn::ZERO,
+            writer_epochs: Vec::new(),
+            version_holds: Vec::new(),
+            may_have_orphans: false,
+            layer_lists: Vec::new(),
+            layers: Vec::new(),
+        }
+    }
+
+    pub fn get_writer_epoch(&self) -> WriterEpoch {
+        self.writer_epochs.last().map_or(WriterEpoch::ZERO, |start| start.epoch)
+    }
+
+    /// Returns whether the attachment of `generation` still owns the database.
+    pub fn is_owned_in(&self, generation: Generation) -> bool {
+        self.generation == generation && matches!(self.ownership, Ownership::Owned { .. })
+    }
+
+    /// Turns this manifest into a tombstone.
+    pub fn mark_deleted(&mut self) {
+        *self = Self {
+            version: self.version,
+            generation: self.generation,
+            ownership: Ownership::Deleted,
+            ..Self::new(self.database_id, self.page_size, None, None)
+        };
+    }
+}

@@ -1,0 +1,153 @@
+//! Reads and conditional writes of manifests.
+
+use pagestore_bucket::{Bucket, BucketError, ObjectVersion, StoredObject, WriteOutcome};
+use pagestore_types::{
+    ApiError, DatabaseId, LogId, PageSize, ServerAddress,
+    envelope::{FormatError, StoredFormat},
+};
+
+use crate::{Manifest, Ownership, get_layer_prefix, get_manifest_key};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ManifestError {
+    #[error(transparent)]
+    Bucket(#[from] BucketError),
+    #[error("object {key} is corrupt: {source}")]
+    Corrupt { key: String, source: FormatError },
+    /// This is corruption only if the manifest that names the list is still current.
+    #[error("layer list {key} does not exist")]
+    MissingLayerList { key: String },
+}
+
+impl From<ManifestError> for ApiError {
+    fn from(error: ManifestError) -> Self {
+        match error {
+            ManifestError::Bucket(error) => error.into(),
+            _ => Self::data_corrupt(error.to_string()),
+        }
+    }
+}
+
+/// A manifest with the object version that a CAS must name to replace it.
+#[derive(Clone, Debug)]
+pub struct StoredManifest {
+    pub manifest: Manifest,
+    pub object_version: ObjectVersion,
+}
+
+#[derive(Debug)]
+pub enum CasOutcome {
+    Written(StoredManifest),
+    /// Another write won. This is the manifest that was read afterwards.
+    Conflict(StoredManifest),
+}
+
+fn decode_manifest(
+    database_id: DatabaseId,
+    object: StoredObject,
+) -> Result<StoredManifest, ManifestError> {
+    let manifest = Manifest::decode(&object.content)
+        .and_then(|manifest| match manifest.database_id {
+            id if id == database_id => Ok(manifest),
+            id => Err(FormatError::Malformed(format!("it belongs to database {id}"))),
+        })
+        .map_err(|source| ManifestError::Corrupt { key: get_manifest_key(database_id), source })?;
+    Ok(StoredManifest { manifest, object_version: object.version })
+}
+
+fn decode_outcome(manifest: Manifest, outcome: WriteOutcome) -> Result<CasOutcome, ManifestError> {
+    match outcome {
+        WriteOutcome::Written(object_version) => {
+            Ok(CasOutcome::Written(StoredManifest { manifest, object_version }))
+        }
+        WriteOutcome::Conflict(Some(object)) => {
+            decode_manifest(manifest.database_id, object).map(CasOutcome::Conflict)
+        }
+        WriteOutcome::Conflict(None) => Err(ManifestError::Corrupt {
+            key: get_manifest_key(manifest.database_id),
+            source: FormatError::Malformed("the object has been removed".into()),
+        }),
+    }
+}
+
+/// Returns `None` if the database has never been created.
+pub async fn read_manifest(
+    bucket: &Bucket,
+    database_id: DatabaseId,
+) -> Result<Option<StoredManifest>, ManifestError> {
+    let object = bucket.get(&get_manifest_key(database_id)).await?;
+    object.map(|object| decode_manifest(database_id, object)).transpose()
+}
+
+/// Stores the first manifest of a database unless one exists.
+pub async fn create_manifest(
+    bucket: &Bucket,
+    manifest: Manifest,
+) -> Result<CasOutcome, ManifestError> {
+    let outcome = bucket.create(&get_manifest_key(manifest.database_id), manifest.encode()).await?;
+    decode_outcome(manifest, outcome)
+}
+
+/// Replaces `current` by `next`, which gets the next version number. After an error the write may
+/// still take effect.
+pub async fn replace_manifest(
+    bucket: &Bucket,
+    current: &StoredManifest,
+    mut next: Manifest,
+) -> Result<CasOutcome, ManifestError> {
+    next.version = current.manifest.version + 1;
+    let key = get_manifest_key(next.database_id);
+    let outcome = bucket.replace(&key, &current.object_version, next.encode()).await?;
+    decode_outcome(next, outcome)
+}
+
+/// Marks a database as deleted, even one whose creation has not reached its manifest.
+///
+/// While the database is owned, `ensure_owner_stopped` must return `Ok` only if that owner can
+/// acknowledge no further commit of it: the log is sealed, or the attachment has shut down.
+pub async fn write_tombstone<E, F>(
+    bucket: &Bucket,
+    database_id: DatabaseId,
+    mut ensure_owner_stopped: impl FnMut(ServerAddress, LogId) -> F,
+) -> Result<(), E>
+where
+    E: From<ManifestError>,
+    F: Future<Output = Result<(), E>>,
+{
+    let mut current = read_manifest(bucket, database_id).await?;
+    loop {
+        let outcome = match &current {
+            None => {
+                let mut tombstone = Manifest::new(database_id, PageSize::DEFAULT, None, None);
+                tombstone.mark_deleted();
+                create_manifest(bucket, tombstone).await?
+            }
+            Some(stored) => {
+                match &stored.manifest.ownership {
+                    Ownership::Deleted => return Ok(()),
+                    Ownership::Released { .. } => {}
+                    Ownership::Owned { server, log_id } => {
+                        ensure_owner_stopped(server.clone(), *log_id).await?;
+                    }
+                }
+                let mut tombstone = stored.manifest.clone();
+                tombstone.mark_deleted();
+                replace_manifest(bucket, stored, tombstone).await?
+            }
+        };
+        match outcome {
+            CasOutcome::Written(_) => return Ok(()),
+            CasOutcome::Conflict(stored) => current = Some(stored),
+        }
+    }
+}
+
+/// Removes every object of a deleted database except its tombstone. Returns the object count.
+pub async fn purge_objects(bucket: &Bucket, database_id: DatabaseId) -> Result<usize, BucketError> {
+    let objects = bucket.list(&get_layer_prefix(database_id)).await?;
+    let keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+    if !keys.is_empty() {
+        bucket.delete(&keys).await?;
+    }
+    Ok(keys.len())
+}
