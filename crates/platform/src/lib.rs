@@ -8,6 +8,7 @@ mod disk;
 mod environment;
 mod failpoints;
 mod network;
+mod runtimes;
 mod simulated;
 
 pub use backoff::Backoff;
@@ -18,4 +19,5 @@ pub use disk::{
 pub use environment::Environment;
 pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};
 pub use network::{AcceptedConnection, Listener, Network, Stream, TcpNetwork};
+pub use runtimes::{RuntimeConfig, Runtimes, raise_descriptor_limit};
 pub use simulated::SimulatedNetwork;

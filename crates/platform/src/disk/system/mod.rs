@@ -1,12 +1,16 @@
 //! A directory of the local file system.
 //!
-//! Invariant: an operation's guard is owned by the blocking closure that makes its system calls,
-//! never by the future that awaits them.
+//! Invariant: an operation's guard is owned by the blocking closure or the io_uring driver that
+//! makes its system calls, never by the future that awaits them.
+
+mod file;
+mod read;
+mod ring;
+mod write;
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, ErrorKind, Write},
-    os::unix::fs::FileExt,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -14,7 +18,11 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use super::{DirectoryEntry, Disk, DiskFile, OperationGuard, validate_path, validate_range};
+use self::file::{SystemFile, detect_direct_alignment};
+use super::{DirectoryEntry, Disk, DiskFile, OperationGuard, validate_path};
+
+/// Files written with `O_DIRECT` are padded to a multiple of this, the largest supported alignment.
+const MAX_ALIGNMENT: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskOptions {
@@ -33,7 +41,9 @@ impl Default for DiskOptions {
 /// A [`Disk`] in a directory that this process has locked exclusively.
 pub struct SystemDisk {
     root: PathBuf,
-    options: DiskOptions,
+    /// The alignment that `O_DIRECT` requires, or `None` for buffered I/O.
+    direct_alignment: Option<usize>,
+    uses_io_uring: bool,
     _root_lock: File,
 }
 
@@ -50,12 +60,20 @@ impl SystemDisk {
             ),
             TryLockError::Error(error) => error,
         })?;
-        Ok(Self { root, options, _root_lock: root_lock })
+        let direct_alignment =
+            if options.direct_io { detect_direct_alignment(&root)? } else { None };
+        let uses_io_uring = options.io_uring && ring::is_supported();
+        let disk = Self { root, direct_alignment, uses_io_uring, _root_lock: root_lock };
+        if disk.get_options() != options {
+            let effective = disk.get_options();
+            tracing::warn!(requested = ?options, ?effective, "some disk options are unsupported");
+        }
+        Ok(disk)
     }
 
     /// Returns the options in effect, without those that the system does not support.
     pub fn get_options(&self) -> DiskOptions {
-        self.options
+        DiskOptions { direct_io: self.direct_alignment.is_some(), io_uring: self.uses_io_uring }
     }
 
     fn resolve_path(&self, path: &Path) -> io::Result<PathBuf> {
@@ -65,7 +83,7 @@ impl SystemDisk {
 }
 
 /// Runs `operation` on the blocking pool of the current runtime and drops `guard` afterwards.
-pub(super) async fn run_blocking<T: Send + 'static>(
+async fn run_blocking<T: Send + 'static>(
     guard: OperationGuard,
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
@@ -85,13 +103,19 @@ impl Disk for SystemDisk {
         guard: OperationGuard,
     ) -> io::Result<()> {
         let path = self.resolve_path(path)?;
-        run_blocking(guard, move || File::create_new(path)?.write_all(&content)).await
+        let is_direct = self.direct_alignment.is_some();
+        let caller = Arc::new(());
+        let weak_caller = Arc::downgrade(&caller);
+        let is_cancelled = move || weak_caller.strong_count() == 0;
+        run_blocking(guard, move || write::create_file(&path, &content, is_direct, is_cancelled))
+            .await
     }
 
     async fn open_file(&self, path: &Path, guard: OperationGuard) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.resolve_path(path)?;
-        let file = run_blocking(guard, move || File::open(path)).await?;
-        Ok(Arc::new(SystemFile(Arc::new(file))))
+        let (direct_alignment, uses_io_uring) = (self.direct_alignment, self.uses_io_uring);
+        let open = move || SystemFile::open(&path, direct_alignment, uses_io_uring);
+        Ok(Arc::new(run_blocking(guard, open).await?))
     }
 
     async fn rename(&self, from: &Path, to: &Path, guard: OperationGuard) -> io::Result<()> {
@@ -140,25 +164,4 @@ fn list_entries(directory: &Path) -> io::Result<Vec<DirectoryEntry>> {
     }
     entries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
     Ok(entries)
-}
-
-struct SystemFile(Arc<File>);
-
-#[async_trait]
-impl DiskFile for SystemFile {
-    async fn read_range(
-        &self,
-        offset: u64,
-        length: usize,
-        guard: OperationGuard,
-    ) -> io::Result<Bytes> {
-        let file = Arc::clone(&self.0);
-        run_blocking(guard, move || {
-            validate_range(offset, length, file.metadata()?.len())?;
-            let mut buffer = vec![0; length];
-            file.read_exact_at(&mut buffer, offset)?;
-            Ok(buffer.into())
-        })
-        .await
-    }
 }

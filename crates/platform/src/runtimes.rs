@@ -1,0 +1,128 @@
+//! The threads of a server process.
+
+use std::{
+    io,
+    num::NonZeroUsize,
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setpriority_process, setrlimit};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    sync::watch,
+};
+
+/// About a tenth of the CPU share of a reactor, so that flushes still advance on a saturated core.
+const BACKGROUND_NICE_VALUE: i32 = 10;
+const MAX_BLOCKING_THREAD_COUNT: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RuntimeConfig {
+    pub reactor_count: usize,
+    pub foreground_thread_count: usize,
+    pub background_thread_count: usize,
+}
+
+impl Default for RuntimeConfig {
+    /// Derives the thread counts from the CPUs that this process may use.
+    fn default() -> Self {
+        let cpu_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        Self {
+            reactor_count: cpu_count,
+            foreground_thread_count: (cpu_count / 4).clamp(2, 8),
+            background_thread_count: (cpu_count / 2).clamp(2, 16),
+        }
+    }
+}
+
+/// The runtimes of a server. Create and drop it outside any runtime.
+///
+/// - Each *reactor* is a single-threaded runtime on its own thread, for connections and reads.
+/// - The *foreground* runtime is for short, latency-sensitive work that belongs to no connection.
+/// - The *background* runtime and its blocking pool run at low scheduling priority.
+pub struct Runtimes {
+    reactors: Vec<Handle>,
+    /// Dropping the sender stops the reactor threads.
+    _reactor_lifetime: watch::Sender<()>,
+    foreground: Runtime,
+    background: Runtime,
+}
+
+impl Runtimes {
+    pub fn start(config: RuntimeConfig) -> io::Result<Self> {
+        if config.reactor_count == 0
+            || config.foreground_thread_count == 0
+            || config.background_thread_count == 0
+        {
+            let message = format!("every thread count must be at least 1 in {config:?}");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        let reactor_lifetime = watch::Sender::new(());
+        let reactors = (0..config.reactor_count)
+            .map(|index| start_reactor(index, reactor_lifetime.subscribe()))
+            .collect::<io::Result<_>>()?;
+        let foreground = configure_builder(&mut Builder::new_multi_thread(), "foreground")
+            .worker_threads(config.foreground_thread_count)
+            .build()?;
+        let background = configure_builder(&mut Builder::new_multi_thread(), "background")
+            .worker_threads(config.background_thread_count)
+            .on_thread_start(lower_thread_priority)
+            .build()?;
+        Ok(Self { reactors, _reactor_lifetime: reactor_lifetime, foreground, background })
+    }
+
+    pub fn get_reactors(&self) -> &[Handle] {
+        &self.reactors
+    }
+
+    pub fn get_foreground(&self) -> &Handle {
+        self.foreground.handle()
+    }
+
+    pub fn get_background(&self) -> &Handle {
+        self.background.handle()
+    }
+
+    /// Runs `future` on the calling thread, in the context of the foreground runtime.
+    pub fn block_on<F: Future>(&self, future: F) -> F::Output {
+        self.foreground.block_on(future)
+    }
+
+    /// Drops all tasks. Unlike `drop`, abandons the threads that are still stuck after `timeout`.
+    pub fn shut_down(self, timeout: Duration) {
+        let deadline = Instant::now() + timeout;
+        self.foreground.shutdown_timeout(timeout);
+        self.background.shutdown_timeout(deadline.saturating_duration_since(Instant::now()));
+    }
+}
+
+fn configure_builder<'a>(builder: &'a mut Builder, thread_name: &str) -> &'a mut Builder {
+    builder.enable_all().thread_name(thread_name).max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+}
+
+fn start_reactor(index: usize, mut lifetime: watch::Receiver<()>) -> io::Result<Handle> {
+    let runtime = configure_builder(&mut Builder::new_current_thread(), "reactor-io").build()?;
+    let handle = runtime.handle().clone();
+    thread::Builder::new().name(format!("reactor-{index}")).spawn(move || {
+        // Nothing is ever sent, so `changed` returns when the sender is dropped.
+        let _ = runtime.block_on(lifetime.changed());
+        runtime.shutdown_background();
+    })?;
+    Ok(handle)
+}
+
+fn lower_thread_priority() {
+    // Linux keeps a nice value per thread. Without privileges it can only be raised, so a failure
+    // means that the process already runs at a lower priority.
+    if let Err(error) = setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICE_VALUE) {
+        tracing::debug!(%error, "kept the nice value of a background thread");
+    }
+}
+
+/// Raises the soft limit on open file descriptors to the hard limit, and returns it.
+pub fn raise_descriptor_limit() -> io::Result<u64> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(maximum.unwrap_or(u64::MAX))
+}

@@ -1,0 +1,202 @@
+//! The `Disk` contract, checked against every implementation, and what is particular to each.
+
+use std::{
+    io::ErrorKind,
+    path::Path,
+    pin::pin,
+    sync::Arc,
+    task::{Context, Waker},
+};
+
+use bytes::Bytes;
+use pagestore_platform::{
+    Disk, DiskOperationKind, DiskOptions, MemoryDisk, OperationGuard, SystemDisk,
+};
+use tokio::{sync::oneshot, task::JoinSet};
+
+fn create_guard() -> OperationGuard {
+    Box::new(())
+}
+
+fn generate_content(byte_count: usize) -> Bytes {
+    (0..byte_count).map(|index| (index % 251) as u8).collect()
+}
+
+async fn list_names(disk: &dyn Disk, path: &str) -> Vec<String> {
+    let entries = disk.list_directory(Path::new(path)).await.unwrap();
+    entries.into_iter().map(|entry| entry.name).collect()
+}
+
+async fn check_reads(disk: &dyn Disk) {
+    let (path, content) = (Path::new("large"), generate_content(700_001));
+    disk.write_file(path, content.clone(), create_guard()).await.unwrap();
+    let file = disk.open_file(path, create_guard()).await.unwrap();
+    disk.remove_file(path, create_guard()).await.unwrap();
+
+    // More concurrent reads than an io_uring and its queue hold.
+    let mut ranges: Vec<_> = (0..1500).map(|index| index * 449..index * 450 + 8192).collect();
+    ranges.extend([0..0, 0..700_001, 511..513, 4096..8192, 700_000..700_001]);
+    let mut reads = JoinSet::new();
+    for range in ranges {
+        let (file, expected) = (Arc::clone(&file), content.slice(range.clone()));
+        reads.spawn(async move {
+            let actual = file.read_range(range.start as u64, range.len(), create_guard()).await;
+            assert!(actual.unwrap() == expected, "wrong content in {range:?}");
+        });
+    }
+    reads.join_all().await;
+
+    for (offset, length) in [(699_000, 10_000), (u64::MAX, 2), (0, usize::MAX)] {
+        let error = file.read_range(offset, length, create_guard()).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::UnexpectedEof);
+    }
+}
+
+async fn check_names(disk: &dyn Disk) {
+    let write_file = async |path| {
+        let result = disk.write_file(Path::new(path), generate_content(10), create_guard()).await;
+        result.map_err(|error| error.kind())
+    };
+    assert_eq!(write_file("a/b/temporary").await, Err(ErrorKind::NotFound));
+    assert_eq!(write_file("../outside").await, Err(ErrorKind::InvalidInput));
+    disk.create_directory(Path::new("a/b"), create_guard()).await.unwrap();
+    disk.create_directory(Path::new("a"), create_guard()).await.unwrap();
+    assert_eq!(write_file("a/b/temporary").await, Ok(()));
+    assert_eq!(write_file("a/b/temporary").await, Err(ErrorKind::AlreadyExists));
+
+    let (layer, link) = (Path::new("a/b/layer"), Path::new("a/link"));
+    disk.rename(Path::new("a/b/temporary"), layer, create_guard()).await.unwrap();
+    disk.hard_link(layer, link, create_guard()).await.unwrap();
+    let error = disk.hard_link(layer, link, create_guard()).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::AlreadyExists);
+    disk.rename(Path::new("a/b"), Path::new("a/c"), create_guard()).await.unwrap();
+    assert_eq!(list_names(disk, "a").await, ["c", "link"]);
+    assert_eq!(list_names(disk, "a/c").await, ["layer"]);
+
+    disk.remove_directory(Path::new("a/c"), create_guard()).await.unwrap();
+    let file = disk.open_file(link, create_guard()).await.unwrap();
+    assert_eq!(file.read_range(0, 10, create_guard()).await.unwrap(), generate_content(10));
+    disk.remove_directory(Path::new("a"), create_guard()).await.unwrap();
+    assert!(list_names(disk, "").await.is_empty());
+}
+
+async fn check_system_disks() {
+    for (direct_io, io_uring) in [(true, true), (true, false), (false, true), (false, false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = SystemDisk::open(directory.path(), DiskOptions { direct_io, io_uring }).unwrap();
+        check_reads(&disk).await;
+        check_names(&disk).await;
+    }
+}
+
+#[tokio::test]
+async fn system_disk_meets_the_contract_on_a_reactor() {
+    check_system_disks().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn system_disk_meets_the_contract_on_a_multi_thread_runtime() {
+    check_system_disks().await;
+}
+
+#[tokio::test]
+async fn memory_disk_meets_the_contract() {
+    let disk = MemoryDisk::new();
+    check_reads(&disk).await;
+    check_names(&disk).await;
+    assert_eq!(disk.get_used_bytes(), 0);
+}
+
+#[test]
+fn root_can_be_opened_once_at_a_time() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_disk = || SystemDisk::open(directory.path(), DiskOptions::default());
+    let disk = open_disk().unwrap();
+    assert_eq!(open_disk().err().map(|error| error.kind()), Some(ErrorKind::ResourceBusy));
+    drop(disk);
+    assert!(open_disk().is_ok());
+}
+
+#[tokio::test]
+async fn file_truncated_after_opening_gives_an_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = SystemDisk::open(directory.path(), DiskOptions::default()).unwrap();
+    let path = Path::new("layer");
+    disk.write_file(path, generate_content(16_384), create_guard()).await.unwrap();
+    let file = disk.open_file(path, create_guard()).await.unwrap();
+    let writer = std::fs::File::options().write(true).open(directory.path().join(path)).unwrap();
+    writer.set_len(5000).unwrap();
+
+    assert!(file.read_range(4000, 4000, create_guard()).await.is_err());
+    let tail = file.read_range(4990, 10, create_guard()).await.unwrap();
+    assert_eq!(tail, generate_content(5000).slice(4990..));
+}
+
+#[test]
+fn guard_of_a_dropped_operation_lives_until_its_closure_ends() {
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+    let _context = runtime.enter();
+    let directory = tempfile::tempdir().unwrap();
+    let disk = SystemDisk::open(directory.path(), DiskOptions::default()).unwrap();
+    let (unblock_pool, pool_blocker) = oneshot::channel::<()>();
+    runtime.spawn_blocking(move || pool_blocker.blocking_recv());
+
+    let (guard, mut guard_state) = oneshot::channel::<()>();
+    let mut write = disk.write_file(Path::new("layer"), generate_content(10), Box::new(guard));
+    assert!(write.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    drop(write);
+    assert_eq!(guard_state.try_recv(), Err(oneshot::error::TryRecvError::Empty));
+
+    drop(unblock_pool);
+    assert!(runtime.block_on(guard_state).is_err());
+    assert!(runtime.block_on(list_names(&disk, "")).is_empty());
+}
+
+#[test]
+fn dropping_a_reactor_releases_the_guards_of_its_reads() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = SystemDisk::open(directory.path(), DiskOptions::default()).unwrap();
+    let (path, guard) = (Path::new("layer"), Arc::new(()));
+    // The second runtime also shows that a thread does not keep the ring of a dropped runtime.
+    for _ in 0..2 {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            disk.write_file(path, generate_content(1 << 20), create_guard()).await.unwrap();
+            let file = disk.open_file(path, create_guard()).await.unwrap();
+            disk.remove_file(path, create_guard()).await.unwrap();
+            assert_eq!(file.read_range(1, 1, create_guard()).await.unwrap(), [1].as_slice());
+            for _ in 0..32 {
+                let mut read = pin!(file.read_range(0, 1 << 20, Box::new(Arc::clone(&guard))));
+                let _ = read.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+                tokio::task::yield_now().await;
+            }
+        });
+        drop(runtime);
+        assert_eq!(Arc::strong_count(&guard), 1);
+    }
+}
+
+#[tokio::test]
+async fn memory_disk_injects_faults() {
+    let (disk, path) = (MemoryDisk::new(), Path::new("layer"));
+    disk.set_capacity(Some(15));
+    disk.write_file(path, Bytes::from_static(&[0; 10]), create_guard()).await.unwrap();
+    let result = disk.write_file(Path::new("other"), generate_content(6), create_guard()).await;
+    assert_eq!(result.unwrap_err().kind(), ErrorKind::StorageFull);
+
+    let snapshot = disk.create_snapshot();
+    disk.start_operation_log();
+    let file = disk.open_file(path, create_guard()).await.unwrap();
+    disk.flip_bit(path, 9).unwrap();
+    assert_eq!(file.read_range(0, 2, create_guard()).await.unwrap(), [0, 2].as_slice());
+    let old_file = snapshot.open_file(path, create_guard()).await.unwrap();
+    assert_eq!(old_file.read_range(0, 2, create_guard()).await.unwrap(), [0, 0].as_slice());
+    let kinds: Vec<_> = disk.take_operations().iter().map(|operation| operation.kind).collect();
+    assert_eq!(kinds, [DiskOperationKind::OpenFile, DiskOperationKind::ReadRange]);
+
+    disk.truncate_file(path, 4).unwrap();
+    assert_eq!(disk.get_used_bytes(), 4);
+    disk.set_failing(true);
+    assert!(file.read_range(0, 1, create_guard()).await.is_err());
+}
