@@ -1,0 +1,156 @@
+//! Accepts connections and runs each on its own thread.
+//!
+//! HTTP/1.1 carries one request at a time, so a request may block its thread on the disk. That
+//! saves two thread wake-ups per request, and a commit to the store cannot be cancelled halfway.
+//!
+//! Invariant: a connection thread holds a permit until it has released the store.
+
+use std::{io, num::NonZero, path::PathBuf, pin::pin, sync::Arc, thread, time::Duration};
+
+use hyper::{server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use pagestore_platform::{AcceptedConnection, Environment, Listener};
+use tokio::{sync::Semaphore, task::JoinHandle};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::{ObjectServerConfig, body::IdleTimer, service::Service};
+
+/// How long a shutdown waits for requests in progress.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Bounds the request headers and one read from a socket.
+const MAX_SOCKET_BUFFER_SIZE: usize = 256 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("{0}")]
+    InvalidConfig(String),
+    #[error("cannot open {}: {source}", path.display())]
+    Open { path: PathBuf, source: io::Error },
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: String, source: io::Error },
+    #[error("cannot create the runtime: {0}")]
+    Runtime(io::Error),
+}
+
+/// A running object server. Dropping it starts a shutdown without waiting for it.
+pub struct ObjectServer {
+    address: String,
+    accept_task: JoinHandle<()>,
+    shutdown_guard: DropGuard,
+}
+
+impl ObjectServer {
+    /// Recovers the data directory, which blocks, then accepts connections on the current runtime.
+    pub async fn start(
+        config: ObjectServerConfig,
+        environment: &Environment,
+    ) -> Result<Self, StartError> {
+        let service = Arc::new(Service::open(&config)?);
+        let listener = (environment.network.listen(&config.listen).await)
+            .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
+        let address = listener.get_local_address();
+        let shutdown = CancellationToken::new();
+        let context = ConnectionContext {
+            service,
+            idle_timeout: config.idle_timeout,
+            shutdown: shutdown.clone(),
+        };
+        let accept_task =
+            tokio::spawn(accept_connections(listener, context, config.max_connections));
+        Ok(Self { address, accept_task, shutdown_guard: shutdown.drop_guard() })
+    }
+
+    /// Returns the bound `host:port`.
+    pub fn get_address(&self) -> &str {
+        &self.address
+    }
+
+    /// Stops accepting connections, and waits a bounded time for requests in progress.
+    pub async fn shut_down(self) {
+        drop(self.shutdown_guard);
+        if tokio::time::timeout(SHUTDOWN_TIMEOUT * 2, self.accept_task).await.is_err() {
+            tracing::warn!("a connection thread is still blocked after the shutdown timeout");
+        }
+    }
+}
+
+#[derive(Clone)]
+struct ConnectionContext {
+    service: Arc<Service>,
+    idle_timeout: Duration,
+    shutdown: CancellationToken,
+}
+
+async fn accept_connections(
+    mut listener: Box<dyn Listener>,
+    context: ConnectionContext,
+    max_connections: u32,
+) {
+    let permits = Arc::new(Semaphore::new(max_connections as usize));
+    while let Some(result) = context.shutdown.run_until_cancelled(listener.accept()).await {
+        let result = result.and_then(|connection| {
+            let Ok(permit) = permits.clone().try_acquire_owned() else {
+                context.service.metrics.refused_connections.inc();
+                return Ok(());
+            };
+            let context = context.clone();
+            let thread = thread::Builder::new().name("connection".to_owned()).spawn(move || {
+                if let Err(error) = run_connection_thread(connection, context) {
+                    tracing::debug!(%error, "a connection failed");
+                }
+                drop(permit);
+            });
+            thread.map(drop)
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot accept a connection");
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+        }
+    }
+    drop(listener);
+    let _ = permits.acquire_many(max_connections).await;
+}
+
+fn run_connection_thread(
+    connection: Box<dyn AcceptedConnection>,
+    context: ConnectionContext,
+) -> io::Result<()> {
+    // The default timer slack would add 50 microseconds to the injected latency.
+    rustix::thread::set_current_timer_slack(NonZero::new(1))?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_io_events_per_tick(4)
+        .build()?;
+    runtime.block_on(async {
+        let idle_timer = IdleTimer::new(context.idle_timeout);
+        let shutdown_deadline = async {
+            context.shutdown.cancelled().await;
+            tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
+        };
+        tokio::select! {
+            biased;
+            result = serve_connection(connection, &context, &idle_timer) => result,
+            () = idle_timer.wait_until_expired() => Ok(()),
+            () = shutdown_deadline => Ok(()),
+        }
+    })
+}
+
+async fn serve_connection(
+    connection: Box<dyn AcceptedConnection>,
+    context: &ConnectionContext,
+    idle_timer: &IdleTimer,
+) -> io::Result<()> {
+    let stream = TokioIo::new(connection.into_stream().await?);
+    let service = service_fn(|request| context.service.handle_request(request, idle_timer));
+    let mut builder = http1::Builder::new();
+    // As on S3, a complete request is executed even if its client has disconnected.
+    builder.half_close(true).max_buf_size(MAX_SOCKET_BUFFER_SIZE);
+    let mut connection = pin!(builder.serve_connection(stream, service));
+    if let Some(result) = context.shutdown.run_until_cancelled(connection.as_mut()).await {
+        return result.map_err(io::Error::other);
+    }
+    connection.as_mut().graceful_shutdown();
+    connection.await.map_err(io::Error::other)
+}

@@ -1,0 +1,89 @@
+//! The data directory: a lock file, and `objects/` with files that are named by number.
+
+use std::{
+    fs::{self, DirBuilder, File, TryLockError},
+    io,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+use rustix::fs::{AtFlags, Mode, OFlags};
+
+const FILE_MODE: Mode = Mode::RUSR.union(Mode::WUSR);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct FileId(pub u64);
+
+impl FileId {
+    fn format_name(self) -> String {
+        format!("{:016x}", self.0)
+    }
+}
+
+pub(super) struct Directory {
+    path: PathBuf,
+    descriptor: File,
+    /// `O_DIRECT` if the file system supports it.
+    direct_flag: OFlags,
+    _lock_file: File,
+}
+
+impl Directory {
+    /// Creates `root` if necessary and locks it against other processes.
+    pub fn open(root: &Path) -> io::Result<Self> {
+        let path = std::path::absolute(root)?.join("objects");
+        let created_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        // At least `root` is synced, because an earlier process may have crashed at this point.
+        for parent in path.ancestors().skip(1).take(created_count.max(1)) {
+            File::open(parent)?.sync_all()?;
+        }
+        let lock_path = root.join("lock");
+        let lock_file = File::create(&lock_path)?;
+        lock_file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other("another object server is using it"),
+            TryLockError::Error(error) => error,
+        })?;
+        let has_direct_io =
+            rustix::fs::open(&lock_path, OFlags::DIRECT | OFlags::CLOEXEC, FILE_MODE).is_ok();
+        let direct_flag = if has_direct_io { OFlags::DIRECT } else { OFlags::empty() };
+        Ok(Self { descriptor: File::open(&path)?, path, direct_flag, _lock_file: lock_file })
+    }
+
+    /// Entries with other names, such as `lost+found`, are ignored.
+    pub fn list_files(&self) -> io::Result<Vec<FileId>> {
+        let mut ids = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let name = entry?.file_name();
+            let id = name.to_str().and_then(|name| u64::from_str_radix(name, 16).ok()).map(FileId);
+            ids.extend(id.filter(|id| name == id.format_name().as_str()));
+        }
+        Ok(ids)
+    }
+
+    pub fn get_file_path(&self, id: FileId) -> PathBuf {
+        self.path.join(id.format_name())
+    }
+
+    pub fn create_file(&self, id: FileId) -> io::Result<()> {
+        self.open_with_flags(id, OFlags::CREATE | OFlags::EXCL).map(drop)
+    }
+
+    pub fn open_file(&self, id: FileId) -> io::Result<File> {
+        self.open_with_flags(id, self.direct_flag)
+    }
+
+    pub fn remove_file(&self, id: FileId) -> io::Result<()> {
+        Ok(rustix::fs::unlinkat(&self.descriptor, id.format_name(), AtFlags::empty())?)
+    }
+
+    /// Makes all earlier creations and removals durable.
+    pub fn sync_entries(&self) -> io::Result<()> {
+        self.descriptor.sync_all()
+    }
+
+    fn open_with_flags(&self, id: FileId, flags: OFlags) -> io::Result<File> {
+        let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
+        Ok(rustix::fs::openat(&self.descriptor, id.format_name(), flags, FILE_MODE)?.into())
+    }
+}

@@ -1,0 +1,133 @@
+//! Receives the content of one object into a spare file.
+//!
+//! A small object is buffered and written together with its header. A large one is written in
+//! pieces and made durable first. In both cases the header is what creates the object.
+
+use std::{fs::File, io};
+
+use bytes::Bytes;
+use pagestore_types::compute_checksum;
+use tokio::sync::Semaphore;
+
+use super::{
+    BULK_PIECE_SIZE, MAX_CACHED_OBJECT_SIZE, MAX_SMALL_TRANSFER_SIZE, Metadata, Object,
+    buffer::{AlignedBuffer, BLOCK_SIZE},
+    header::Header,
+    pool::{FileLease, FilePool},
+};
+
+/// Returns the length of the file of an object with `byte_count` bytes.
+pub(super) fn compute_file_size(byte_count: u64) -> u64 {
+    BLOCK_SIZE as u64 + byte_count.next_multiple_of(BLOCK_SIZE as u64)
+}
+
+pub(crate) struct Upload<'a> {
+    lease: FileLease,
+    file: File,
+    byte_count: u64,
+    /// The header block, followed by the content of a small object.
+    first_blocks: AlignedBuffer,
+    bulk_writer: Option<BulkWriter<'a>>,
+}
+
+struct BulkWriter<'a> {
+    permits: &'a Semaphore,
+    piece: AlignedBuffer,
+    piece_offset: u64,
+}
+
+impl BulkWriter<'_> {
+    async fn write_piece(&mut self, file: &File) -> io::Result<()> {
+        let _permit = self.permits.acquire().await;
+        self.piece.write_blocks(file, self.piece_offset)?;
+        self.piece_offset += BULK_PIECE_SIZE as u64;
+        self.piece.set_length(0);
+        Ok(())
+    }
+}
+
+impl<'a> Upload<'a> {
+    pub(super) fn start(
+        pool: &FilePool,
+        permits: &'a Semaphore,
+        byte_count: u64,
+    ) -> io::Result<Self> {
+        let file_size = compute_file_size(byte_count);
+        let lease = pool.lease_spare_file(file_size)?;
+        let file = lease.open_file()?;
+        let bulk_writer = (byte_count > MAX_SMALL_TRANSFER_SIZE).then(|| BulkWriter {
+            permits,
+            piece: AlignedBuffer::with_capacity(BULK_PIECE_SIZE),
+            piece_offset: BLOCK_SIZE as u64,
+        });
+        let buffered_size = if bulk_writer.is_some() { BLOCK_SIZE } else { file_size as usize };
+        let mut first_blocks = AlignedBuffer::with_capacity(buffered_size);
+        first_blocks.set_length(BLOCK_SIZE);
+        Ok(Self { lease, file, byte_count, first_blocks, bulk_writer })
+    }
+
+    /// The chunks must add up to the `byte_count` that the upload was started with.
+    pub async fn append_chunk(&mut self, mut chunk: &[u8]) -> io::Result<()> {
+        let Some(writer) = &mut self.bulk_writer else {
+            self.first_blocks.append_bytes(chunk);
+            return Ok(());
+        };
+        while let Some((head, tail)) =
+            chunk.split_at_checked(BULK_PIECE_SIZE - writer.piece.as_ref().len())
+        {
+            writer.piece.append_bytes(head);
+            writer.write_piece(&self.file).await?;
+            chunk = tail;
+        }
+        writer.piece.append_bytes(chunk);
+        Ok(())
+    }
+
+    /// Does the work that needs no lock on the key.
+    pub async fn finish_content(self) -> io::Result<CompleteUpload> {
+        let Self { lease, file, byte_count, first_blocks, bulk_writer } = self;
+        if let Some(mut writer) = bulk_writer {
+            writer.write_piece(&file).await?;
+            file.sync_data()?;
+        }
+        let content_checksum = compute_checksum(&first_blocks.as_ref()[BLOCK_SIZE..]);
+        Ok(CompleteUpload { lease, file, byte_count, first_blocks, content_checksum })
+    }
+}
+
+/// An upload that lacks only its header.
+pub(crate) struct CompleteUpload {
+    lease: FileLease,
+    file: File,
+    byte_count: u64,
+    first_blocks: AlignedBuffer,
+    content_checksum: u32,
+}
+
+impl CompleteUpload {
+    pub(super) fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    pub(super) fn get_content_checksum(&self) -> u32 {
+        self.content_checksum
+    }
+
+    pub(super) fn write_header(&mut self, header: &Header, key: &str) -> io::Result<()> {
+        header.encode(key, self.first_blocks.as_mut());
+        self.lease.write_header(&self.file, &mut self.first_blocks)
+    }
+
+    pub(super) fn remove_file(&self) -> io::Result<()> {
+        self.lease.remove_file()
+    }
+
+    pub(super) fn into_object(self, metadata: Metadata) -> Object {
+        let cached_content = (self.byte_count <= MAX_CACHED_OBJECT_SIZE).then(|| {
+            Bytes::copy_from_slice(
+                &self.first_blocks.as_ref()[BLOCK_SIZE..][..self.byte_count as usize],
+            )
+        });
+        Object { metadata, file: self.lease, cached_content }
+    }
+}
