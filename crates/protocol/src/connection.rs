@@ -46,6 +46,7 @@ struct State {
 
 struct Shared {
     address: String,
+    token: Secret,
     limits: ConnectionLimits,
     failure: OnceLock<ApiError>,
     state: Mutex<State>,
@@ -94,8 +95,13 @@ impl Connection {
             })
             .map_err(|error| prefix_address(address, error))?;
         let state = Mutex::new(State { requests: RequestTable::new(limits), task_waker: None });
-        let shared =
-            Arc::new(Shared { address: address.into(), limits, failure: OnceLock::new(), state });
+        let shared = Arc::new(Shared {
+            address: address.into(),
+            token: token.clone(),
+            limits,
+            failure: OnceLock::new(),
+            state,
+        });
         tokio::spawn(ConnectionTask::new(shared.clone(), stream).run());
         Ok(Self(Arc::new(Handle(shared))))
     }
@@ -112,11 +118,16 @@ impl Connection {
         self.get_shared().limits
     }
 
+    /// Returns whether the connection was authenticated with `token`.
+    pub fn has_token(&self, token: &Secret) -> bool {
+        self.get_shared().token == *token
+    }
+
     pub fn is_closed(&self) -> bool {
         self.get_shared().failure.get().is_some()
     }
 
-    /// Submits a request. Requests are sent in call order, as credit allows.
+    /// Submits a request. Commits are sent in call order, as credit allows.
     ///
     /// The result is `unavailable` if the connection fails or if `deadline` passes, which is
     /// noticed within 250 ms. The request may have been executed in both cases.
@@ -169,17 +180,33 @@ pub struct PendingResponse {
     index: Option<usize>,
 }
 
+impl PendingResponse {
+    /// Polls for the result. Once the request has waited for about 750 ms, the task is woken every
+    /// 250 ms and this calls `check_overdue`, whose error ends the wait.
+    #[inline]
+    pub fn poll_with_check(
+        &mut self,
+        context: &mut Context<'_>,
+        check_overdue: impl FnOnce(&Connection) -> Result<(), ApiError>,
+    ) -> Poll<Result<Response, ApiError>> {
+        let index = self.index.expect("a PendingResponse is not polled after completion");
+        let mut state = self.connection.get_shared().state.lock();
+        let poll = state.requests.poll_result(index, context.waker());
+        if poll.is_ready() {
+            self.index = None;
+        } else if state.requests.is_overdue(index) {
+            drop(state);
+            check_overdue(&self.connection)?;
+        }
+        poll
+    }
+}
+
 impl Future for PendingResponse {
     type Output = Result<Response, ApiError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let index = self.index.expect("a PendingResponse is not polled after completion");
-        let state = &self.connection.get_shared().state;
-        let poll = state.lock().requests.poll_result(index, context.waker());
-        if poll.is_ready() {
-            self.index = None;
-        }
-        poll
+        self.poll_with_check(context, |_| Ok(()))
     }
 }
 
@@ -299,7 +326,7 @@ impl ConnectionTask {
 
         let now = Instant::now();
         let requests = &mut self.shared.state.lock().requests;
-        requests.expire_requests(now, &self.shared.address);
+        requests.handle_tick(now, &self.shared.address);
         self.is_ticking = requests.has_sent_requests();
         let is_silent = self.is_ticking && !is_peer_alive;
         self.silent_tick_count = if is_silent { self.silent_tick_count + 1 } else { 0 };

@@ -11,6 +11,7 @@ mod frame;
 mod frame_reader;
 mod frame_writer;
 mod handshake;
+mod node_url;
 mod request;
 mod request_table;
 mod response;
@@ -24,6 +25,7 @@ pub use frame::{Frame, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, Reques
 pub use frame_reader::FrameReader;
 pub use frame_writer::FrameWriter;
 pub use handshake::{ConnectionLimits, HANDSHAKE_TIMEOUT, PROTOCOL_VERSION, accept_handshake};
+pub use node_url::parse_node_url;
 pub use request::{CommitRequest, MAX_PAGES_PER_READ, PageNumbers, ReadRequest, Request};
 pub use response::{Pages, Response, WriterState};
 pub use service::serve_requests;

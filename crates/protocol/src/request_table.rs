@@ -1,8 +1,8 @@
 //! The requests of one client connection, from submission to response.
 //!
 //! Invariants:
-//! - Requests are encoded in submission order. One that exceeds the credit window waits in
-//!   `blocked_requests`, and so does every later one.
+//! - Commits are encoded in submission order, and so are the other requests. One that exceeds the
+//!   credit window waits in its queue, which is separate so that reads pass blocked commits.
 //! - A sent request holds its credit and its slot until its response arrives, even if the caller
 //!   has stopped waiting, because the server still counts it.
 //! - A request that times out or is dropped while it is blocked is never sent.
@@ -21,6 +21,9 @@ use crate::{ConnectionLimits, FrameWriter, Request, RequestId, Response};
 /// The ids of pings have no slot.
 pub(crate) const PING_REQUEST_ID: RequestId = RequestId(u64::MAX);
 
+/// A request is overdue after this many ticks.
+const OVERDUE_TICK_COUNT: u32 = 3;
+
 enum Caller {
     Waiting { deadline: Instant, waker: Option<Waker> },
     Ready(Result<Response, ApiError>),
@@ -37,6 +40,8 @@ enum Progress {
 struct Slot {
     caller: Caller,
     progress: Progress,
+    /// The ticks since submission.
+    tick_count: u32,
 }
 
 impl Slot {
@@ -55,7 +60,8 @@ pub(crate) struct RequestTable {
     limits: ConnectionLimits,
     /// The request id of a slot is its index plus 1.
     slots: Slab<Slot>,
-    blocked_requests: VecDeque<(usize, Request)>,
+    /// Requests other than commits, then commits.
+    blocked_queues: [VecDeque<(usize, Request)>; 2],
     sent_request_count: usize,
     sent_record_bytes: usize,
     /// Encoded frames that the connection's task has not taken yet.
@@ -67,7 +73,7 @@ impl RequestTable {
         Self {
             limits,
             slots: Slab::new(),
-            blocked_requests: VecDeque::new(),
+            blocked_queues: Default::default(),
             sent_request_count: 0,
             sent_record_bytes: 0,
             output: FrameWriter::new(),
@@ -81,18 +87,23 @@ impl RequestTable {
     /// Submits a request and returns the index of its slot.
     pub fn insert_request(&mut self, request: &Request, deadline: Instant) -> usize {
         let caller = Caller::Waiting { deadline, waker: None };
-        let index = self.slots.insert(Slot { caller, progress: Progress::Blocked });
-        if self.blocked_requests.is_empty() && self.has_credit_for(request) {
+        let index = self.slots.insert(Slot { caller, progress: Progress::Blocked, tick_count: 0 });
+        let queue_index = usize::from(matches!(request, Request::Commit(_)));
+        if self.blocked_queues[queue_index].is_empty() && self.has_credit_for(request) {
             self.encode_request(index, request);
         } else {
-            self.blocked_requests.push_back((index, request.clone()));
+            self.blocked_queues[queue_index].push_back((index, request.clone()));
         }
         index
     }
 
     /// Creates a slot that has already failed.
     pub fn insert_failure(&mut self, error: ApiError) -> usize {
-        self.slots.insert(Slot { caller: Caller::Ready(Err(error)), progress: Progress::Finished })
+        self.slots.insert(Slot {
+            caller: Caller::Ready(Err(error)),
+            progress: Progress::Finished,
+            tick_count: 0,
+        })
     }
 
     fn has_credit_for(&self, request: &Request) -> bool {
@@ -135,13 +146,19 @@ impl RequestTable {
     }
 
     fn send_blocked_requests(&mut self) {
-        while let Some((index, request)) = self.blocked_requests.pop_front() {
+        for queue_index in 0..self.blocked_queues.len() {
+            self.send_blocked_queue(queue_index);
+        }
+    }
+
+    fn send_blocked_queue(&mut self, queue_index: usize) {
+        while let Some((index, request)) = self.blocked_queues[queue_index].pop_front() {
             if !matches!(self.slots[index].caller, Caller::Waiting { .. }) {
                 self.finish_slot(index);
             } else if self.has_credit_for(&request) {
                 self.encode_request(index, &request);
             } else {
-                self.blocked_requests.push_front((index, request));
+                self.blocked_queues[queue_index].push_front((index, request));
                 return;
             }
         }
@@ -166,6 +183,10 @@ impl RequestTable {
         Poll::Ready(self.release_slot(index).expect("a caller that is not waiting is ready"))
     }
 
+    pub fn is_overdue(&self, index: usize) -> bool {
+        self.slots[index].tick_count >= OVERDUE_TICK_COUNT
+    }
+
     /// Ends the caller's interest in a slot, and returns the result if there is one.
     pub fn release_slot(&mut self, index: usize) -> Option<Result<Response, ApiError>> {
         let slot = &mut self.slots[index];
@@ -179,12 +200,18 @@ impl RequestTable {
         }
     }
 
-    /// Fails the requests whose deadline has passed.
-    pub fn expire_requests(&mut self, now: Instant, address: &str) {
+    /// Fails the requests whose deadline has passed, and wakes the callers of overdue ones.
+    pub fn handle_tick(&mut self, now: Instant, address: &str) {
         for (_, slot) in &mut self.slots {
-            if matches!(slot.caller, Caller::Waiting { deadline, .. } if deadline <= now) {
+            slot.tick_count = slot.tick_count.saturating_add(1);
+            let Caller::Waiting { deadline, waker } = &slot.caller else { continue };
+            if *deadline <= now {
                 let message = format!("{address} did not respond before the request's deadline");
                 slot.deliver_result(Err(ApiError::unavailable(message)));
+            } else if let Some(waker) = waker
+                && slot.tick_count >= OVERDUE_TICK_COUNT
+            {
+                waker.wake_by_ref();
             }
         }
         self.send_blocked_requests();
@@ -192,7 +219,7 @@ impl RequestTable {
 
     /// Fails all unfinished requests, because the connection has ended.
     pub fn fail_requests(&mut self, error: &ApiError) {
-        self.blocked_requests = VecDeque::new();
+        self.blocked_queues = Default::default();
         self.output = FrameWriter::new();
         self.slots.retain(|_, slot| {
             slot.deliver_result(Err(error.clone()));

@@ -22,6 +22,11 @@ pub trait Network: Send + Sync {
 
     /// Listens on `address`. Port 0 selects a free port.
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+
+    /// Returns whether streams are encrypted and their servers authenticated.
+    fn is_encrypted(&self) -> bool {
+        false
+    }
 }
 
 #[async_trait]

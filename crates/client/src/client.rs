@@ -1,0 +1,225 @@
+//! The entry point: opens databases and calls the controller.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use pagestore_protocol::{
+    Access, Request, Secret,
+    control::{
+        ClusterInfo, ControllerRequest, CreateOptions, DatabaseInfo, DatabaseList,
+        DatabaseSelector, DatabaseUpdate, IssuedToken, ServerInfo,
+    },
+};
+use pagestore_types::{ApiError, DatabaseName, ErrorCode, ServerId};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+
+use crate::{
+    ClientConfig, Database,
+    controller_link::ControllerLink,
+    endpoint::{Connector, EndpointPool},
+    retry::Retry,
+    route::Route,
+};
+
+struct Shared {
+    config: Arc<ClientConfig>,
+    controller: Arc<ControllerLink>,
+    /// The pool for the next database. Each database in it holds one reference.
+    open_pool: Mutex<Arc<EndpointPool>>,
+}
+
+/// A handle to a cluster. Clones are cheap and share their connections, which close when the last
+/// client, database and writer are dropped.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+impl Client {
+    /// Creates a client without any I/O. Connections are opened on first use.
+    pub fn new(config: ClientConfig) -> Result<Self, ApiError> {
+        let addresses = config.parse_controller_addresses()?;
+        let token = Mutex::new(config.token.clone());
+        let connector = Connector { environment: config.environment.clone(), token };
+        Ok(Self(Arc::new(Shared {
+            config: Arc::new(config),
+            controller: Arc::new(ControllerLink::new(connector, addresses)),
+            open_pool: Mutex::default(),
+        })))
+    }
+
+    /// Creates a client and checks that a controller accepts its token. It tries each controller
+    /// once, so a wrong URL fails quickly.
+    pub async fn connect(config: ClientConfig) -> Result<Self, ApiError> {
+        let client = Self::new(config)?;
+        let mut retry = client.create_retry(client.0.config.request_timeout);
+        client.0.controller.try_each_controller(&Request::Ping, &mut retry).await?;
+        Ok(client)
+    }
+
+    /// Replaces the token, for example before it expires. Open databases and writers reconnect
+    /// with it when a server refuses the old one.
+    pub fn set_token(&self, token: Secret) {
+        *self.0.controller.connector.token.lock() = token;
+    }
+
+    /// Looks a database up and opens it.
+    pub async fn open_database(
+        &self,
+        database: impl Into<DatabaseSelector>,
+    ) -> Result<Database, ApiError> {
+        Ok(self.open_database_from_info(self.get_database(database).await?))
+    }
+
+    /// Opens a database without a lookup. `info.server` may be out of date.
+    pub fn open_database_from_info(&self, info: DatabaseInfo) -> Database {
+        let mut pool = self.0.open_pool.lock();
+        let database_count = Arc::strong_count(&pool) - 1;
+        if database_count >= self.0.config.databases_per_connection {
+            *pool = Arc::default();
+        }
+        let route = Route::new(&info, self.0.controller.clone(), pool.clone());
+        Database::new(info, route, self.0.config.clone())
+    }
+
+    /// Creates a database, or returns the existing one if it has the same settings.
+    pub async fn create_database(
+        &self,
+        name: DatabaseName,
+        options: CreateOptions,
+    ) -> Result<DatabaseInfo, ApiError> {
+        self.call(ControllerRequest::CreateDatabase { name, options }).await
+    }
+
+    pub async fn get_database(
+        &self,
+        database: impl Into<DatabaseSelector>,
+    ) -> Result<DatabaseInfo, ApiError> {
+        self.call(ControllerRequest::GetDatabase { database: database.into() }).await
+    }
+
+    /// Returns one page of the catalog, in name order. `cursor` is the previous `next_cursor`.
+    pub async fn list_databases(
+        &self,
+        cursor: Option<DatabaseName>,
+        limit: Option<usize>,
+        include_importing: bool,
+    ) -> Result<DatabaseList, ApiError> {
+        self.call(ControllerRequest::ListDatabases { cursor, limit, include_importing }).await
+    }
+
+    /// Returns the whole catalog, in name order.
+    pub async fn list_all_databases(
+        &self,
+        include_importing: bool,
+    ) -> Result<Vec<DatabaseInfo>, ApiError> {
+        let (mut databases, mut cursor) = (Vec::new(), None);
+        loop {
+            let list = self.list_databases(cursor, None, include_importing).await?;
+            databases.extend(list.databases);
+            cursor = list.next_cursor;
+            if cursor.is_none() {
+                return Ok(databases);
+            }
+        }
+    }
+
+    pub async fn update_database(
+        &self,
+        database: impl Into<DatabaseSelector>,
+        update: DatabaseUpdate,
+    ) -> Result<DatabaseInfo, ApiError> {
+        self.call(ControllerRequest::UpdateDatabase { database: database.into(), update }).await
+    }
+
+    /// Returns once `server` serves the database.
+    pub async fn move_database(
+        &self,
+        database: impl Into<DatabaseSelector>,
+        server: ServerId,
+    ) -> Result<DatabaseInfo, ApiError> {
+        let database = database.into();
+        self.run_operation(ControllerRequest::MoveDatabase { database, server }).await
+    }
+
+    /// Returns once the deletion is durable.
+    ///
+    /// A name is resolved to an id first, so that a retry cannot delete a recreated database.
+    pub async fn delete_database(
+        &self,
+        database: impl Into<DatabaseSelector>,
+    ) -> Result<(), ApiError> {
+        let mut database = database.into();
+        if database.id.is_none() {
+            database.id = Some(self.get_database(database.clone()).await?.id);
+        }
+        let mut retry = self.create_retry(self.0.config.request_timeout);
+        let request = ControllerRequest::DeleteDatabase { database };
+        match self.0.controller.call(request, &mut retry).await {
+            // An attempt whose response was lost may have deleted it.
+            Err(error) if error.code == ErrorCode::DatabaseNotFound && retry.failure_count > 0 => {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Issues a token for one database that expires after `ttl`.
+    pub async fn issue_token(
+        &self,
+        database: impl Into<DatabaseSelector>,
+        access: Access,
+        ttl: Duration,
+    ) -> Result<IssuedToken, ApiError> {
+        let database = database.into();
+        self.call(ControllerRequest::IssueToken { database, access, ttl_s: ttl.as_secs() }).await
+    }
+
+    pub async fn list_servers(&self) -> Result<Vec<ServerInfo>, ApiError> {
+        self.call(ControllerRequest::ListServers).await
+    }
+
+    /// Returns once the server has no database. It gets none until it is activated.
+    pub async fn drain_server(&self, server: ServerId) -> Result<ServerInfo, ApiError> {
+        self.run_operation(ControllerRequest::DrainServer { server }).await
+    }
+
+    pub async fn activate_server(&self, server: ServerId) -> Result<ServerInfo, ApiError> {
+        self.call(ControllerRequest::ActivateServer { server }).await
+    }
+
+    /// Forgets a server that is down and has no database.
+    pub async fn remove_server(&self, server: ServerId) -> Result<(), ApiError> {
+        self.call(ControllerRequest::RemoveServer { server }).await
+    }
+
+    pub async fn get_cluster(&self) -> Result<ClusterInfo, ApiError> {
+        self.call(ControllerRequest::GetCluster).await
+    }
+
+    pub async fn set_rebalance_paused(&self, is_paused: bool) -> Result<ClusterInfo, ApiError> {
+        self.call(ControllerRequest::SetRebalancePaused { is_paused }).await
+    }
+
+    async fn call<T: DeserializeOwned>(&self, request: ControllerRequest) -> Result<T, ApiError> {
+        self.0.controller.call(request, &mut self.create_retry(self.0.config.request_timeout)).await
+    }
+
+    async fn run_operation<T: DeserializeOwned>(
+        &self,
+        request: ControllerRequest,
+    ) -> Result<T, ApiError> {
+        self.0
+            .controller
+            .call(request, &mut self.create_retry(self.0.config.operation_timeout))
+            .await
+    }
+
+    fn create_retry(&self, timeout: Duration) -> Retry {
+        Retry::new(timeout, self.0.config.request_timeout)
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Client").field(&self.0.config).finish()
+    }
+}

@@ -1,0 +1,207 @@
+//! The task that sends, and resends, the commits of one writer.
+//!
+//! Invariants:
+//! - The commits in flight are a prefix of the queue, on one connection, and their responses are
+//!   handled in that order. The first retryable error abandons the rest, whatever they report.
+//! - A resend is safe because the server recognizes a stored commit by epoch, `previous_lsn` and
+//!   `lsn`, and the queue never changes the content behind those.
+
+use std::{collections::VecDeque, future::poll_fn, sync::Arc};
+
+use pagestore_protocol::{
+    CommitRequest, Connection, PendingResponse, Request, Response, WriterState,
+};
+use pagestore_types::{ApiError, ErrorCode, Lsn, WriterEpoch};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    Database,
+    commit_queue::{CommitQueue, create_stopped_error},
+    config::MAX_TIMEOUT,
+    retry::Retry,
+};
+
+/// After a failure, no more than this is resent until a commit has been acknowledged.
+const PROBE_WINDOW_BYTES: usize = 256 << 10;
+
+struct SentCommit {
+    lsn: Lsn,
+    is_pipelined: bool,
+    send_time: Instant,
+    response: PendingResponse,
+}
+
+pub(crate) struct CommitSender {
+    pub database: Database,
+    pub epoch: WriterEpoch,
+    pub queue: Mutex<CommitQueue>,
+    /// Signals a new commit, or that the `Writer` has been dropped.
+    pub submission_signal: Notify,
+    /// Signals an acknowledgement or the writer's failure.
+    pub progress_signal: Notify,
+}
+
+impl CommitSender {
+    pub fn new(database: Database, state: WriterState) -> Self {
+        Self {
+            database,
+            epoch: state.epoch,
+            queue: Mutex::new(CommitQueue::new(state.durable_lsn)),
+            submission_signal: Notify::new(),
+            progress_signal: Notify::new(),
+        }
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let result = tokio::select! {
+            biased;
+            result = self.send_commits() => result,
+            () = self.expire_acknowledgements() => Ok(()),
+        };
+        self.update_queue(|queue| queue.fail(result.err().unwrap_or_else(create_stopped_error)));
+    }
+
+    /// Returns once the writer has been dropped and no acknowledgement is pending.
+    async fn expire_acknowledgements(&self) {
+        let timeout = self.database.get_config().request_timeout.min(MAX_TIMEOUT);
+        loop {
+            let next_expiry = {
+                let mut queue = self.queue.lock();
+                match queue.expire_acknowledgements(timeout) {
+                    Some(next_expiry) => next_expiry,
+                    None if queue.is_closed => return,
+                    None => Instant::now() + timeout,
+                }
+            };
+            sleep_until(next_expiry).await;
+        }
+    }
+
+    async fn send_commits(&self) -> Result<(), ApiError> {
+        let route = self.database.get_route();
+        while self.wait_for_commit().await {
+            let mut retry = Retry::new(MAX_TIMEOUT, MAX_TIMEOUT);
+            loop {
+                let (round, connection) = route.get_connection(&retry).await;
+                let result = match connection {
+                    Ok(connection) => self.drain_queue(&connection, &mut retry).await,
+                    Err(error) => Err(error),
+                };
+                let Err(error) = result else { break };
+                // A server that redirects or throttles has answered the commits that it stored.
+                let is_outcome_unknown =
+                    error.code == ErrorCode::Unavailable && error.owner.is_none();
+                self.queue.lock().last_error = Some(error.clone()).filter(ApiError::is_retryable);
+                Box::pin(route.prepare_retry(round, error, &mut retry)).await?;
+                if is_outcome_unknown {
+                    Box::pin(self.skip_durable_commits()).await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if the queue is empty and will stay so.
+    async fn wait_for_commit(&self) -> bool {
+        loop {
+            {
+                let queue = self.queue.lock();
+                if queue.get_commit(0).is_some() || queue.is_closed {
+                    return queue.get_commit(0).is_some();
+                }
+            }
+            self.submission_signal.notified().await;
+        }
+    }
+
+    /// Acknowledges commits whose responses were lost, so that they are not sent again. A failure
+    /// is left for the resend to report.
+    async fn skip_durable_commits(&self) {
+        if let Ok(status) = self.database.get_status().await
+            && status.writer_epoch == self.epoch
+        {
+            self.update_queue(|queue| queue.acknowledge_through(status.durable_lsn));
+        }
+    }
+
+    /// Sends commits on `connection` until the queue is empty or one of them fails.
+    async fn drain_queue(
+        &self,
+        connection: &Connection,
+        retry: &mut Retry,
+    ) -> Result<(), ApiError> {
+        let route = self.database.get_route();
+        let mut sent_commits = VecDeque::new();
+        let mut window_bytes =
+            if retry.failure_count > 0 { PROBE_WINDOW_BYTES } else { usize::MAX };
+        loop {
+            self.fill_pipeline(connection, &mut sent_commits, &mut window_bytes);
+            let Some(SentCommit { lsn, is_pipelined, send_time, response }) =
+                sent_commits.front_mut()
+            else {
+                return Ok(());
+            };
+            let check_overdue =
+                |connection: &Connection| route.check_overdue_request(connection, *send_time);
+            let result = tokio::select! {
+                biased;
+                result = poll_fn(|context| response.poll_with_check(context, check_overdue)) => result,
+                () = self.submission_signal.notified() => continue,
+            };
+            match result.map_err(|error| CommitRequest::convert_refusal(*is_pipelined, error))? {
+                Response::Committed { durable_lsn } if durable_lsn >= *lsn => {
+                    self.update_queue(|queue| queue.acknowledge_through(*lsn));
+                }
+                _ => {
+                    return Err(Response::create_kind_error(
+                        "Committed, at or above the commit's LSN",
+                    ));
+                }
+            }
+            sent_commits.pop_front();
+            window_bytes = usize::MAX;
+            route.record_success();
+            if retry.failure_count > 0 {
+                *retry = Retry::new(MAX_TIMEOUT, MAX_TIMEOUT);
+            }
+        }
+    }
+
+    fn fill_pipeline(
+        &self,
+        connection: &Connection,
+        sent_commits: &mut VecDeque<SentCommit>,
+        window_bytes: &mut usize,
+    ) {
+        let max_commit_count = connection.get_limits().max_requests_in_flight.div_ceil(2).max(1);
+        while *window_bytes > 0 && sent_commits.len() < max_commit_count {
+            let Some(commit) = self.queue.lock().get_commit(sent_commits.len()).cloned() else {
+                return;
+            };
+            *window_bytes = window_bytes.saturating_sub(commit.get_byte_count());
+            let (lsn, is_pipelined) = (commit.lsn, !sent_commits.is_empty());
+            let request = Request::Commit(CommitRequest {
+                database_id: self.database.get_id(),
+                epoch: self.epoch,
+                is_pipelined,
+                part_count: 0,
+                commit,
+            });
+            let send_time = Instant::now();
+            let response = connection.send(&request, send_time + MAX_TIMEOUT);
+            sent_commits.push_back(SentCommit { lsn, is_pipelined, send_time, response });
+        }
+    }
+
+    fn update_queue<T>(&self, update: impl FnOnce(&mut CommitQueue) -> T) {
+        let mut queue = self.queue.lock();
+        update(&mut queue);
+        self.database.record_durable_lsn(queue.durable_lsn);
+        drop(queue);
+        self.progress_signal.notify_waiters();
+    }
+}

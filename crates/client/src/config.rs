@@ -1,0 +1,55 @@
+//! The settings of a client.
+
+use std::time::Duration;
+
+use pagestore_platform::Environment;
+use pagestore_protocol::Secret;
+use pagestore_types::ApiError;
+
+/// Keeps deadline arithmetic from overflowing.
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// The active and standby controllers in any order, as `http://host:port`, `https://host:port`
+    /// or `host:port`.
+    pub controller_urls: Vec<String>,
+    pub token: Secret,
+    /// How long a call may take, retries included.
+    pub request_timeout: Duration,
+    /// How long a responsive node may work on a move, drain, flush, compaction or eviction.
+    pub operation_timeout: Duration,
+    /// How many open databases share one connection to a server.
+    pub databases_per_connection: usize,
+    /// A writer refuses further commits while its unacknowledged ones hold this much memory.
+    pub max_writer_buffer_bytes: usize,
+    /// The network, which provides TLS, and the source of jitter and writer tokens.
+    pub environment: Environment,
+}
+
+impl ClientConfig {
+    /// Returns the defaults. `controller_urls` is a comma-separated list.
+    pub fn new(controller_urls: &str, token: impl Into<Secret>) -> Self {
+        Self {
+            controller_urls: controller_urls.split(',').map(str::to_owned).collect(),
+            token: token.into(),
+            request_timeout: Duration::from_secs(30),
+            operation_timeout: Duration::from_secs(3600),
+            databases_per_connection: 64,
+            max_writer_buffer_bytes: 256 << 20,
+            environment: Environment::system(),
+        }
+    }
+
+    /// Returns the `host:port` of each controller.
+    pub(crate) fn parse_controller_addresses(&self) -> Result<Vec<String>, ApiError> {
+        if self.controller_urls.is_empty() {
+            return Err(ApiError::invalid_argument("controller_urls must have at least 1 entry"));
+        }
+        let network = &*self.environment.network;
+        self.controller_urls
+            .iter()
+            .map(|url| pagestore_protocol::parse_node_url(url, network))
+            .collect()
+    }
+}

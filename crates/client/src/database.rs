@@ -1,0 +1,326 @@
+//! Requests to the server that owns one database.
+
+use std::{
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_protocol::{
+    CommitRequest, MAX_PAGES_PER_READ, PageNumbers, Pages, ReadRequest, Request, Response,
+    WriterState,
+    control::{DatabaseInfo, ServerRequest},
+};
+use pagestore_types::{
+    ApiError, ChangeSet, Commit, CommitInfo, DatabaseDiagnostics, DatabaseId, DatabaseStatus,
+    ErrorCode, Lsn, PageSize, ServerAddress, VersionQuery, WriterEpoch, WriterToken,
+};
+use serde::de::DeserializeOwned;
+
+use crate::{
+    ClientConfig, Writer, commit_queue::prepare_commit, config::MAX_TIMEOUT, retry::Retry,
+    route::Route,
+};
+
+/// How many requests of one long `read_pages` call are in flight.
+const MAX_CONCURRENT_READS: usize = 8;
+
+/// Optional parameters of a read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReadOptions {
+    /// The caller's promise that the pages did not change after this LSN through the requested
+    /// one. The server then waits only for this LSN.
+    pub not_modified_since: Option<Lsn>,
+    /// How long the server waits for the LSN before the read fails with `lsn_not_durable`. It is
+    /// added to `request_timeout`. By default the wait takes 90% of `request_timeout`.
+    pub lsn_timeout: Option<Duration>,
+}
+
+struct Shared {
+    info: DatabaseInfo,
+    route: Arc<Route>,
+    config: Arc<ClientConfig>,
+    /// The highest LSN that a server has reported as durable through this handle.
+    durable_lsn: AtomicU64,
+}
+
+/// An open database. It is bound to an id, so it never reaches a later database of the same name.
+/// Clones are cheap and share the route and the connection.
+#[derive(Clone)]
+pub struct Database(Arc<Shared>);
+
+impl Database {
+    pub(crate) fn new(info: DatabaseInfo, route: Route, config: Arc<ClientConfig>) -> Self {
+        Self(Arc::new(Shared { info, route: Arc::new(route), config, durable_lsn: 0.into() }))
+    }
+
+    pub fn get_id(&self) -> DatabaseId {
+        self.0.info.id
+    }
+
+    pub fn get_page_size(&self) -> PageSize {
+        self.0.info.page_size
+    }
+
+    /// Returns the catalog entry as it was when the database was opened.
+    pub fn get_info(&self) -> &DatabaseInfo {
+        &self.0.info
+    }
+
+    /// Returns the server to which the next request will go.
+    pub fn get_server(&self) -> ServerAddress {
+        self.0.route.get_server()
+    }
+
+    /// Returns the highest LSN that this handle has seen reported as durable. It never decreases.
+    pub fn get_known_durable_lsn(&self) -> Lsn {
+        Lsn(self.0.durable_lsn.load(Relaxed))
+    }
+
+    pub(crate) fn record_durable_lsn(&self, lsn: Lsn) {
+        self.0.durable_lsn.fetch_max(lsn.0, Relaxed);
+    }
+
+    pub(crate) fn get_route(&self) -> &Arc<Route> {
+        &self.0.route
+    }
+
+    pub(crate) fn get_config(&self) -> &ClientConfig {
+        &self.0.config
+    }
+
+    /// Connects to the owner now, so that the first request does not include a handshake.
+    pub async fn connect(&self) -> Result<(), ApiError> {
+        self.call(&Request::Ping).await.map(drop)
+    }
+
+    /// Returns a page as of `lsn`. It waits for `lsn` to become durable.
+    ///
+    /// The result can share a receive buffer of up to 256 KiB. Copy pages that enter a cache.
+    pub async fn read_page(&self, page: u64, lsn: Lsn) -> Result<Bytes, ApiError> {
+        self.read_batch(&[page], lsn, ReadOptions::default()).await.map(|pages| pages.content)
+    }
+
+    /// Returns one or more pages as of `lsn`, in the order of `pages`.
+    pub async fn read_pages(&self, pages: &[u64], lsn: Lsn) -> Result<Pages, ApiError> {
+        self.read_pages_with_options(pages, lsn, ReadOptions::default()).await
+    }
+
+    pub async fn read_pages_with_options(
+        &self,
+        pages: &[u64],
+        lsn: Lsn,
+        options: ReadOptions,
+    ) -> Result<Pages, ApiError> {
+        if pages.len() <= MAX_PAGES_PER_READ {
+            self.read_batch(pages, lsn, options).await
+        } else {
+            Box::pin(self.read_batches(pages, lsn, options)).await
+        }
+    }
+
+    async fn read_batches(
+        &self,
+        pages: &[u64],
+        lsn: Lsn,
+        options: ReadOptions,
+    ) -> Result<Pages, ApiError> {
+        let page_size = self.get_page_size();
+        let mut batches = stream::iter((0..pages.len()).step_by(MAX_PAGES_PER_READ))
+            .map(|start| {
+                let end = pages.len().min(start + MAX_PAGES_PER_READ);
+                self.read_batch(&pages[start..end], lsn, options)
+            })
+            .buffered(MAX_CONCURRENT_READS);
+        let mut content = BytesMut::with_capacity(pages.len() * page_size.as_usize());
+        let mut lowest_lsn = lsn;
+        while let Some(batch) = batches.try_next().await? {
+            content.extend_from_slice(&batch.content);
+            lowest_lsn = lowest_lsn.min(batch.lsn);
+        }
+        Ok(Pages { lsn: lowest_lsn, page_size, content: content.freeze() })
+    }
+
+    async fn read_batch(
+        &self,
+        pages: &[u64],
+        lsn: Lsn,
+        options: ReadOptions,
+    ) -> Result<Pages, ApiError> {
+        let request_timeout = self.0.config.request_timeout;
+        let (lsn_timeout, timeout) = match options.lsn_timeout {
+            Some(lsn_timeout) => (lsn_timeout, lsn_timeout.saturating_add(request_timeout)),
+            None => (request_timeout - request_timeout / 10, request_timeout),
+        };
+        let create_request = |retry: &Retry| {
+            Request::ReadPages(ReadRequest {
+                database_id: self.get_id(),
+                lsn,
+                not_modified_since: options.not_modified_since,
+                timeout_ms: get_remaining_ms(retry, lsn_timeout),
+                pages: PageNumbers::from_slice(pages),
+            })
+        };
+        let mut retry = Retry::new(timeout, request_timeout);
+        match self.0.route.call(&mut retry, Duration::ZERO, create_request).await? {
+            Response::Pages(response)
+                if response.content.len() == pages.len() * self.get_page_size().as_usize() =>
+            {
+                Ok(response)
+            }
+            _ => Err(Response::create_kind_error("Pages, with the requested page count")),
+        }
+    }
+
+    /// Returns the current state. Its `durable_lsn` is at least every LSN that was acknowledged
+    /// before the call.
+    pub async fn get_status(&self) -> Result<DatabaseStatus, ApiError> {
+        let known_lsn = self.get_known_durable_lsn();
+        let request = Request::GetStatus { database_id: self.get_id() };
+        let status: DatabaseStatus = self.call(&request).await?.decode_json()?;
+        if status.durable_lsn < known_lsn {
+            return Err(ApiError::new(
+                ErrorCode::DataCorrupt,
+                format!(
+                    "server {} reports durable_lsn {}, below {known_lsn}, which was reported earlier",
+                    self.get_server().id,
+                    status.durable_lsn
+                ),
+            ));
+        }
+        self.record_durable_lsn(status.durable_lsn);
+        Ok(status)
+    }
+
+    /// Returns the last commit at or before an LSN or a time.
+    pub async fn find_version(&self, query: VersionQuery) -> Result<CommitInfo, ApiError> {
+        self.call_server(ServerRequest::FindVersion { query }, self.0.config.request_timeout).await
+    }
+
+    /// Returns what changed after `after_lsn`. It waits up to `timeout` for a later commit.
+    pub async fn read_changes(
+        &self,
+        after_lsn: Lsn,
+        timeout: Duration,
+    ) -> Result<ChangeSet, ApiError> {
+        let timeout = timeout.min(MAX_TIMEOUT);
+        let request_timeout = self.0.config.request_timeout;
+        let create_request = |retry: &Retry| {
+            let timeout_ms = get_remaining_ms(retry, timeout);
+            self.create_server_request(ServerRequest::ReadChanges { after_lsn, timeout_ms })
+        };
+        let mut retry = Retry::new(timeout.saturating_add(request_timeout), request_timeout);
+        self.0.route.call(&mut retry, timeout, create_request).await?.decode_json()
+    }
+
+    /// Starts a new writer epoch, which fences every earlier writer.
+    pub async fn open_writer(&self) -> Result<Writer, ApiError> {
+        let token = WriterToken(self.0.config.environment.generate_u128());
+        Ok(Writer::start(self.clone(), self.open_epoch(token).await?))
+    }
+
+    /// Starts a new writer epoch for [`Self::commit`]. A repeated `token` starts no further one.
+    pub async fn open_epoch(&self, token: WriterToken) -> Result<WriterState, ApiError> {
+        match self.call(&Request::OpenWriter { database_id: self.get_id(), token }).await? {
+            Response::WriterOpened(state) => {
+                self.record_durable_lsn(state.durable_lsn);
+                Ok(state)
+            }
+            _ => Err(Response::create_kind_error("WriterOpened")),
+        }
+    }
+
+    /// Sends one commit without a [`Writer`], and returns the durable LSN once it is durable.
+    ///
+    /// After `writer_fenced`, an earlier attempt became durable if and only if the commit's LSN is
+    /// at most the error's `final_lsn` and the caller was the only writer of `epoch`.
+    pub async fn commit(&self, epoch: WriterEpoch, commit: Commit) -> Result<Lsn, ApiError> {
+        let lsn = commit.lsn;
+        let request = Request::Commit(CommitRequest {
+            database_id: self.get_id(),
+            epoch,
+            is_pipelined: false,
+            part_count: 0,
+            commit: prepare_commit(commit, self.get_page_size())?,
+        });
+        match self.call(&request).await? {
+            Response::Committed { durable_lsn } if durable_lsn >= lsn => {
+                self.record_durable_lsn(durable_lsn);
+                Ok(durable_lsn)
+            }
+            _ => Err(Response::create_kind_error("Committed, at or above the commit's LSN")),
+        }
+    }
+
+    /// Writes all durable commits to layers in object storage.
+    pub async fn flush(&self) -> Result<(), ApiError> {
+        self.call_server(ServerRequest::Flush, self.0.config.operation_timeout).await
+    }
+
+    /// Compacts the layers and collects garbage.
+    pub async fn compact(&self) -> Result<(), ApiError> {
+        self.call_server(ServerRequest::Compact, self.0.config.operation_timeout).await
+    }
+
+    /// Drops the server's local copies of the layers.
+    pub async fn evict(&self) -> Result<(), ApiError> {
+        self.call_server(ServerRequest::Evict, self.0.config.operation_timeout).await
+    }
+
+    /// Sets how long history stays readable. `None` keeps all of it.
+    pub async fn set_retention(&self, retention_s: Option<u64>) -> Result<(), ApiError> {
+        let request = ServerRequest::SetRetention { retention_s };
+        self.call_server(request, self.0.config.request_timeout).await
+    }
+
+    /// Returns the owner's diagnostics and layer map.
+    pub async fn describe(&self) -> Result<DatabaseDiagnostics, ApiError> {
+        self.call_server(ServerRequest::Describe, self.0.config.request_timeout).await
+    }
+
+    async fn call(&self, request: &Request) -> Result<Response, ApiError> {
+        self.call_with_timeout(request, self.0.config.request_timeout).await
+    }
+
+    async fn call_with_timeout(
+        &self,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Response, ApiError> {
+        let mut retry = Retry::new(timeout, self.0.config.request_timeout);
+        self.0.route.call(&mut retry, Duration::ZERO, |_| request.clone()).await
+    }
+
+    async fn call_server<T: DeserializeOwned>(
+        &self,
+        request: ServerRequest,
+        timeout: Duration,
+    ) -> Result<T, ApiError> {
+        self.call_with_timeout(&self.create_server_request(request), timeout).await?.decode_json()
+    }
+
+    fn create_server_request(&self, request: ServerRequest) -> Request {
+        Request::Server { database_id: self.get_id(), request: Box::new(request) }
+    }
+}
+
+/// Returns what is left of a server-side wait that started with the call.
+#[inline]
+fn get_remaining_ms(retry: &Retry, timeout: Duration) -> u32 {
+    let remaining = match retry.failure_count {
+        0 => timeout,
+        _ => timeout.saturating_sub(retry.start_time.elapsed()),
+    };
+    u32::try_from(remaining.as_millis()).unwrap_or(u32::MAX)
+}
+
+impl fmt::Debug for Database {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Database").field(&self.0.info).finish()
+    }
+}

@@ -1,0 +1,52 @@
+//! The Rust client of pagestore.
+//!
+//! ```no_run
+//! use pagestore_client::{Client, ClientConfig, CreateOptions, Lsn, Operation, RecordBatchBuilder};
+//!
+//! # async fn run_example() -> Result<(), pagestore_client::ApiError> {
+//! let client = Client::connect(ClientConfig::new("http://127.0.0.1:6400", "TOKEN")).await?;
+//! let info = client.create_database("orders".parse()?, CreateOptions::default()).await?;
+//! let database = client.open_database(info.id).await?;
+//!
+//! let writer = database.open_writer().await?;
+//! let mut records = RecordBatchBuilder::default();
+//! records.push(0, Operation::Write { offset: 0, data: b"hello" });
+//! let lsn = writer.submit(writer.get_submitted_lsn().next(), 1, records.finish())?.await?;
+//!
+//! assert!(database.read_page(0, lsn).await?.starts_with(b"hello"));
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Every call retries through moves, restarts and failovers. A call returns a retryable error only
+//! when its timeout has elapsed; a write may then still take effect. Tasks run on the runtime that
+//! first needs them, so a thread-per-core program creates one [`Client`] per thread.
+
+mod client;
+mod commit_queue;
+mod commit_sender;
+mod config;
+mod controller_link;
+mod database;
+mod endpoint;
+mod retry;
+mod route;
+mod writer;
+
+pub use client::Client;
+pub use commit_queue::CommitAcknowledgement;
+pub use config::ClientConfig;
+pub use database::{Database, ReadOptions};
+pub use pagestore_protocol::{
+    Access, DatabaseGrant, Pages, Secret, WriterState,
+    control::{
+        ClusterInfo, CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState,
+        DatabaseUpdate, IssuedToken, ServerInfo, ServerState,
+    },
+};
+pub use pagestore_types::{
+    ApiError, ChangeSet, Commit, CommitInfo, DatabaseId, DatabaseName, DatabaseStatus, ErrorCode,
+    Lsn, Operation, PageSize, RecordBatch, RecordBatchBuilder, ServerId, VersionQuery, WriterEpoch,
+    WriterToken,
+};
+pub use writer::Writer;

@@ -1,0 +1,359 @@
+//! Which server owns a database, and how its requests find the next owner.
+//!
+//! Invariants:
+//! - A request on a healthy route takes one uncontended lock, and starts no task or timer.
+//! - Failed requests retry in rounds. The first one that fails in a round follows the `owner`
+//!   hint or waits out the delay; the others wait for it, so the delay is per database.
+//! - At most one controller lookup runs, in the background and at a limited rate. Retries never
+//!   wait for it, so a database keeps working without a controller.
+//! - A route is only a guess. Servers decide ownership, so a wrong route costs time and no more.
+
+use std::{
+    future::poll_fn,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use pagestore_protocol::{
+    Connection, Request, Response,
+    control::{ControllerRequest, DatabaseInfo},
+};
+use pagestore_types::{ApiError, DatabaseId, ErrorCode, ServerAddress};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    controller_link::ControllerLink,
+    endpoint::{Endpoint, EndpointPool},
+    retry::{Retry, generate_retry_delay},
+};
+
+/// Later hints are followed after a delay, because two servers name each other during a move.
+const MAX_IMMEDIATE_REDIRECTS: u32 = 2;
+/// Hints are trusted for this long before the controller is asked as well.
+const HINT_TIMEOUT: Duration = Duration::from_millis(250);
+const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a connection attempt that hangs is checked against the controller.
+const CONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Counts retry rounds and changes of the server.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Round(u64);
+
+struct State {
+    server: ServerAddress,
+    endpoint: Arc<Endpoint>,
+    /// Stays connected, because a request can be sent back during a move.
+    previous_endpoint: Option<Arc<Endpoint>>,
+    connection: Option<Connection>,
+    round: Round,
+    /// Valid while `Route::is_failing` is set.
+    failure_start: Instant,
+    is_lookup_running: bool,
+    last_lookup_start: Option<Instant>,
+    /// Set when the controller answers `database_not_found`. It ends all retries.
+    lookup_refusal: Option<ApiError>,
+}
+
+pub(crate) struct Route {
+    pub database_id: DatabaseId,
+    pub controller: Arc<ControllerLink>,
+    pool: Arc<EndpointPool>,
+    state: Mutex<State>,
+    /// Whether a request has failed since the last success.
+    is_failing: AtomicBool,
+    round_leader: tokio::sync::Mutex<()>,
+    /// Signals a new server or a `lookup_refusal`.
+    change_signal: Notify,
+}
+
+impl Route {
+    pub fn new(
+        info: &DatabaseInfo,
+        controller: Arc<ControllerLink>,
+        pool: Arc<EndpointPool>,
+    ) -> Self {
+        let state = State {
+            server: info.server.clone(),
+            endpoint: pool.get_endpoint(&info.server.address),
+            previous_endpoint: None,
+            connection: None,
+            round: Round(0),
+            failure_start: Instant::now(),
+            is_lookup_running: false,
+            last_lookup_start: None,
+            lookup_refusal: None,
+        };
+        Self {
+            database_id: info.id,
+            controller,
+            pool,
+            state: Mutex::new(state),
+            is_failing: AtomicBool::new(false),
+            round_leader: tokio::sync::Mutex::new(()),
+            change_signal: Notify::new(),
+        }
+    }
+
+    pub fn get_server(&self) -> ServerAddress {
+        self.state.lock().server.clone()
+    }
+
+    /// Sends a request to the owner until it succeeds, is refused for good or times out.
+    ///
+    /// `create_request` is called for each attempt. Until `expected_wait` has passed, a slow
+    /// response is no reason to ask the controller.
+    #[inline]
+    pub async fn call(
+        self: &Arc<Self>,
+        retry: &mut Retry,
+        expected_wait: Duration,
+        mut create_request: impl FnMut(&Retry) -> Request,
+    ) -> Result<Response, ApiError> {
+        loop {
+            let (round, connection) = self.get_connection(retry).await;
+            let result = match connection {
+                Ok(connection) => {
+                    let mut response = connection.send(&create_request(retry), retry.deadline);
+                    let check_overdue = |connection: &Connection| {
+                        self.check_overdue_request(connection, retry.start_time + expected_wait)
+                    };
+                    poll_fn(|context| response.poll_with_check(context, check_overdue)).await
+                }
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(response) => {
+                    self.record_success();
+                    return Ok(response);
+                }
+                Err(error) => Box::pin(self.prepare_retry(round, error, retry)).await?,
+            }
+        }
+    }
+
+    #[inline]
+    pub fn record_success(&self) {
+        if self.is_failing.load(Relaxed) {
+            self.is_failing.store(false, Relaxed);
+            self.state.lock().lookup_refusal = None;
+        }
+    }
+
+    /// Returns a connection to the presumed owner, and the round to blame if the attempt fails.
+    #[inline]
+    pub async fn get_connection(
+        self: &Arc<Self>,
+        retry: &Retry,
+    ) -> (Round, Result<Connection, ApiError>) {
+        {
+            let state = self.state.lock();
+            if let Some(connection) = &state.connection
+                && !connection.is_closed()
+            {
+                return (state.round, Ok(connection.clone()));
+            }
+        }
+        Box::pin(self.connect(retry)).await
+    }
+
+    async fn connect(self: &Arc<Self>, retry: &Retry) -> (Round, Result<Connection, ApiError>) {
+        loop {
+            let change = self.change_signal.notified();
+            let (round, endpoint) = {
+                let state = self.state.lock();
+                (state.round, state.endpoint.clone())
+            };
+            let check_periodically = async {
+                while Instant::now() < retry.deadline {
+                    sleep(CONNECT_CHECK_INTERVAL).await;
+                    self.start_lookup(retry.start_time);
+                }
+                ApiError::unavailable(format!("{} did not accept a connection", endpoint.address))
+            };
+            let result = tokio::select! {
+                biased;
+                result = endpoint.connect(&self.controller.connector) => result,
+                error = check_periodically => Err(error),
+                () = change => match self.state.lock().lookup_refusal.clone() {
+                    Some(refusal) => Err(refusal),
+                    None => continue,
+                },
+            };
+            let mut state = self.state.lock();
+            if Arc::ptr_eq(&state.endpoint, &endpoint) {
+                state.connection = result.as_ref().ok().cloned();
+                return (round, result);
+            }
+        }
+    }
+
+    /// Asks the controller about a request that has been due since `due_time`, and fails it if the
+    /// owner has changed. A server that has lost its object store still answers pings.
+    pub fn check_overdue_request(
+        self: &Arc<Self>,
+        connection: &Connection,
+        due_time: Instant,
+    ) -> Result<(), ApiError> {
+        if Instant::now() >= due_time {
+            self.start_lookup(due_time);
+        }
+        let state = self.state.lock();
+        if state.server.address == connection.get_address() && state.lookup_refusal.is_none() {
+            return Ok(());
+        }
+        let message = format!("{} is no longer the owner", connection.get_address());
+        Err(ApiError::unavailable(message))
+    }
+
+    /// Waits until another attempt makes sense, or returns the call's final error.
+    pub async fn prepare_retry(
+        self: &Arc<Self>,
+        round: Round,
+        error: ApiError,
+        retry: &mut Retry,
+    ) -> Result<(), ApiError> {
+        let failure_start = retry.record_failure();
+        let may_redirect_at_once = retry.failure_count <= MAX_IMMEDIATE_REDIRECTS;
+        let step = async {
+            match error.code {
+                ErrorCode::Unavailable => {
+                    self.finish_round(round, &error, failure_start, may_redirect_at_once).await
+                }
+                ErrorCode::Throttled => {
+                    sleep(self.generate_delay(failure_start, &error)).await;
+                    Ok(())
+                }
+                ErrorCode::Unauthenticated if self.discard_stale_connection(round) => Ok(()),
+                ErrorCode::LsnNotDurable => {
+                    // A former owner that has not noticed its fence answers this way too.
+                    self.start_lookup(retry.start_time);
+                    Err(error.clone())
+                }
+                _ => Err(error.clone()),
+            }
+        };
+        if error.is_retryable() && error.code != ErrorCode::LsnNotDurable {
+            retry.run_step(step, &error).await
+        } else {
+            step.await
+        }
+    }
+
+    /// Returns whether a new attempt would use another connection, with a newer token.
+    fn discard_stale_connection(&self, round: Round) -> bool {
+        let token = self.controller.connector.get_token();
+        let mut state = self.state.lock();
+        if state.connection.take_if(|connection| !connection.has_token(&token)).is_some() {
+            state.round.0 += 1;
+        }
+        state.round != round
+    }
+
+    async fn finish_round(
+        self: &Arc<Self>,
+        round: Round,
+        error: &ApiError,
+        request_failure_start: Instant,
+        may_redirect_at_once: bool,
+    ) -> Result<(), ApiError> {
+        let _leader = self.round_leader.lock().await;
+        let change = self.change_signal.notified();
+        let (failure_start, redirect) = {
+            let mut state = self.state.lock();
+            if let Some(refusal) = &state.lookup_refusal {
+                return Err(refusal.clone());
+            }
+            if state.round != round {
+                return Ok(());
+            }
+            if !self.is_failing.swap(true, Relaxed) {
+                state.failure_start = Instant::now();
+            }
+            let redirect = error.owner.as_deref().filter(|owner| **owner != state.server);
+            (state.failure_start.min(request_failure_start), redirect)
+        };
+        let are_hints_trusted = failure_start.elapsed() < HINT_TIMEOUT;
+        if error.owner.is_none() || !are_hints_trusted {
+            self.start_lookup(failure_start);
+        }
+        if redirect.is_none() || !may_redirect_at_once {
+            tokio::select! {
+                biased;
+                () = change => {}
+                () = sleep(self.generate_delay(failure_start, error)) => {}
+            }
+        }
+        let mut state = self.state.lock();
+        if let Some(owner) = redirect.filter(|_| state.round == round) {
+            self.set_server(&mut state, owner.clone());
+        }
+        state.round.0 += 1;
+        Ok(())
+    }
+
+    fn generate_delay(&self, failure_start: Instant, error: &ApiError) -> Duration {
+        generate_retry_delay(&self.controller.connector.environment, failure_start, error)
+    }
+
+    fn set_server(&self, state: &mut State, server: ServerAddress) {
+        if server.address != state.server.address {
+            let endpoint = self.pool.get_endpoint(&server.address);
+            let previous_endpoint = std::mem::replace(&mut state.endpoint, endpoint);
+            if let Some(unused_endpoint) = state.previous_endpoint.replace(previous_endpoint) {
+                self.pool.release_endpoint(unused_endpoint);
+            }
+            state.connection = None;
+            state.round.0 += 1;
+            self.change_signal.notify_waiters();
+        }
+        state.server = server;
+    }
+
+    /// Starts a lookup unless one is running or recent. The interval grows with the failure's age.
+    fn start_lookup(self: &Arc<Self>, failure_start: Instant) {
+        let interval =
+            (failure_start.elapsed() / 10).clamp(MIN_LOOKUP_INTERVAL, MAX_LOOKUP_INTERVAL);
+        let mut state = self.state.lock();
+        if state.is_lookup_running
+            || state.last_lookup_start.is_some_and(|start| start.elapsed() < interval)
+        {
+            return;
+        }
+        state.is_lookup_running = true;
+        state.last_lookup_start = Some(Instant::now());
+        let doubted_server = state.server.clone();
+        drop(state);
+        tokio::spawn(self.clone().look_up_owner(doubted_server));
+    }
+
+    async fn look_up_owner(self: Arc<Self>, doubted_server: ServerAddress) {
+        let request = ControllerRequest::GetDatabase { database: self.database_id.into() };
+        let request = Request::Controller(Box::new(request));
+        let mut retry = Retry::new(LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
+        let response = self.controller.try_each_controller(&request, &mut retry).await;
+
+        let mut state = self.state.lock();
+        state.is_lookup_running = false;
+        match response.and_then(Response::decode_json::<DatabaseInfo>) {
+            // A hint that arrived during the lookup is at least as recent as its result.
+            Ok(info) if state.server == doubted_server => self.set_server(&mut state, info.server),
+            Err(error) if error.code == ErrorCode::DatabaseNotFound => {
+                state.lookup_refusal = Some(error);
+                self.change_signal.notify_waiters();
+            }
+            Ok(_) => {}
+            Err(error) => {
+                tracing::debug!(database_id = %self.database_id, %error, "route lookup failed")
+            }
+        }
+    }
+}

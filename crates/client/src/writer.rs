@@ -1,0 +1,125 @@
+//! The handle through which one writer epoch submits commits.
+
+use std::{fmt, sync::Arc};
+
+use pagestore_protocol::WriterState;
+use pagestore_types::{ApiError, Commit, Lsn, RecordBatch, WriterEpoch};
+
+use crate::{
+    CommitAcknowledgement, Database,
+    commit_queue::{CommitQueue, prepare_commit},
+    commit_sender::CommitSender,
+};
+
+/// The writer of one epoch. Commits are pipelined, and resent until they are durable.
+///
+/// Any error that is not retryable ends the writer; open a new one to continue. After the writer
+/// is dropped, submitted commits are still sent until their `request_timeout`.
+pub struct Writer(Arc<CommitSender>);
+
+impl Writer {
+    pub(crate) fn start(database: Database, state: WriterState) -> Self {
+        let sender = Arc::new(CommitSender::new(database, state));
+        tokio::spawn(sender.clone().run());
+        Self(sender)
+    }
+
+    pub fn get_epoch(&self) -> WriterEpoch {
+        self.0.epoch
+    }
+
+    /// Returns the LSN through which this writer's log is durable. It never decreases.
+    pub fn get_durable_lsn(&self) -> Lsn {
+        self.0.queue.lock().durable_lsn
+    }
+
+    /// Returns the `previous_lsn` of the next commit.
+    pub fn get_submitted_lsn(&self) -> Lsn {
+        self.0.queue.lock().submitted_lsn
+    }
+
+    /// Returns the memory that unacknowledged commits hold.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.0.queue.lock().get_buffered_bytes()
+    }
+
+    /// Appends a commit after the last submitted one. See [`Self::submit_commit`].
+    pub fn submit(
+        &self,
+        lsn: Lsn,
+        page_count: u64,
+        batches: Vec<RecordBatch>,
+    ) -> Result<CommitAcknowledgement, ApiError> {
+        let previous_lsn = self.get_submitted_lsn();
+        self.submit_commit(Commit { previous_lsn, lsn, page_count, batches })
+    }
+
+    /// Queues a commit without waiting. Commits become durable in call order.
+    ///
+    /// After an error, nothing has been queued. The error is `throttled` while the buffer is full;
+    /// see [`Self::wait_for_capacity`].
+    pub fn submit_commit(&self, commit: Commit) -> Result<CommitAcknowledgement, ApiError> {
+        let commit = prepare_commit(commit, self.0.database.get_page_size())?;
+        let mut queue = self.0.queue.lock();
+        if let Some(failure) = &queue.failure {
+            return Err(failure.clone());
+        }
+        if !self.has_capacity(&queue) {
+            return Err(ApiError::throttled(format!(
+                "the writer holds {} unacknowledged bytes; max_writer_buffer_bytes is {}",
+                queue.get_buffered_bytes(),
+                self.0.database.get_config().max_writer_buffer_bytes
+            )));
+        }
+        let acknowledgement = queue.push_commit(commit)?;
+        drop(queue);
+        self.0.submission_signal.notify_one();
+        Ok(acknowledgement)
+    }
+
+    /// Waits, without a timeout, until the writer accepts another commit or has failed.
+    pub async fn wait_for_capacity(&self) -> Result<(), ApiError> {
+        self.wait_until(|queue| queue.failure.is_none() && self.has_capacity(queue)).await
+    }
+
+    /// Waits, without a timeout, until `lsn` is durable or the writer has failed.
+    pub async fn wait_until_durable(&self, lsn: Lsn) -> Result<(), ApiError> {
+        self.wait_until(|queue| queue.durable_lsn >= lsn).await
+    }
+
+    fn has_capacity(&self, queue: &CommitQueue) -> bool {
+        queue.get_buffered_bytes() < self.0.database.get_config().max_writer_buffer_bytes.max(1)
+    }
+
+    async fn wait_until(&self, condition: impl Fn(&CommitQueue) -> bool) -> Result<(), ApiError> {
+        loop {
+            let progress = self.0.progress_signal.notified();
+            {
+                let queue = self.0.queue.lock();
+                if condition(&queue) {
+                    return Ok(());
+                }
+                if let Some(failure) = &queue.failure {
+                    return Err(failure.clone());
+                }
+            }
+            progress.await;
+        }
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.0.queue.lock().is_closed = true;
+        self.0.submission_signal.notify_one();
+    }
+}
+
+impl fmt::Debug for Writer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (formatter.debug_struct("Writer"))
+            .field("database_id", &self.0.database.get_id())
+            .field("epoch", &self.0.epoch)
+            .finish_non_exhaustive()
+    }
+}
