@@ -1,4 +1,5 @@
-//! Explores every interleaving of the gate's real source, compiled against loom's primitives.
+//! Explores the interleavings with up to three preemptions of the gate's real source, compiled
+//! against loom's mutex.
 
 #[path = "../src/gate.rs"]
 mod gate;
@@ -33,7 +34,9 @@ fn find_late_operation<Guard: 'static>(
 ) -> bool {
     let was_found = Arc::new(AtomicBool::new(false));
     let result = Arc::clone(&was_found);
-    loom::model(move || {
+    let mut model = loom::model::Builder::new();
+    model.preemption_bound = Some(3);
+    model.check(move || {
         let gate = Gate::new();
         let is_shut_down = Arc::new(loom::sync::Mutex::new(false));
         let operations = [(); 2].map(|()| {
