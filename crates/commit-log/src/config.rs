@@ -1,0 +1,69 @@
+//! The tunables of a commit log. `docs/commit-log.md` has the measurements behind the defaults.
+
+use std::time::Duration;
+
+/// When queued entries are written as one object.
+///
+/// With no write in flight, they are written at once. Otherwise they wait for `min_interval` or
+/// `target_bytes`, whichever comes first.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct BatchPolicy {
+    /// The time between the starts of overlapping writes. It bounds the request rate.
+    pub min_interval: Duration,
+    /// An object ends with the first record batch that takes it to this size.
+    pub target_bytes: usize,
+    pub max_in_flight_count: usize,
+    /// A write that takes this multiple of the median latency is sent a second time.
+    pub hedge_factor: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct LogConfig {
+    pub segment_policy: BatchPolicy,
+    pub bulk_policy: BatchPolicy,
+    /// A commit is bulk data if its database already has more bytes than this waiting to become
+    /// durable. Bulk data goes into a pack, so that it does not delay other databases' segments.
+    pub max_inline_backlog_bytes: usize,
+    /// A commit larger than this is always bulk data.
+    pub max_inline_commit_bytes: usize,
+    /// A checkpoint starts at most this long after a change.
+    pub checkpoint_interval: Duration,
+    /// A checkpoint starts once this many segments follow the previous one.
+    pub checkpoint_segment_count: u64,
+    /// A checkpoint starts once segments of this total size follow the previous one.
+    pub checkpoint_tail_bytes: u64,
+    /// The size of the packs that checkpoints and merges write.
+    pub rewritten_pack_bytes: u64,
+    /// The fewest groups of packs that one merge combines. A higher value copies less data and
+    /// makes recovery send more requests.
+    pub min_merge_width: usize,
+    /// How long a flush has to cover bulk data before a merge may copy it.
+    pub bulk_grace_period: Duration,
+}
+
+impl Default for LogConfig {
+    fn default() -> Self {
+        Self {
+            segment_policy: BatchPolicy {
+                min_interval: Duration::from_millis(2),
+                target_bytes: 1 << 20,
+                max_in_flight_count: 32,
+                hedge_factor: Some(2.0),
+            },
+            bulk_policy: BatchPolicy {
+                min_interval: Duration::from_millis(10),
+                target_bytes: 4 << 20,
+                max_in_flight_count: 16,
+                hedge_factor: None,
+            },
+            max_inline_backlog_bytes: 64 << 10,
+            max_inline_commit_bytes: 512 << 10,
+            checkpoint_interval: Duration::from_secs(5),
+            checkpoint_segment_count: 512,
+            checkpoint_tail_bytes: 32 << 20,
+            rewritten_pack_bytes: 4 << 20,
+            min_merge_width: 4,
+            bulk_grace_period: Duration::from_secs(10),
+        }
+    }
+}

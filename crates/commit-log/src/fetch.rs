@@ -1,0 +1,114 @@
+//! Reads and verifies the content of runs, with one ranged GET for runs that are close together.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_bucket::{Bucket, BucketError};
+use pagestore_types::{LogId, Lsn, compute_checksum, envelope::FormatError};
+use tokio::sync::Semaphore;
+
+use crate::{
+    LogError, LogPayload,
+    format::{Location, ObjectName, PackRange, Run, decode_payloads, get_log_prefix},
+};
+
+/// Reading this many unneeded bytes costs less than another request.
+const MAX_GAP_BYTES: u64 = 256 << 10;
+const MAX_REQUESTS_PER_CALL: usize = 64;
+const MAX_REQUESTS_PER_FETCHER: usize = 256;
+
+/// One ranged GET, and the ranges that it contains, each with the index of its run.
+struct RangeRequest {
+    range: PackRange,
+    parts: Vec<(PackRange, usize)>,
+}
+
+#[derive(Clone)]
+pub(crate) struct RunFetcher {
+    bucket: Bucket,
+    request_permits: Arc<Semaphore>,
+}
+
+impl RunFetcher {
+    pub fn new(bucket: Bucket) -> Self {
+        Self { bucket, request_permits: Arc::new(Semaphore::new(MAX_REQUESTS_PER_FETCHER)) }
+    }
+
+    /// Returns the entries in `runs`, which belong to one stream and are in log order.
+    pub async fn fetch_payloads(
+        &self,
+        log_id: LogId,
+        runs: &[Run],
+        above_lsn: Lsn,
+    ) -> Result<Vec<LogPayload>, LogError> {
+        decode_payloads(self.fetch_runs(log_id, runs).await?, above_lsn)
+            .map_err(|error| LogError::corrupt(get_log_prefix(log_id), error))
+    }
+
+    /// Returns the content of each run. A missing pack is reported as corrupt.
+    pub async fn fetch_runs(&self, log_id: LogId, runs: &[Run]) -> Result<Vec<Bytes>, LogError> {
+        let mut contents = vec![Bytes::new(); runs.len()];
+        let mut parts = Vec::new();
+        for (index, run) in runs.iter().enumerate() {
+            match &run.location {
+                Location::Segment { content, .. } => contents[index] = content.clone(),
+                Location::Pack(range) => parts.push((*range, index)),
+            }
+        }
+        let mut responses = stream::iter(coalesce_ranges(parts))
+            .map(|request| self.send_request(log_id, request))
+            .buffer_unordered(MAX_REQUESTS_PER_CALL);
+        while let Some((request, content)) = responses.try_next().await? {
+            for (range, index) in request.parts {
+                let start = (range.offset - request.range.offset) as usize;
+                let end = (range.get_end() - request.range.offset) as usize;
+                contents[index] = content.slice(start..end);
+            }
+        }
+        for (run, content) in runs.iter().zip(&contents) {
+            if compute_checksum(content) != run.checksum {
+                let name = match run.location {
+                    Location::Segment { position, .. } => ObjectName::Segment(position),
+                    Location::Pack(range) => ObjectName::Pack(range.sequence),
+                };
+                return Err(LogError::corrupt(name.get_key(log_id), FormatError::ChecksumMismatch));
+            }
+        }
+        Ok(contents)
+    }
+
+    async fn send_request(
+        &self,
+        log_id: LogId,
+        request: RangeRequest,
+    ) -> Result<(RangeRequest, Bytes), LogError> {
+        let _permit = self.request_permits.acquire().await.expect("the semaphore is never closed");
+        let range = request.range;
+        let key = ObjectName::Pack(range.sequence).get_key(log_id);
+        match self.bucket.get_range(&key, range.offset..range.get_end()).await {
+            Ok(content) if content.len() as u64 == range.length => Ok((request, content)),
+            Ok(_) => Err(LogError::corrupt(key, FormatError::Truncated)),
+            Err(BucketError::NotFound { .. }) => Err(LogError::missing(key)),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+fn coalesce_ranges(mut parts: Vec<(PackRange, usize)>) -> Vec<RangeRequest> {
+    parts.sort_unstable();
+    let mut requests: Vec<RangeRequest> = Vec::new();
+    for part @ (next, _) in parts {
+        match requests.last_mut() {
+            Some(RangeRequest { range, parts })
+                if range.sequence == next.sequence
+                    && next.offset.saturating_sub(range.get_end()) <= MAX_GAP_BYTES =>
+            {
+                range.length = range.length.max(next.get_end() - range.offset);
+                parts.push(part);
+            }
+            _ => requests.push(RangeRequest { range: next, parts: vec![part] }),
+        }
+    }
+    requests
+}

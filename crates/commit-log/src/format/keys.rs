@@ -1,0 +1,60 @@
+//! The object keys of a log.
+
+use pagestore_bucket::LOG_PREFIX;
+use pagestore_types::LogId;
+
+pub(crate) fn get_log_prefix(log_id: LogId) -> String {
+    format!("{LOG_PREFIX}{log_id}/")
+}
+
+/// The name of an object within a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ObjectName {
+    Header,
+    /// A segment or a seal, by position.
+    Segment(u64),
+    /// By a counter of the owner.
+    Pack(u64),
+    /// By the version of the header that lists it.
+    Checkpoint(u64),
+}
+
+impl ObjectName {
+    pub fn get_key(self, log_id: LogId) -> String {
+        let (number, extension) = match self {
+            Self::Header => return format!("{LOG_PREFIX}{log_id}/header"),
+            Self::Segment(position) => (position, "segment"),
+            Self::Pack(sequence) => (sequence, "pack"),
+            Self::Checkpoint(version) => (version, "checkpoint"),
+        };
+        format!("{LOG_PREFIX}{log_id}/{number:012}.{extension}")
+    }
+
+    pub fn parse(key: &str) -> Option<Self> {
+        let file_name = key.rsplit('/').next()?;
+        let Some((number, extension)) = file_name.split_once('.') else {
+            return (file_name == "header").then_some(Self::Header);
+        };
+        let number = number.parse().ok()?;
+        match extension {
+            "segment" => Some(Self::Segment(number)),
+            "pack" => Some(Self::Pack(number)),
+            "checkpoint" => Some(Self::Checkpoint(number)),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{ObjectName::*, *};
+
+    #[test]
+    fn names_round_trip() {
+        for name in [Header, Segment(0), Pack(7), Checkpoint(u64::MAX)] {
+            assert_eq!(ObjectName::parse(&name.get_key(LogId(1))), Some(name));
+        }
+        assert_eq!(Segment(5).get_key(LogId(1)), "logs/0000000000000001/000000000005.segment");
+        assert_eq!(ObjectName::parse("logs/0000000000000001/5.other"), None);
+    }
+}

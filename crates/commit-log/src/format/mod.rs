@@ -1,0 +1,16 @@
+//! The keys and byte layouts of a log's objects.
+
+mod container;
+mod describe;
+mod fragment;
+mod header;
+mod keys;
+mod run;
+
+pub(crate) use container::{Container, ContainerBuilder, ContainerKind};
+pub use describe::{ObjectDescription, describe_object, is_log_object};
+pub(crate) use fragment::{Fragment, decode_payloads, split_payload};
+pub(crate) use header::{HeaderCas, StoredHeader};
+pub use header::{LogHeader, LogState};
+pub(crate) use keys::{ObjectName, get_log_prefix};
+pub(crate) use run::{Location, PackRange, Run, RunBounds, StreamId};

@@ -1,0 +1,29 @@
+//! The commit log: what makes an LSN durable.
+//!
+//! Each server process writes one log for all its databases through a [`CommitLog`]. Any process
+//! can seal a log and read it through a [`LogRecovery`]. `docs/commit-log.md` describes the
+//! protocol and the byte layouts, and `crates/protocol-model` checks the protocol.
+//!
+//! Terms:
+//! - A *stream* is the entries of one generation of one database.
+//! - A *run* is consecutive entries of one stream, stored contiguously under one checksum.
+//! - A *segment* is one group commit. It contains small runs and refers to large ones.
+//! - A *pack* contains runs that a segment or a checkpoint refers to.
+//! - A *checkpoint* lists the runs of trimmed segments that no manifest covers yet.
+
+mod config;
+mod entry;
+mod error;
+mod fetch;
+mod format;
+mod garbage;
+mod owner;
+mod recovery;
+mod run_table;
+
+pub use config::{BatchPolicy, LogConfig};
+pub use entry::{Coverage, LogEntry, LogPayload};
+pub use error::{LogClosed, LogError};
+pub use format::{LogHeader, LogState, ObjectDescription, describe_object, is_log_object};
+pub use owner::{BackgroundServices, CommitLog, DurabilityTicket, LogStatistics};
+pub use recovery::LogRecovery;

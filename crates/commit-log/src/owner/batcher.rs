@@ -1,0 +1,268 @@
+//! Group commit policy: decides which object each entry goes into, and when that object is written.
+//!
+//! An entry takes one of three paths to a segment:
+//! - *inline*: it is queued for the next segment.
+//! - *bulk*: it is written to a pack, and the stored pack is queued for the next segment.
+//! - *follower*: it is inline, but waits until a pack with earlier entries of its stream is queued.
+//!
+//! Invariant: the fragments of one stream reach `segment_queue` in the order of their appends.
+//! It holds because packs are queued in the order in which they were cut, each directly before
+//! its followers, and because a fragment never passes a non-empty `bulk_queue`.
+//!
+//! The queues hold what callers have appended, so the callers' memory budget bounds them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tokio::time::Instant;
+
+use super::ticket::TicketCompleter;
+use crate::{
+    BatchPolicy, LogConfig, LogPayload,
+    format::{Fragment, Run, StreamId, split_payload},
+};
+
+/// A fragment that is not durable yet.
+pub(super) struct PendingFragment {
+    pub stream: StreamId,
+    pub fragment: Fragment,
+    /// Present in the last fragment of an entry.
+    pub completer: Option<TicketCompleter>,
+}
+
+pub(super) struct StoredPack {
+    pub sequence: u64,
+    pub byte_count: u64,
+    pub runs: Vec<Run>,
+    pub fragments: Vec<PendingFragment>,
+}
+
+pub(super) enum SegmentItem {
+    Inline(PendingFragment),
+    Pack(StoredPack),
+}
+
+impl SegmentItem {
+    pub fn estimate_byte_count(&self) -> usize {
+        match self {
+            Self::Inline(pending) => pending.fragment.estimate_byte_count(),
+            Self::Pack(pack) => size_of_val(pack.runs.as_slice()),
+        }
+    }
+}
+
+/// Applies a [`BatchPolicy`] to one queue.
+struct Pacer {
+    policy: BatchPolicy,
+    queued_bytes: usize,
+    in_flight_count: usize,
+    interval_end: Instant,
+}
+
+impl Pacer {
+    fn new(policy: BatchPolicy) -> Self {
+        Self { policy, queued_bytes: 0, in_flight_count: 0, interval_end: Instant::now() }
+    }
+
+    /// Returns when the next write is due, or `None` if that depends on an append or a completion.
+    fn get_due_time(&self, now: Instant) -> Option<Instant> {
+        if self.queued_bytes == 0 || self.in_flight_count >= self.policy.max_in_flight_count.max(1)
+        {
+            return None;
+        }
+        let is_immediate =
+            self.in_flight_count == 0 || self.queued_bytes >= self.policy.target_bytes;
+        Some(if is_immediate { now } else { self.interval_end })
+    }
+
+    fn is_due(&self, now: Instant) -> bool {
+        self.get_due_time(now).is_some_and(|due_time| due_time <= now)
+    }
+
+    /// Returns whether the writer must be woken, either to write or to set its timer. Under load,
+    /// appends thus end an interval more precisely than a timer with 1 ms resolution can.
+    fn record_append(&mut self, byte_count: usize, now: Instant) -> bool {
+        self.queued_bytes += byte_count;
+        self.queued_bytes == byte_count || self.is_due(now)
+    }
+
+    /// If a write is due, calls `pop` until the queue is empty or the batch is full.
+    fn cut_batch<T>(
+        &mut self,
+        now: Instant,
+        mut pop: impl FnMut() -> Option<(T, usize)>,
+    ) -> Option<Vec<T>> {
+        if !self.is_due(now) {
+            return None;
+        }
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        while batch_bytes < self.policy.target_bytes.max(1)
+            && let Some((item, byte_count)) = pop()
+        {
+            batch.push(item);
+            batch_bytes += byte_count;
+        }
+        self.queued_bytes -= batch_bytes;
+        self.in_flight_count += 1;
+        self.interval_end = now + self.policy.min_interval;
+        Some(batch)
+    }
+}
+
+/// Exists while a stream has fragments that are not durable.
+#[derive(Default)]
+struct StreamBacklog {
+    byte_count: usize,
+    bulk_queue: VecDeque<PendingFragment>,
+    /// The index, among all packs ever cut, of the last one with a fragment of this stream.
+    last_pack_index: Option<u64>,
+    /// `Coverage::All` arrived, and must be applied again once the backlog is durable.
+    is_covered: bool,
+}
+
+pub(super) struct Batcher {
+    max_inline_backlog_bytes: usize,
+    max_inline_commit_bytes: usize,
+    backlogs: BTreeMap<StreamId, StreamBacklog>,
+    segment_pacer: Pacer,
+    segment_queue: VecDeque<SegmentItem>,
+    bulk_pacer: Pacer,
+    /// The streams with a non-empty `bulk_queue`, in round-robin order.
+    bulk_streams: VecDeque<StreamId>,
+    /// The followers of each pack in flight, oldest pack first.
+    followers: VecDeque<Vec<PendingFragment>>,
+    stored_pack_count: u64,
+}
+
+impl Batcher {
+    pub fn new(config: &LogConfig) -> Self {
+        Self {
+            max_inline_backlog_bytes: config.max_inline_backlog_bytes,
+            max_inline_commit_bytes: config.max_inline_commit_bytes,
+            backlogs: BTreeMap::new(),
+            segment_pacer: Pacer::new(config.segment_policy),
+            segment_queue: VecDeque::new(),
+            bulk_pacer: Pacer::new(config.bulk_policy),
+            bulk_streams: VecDeque::new(),
+            followers: VecDeque::new(),
+            stored_pack_count: 0,
+        }
+    }
+
+    /// Queues an entry. Returns whether the writer must be woken.
+    pub fn append(
+        &mut self,
+        stream: StreamId,
+        payload: &LogPayload,
+        completer: TicketCompleter,
+        now: Instant,
+    ) -> bool {
+        let (fragment_count, byte_count) = split_payload(payload)
+            .fold((0, 0), |(count, bytes), next| (count + 1, bytes + next.estimate_byte_count()));
+        let mut completer = Some(completer);
+        let fragments = split_payload(payload).enumerate().map(|(index, fragment)| {
+            let completer = completer.take_if(|_| index + 1 == fragment_count);
+            PendingFragment { stream, fragment, completer }
+        });
+
+        let backlog = self.backlogs.entry(stream).or_default();
+        let is_bulk = !backlog.bulk_queue.is_empty()
+            || backlog.byte_count > self.max_inline_backlog_bytes
+            || byte_count > self.max_inline_commit_bytes;
+        backlog.byte_count += byte_count;
+        if is_bulk {
+            if backlog.bulk_queue.is_empty() {
+                self.bulk_streams.push_back(stream);
+            }
+            backlog.bulk_queue.extend(fragments);
+            return self.bulk_pacer.record_append(byte_count, now);
+        }
+        match backlog.last_pack_index.and_then(|index| index.checked_sub(self.stored_pack_count)) {
+            Some(in_flight_index) => {
+                self.followers[in_flight_index as usize].extend(fragments);
+                false
+            }
+            None => {
+                self.segment_queue.extend(fragments.map(SegmentItem::Inline));
+                self.segment_pacer.record_append(byte_count, now)
+            }
+        }
+    }
+
+    /// Returns the earliest time at which a segment or a pack is due.
+    pub fn get_due_time(&self, now: Instant) -> Option<Instant> {
+        [&self.segment_pacer, &self.bulk_pacer].iter().filter_map(|p| p.get_due_time(now)).min()
+    }
+
+    pub fn cut_segment(&mut self, now: Instant) -> Option<Vec<SegmentItem>> {
+        self.segment_pacer.cut_batch(now, || {
+            let item = self.segment_queue.pop_front()?;
+            let byte_count = item.estimate_byte_count();
+            Some((item, byte_count))
+        })
+    }
+
+    /// Takes fragments from the streams in turn, so that a 1 GiB commit delays no other database.
+    pub fn cut_pack(&mut self, now: Instant) -> Option<Vec<PendingFragment>> {
+        let pack_index = self.stored_pack_count + self.followers.len() as u64;
+        let fragments = self.bulk_pacer.cut_batch(now, || {
+            let stream = self.bulk_streams.pop_front()?;
+            let backlog = self.backlogs.get_mut(&stream).expect("a queued stream has a backlog");
+            let pending = backlog.bulk_queue.pop_front().expect("a listed queue is not empty");
+            backlog.last_pack_index = Some(pack_index);
+            if !backlog.bulk_queue.is_empty() {
+                self.bulk_streams.push_back(stream);
+            }
+            let byte_count = pending.fragment.estimate_byte_count();
+            Some((pending, byte_count))
+        })?;
+        self.followers.push_back(Vec::new());
+        Some(fragments)
+    }
+
+    /// Queues the oldest pack in flight, which has been stored, for the next segment.
+    pub fn complete_pack(&mut self, pack: StoredPack) {
+        self.bulk_pacer.in_flight_count -= 1;
+        self.stored_pack_count += 1;
+        let followers = self.followers.pop_front().expect("a pack is in flight");
+        let followers = followers.into_iter().map(SegmentItem::Inline);
+        for item in std::iter::once(SegmentItem::Pack(pack)).chain(followers) {
+            self.segment_pacer.queued_bytes += item.estimate_byte_count();
+            self.segment_queue.push_back(item);
+        }
+    }
+
+    /// Records that a segment with `fragments` is durable. Returns the streams that were marked by
+    /// [`Self::mark_covered`] and now have no backlog.
+    pub fn complete_segment(&mut self, fragments: &[PendingFragment]) -> Vec<StreamId> {
+        self.segment_pacer.in_flight_count -= 1;
+        let mut covered_streams = Vec::new();
+        for PendingFragment { stream, fragment, .. } in fragments {
+            let backlog = self.backlogs.get_mut(stream).expect("a pending stream has a backlog");
+            backlog.byte_count -= fragment.estimate_byte_count();
+            if backlog.byte_count == 0 {
+                covered_streams.extend(backlog.is_covered.then_some(*stream));
+                self.backlogs.remove(stream);
+            }
+        }
+        covered_streams
+    }
+
+    /// Marks the backlogs of `stream` and its lower generations as covered.
+    pub fn mark_covered(&mut self, stream: StreamId) {
+        for (_, backlog) in self.backlogs.range_mut(stream.get_generation_range()) {
+            backlog.is_covered = true;
+        }
+    }
+
+    pub fn has_backlog(&self, stream: StreamId) -> bool {
+        self.backlogs.contains_key(&stream)
+    }
+
+    pub fn has_uncovered_backlog(&self) -> bool {
+        self.backlogs.values().any(|backlog| !backlog.is_covered)
+    }
+
+    pub fn count_backlog_bytes(&self) -> usize {
+        self.backlogs.values().map(|backlog| backlog.byte_count).sum()
+    }
+}

@@ -1,0 +1,191 @@
+//! What the owner knows about its durable entries: where each uncovered run is stored.
+//!
+//! Invariant: a pack is *pending* from the allocation of its sequence number until the runs that
+//! refer to it enter the table. A pack that is neither pending nor referred to is therefore never
+//! referred to again, which is what makes it garbage after the next checkpoint.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use serde::Serialize;
+use tokio::{sync::watch, time::Instant};
+
+use crate::{
+    Coverage, LogConfig,
+    format::{Run, StreamId},
+    run_table::{Relocation, RunTable},
+};
+
+/// Counters since the creation of the log, and two gauges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct LogStatistics {
+    pub segment_count: u64,
+    pub segment_bytes: u64,
+    pub bulk_pack_count: u64,
+    pub bulk_pack_bytes: u64,
+    pub hedged_request_count: u64,
+    pub checkpoint_count: u64,
+    /// The bytes that checkpoints and merges have copied.
+    pub rewritten_bytes: u64,
+    /// Gauge: the bytes that have been appended and are not durable yet.
+    pub backlog_bytes: u64,
+    /// Gauge: the durable segments that recovery would have to read.
+    pub untrimmed_segment_count: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PackInfo {
+    pub byte_count: u64,
+    /// The packs of one checkpoint or merge share a group. Newer data has a higher group.
+    pub group: u64,
+    /// When a merge may first read the pack. `None` means never, because it is corrupt.
+    pub earliest_merge_time: Option<Instant>,
+}
+
+impl PackInfo {
+    pub fn new(byte_count: u64, group: u64, grace_period: Duration) -> Self {
+        Self { byte_count, group, earliest_merge_time: Some(Instant::now() + grace_period) }
+    }
+}
+
+pub(super) struct DurableSegment {
+    pub byte_count: u64,
+    pub runs: Vec<Run>,
+    /// The bulk packs that `runs` refer to, by sequence number.
+    pub packs: Vec<(u64, PackInfo)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CheckpointDemand {
+    None,
+    AfterInterval,
+    Immediate,
+}
+
+/// The packs that a checkpoint, or a segment after it, may refer to.
+#[derive(Clone, Debug)]
+pub(super) struct RetainedPacks {
+    sequences: BTreeSet<u64>,
+    pub first_unallocated_sequence: u64,
+}
+
+impl RetainedPacks {
+    pub fn contains(&self, sequence: u64) -> bool {
+        sequence >= self.first_unallocated_sequence || self.sequences.contains(&sequence)
+    }
+}
+
+/// The uncovered content of the segments below `trim_position`.
+pub(super) struct CheckpointSnapshot {
+    pub trim_position: u64,
+    pub runs: RunTable,
+    pub retained_packs: RetainedPacks,
+}
+
+pub(super) struct Ledger {
+    pub runs: RunTable,
+    pub packs: BTreeMap<u64, PackInfo>,
+    pub statistics: LogStatistics,
+    pending_packs: BTreeSet<u64>,
+    next_pack_sequence: u64,
+    demand: watch::Sender<CheckpointDemand>,
+    /// The segment count and the segment bytes at which a checkpoint is due immediately.
+    checkpoint_thresholds: (u64, u64),
+}
+
+impl Ledger {
+    pub fn new(config: &LogConfig) -> Self {
+        Self {
+            runs: RunTable::default(),
+            packs: BTreeMap::new(),
+            statistics: LogStatistics::default(),
+            pending_packs: BTreeSet::new(),
+            next_pack_sequence: 0,
+            demand: watch::Sender::new(CheckpointDemand::None),
+            checkpoint_thresholds: (config.checkpoint_segment_count, config.checkpoint_tail_bytes),
+        }
+    }
+
+    pub fn subscribe_to_demand(&self) -> watch::Receiver<CheckpointDemand> {
+        self.demand.subscribe()
+    }
+
+    pub fn allocate_pack(&mut self) -> u64 {
+        let sequence = self.next_pack_sequence;
+        self.next_pack_sequence += 1;
+        self.pending_packs.insert(sequence);
+        sequence
+    }
+
+    /// Releases a pending pack that will not be written.
+    pub fn abandon_pack(&mut self, sequence: u64) {
+        self.pending_packs.remove(&sequence);
+    }
+
+    /// Records the next segment, and returns the position after it.
+    pub fn record_segment(&mut self, segment: DurableSegment) -> u64 {
+        self.runs.append_runs(segment.runs);
+        for (sequence, info) in segment.packs {
+            self.insert_pack(sequence, info);
+            self.statistics.bulk_pack_count += 1;
+            self.statistics.bulk_pack_bytes += info.byte_count;
+        }
+        self.statistics.segment_count += 1;
+        self.statistics.segment_bytes += segment.byte_count;
+        self.statistics.untrimmed_segment_count += 1;
+        let (max_segment_count, max_segment_bytes) = self.checkpoint_thresholds;
+        let is_tail_long = self.statistics.segment_count >= max_segment_count
+            || self.statistics.segment_bytes >= max_segment_bytes;
+        self.request_checkpoint(match is_tail_long {
+            true => CheckpointDemand::Immediate,
+            false => CheckpointDemand::AfterInterval,
+        });
+        self.statistics.segment_count
+    }
+
+    pub fn record_rewritten_pack(&mut self, sequence: u64, info: PackInfo, moved: &[Relocation]) {
+        self.insert_pack(sequence, info);
+        self.statistics.rewritten_bytes += info.byte_count;
+        moved.iter().for_each(|relocation| self.runs.relocate_runs(relocation.clone()));
+    }
+
+    pub fn remove_covered_runs(&mut self, stream: StreamId, coverage: Coverage) {
+        if self.runs.remove_covered_runs(stream, coverage) {
+            self.request_checkpoint(CheckpointDemand::AfterInterval);
+        }
+    }
+
+    pub fn request_checkpoint(&mut self, demand: CheckpointDemand) {
+        self.demand.send_if_modified(|current| {
+            let previous = std::mem::replace(current, demand.max(*current));
+            previous != *current
+        });
+    }
+
+    pub fn begin_checkpoint(&mut self, config: &LogConfig) -> CheckpointSnapshot {
+        self.demand.send_replace(CheckpointDemand::None);
+        self.checkpoint_thresholds = (
+            self.statistics.segment_count.saturating_add(config.checkpoint_segment_count),
+            self.statistics.segment_bytes.saturating_add(config.checkpoint_tail_bytes),
+        );
+        let mut sequences = self.pending_packs.clone();
+        sequences.extend(self.runs.iter_runs().filter_map(Run::get_pack_sequence));
+        let retained_packs =
+            RetainedPacks { sequences, first_unallocated_sequence: self.next_pack_sequence };
+        self.packs.retain(|&sequence, _| retained_packs.contains(sequence));
+        let trim_position = self.statistics.segment_count;
+        CheckpointSnapshot { trim_position, runs: self.runs.clone(), retained_packs }
+    }
+
+    pub fn record_checkpoint(&mut self, trim_position: u64) {
+        self.statistics.checkpoint_count += 1;
+        self.statistics.untrimmed_segment_count = self.statistics.segment_count - trim_position;
+    }
+
+    fn insert_pack(&mut self, sequence: u64, info: PackInfo) {
+        self.pending_packs.remove(&sequence);
+        self.packs.insert(sequence, info);
+    }
+}

@@ -1,0 +1,146 @@
+//! The task that merges packs, which bounds the requests of a recovery and the size of the log.
+//!
+//! It changes only the ledger. The next checkpoint publishes the result and deletes the sources,
+//! so a long merge never delays a trim.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use tokio::time::{Instant, timeout_at};
+
+use super::{
+    ledger::{CheckpointDemand, PackInfo},
+    rewrite::{TARGET_RUN_BYTES, rewrite_runs},
+    shared::SharedState,
+};
+use crate::{
+    LogError,
+    format::{ObjectName, Run},
+    run_table::RunTable,
+};
+
+/// A pack is sparse if it is more than this many times the size of its uncovered runs.
+const MAX_SPACE_AMPLIFICATION: u64 = 4;
+
+/// Less garbage than this in a pack does not justify a rewrite.
+const MIN_RECLAIMED_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, Copy, Debug)]
+struct PackUsage {
+    info: PackInfo,
+    live_bytes: u64,
+    run_count: u64,
+}
+
+impl PackUsage {
+    fn is_sparse(&self) -> bool {
+        self.info.byte_count > self.live_bytes * MAX_SPACE_AMPLIFICATION
+            && self.info.byte_count >= self.live_bytes + MIN_RECLAIMED_BYTES
+    }
+
+    /// Concatenating runs that are already large saves recovery few requests per copied byte.
+    fn has_small_runs(&self) -> bool {
+        self.live_bytes / self.run_count < TARGET_RUN_BYTES / 2
+    }
+}
+
+pub(super) async fn run_merger(shared: Arc<SharedState>) {
+    let mut grace_period_end = None;
+    loop {
+        let wakeup = shared.merger_wakeup.notified();
+        let wait_until_due = async {
+            match grace_period_end {
+                Some(deadline) => _ = timeout_at(deadline, wakeup).await,
+                None => wakeup.await,
+            }
+        };
+        if shared.stopped.run_until_cancelled(wait_until_due).await.is_none() {
+            return;
+        }
+        let (runs, packs) = {
+            let ledger = shared.ledger.lock();
+            (ledger.runs.clone(), ledger.packs.clone())
+        };
+        let now = Instant::now();
+        let usages = measure_packs(&runs, &packs);
+        let merge_times = usages.values().filter_map(|usage| usage.info.earliest_merge_time);
+        grace_period_end = merge_times.max().filter(|&time| time > now);
+        let sources = select_packs(&usages, now, shared.config.min_merge_width);
+        if let Some(group) = sources.iter().map(|sequence| packs[sequence].group).max() {
+            merge_packs(&shared, &runs, &sources, group).await;
+        }
+    }
+}
+
+async fn merge_packs(
+    shared: &Arc<SharedState>,
+    runs: &RunTable,
+    sources: &BTreeSet<u64>,
+    group: u64,
+) {
+    let is_selected = |run: &Run| run.get_pack_sequence().is_some_and(|id| sources.contains(&id));
+    let result = rewrite_runs(shared, runs, is_selected, group).await;
+    let mut ledger = shared.ledger.lock();
+    ledger.request_checkpoint(CheckpointDemand::AfterInterval);
+    match result {
+        Ok(_) | Err(LogError::Closed(_)) => {}
+        Err(LogError::Corrupt { key, reason }) => {
+            // A pack that the ledger has dropped was covered and deleted during the merge.
+            if let Some(ObjectName::Pack(sequence)) = ObjectName::parse(&key)
+                && let Some(info) = ledger.packs.get_mut(&sequence)
+            {
+                tracing::error!(key, reason, "a pack of the commit log is corrupt");
+                info.earliest_merge_time = None;
+            }
+        }
+        Err(error) => {
+            tracing::warn!(log_id = %shared.log_id, %error, "a merge of log packs failed")
+        }
+    }
+}
+
+fn measure_packs(runs: &RunTable, packs: &BTreeMap<u64, PackInfo>) -> BTreeMap<u64, PackUsage> {
+    let mut usages = BTreeMap::new();
+    for run in runs.iter_runs() {
+        let Some(sequence) = run.get_pack_sequence() else { continue };
+        let create_usage = || PackUsage { info: packs[&sequence], live_bytes: 0, run_count: 0 };
+        let usage = usages.entry(sequence).or_insert_with(create_usage);
+        usage.live_bytes += run.get_byte_count();
+        usage.run_count += 1;
+    }
+    usages
+}
+
+/// Selects the sparse packs, and the oldest group that is no larger than all newer groups together,
+/// with those groups.
+///
+/// Each group that remains is larger than all newer ones together. The number of groups, and the
+/// number of times that a byte is copied, are therefore logarithmic in the uncovered bytes.
+fn select_packs(
+    usages: &BTreeMap<u64, PackUsage>,
+    now: Instant,
+    min_merge_width: usize,
+) -> BTreeSet<u64> {
+    let candidates = || {
+        usages.iter().filter(|(_, usage)| usage.info.earliest_merge_time.is_some_and(|t| t <= now))
+    };
+    let mut group_bytes = BTreeMap::<u64, u64>::new();
+    for (_, usage) in candidates().filter(|(_, usage)| usage.has_small_runs()) {
+        *group_bytes.entry(usage.info.group).or_default() += usage.live_bytes;
+    }
+    let (mut first_merged_group, mut newer_bytes) = (u64::MAX, 0);
+    for (newer_count, (&group, &live_bytes)) in group_bytes.iter().rev().enumerate() {
+        if live_bytes <= newer_bytes && newer_count + 1 >= min_merge_width {
+            first_merged_group = group;
+        }
+        newer_bytes += live_bytes;
+    }
+    candidates()
+        .filter(|(_, usage)| {
+            usage.is_sparse() || (usage.has_small_runs() && usage.info.group >= first_merged_group)
+        })
+        .map(|(&sequence, _)| sequence)
+        .collect()
+}

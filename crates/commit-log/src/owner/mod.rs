@@ -1,0 +1,244 @@
+//! The process that writes a log.
+//!
+//! ```text
+//! append ─► batcher ─► writer ─► ledger ─► checkpointer ─► header CAS, deletes
+//!                        │         ▲ ▲
+//!                     tickets      │ └─ merger
+//!                            mark_covered
+//! ```
+//!
+//! The log never calls into a database, so a stuck database cannot stall it.
+
+mod batcher;
+mod checkpointer;
+mod confirmer;
+mod ledger;
+mod merger;
+mod rewrite;
+mod shared;
+mod ticket;
+mod upload;
+mod writer;
+
+use std::{sync::Arc, time::Duration};
+
+use pagestore_bucket::Bucket;
+use pagestore_platform::Environment;
+use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId};
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Handle,
+    task::JoinSet,
+    time::{Instant, timeout},
+};
+
+use self::{
+    checkpointer::run_checkpointer, confirmer::Confirmer, merger::run_merger, shared::SharedState,
+    writer::Writer,
+};
+pub use self::{ledger::LogStatistics, shared::BackgroundServices, ticket::DurabilityTicket};
+use crate::{
+    Coverage, LogClosed, LogConfig, LogEntry, LogError, LogHeader, LogPayload, LogRecovery,
+    LogState,
+    fetch::RunFetcher,
+    format::{HeaderCas, StoredHeader, StreamId},
+    recovery::{discard_sealed_log, seal_log},
+};
+
+/// How long `close` lets a checkpoint or merge finish its uploads, so that none lands after the
+/// final deletion.
+const TASK_STOP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The log that this process writes. Dropping the last clone stops it as a crash would.
+#[derive(Clone)]
+pub struct CommitLog(Arc<LogHandle>);
+
+struct LogHandle {
+    shared: Arc<SharedState>,
+    confirmer: Confirmer,
+    fetcher: RunFetcher,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+impl Drop for LogHandle {
+    fn drop(&mut self) {
+        self.shared.stop();
+    }
+}
+
+/// Fences the log if a task ends before the log has stopped, so that a panic leaves no caller
+/// waiting.
+struct TaskExitGuard(Arc<SharedState>);
+
+impl Drop for TaskExitGuard {
+    fn drop(&mut self) {
+        self.0.fence("one of its tasks has ended");
+    }
+}
+
+impl CommitLog {
+    /// Creates a log with a new id. All its work runs on the current runtime.
+    pub async fn create(
+        bucket: Bucket,
+        environment: Environment,
+        server_id: ServerId,
+        config: LogConfig,
+    ) -> Result<Self, LogError> {
+        let background = BackgroundServices { runtime: Handle::current(), bucket: bucket.clone() };
+        Self::create_with_background(bucket, environment, server_id, config, background).await
+    }
+
+    /// Like [`Self::create`], but checkpoints and merges copy their data in `background`.
+    pub async fn create_with_background(
+        bucket: Bucket,
+        environment: Environment,
+        server_id: ServerId,
+        config: LogConfig,
+        background: BackgroundServices,
+    ) -> Result<Self, LogError> {
+        let header = create_header(&bucket, &environment, server_id).await?;
+        let fetcher = RunFetcher::new(bucket.clone());
+        let log_id = header.header.log_id;
+        let shared = Arc::new(SharedState::new(log_id, config, environment, bucket, background));
+        let (confirmer, confirmer_task) = Confirmer::new(shared.clone());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(supervise_task(&shared, Writer::new(shared.clone()).run()));
+        tasks.spawn(supervise_task(&shared, run_checkpointer(shared.clone(), header)));
+        tasks.spawn(supervise_task(&shared, run_merger(shared.clone())));
+        tasks.spawn(supervise_task(&shared, confirmer_task));
+        Ok(Self(Arc::new(LogHandle { shared, confirmer, fetcher, tasks: Mutex::new(tasks) })))
+    }
+
+    pub fn get_id(&self) -> LogId {
+        self.0.shared.log_id
+    }
+
+    /// Queues an entry without copying its records. It never blocks, and any thread may call it.
+    ///
+    /// The entries of one generation become durable in call order, and recovery never returns one
+    /// without its uncovered predecessors. The log retries through an outage without limit, so the
+    /// caller must bound the bytes that are not durable yet.
+    pub fn append(&self, entry: LogEntry) -> DurabilityTicket {
+        let stream = StreamId { database_id: entry.database_id, generation: entry.generation };
+        let (ticket, completer) = DurabilityTicket::new();
+        let (shared, now) = (&self.0.shared, Instant::now());
+        let needs_wakeup =
+            shared.update_batcher(|batcher| batcher.append(stream, &entry.payload, completer, now));
+        if needs_wakeup == Some(true) {
+            shared.writer_wakeup.notify_one();
+        }
+        ticket
+    }
+
+    /// Returns `Ok` only if nobody had started to seal the log when this call began.
+    pub async fn confirm_ownership(&self) -> Result<(), LogError> {
+        self.0.confirmer.confirm_ownership().await
+    }
+
+    /// Allows entries to be trimmed. A manifest that covers them must have been committed.
+    pub fn mark_covered(
+        &self,
+        database_id: DatabaseId,
+        generation: Generation,
+        coverage: Coverage,
+    ) {
+        let (shared, stream) = (&self.0.shared, StreamId { database_id, generation });
+        // The batcher comes first, because runs move from it to the ledger.
+        if coverage == Coverage::All {
+            shared.update_batcher(|batcher| batcher.mark_covered(stream));
+        }
+        shared.ledger.lock().remove_covered_runs(stream, coverage);
+    }
+
+    /// Waits until the appended entries of a generation are durable, and returns the uncovered
+    /// ones in log order. Some covered entries may be included. Appends must have stopped.
+    pub async fn read_own_entries(
+        &self,
+        database_id: DatabaseId,
+        generation: Generation,
+    ) -> Result<Vec<LogPayload>, LogError> {
+        let (shared, stream) = (&self.0.shared, StreamId { database_id, generation });
+        let mut durable_position = shared.durable_position.subscribe();
+        while shared.update_batcher(|batcher| batcher.has_backlog(stream)).ok_or(LogClosed)? {
+            shared.stopped.run_until_cancelled(durable_position.changed()).await;
+        }
+
+        let list_runs = || shared.ledger.lock().runs.iter_stream_runs(stream).cloned().collect();
+        let mut runs: Vec<_> = list_runs();
+        loop {
+            let result = self.0.fetcher.fetch_payloads(shared.log_id, &runs, Lsn::ZERO).await;
+            let Err(LogError::Corrupt { .. }) = result else { return result };
+            // A pack may have been merged and deleted, or the log sealed and trimmed.
+            if std::mem::replace(&mut runs, list_runs()) == runs {
+                self.confirm_ownership().await?;
+                return result;
+            }
+        }
+    }
+
+    pub fn get_statistics(&self) -> LogStatistics {
+        let shared = &self.0.shared;
+        let backlog_bytes = shared.update_batcher(|batcher| batcher.count_backlog_bytes());
+        let statistics = shared.ledger.lock().statistics;
+        LogStatistics { backlog_bytes: backlog_bytes.unwrap_or(0) as u64, ..statistics }
+    }
+
+    /// Returns whether the log has been found sealed by another process.
+    pub fn is_fenced(&self) -> bool {
+        self.0.shared.fenced.is_cancelled()
+    }
+
+    /// Waits until a write or [`Self::confirm_ownership`] finds that another process is sealing
+    /// the log. [`Self::close`] does not end the wait.
+    pub async fn wait_until_fenced(&self) {
+        self.0.shared.fenced.cancelled().await;
+    }
+
+    /// Fails the pending tickets, seals the log, and trims it if every entry is covered. After an
+    /// error, another process can complete these steps through [`LogRecovery`].
+    pub async fn close(&self) -> Result<(), LogError> {
+        let shared = &self.0.shared;
+        let is_backlog_covered = shared.stop().is_some_and(|b| !b.has_uncovered_backlog());
+        let mut tasks = std::mem::take(&mut *self.0.tasks.lock());
+        _ = timeout(TASK_STOP_TIMEOUT, async { while tasks.join_next().await.is_some() {} }).await;
+        drop(tasks);
+
+        let header = seal_log(&shared.bucket, &shared.environment, shared.log_id).await?;
+        if is_backlog_covered && shared.ledger.lock().runs.is_empty() {
+            return discard_sealed_log(&shared.bucket, header).await;
+        }
+        let recovery = LogRecovery::new(shared.bucket.clone(), shared.environment.clone());
+        recovery.trim_sealed_log(shared.log_id).await.map(drop)
+    }
+}
+
+async fn create_header(
+    bucket: &Bucket,
+    environment: &Environment,
+    server_id: ServerId,
+) -> Result<StoredHeader, LogError> {
+    loop {
+        let header = LogHeader {
+            log_id: LogId(environment.generate_u64()),
+            version: 0,
+            server_id: server_id.clone(),
+            state: LogState::Open,
+            trim_position: 0,
+            checkpoint: None,
+        };
+        if let HeaderCas::Written(stored) = StoredHeader::create(bucket, header).await? {
+            return Ok(stored);
+        }
+    }
+}
+
+fn supervise_task<F: Future<Output = ()>>(
+    shared: &Arc<SharedState>,
+    task: F,
+) -> impl Future<Output = ()> + use<F> {
+    let guard = TaskExitGuard(shared.clone());
+    async move {
+        task.await;
+        drop(guard);
+    }
+}

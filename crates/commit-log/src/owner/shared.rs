@@ -1,0 +1,103 @@
+//! The state that the handle and the tasks of one log share.
+//!
+//! No lock is held across an await, and no two are held at once. The tasks on the background
+//! runtime take no lock, so their low priority cannot delay a commit.
+
+use std::panic::resume_unwind;
+
+use pagestore_bucket::Bucket;
+use pagestore_platform::Environment;
+use pagestore_types::LogId;
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, watch},
+};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use super::{batcher::Batcher, ledger::Ledger};
+use crate::{LogClosed, LogConfig};
+
+/// Where checkpoints and merges copy data, away from the threads and connections of commits.
+#[derive(Clone)]
+pub struct BackgroundServices {
+    pub runtime: Handle,
+    pub bucket: Bucket,
+}
+
+impl BackgroundServices {
+    /// Runs `job` on the background runtime, and aborts it if the returned future is dropped.
+    pub(super) async fn run_job<T: Send + 'static>(
+        &self,
+        job: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, LogClosed> {
+        match AbortOnDropHandle::new(self.runtime.spawn(job)).await {
+            Ok(value) => Ok(value),
+            Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+            Err(_) => Err(LogClosed),
+        }
+    }
+}
+
+pub(super) struct SharedState {
+    pub log_id: LogId,
+    pub config: LogConfig,
+    pub environment: Environment,
+    pub bucket: Bucket,
+    pub background: BackgroundServices,
+    pub ledger: Mutex<Ledger>,
+    /// Every position below this is durable.
+    pub durable_position: watch::Sender<u64>,
+    pub writer_wakeup: Notify,
+    pub merger_wakeup: Notify,
+    /// Cancelled when the log is fenced or closed.
+    pub stopped: CancellationToken,
+    pub fenced: CancellationToken,
+    /// `None` once the log has stopped.
+    batcher: Mutex<Option<Batcher>>,
+}
+
+impl SharedState {
+    pub fn new(
+        log_id: LogId,
+        config: LogConfig,
+        environment: Environment,
+        bucket: Bucket,
+        background: BackgroundServices,
+    ) -> Self {
+        Self {
+            log_id,
+            environment,
+            bucket,
+            background,
+            ledger: Mutex::new(Ledger::new(&config)),
+            durable_position: watch::Sender::new(0),
+            writer_wakeup: Notify::new(),
+            merger_wakeup: Notify::new(),
+            stopped: CancellationToken::new(),
+            fenced: CancellationToken::new(),
+            batcher: Mutex::new(Some(Batcher::new(&config))),
+            config,
+        }
+    }
+
+    /// Returns `None` if the log has stopped.
+    pub fn update_batcher<T>(&self, update: impl FnOnce(&mut Batcher) -> T) -> Option<T> {
+        self.batcher.lock().as_mut().map(update)
+    }
+
+    /// Refuses further appends. The first call returns the batcher; dropping it fails its tickets.
+    pub fn stop(&self) -> Option<Batcher> {
+        let batcher = self.batcher.lock().take();
+        self.stopped.cancel();
+        batcher
+    }
+
+    /// Stops the log and reports it as fenced, unless it has already stopped.
+    pub fn fence(&self, reason: &str) {
+        if let Some(_batcher) = self.stop() {
+            tracing::warn!(log_id = %self.log_id, reason, "the commit log is fenced");
+            self.fenced.cancel();
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! The task that writes segments and bulk packs, several at a time, and completes tickets.
+//!
+//! Invariants:
+//! - Results are consumed in position order, so a ticket completes only when its segment and all
+//!   earlier ones are stored.
+//! - A position is written with the same bytes until it holds them or a seal. It is never skipped.
+//! - A pack is stored before a segment refers to it.
+//! - A run is in the ledger before its ticket completes, so coverage cannot arrive before the run.
+
+use std::{panic::resume_unwind, sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use pagestore_bucket::{Payload, WriteOutcome};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{
+    batcher::{PendingFragment, SegmentItem, StoredPack},
+    ledger::{DurableSegment, PackInfo},
+    shared::SharedState,
+    upload::{HedgeTimer, HedgedResult, retry_until_success, run_hedged},
+};
+use crate::{
+    Coverage,
+    format::{ContainerBuilder, ContainerKind, Fragment, Run},
+};
+
+/// A segment with the fragments that it makes durable.
+struct SegmentWrite {
+    segment: DurableSegment,
+    fragments: Vec<PendingFragment>,
+    result: HedgedResult<WriteOutcome>,
+}
+
+pub(super) struct Writer {
+    shared: Arc<SharedState>,
+    next_position: u64,
+    segment_writes: FuturesOrdered<BoxFuture<'static, SegmentWrite>>,
+    segment_hedge_timer: HedgeTimer,
+    pack_writes: FuturesOrdered<AbortOnDropHandle<(StoredPack, HedgedResult<()>)>>,
+    pack_hedge_timer: HedgeTimer,
+}
+
+impl Writer {
+    pub fn new(shared: Arc<SharedState>) -> Self {
+        Self {
+            next_position: 0,
+            segment_writes: FuturesOrdered::new(),
+            segment_hedge_timer: HedgeTimer::new(&shared.config.segment_policy),
+            pack_writes: FuturesOrdered::new(),
+            pack_hedge_timer: HedgeTimer::new(&shared.config.bulk_policy),
+            shared,
+        }
+    }
+
+    pub async fn run(mut self) {
+        let shared = self.shared.clone();
+        let mut stopped = std::pin::pin!(shared.stopped.cancelled());
+        loop {
+            let due_time = self.start_due_writes();
+            tokio::select! {
+                biased;
+                () = &mut stopped => break,
+                Some(write) = self.segment_writes.next() => self.complete_segment(write),
+                Some(write) = self.pack_writes.next() => match write {
+                    Ok((pack, result)) => self.complete_pack(pack, &result),
+                    Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+                    Err(_) => break,
+                },
+                () = shared.writer_wakeup.notified() => {}
+                () = async { sleep_until(due_time.expect("the branch is enabled")).await },
+                    if due_time.is_some() => {}
+            }
+        }
+        // Dropping the writes in flight fails their tickets.
+    }
+
+    /// Returns the time at which the next write is due.
+    fn start_due_writes(&mut self) -> Option<Instant> {
+        loop {
+            let now = Instant::now();
+            let (items, fragments, due_time) = self.shared.update_batcher(|batcher| {
+                (batcher.cut_segment(now), batcher.cut_pack(now), batcher.get_due_time(now))
+            })?;
+            if let Some(items) = items {
+                self.start_segment(items);
+            }
+            if let Some(fragments) = fragments {
+                self.start_pack(fragments);
+            }
+            if due_time.is_none_or(|due_time| due_time > now) {
+                return due_time;
+            }
+        }
+    }
+
+    fn start_segment(&mut self, items: Vec<SegmentItem>) {
+        let durable_position = *self.shared.durable_position.borrow();
+        let kind = ContainerKind::Segment { position: self.next_position, durable_position };
+        self.next_position += 1;
+        let capacity = items.iter().map(SegmentItem::estimate_byte_count).sum();
+        let mut builder = ContainerBuilder::new(self.shared.log_id, kind, capacity);
+        add_segment_items(&mut builder, &items);
+        let encoded = builder.finish();
+
+        let byte_count = encoded.get_byte_count();
+        let mut segment = DurableSegment { byte_count, runs: encoded.runs, packs: Vec::new() };
+        let mut fragments = Vec::with_capacity(items.len());
+        for item in items {
+            match item {
+                SegmentItem::Inline(pending) => fragments.push(pending),
+                SegmentItem::Pack(pack) => {
+                    let grace_period = self.shared.config.bulk_grace_period;
+                    let info = PackInfo::new(pack.byte_count, pack.sequence, grace_period);
+                    segment.packs.push((pack.sequence, info));
+                    fragments.extend(pack.fragments);
+                }
+            }
+        }
+
+        let (shared, hedge_delay) = (self.shared.clone(), self.segment_hedge_timer.get_delay());
+        let (key, payload) = (encoded.key, Payload::from(encoded.chunks));
+        let write = async move {
+            let create = || shared.bucket.create(&key, payload.clone());
+            let result =
+                run_hedged(hedge_delay, || retry_until_success(&shared.environment, create)).await;
+            SegmentWrite { segment, fragments, result }
+        };
+        self.segment_writes.push_back(write.boxed());
+    }
+
+    fn complete_segment(&mut self, SegmentWrite { segment, fragments, result }: SegmentWrite) {
+        if let WriteOutcome::Conflict(_) = result.value {
+            return self.shared.fence("a seal occupies the position of the next segment");
+        }
+        self.segment_hedge_timer.record_latency(result.latency);
+        let durable_position = {
+            let mut ledger = self.shared.ledger.lock();
+            ledger.statistics.hedged_request_count += u64::from(result.was_hedged);
+            ledger.record_segment(segment)
+        };
+        let complete = self.shared.update_batcher(|batcher| batcher.complete_segment(&fragments));
+        for stream in complete.unwrap_or_default() {
+            self.shared.ledger.lock().remove_covered_runs(stream, Coverage::All);
+        }
+        for completer in fragments.into_iter().filter_map(|pending| pending.completer) {
+            completer.mark_durable();
+        }
+        self.shared.durable_position.send_replace(durable_position);
+    }
+
+    /// Encodes in another task, because megabytes of checksumming would delay the segments.
+    fn start_pack(&mut self, fragments: Vec<PendingFragment>) {
+        let sequence = self.shared.ledger.lock().allocate_pack();
+        let hedge_delay = self.pack_hedge_timer.get_delay();
+        let write = write_pack(self.shared.clone(), sequence, fragments, hedge_delay);
+        self.pack_writes.push_back(AbortOnDropHandle::new(tokio::spawn(write)));
+    }
+
+    fn complete_pack(&mut self, pack: StoredPack, result: &HedgedResult<()>) {
+        self.pack_hedge_timer.record_latency(result.latency);
+        self.shared.ledger.lock().statistics.hedged_request_count += u64::from(result.was_hedged);
+        self.shared.update_batcher(|batcher| batcher.complete_pack(pack));
+    }
+}
+
+/// Adds `items` grouped by stream. The sort is stable, so each stream keeps its order.
+fn add_segment_items(builder: &mut ContainerBuilder, items: &[SegmentItem]) {
+    enum Part<'a> {
+        Fragment(&'a Fragment),
+        Reference(&'a Run),
+    }
+    let mut parts = Vec::with_capacity(items.len());
+    for item in items {
+        match item {
+            SegmentItem::Inline(pending) => {
+                parts.push((pending.stream, Part::Fragment(&pending.fragment)));
+            }
+            SegmentItem::Pack(pack) => {
+                parts.extend(pack.runs.iter().map(|run| (run.stream, Part::Reference(run))));
+            }
+        }
+    }
+    parts.sort_by_key(|(stream, _)| *stream);
+    for (stream, part) in parts {
+        match part {
+            Part::Fragment(fragment) => builder.add_fragment(stream, fragment),
+            Part::Reference(run) => builder.add_reference(run),
+        }
+    }
+}
+
+async fn write_pack(
+    shared: Arc<SharedState>,
+    sequence: u64,
+    mut fragments: Vec<PendingFragment>,
+    hedge_delay: Option<Duration>,
+) -> (StoredPack, HedgedResult<()>) {
+    fragments.sort_by_key(|pending| pending.stream);
+    let capacity = fragments.iter().map(|pending| pending.fragment.estimate_byte_count()).sum();
+    let kind = ContainerKind::Pack { sequence };
+    let mut builder = ContainerBuilder::new(shared.log_id, kind, capacity);
+    for pending in &fragments {
+        builder.add_fragment(pending.stream, &pending.fragment);
+    }
+    let encoded = builder.finish();
+    let put = || shared.bucket.put(&encoded.key, encoded.chunks.clone());
+    let result = run_hedged(hedge_delay, || retry_until_success(&shared.environment, put)).await;
+    let byte_count = encoded.get_byte_count();
+    (StoredPack { sequence, byte_count, runs: encoded.runs, fragments }, result)
+}

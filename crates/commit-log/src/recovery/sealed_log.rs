@@ -1,0 +1,120 @@
+//! The index of a sealed log, and its trim.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_bucket::Bucket;
+use pagestore_manifest::{Manifest, Ownership, read_manifest};
+use pagestore_types::{DatabaseId, Generation, LogId};
+
+use crate::{
+    Coverage, LogError,
+    format::{Container, ContainerKind, ObjectName, Run, StoredHeader, StreamId},
+    garbage::delete_garbage,
+    run_table::RunTable,
+};
+
+const MAX_CONCURRENT_READS: usize = 128;
+
+pub(crate) struct SealedLog {
+    pub stored: StoredHeader,
+    pub runs: RunTable,
+}
+
+impl SealedLog {
+    /// Reads the checkpoint and the segments after it. It reads no pack.
+    pub async fn scan(bucket: &Bucket, log_id: LogId) -> Result<Self, LogError> {
+        loop {
+            let stored = StoredHeader::read(bucket, log_id).await?;
+            let header = &stored.header;
+            let segments = (header.trim_position..header.get_end()?).map(ObjectName::Segment);
+            let names = header.checkpoint.map(ObjectName::Checkpoint).into_iter().chain(segments);
+            let scan = stream::iter(names)
+                .map(|name| read_runs(bucket, log_id, name))
+                .buffered(MAX_CONCURRENT_READS)
+                .try_fold(RunTable::default(), async |mut table, runs| {
+                    table.append_runs(runs);
+                    Ok(table)
+                });
+            match scan.await {
+                Ok(runs) => return Ok(Self { stored, runs }),
+                Err(LogError::Corrupt { .. }) if has_header_changed(bucket, &stored).await? => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Returns the sorted databases that have an entry which their manifest does not cover.
+    pub async fn list_uncovered_databases(
+        &self,
+        bucket: &Bucket,
+    ) -> Result<Vec<DatabaseId>, LogError> {
+        let streams: Vec<_> = self.runs.iter_streams().map(|(stream, _)| stream).collect();
+        let mut database_ids: Vec<_> = stream::iter(streams)
+            .map(|stream| self.find_uncovered_database(bucket, stream))
+            .buffered(MAX_CONCURRENT_READS)
+            .try_filter_map(async |database_id| Ok(database_id))
+            .try_collect()
+            .await?;
+        database_ids.dedup();
+        Ok(database_ids)
+    }
+
+    async fn find_uncovered_database(
+        &self,
+        bucket: &Bucket,
+        stream: StreamId,
+    ) -> Result<Option<DatabaseId>, LogError> {
+        let stored = read_manifest(bucket, stream.database_id).await?;
+        let coverage = stored.and_then(|stored| get_coverage(&stored.manifest, stream.generation));
+        let is_covered = coverage.is_some_and(|coverage| {
+            self.runs.iter_stream_runs(stream).all(|run| run.bounds.is_covered_by(coverage))
+        });
+        Ok((!is_covered).then_some(stream.database_id))
+    }
+}
+
+async fn read_runs(bucket: &Bucket, log_id: LogId, name: ObjectName) -> Result<Vec<Run>, LogError> {
+    let key = name.get_key(log_id);
+    let object = bucket.get(&key).await?.ok_or_else(|| LogError::missing(&key))?;
+    match Container::decode(log_id, name, &object.content)? {
+        Container { kind: ContainerKind::Seal { .. }, .. } => {
+            Err(LogError::corrupt(key, "it is a seal below the end of the log"))
+        }
+        Container { runs, .. } => Ok(runs),
+    }
+}
+
+/// Returns what `manifest` covers of the entries of `generation`.
+fn get_coverage(manifest: &Manifest, generation: Generation) -> Option<Coverage> {
+    if manifest.is_owned_in(generation) {
+        let (flushed_lsn, writer_epoch) = (manifest.flushed.lsn, manifest.get_writer_epoch());
+        return Some(Coverage::Through { flushed_lsn, writer_epoch });
+    }
+    (manifest.generation >= generation || manifest.ownership == Ownership::Deleted)
+        .then_some(Coverage::All)
+}
+
+/// A missing or unexpected object is corruption only if the header is unchanged.
+pub(crate) async fn has_header_changed(
+    bucket: &Bucket,
+    stored: &StoredHeader,
+) -> Result<bool, LogError> {
+    Ok(StoredHeader::read(bucket, stored.header.log_id).await?.header != stored.header)
+}
+
+/// Removes everything but the header and the final seal from a sealed log, all of whose entries
+/// must be covered.
+pub(crate) async fn discard_sealed_log(
+    bucket: &Bucket,
+    mut current: StoredHeader,
+) -> Result<(), LogError> {
+    let end = current.header.get_end()?;
+    while !current.header.is_fully_trimmed() {
+        let trim = current.update(bucket, |header| {
+            header.trim_position = end;
+            header.checkpoint = None;
+        });
+        current = trim.await?.into_current();
+    }
+    let is_garbage = |name| name != ObjectName::Segment(end);
+    Ok(delete_garbage(bucket, current.header.log_id, is_garbage).await?)
+}
