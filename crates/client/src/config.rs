@@ -1,9 +1,10 @@
 //! The settings of a client.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use pagestore_platform::Environment;
 use pagestore_protocol::Secret;
+use pagestore_tls::TlsConfig;
 use pagestore_types::ApiError;
 
 /// Keeps deadline arithmetic from overflowing.
@@ -39,6 +40,12 @@ impl ClientConfig {
             max_writer_buffer_bytes: 256 << 20,
             environment: Environment::system(),
         }
+    }
+
+    /// Uses TLS for all connections, and verifies nodes against the PEM certificates in `ca_file`.
+    pub fn with_ca_file(self, ca_file: impl Into<PathBuf>) -> Result<Self, ApiError> {
+        let tls = TlsConfig { tls_ca_file: Some(ca_file.into()), ..TlsConfig::default() };
+        Ok(Self { environment: tls.secure_environment(self.environment)?, ..self })
     }
 
     /// Returns the `host:port` of each controller.

@@ -2,7 +2,9 @@
 
 use std::{net::SocketAddr, path::PathBuf};
 
+use pagestore_platform::Environment;
 use pagestore_protocol::{Authenticator, Secret};
+use pagestore_tls::TlsConfig;
 use pagestore_types::ApiError;
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -18,10 +20,8 @@ pub struct SecurityConfig {
     #[arg(long, value_name = "FILE", conflicts_with = "admin_token")]
     pub admin_token_file: Option<PathBuf>,
 
-    /// Allow plaintext connections on a non-loopback address. Anyone who can observe the network
-    /// can then read tokens and data.
-    #[arg(long)]
-    pub trusted_network: bool,
+    #[command(flatten)]
+    pub tls: TlsConfig,
 }
 
 impl SecurityConfig {
@@ -35,31 +35,19 @@ impl SecurityConfig {
         }
     }
 
+    /// Returns the operating system's environment, with TLS if it is configured.
+    pub fn create_environment(&self) -> Result<Environment, ApiError> {
+        if self.tls.tls_cert_file.is_some() != self.tls.tls_ca_file.is_some() {
+            return Err(ApiError::invalid_argument(
+                "tls_cert_file and tls_ca_file must be set together, because a node both accepts \
+                 and opens connections",
+            ));
+        }
+        self.tls.secure_environment(Environment::system())
+    }
+
     /// Refuses to serve plaintext beyond loopback unless the operator has allowed it.
     pub fn check_listen_address(&self, address: SocketAddr) -> Result<(), ApiError> {
-        if self.trusted_network || address.ip().to_canonical().is_loopback() {
-            return Ok(());
-        }
-        Err(ApiError::invalid_argument(format!(
-            "listen address {address} is not loopback, and connections are not encrypted; set \
-             trusted_network if the network is trusted"
-        )))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn plaintext_beyond_loopback_requires_a_trusted_network() {
-        let mut config = SecurityConfig::default();
-        for address in ["127.0.0.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1"] {
-            assert_eq!(config.check_listen_address(address.parse().unwrap()), Ok(()));
-        }
-        let wildcard_address = "0.0.0.0:1".parse().unwrap();
-        assert!(config.check_listen_address(wildcard_address).is_err());
-        config.trusted_network = true;
-        assert_eq!(config.check_listen_address(wildcard_address), Ok(()));
+        self.tls.check_listen_address(address)
     }
 }

@@ -114,18 +114,20 @@ pub(crate) async fn initiate_handshake(
     output.push_frame(kind::HELLO, RequestId::CONNECTION, &[], &[hello]);
     output.flush(stream).await?;
 
-    let create_peer_error =
-        || create_transport_error("the peer is not a pagestore node, or it requires TLS");
-    let frame = read_handshake_frame(stream)
-        .await
-        .map_err(|error| if error.is_retryable() { error } else { create_peer_error() })?;
+    let create_peer_error = |cause: &str| {
+        ApiError::unavailable(format!(
+            "{cause}; the peer is stopping, requires TLS or is not a pagestore node"
+        ))
+    };
+    let frame =
+        read_handshake_frame(stream).await.map_err(|error| create_peer_error(&error.message))?;
     match frame.kind {
         kind::WELCOME => match decode_json(&frame.payload)? {
             Welcome { version: PROTOCOL_VERSION, limits } => Ok(limits),
             Welcome { version, .. } => Err(create_version_error(version)),
         },
         kind::ERROR => Err(decode_json(&frame.payload)?),
-        _ => Err(create_peer_error()),
+        kind => Err(create_peer_error(&format!("the response to Hello has kind {kind}"))),
     }
 }
 

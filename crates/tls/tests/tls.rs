@@ -1,0 +1,115 @@
+//! TLS over the simulated network, with generated certificates.
+
+use std::{fs, io};
+
+use pagestore_platform::{Environment, SimulatedNetwork};
+use pagestore_tls::TlsConfig;
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+/// Writes a self-signed certificate for `host` and returns a configuration that also trusts it.
+fn generate_config(host: &str) -> (TempDir, TlsConfig) {
+    let directory = TempDir::new().unwrap();
+    let certified_key = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
+    let (cert_file, key_file) =
+        (directory.path().join("cert.pem"), directory.path().join("key.pem"));
+    fs::write(&cert_file, certified_key.cert.pem().replace('\n', "\r\n")).unwrap();
+    fs::write(&key_file, certified_key.signing_key.serialize_pem()).unwrap();
+    let config = TlsConfig {
+        tls_cert_file: Some(cert_file.clone()),
+        tls_key_file: Some(key_file),
+        tls_ca_file: Some(cert_file),
+        trusted_network: false,
+    };
+    (directory, config)
+}
+
+/// Sends 4 bytes from a client to a server, and returns the result of each side.
+async fn exchange_bytes(
+    server_config: &TlsConfig,
+    client_config: &TlsConfig,
+) -> (io::Result<u32>, io::Result<()>) {
+    let network = SimulatedNetwork::new(1);
+    let server = server_config.secure_environment(Environment::simulated(&network, "server"));
+    let client = client_config.secure_environment(Environment::simulated(&network, "client"));
+    let mut listener = server.unwrap().network.listen("server:1").await.unwrap();
+    let receive = async { listener.accept().await?.into_stream().await?.read_u32().await };
+    let send = async {
+        let mut stream = client.unwrap().network.connect("server:1").await?;
+        stream.write_u32(7).await?;
+        stream.flush().await?;
+        let _ = stream.read_to_end(&mut Vec::new()).await;
+        Ok(())
+    };
+    tokio::join!(receive, send)
+}
+
+#[tokio::test(start_paused = true)]
+async fn trusted_certificate_is_accepted() {
+    let (_directory, config) = generate_config("server");
+    let (received, sent) = exchange_bytes(&config, &config).await;
+    sent.unwrap();
+    assert_eq!(received.unwrap(), 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn certificate_of_another_authority_or_host_is_refused() {
+    let (_directory, config) = generate_config("server");
+    let (_other_directory, other_authority) = generate_config("server");
+    let (_third_directory, other_host) = generate_config("other-host");
+    for (server_config, client_config) in [(&config, &other_authority), (&other_host, &other_host)]
+    {
+        let (received, sent) = exchange_bytes(server_config, client_config).await;
+        assert!(received.is_err());
+        assert!(sent.unwrap_err().to_string().contains("invalid peer certificate"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn plaintext_client_is_refused() {
+    let (_directory, config) = generate_config("server");
+    assert!(exchange_bytes(&config, &TlsConfig::default()).await.0.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn partial_configuration_never_falls_back_to_plaintext() {
+    let (_directory, config) = generate_config("server");
+    let environment = Environment::simulated(&SimulatedNetwork::new(1), "server");
+
+    let without_ca = TlsConfig { tls_ca_file: None, ..config.clone() };
+    let network = without_ca.secure_environment(environment.clone()).unwrap().network;
+    assert!(network.connect("server:1").await.err().unwrap().to_string().contains("tls_ca_file"));
+
+    let only_ca = TlsConfig { tls_ca_file: config.tls_ca_file, ..TlsConfig::default() };
+    let network = only_ca.secure_environment(environment).unwrap().network;
+    assert!(network.listen("server:1").await.err().unwrap().to_string().contains("tls_cert_file"));
+}
+
+#[test]
+fn unusable_files_are_named() {
+    let (directory, config) = generate_config("server");
+    let (_other_directory, other) = generate_config("server");
+    let missing_file = Some(directory.path().join("missing.pem"));
+    for (option, config) in [
+        ("tls_key_file", TlsConfig { tls_key_file: other.tls_key_file, ..config.clone() }),
+        ("tls_key_file", TlsConfig { tls_key_file: None, ..config.clone() }),
+        ("tls_cert_file", TlsConfig { tls_cert_file: missing_file, ..config.clone() }),
+        ("tls_ca_file", TlsConfig { tls_ca_file: config.tls_key_file.clone(), ..config }),
+    ] {
+        let error = config.secure_environment(Environment::system()).unwrap_err();
+        assert!(error.message.contains(option), "{error}");
+    }
+}
+
+#[test]
+fn plaintext_beyond_loopback_requires_a_trusted_network() {
+    let plaintext = TlsConfig::default();
+    for address in ["127.0.0.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1"] {
+        assert_eq!(plaintext.check_listen_address(address.parse().unwrap()), Ok(()));
+    }
+    let wildcard_address = "0.0.0.0:1".parse().unwrap();
+    assert!(plaintext.check_listen_address(wildcard_address).is_err());
+    let trusted = TlsConfig { trusted_network: true, ..plaintext };
+    assert_eq!(trusted.check_listen_address(wildcard_address), Ok(()));
+    assert_eq!(generate_config("server").1.check_listen_address(wildcard_address), Ok(()));
+}
