@@ -1,0 +1,121 @@
+//! Loads a running controller like a large cluster does, without any page server.
+//!
+//! It sends the heartbeats of `--server-count` servers, fills the catalog, and then creates and
+//! deletes databases open loop. Nothing is ever attached, so the controller calls no server. Use a
+//! controller with a bucket of its own, and measure its CPU time and memory from outside.
+
+use std::{error::Error, time::Duration};
+
+use clap::Parser;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_platform::Environment;
+use pagestore_protocol::{
+    Connection, Secret,
+    control::{
+        ControllerRequest, CreateOptions, DatabaseInfo, Heartbeat, HeartbeatReply, LoadRates,
+        ServerLoad,
+    },
+};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, LogId, ServerAddress};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until},
+};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const FILL_CONCURRENCY: usize = 512;
+
+#[derive(Parser)]
+struct Options {
+    #[arg(long, value_name = "HOST:PORT")]
+    controller: String,
+    #[arg(long, env = "PAGESTORE_TOKEN", hide_env_values = true)]
+    token: Secret,
+    #[arg(long, default_value_t = 100)]
+    server_count: u64,
+    #[arg(long, default_value_t = 200_000)]
+    database_count: u32,
+    /// Creates per second, and deletes per second
+    #[arg(long, default_value_t = 1000)]
+    rate_per_s: u32,
+    #[arg(long, default_value_t = 60)]
+    duration_s: u32,
+}
+
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let options = Options::parse();
+    let environment = Environment::system();
+    let connect = || Connection::connect(&environment, &options.controller, &options.token);
+    for server_index in 0..options.server_count {
+        let connection = connect().await?;
+        send_heartbeat(&connection, server_index, true).await?;
+        tokio::spawn(async move {
+            for sequence in 1.. {
+                sleep(HEARTBEAT_INTERVAL).await;
+                _ = send_heartbeat(&connection, server_index, sequence % 4 == 0).await;
+            }
+        });
+    }
+
+    let connection = connect().await?;
+    let fill_start = Instant::now();
+    stream::iter(0..options.database_count)
+        .map(|index| create_database(connection.clone(), index))
+        .buffer_unordered(FILL_CONCURRENCY)
+        .try_collect::<()>()
+        .await?;
+    println!("created {} databases in {:.1?}", options.database_count, fill_start.elapsed());
+
+    let (mut creates, mut deletes) = (JoinSet::new(), JoinSet::new());
+    let start_time = Instant::now();
+    for index in 0..options.rate_per_s * options.duration_s {
+        let send_time = start_time + Duration::from_secs(index.into()) / options.rate_per_s;
+        sleep_until(send_time).await;
+        let create = create_database(connection.clone(), options.database_count + index);
+        let delete = delete_database(connection.clone(), index);
+        creates.spawn(async move { create.await.map(|()| send_time.elapsed()) });
+        deletes.spawn(async move { delete.await.map(|()| send_time.elapsed()) });
+    }
+    for (kind, tasks) in [("create", creates), ("delete", deletes)] {
+        let mut latencies = tasks.join_all().await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        latencies.sort();
+        let [p50, p99, max] = [50, 99, 100].map(|p| latencies[(latencies.len() - 1) * p / 100]);
+        println!("{kind}: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
+    }
+    Ok(())
+}
+
+fn get_database_name(index: u32) -> DatabaseName {
+    format!("load-{index:08}").parse().expect("the name is valid")
+}
+
+async fn create_database(connection: Connection, index: u32) -> Result<(), ApiError> {
+    let (name, options) = (get_database_name(index), CreateOptions::default());
+    let request = ControllerRequest::CreateDatabase { name, options };
+    connection.call_controller::<DatabaseInfo>(request, CALL_TIMEOUT).await.map(drop)
+}
+
+async fn delete_database(connection: Connection, index: u32) -> Result<(), ApiError> {
+    let request = ControllerRequest::DeleteDatabase { database: get_database_name(index).into() };
+    connection.call_controller(request, CALL_TIMEOUT).await
+}
+
+async fn send_heartbeat(
+    connection: &Connection,
+    server_index: u64,
+    includes_databases: bool,
+) -> Result<HeartbeatReply, ApiError> {
+    let databases = (0..Heartbeat::MAX_DATABASE_COUNT as u128)
+        .map(|index| (DatabaseId(index), LoadRates::default()));
+    let id = format!("server-{server_index}").parse()?;
+    let heartbeat = Heartbeat {
+        server: ServerAddress { id, address: "127.0.0.1:0".into() },
+        log_id: LogId(server_index),
+        storage_stall_ms: 0,
+        load: ServerLoad::default(),
+        busiest_databases: includes_databases.then(|| databases.collect()),
+    };
+    connection.call_controller(ControllerRequest::Heartbeat(heartbeat), CALL_TIMEOUT).await
+}

@@ -1,0 +1,186 @@
+//! The stored form of the catalog. Variants and fields are encoded by position: any change to
+//! these types needs a new format version.
+
+use std::sync::Arc;
+
+use pagestore_types::{
+    DatabaseId, DatabaseName, LogId, PageSize, ServerId,
+    envelope::{FormatError, StoredFormat},
+};
+use serde::{Deserialize, Serialize};
+
+pub const HEAD_KEY: &str = "catalog/head";
+pub const CHUNK_PREFIX: &str = "catalog/chunks/";
+
+/// The only mutable object of the catalog. The catalog is the result of applying the changes of
+/// every chunk in order, and then `tail`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// Increases with every write.
+    pub version: u64,
+    /// Increases with every takeover.
+    pub term: u64,
+    /// `None` after a controller has resigned.
+    pub leader: Option<LeaderIdentity>,
+    pub chunks: Vec<ChunkName>,
+    pub tail: Vec<Change>,
+}
+
+impl StoredFormat for Head {
+    const MAGIC: [u8; 4] = *b"PSCH";
+    const FORMAT_VERSION: u32 = 1;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderIdentity {
+    pub address: String,
+    /// Random, so that two candidates never write identical bytes.
+    pub process_id: u64,
+}
+
+/// Never reused, and ordered by creation time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkName {
+    pub term: u64,
+    pub sequence: u64,
+}
+
+impl ChunkName {
+    /// Returns a key that sorts in creation order.
+    pub fn get_key(self) -> String {
+        format!("{CHUNK_PREFIX}{:016x}-{:016x}", self.term, self.sequence)
+    }
+}
+
+/// An immutable list of changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk(pub Vec<Change>);
+
+impl StoredFormat for Chunk {
+    const MAGIC: [u8; 4] = *b"PSCC";
+    const FORMAT_VERSION: u32 = 1;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    PutDatabase(Arc<DatabaseRecord>),
+    /// The tombstone is durable: unbinds the name and schedules the purge.
+    RemoveDatabase(DatabaseId),
+    FinishPurge(DatabaseId),
+    PutServer(ServerRecord),
+    RemoveServer(ServerId),
+    PutEndedLog(LogId, EndedLogState),
+    SetRebalancePaused(bool),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseRecord {
+    pub id: DatabaseId,
+    pub name: DatabaseName,
+    pub page_size: PageSize,
+    /// The route. The manifest overrides it.
+    pub server: ServerId,
+    /// The server that the database left in a drain or failover, and to which it will return.
+    pub home_server: Option<ServerId>,
+    pub operation: Option<Operation>,
+    pub is_protected: bool,
+    pub is_pinned: bool,
+    pub is_importing: bool,
+    pub import_key: Option<String>,
+}
+
+impl DatabaseRecord {
+    pub fn get_destination(&self) -> Option<&ServerId> {
+        match &self.operation {
+            Some(Operation::Move { destination, .. }) => Some(destination),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the manifest is known to exist.
+    pub fn is_created(&self) -> bool {
+        !matches!(self.operation, Some(Operation::Create { .. }))
+    }
+}
+
+/// An intent. It is durable before its first step, and every step is idempotent.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Operation {
+    Create { retention_s: Option<u64> },
+    Move { destination: ServerId, reason: MoveReason },
+    Delete,
+}
+
+impl Operation {
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Self::Create { .. } => "create",
+            Self::Delete => "delete",
+            Self::Move { reason, .. } => match reason {
+                MoveReason::Request => "move",
+                MoveReason::Drain => "drain",
+                MoveReason::Shutdown => "shutdown",
+                MoveReason::Recovery => "recovery",
+                MoveReason::Refill => "refill",
+                MoveReason::Rebalance => "rebalance",
+            },
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum MoveReason {
+    Request,
+    Drain,
+    Shutdown,
+    /// The owner has failed, or the manifest disagrees with the route.
+    Recovery,
+    Refill,
+    Rebalance,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerRecord {
+    pub id: ServerId,
+    pub address: String,
+    /// The log of the most recently registered process.
+    pub log_id: LogId,
+    pub process_state: ProcessState,
+    /// Set by an operator. Unlike `process_state`, it outlasts a restart.
+    pub is_drained: bool,
+}
+
+impl ServerRecord {
+    /// Returns whether the server may be given databases.
+    pub fn is_schedulable(&self) -> bool {
+        self.process_state == ProcessState::Running && !self.is_drained
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.process_state == ProcessState::Down
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProcessState {
+    Running,
+    Stopping,
+    Down,
+}
+
+/// The progress on the log of a process that has exited or been declared failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EndedLogState {
+    /// To be sealed and trimmed.
+    Retired,
+    Trimmed,
+}
+
+/// Decodes a catalog object for display. Returns `None` if `content` is of another format.
+pub fn describe_catalog_object(content: &[u8]) -> Option<Result<serde_json::Value, FormatError>> {
+    fn describe<T: StoredFormat>(content: &[u8]) -> Option<Result<serde_json::Value, FormatError>> {
+        let to_json = |value| serde_json::to_value(value).expect("catalog types have no map keys");
+        content.starts_with(&T::MAGIC).then(|| T::decode(content).map(to_json))
+    }
+    describe::<Head>(content).or_else(|| describe::<Chunk>(content))
+}

@@ -1,0 +1,185 @@
+//! The catalog: name bindings, routes, servers and operations in progress.
+//!
+//! Invariants:
+//! - Transactions run one at a time on the *staged* state. One task commits all that have
+//!   accumulated with one CAS, and only then publishes them as the *committed* state.
+//! - Everything outside a transaction reads the committed state, so no action and no reply rests
+//!   on a change that a crash could undo.
+//! - A transaction returns, with success or an error, only after a CAS that started after it ran.
+//!   Its result is therefore linearizable, even if another controller believes that it is active.
+
+mod election;
+mod format;
+mod state;
+mod store;
+#[cfg(test)]
+mod tests;
+
+use std::{ops::Deref, sync::Arc, time::Duration};
+
+pub use election::Candidate;
+pub use format::{
+    Change, DatabaseRecord, EndedLogState, MoveReason, Operation, ProcessState, ServerRecord,
+    describe_catalog_object,
+};
+use pagestore_types::{ApiError, DatabaseId};
+use parking_lot::Mutex;
+pub use state::CatalogState;
+pub use store::{CatalogError, CatalogStore};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+/// An idle leader rewrites the head at this interval, which tells a standby that it is alive.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// For this long after the start of a successful commit, no standby tries to take over.
+const LEASE_DURATION: Duration = Duration::from_secs(2);
+const MAX_STAGED_CHANGE_COUNT: usize = 100_000;
+
+pub struct Catalog {
+    staged: Mutex<Staged>,
+    has_staged_transaction: Notify,
+    committed: watch::Sender<Arc<CatalogState>>,
+    latest_commit: watch::Sender<CommitRecord>,
+}
+
+struct Staged {
+    state: CatalogState,
+    changes: Vec<Change>,
+    batch_number: u64,
+}
+
+struct CommitRecord {
+    batch_number: u64,
+    start_time: Instant,
+}
+
+impl CommitRecord {
+    fn grants_lease(&self) -> bool {
+        self.start_time.elapsed() < LEASE_DURATION
+    }
+}
+
+/// A view of the staged state through which it can be changed.
+pub struct Transaction {
+    state: CatalogState,
+    changes: Vec<Change>,
+}
+
+impl Deref for Transaction {
+    type Target = CatalogState;
+
+    fn deref(&self) -> &CatalogState {
+        &self.state
+    }
+}
+
+impl Transaction {
+    pub fn push(&mut self, change: Change) {
+        self.state.apply(change.clone());
+        self.changes.push(change);
+    }
+
+    /// Edits a database that exists.
+    pub fn edit_database(&mut self, id: DatabaseId, edit: impl FnOnce(&mut DatabaseRecord)) {
+        let mut record = DatabaseRecord::clone(&self.databases[&id]);
+        edit(&mut record);
+        self.push(Change::PutDatabase(Arc::new(record)));
+    }
+}
+
+impl Catalog {
+    pub fn new(state: CatalogState) -> Self {
+        Self {
+            committed: watch::Sender::new(Arc::new(state.clone())),
+            staged: Mutex::new(Staged { state, changes: Vec::new(), batch_number: 1 }),
+            has_staged_transaction: Notify::new(),
+            latest_commit: watch::Sender::new(CommitRecord {
+                batch_number: 0,
+                start_time: Instant::now(),
+            }),
+        }
+    }
+
+    pub fn get_state(&self) -> Arc<CatalogState> {
+        self.committed.borrow().clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Arc<CatalogState>> {
+        self.committed.subscribe()
+    }
+
+    /// Returns the first committed state that satisfies `condition`. It may skip states.
+    pub async fn wait_until(
+        &self,
+        mut condition: impl FnMut(&CatalogState) -> bool,
+    ) -> Arc<CatalogState> {
+        let mut receiver = self.subscribe();
+        receiver.wait_for(|state| condition(state)).await.expect("self holds the sender").clone()
+    }
+
+    pub fn has_lease(&self) -> bool {
+        self.latest_commit.borrow().grants_lease()
+    }
+
+    pub async fn wait_for_lease(&self) {
+        _ = self.latest_commit.subscribe().wait_for(CommitRecord::grants_lease).await;
+    }
+
+    /// Runs `body` as a transaction and waits until it is durable. The changes that `body` has
+    /// pushed take effect even if it returns an error or this future is dropped.
+    ///
+    /// If the term ends first, this never returns: the end of a term drops all its futures.
+    pub async fn transact<T>(
+        &self,
+        body: impl FnOnce(&mut Transaction) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        let (result, batch_number) = {
+            let mut staged = self.staged.lock();
+            if staged.changes.len() >= MAX_STAGED_CHANGE_COUNT {
+                return Err(ApiError::throttled(format!(
+                    "{MAX_STAGED_CHANGE_COUNT} catalog changes are waiting for object storage"
+                )));
+            }
+            // The clone keeps the staged state intact if `body` panics.
+            let mut transaction = Transaction { state: staged.state.clone(), changes: Vec::new() };
+            let result = body(&mut transaction);
+            staged.state = transaction.state;
+            staged.changes.append(&mut transaction.changes);
+            (result, staged.batch_number)
+        };
+        self.has_staged_transaction.notify_one();
+        let mut receiver = self.latest_commit.subscribe();
+        _ = receiver.wait_for(|commit| commit.batch_number >= batch_number).await;
+        result
+    }
+
+    /// Commits transactions until another controller takes over, or until `stop` is cancelled and
+    /// this one has resigned.
+    pub async fn run_commits(
+        &self,
+        mut store: CatalogStore,
+        stop: &CancellationToken,
+    ) -> Result<(), CatalogError> {
+        loop {
+            let wakeup = timeout(RENEWAL_INTERVAL, self.has_staged_transaction.notified());
+            if stop.run_until_cancelled(wakeup).await.is_none() {
+                return store.resign().await;
+            }
+            let start_time = Instant::now();
+            let (state, changes, batch_number) = {
+                let mut staged = self.staged.lock();
+                staged.batch_number += 1;
+                (staged.state.clone(), std::mem::take(&mut staged.changes), staged.batch_number - 1)
+            };
+            let has_changes = !changes.is_empty();
+            store.commit(changes, &state).await?;
+            if has_changes {
+                self.committed.send_replace(Arc::new(state));
+            }
+            self.latest_commit.send_replace(CommitRecord { batch_number, start_time });
+        }
+    }
+}

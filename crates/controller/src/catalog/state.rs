@@ -1,0 +1,193 @@
+//! One version of the catalog in memory. Its maps are persistent, so a clone costs O(1).
+
+use std::{ops::Bound, sync::Arc};
+
+use imbl::{OrdMap, OrdSet};
+use pagestore_protocol::control::DatabaseSelector;
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, LogId, ServerAddress, ServerId};
+
+use super::{Change, DatabaseRecord, EndedLogState, ServerRecord};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct CatalogState {
+    pub databases: OrdMap<DatabaseId, Arc<DatabaseRecord>>,
+    pub servers: OrdMap<ServerId, ServerRecord>,
+    /// Deleted databases whose objects may still exist.
+    pub pending_purges: OrdSet<DatabaseId>,
+    pub retired_logs: OrdSet<LogId>,
+    pub trimmed_logs: OrdSet<LogId>,
+    pub is_rebalance_paused: bool,
+
+    // The remaining fields are indexes over `databases`.
+    names: OrdMap<DatabaseName, DatabaseId>,
+    /// The databases that have an operation.
+    pub busy_databases: OrdSet<DatabaseId>,
+    /// By `server`.
+    pub hosted: ServerIndex,
+    /// By the destination of a move.
+    pub incoming: ServerIndex,
+    /// By `home_server`.
+    pub displaced: ServerIndex,
+}
+
+impl CatalogState {
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::PutDatabase(record) => {
+                if let Some(previous) = self.databases.insert(record.id, record.clone()) {
+                    self.remove_from_indexes(&previous);
+                }
+                self.add_to_indexes(&record);
+            }
+            Change::RemoveDatabase(id) => {
+                if let Some(previous) = self.databases.remove(&id) {
+                    self.remove_from_indexes(&previous);
+                }
+                self.pending_purges.insert(id);
+            }
+            Change::FinishPurge(id) => _ = self.pending_purges.remove(&id),
+            Change::PutServer(record) => _ = self.servers.insert(record.id.clone(), record),
+            Change::RemoveServer(id) => _ = self.servers.remove(&id),
+            Change::PutEndedLog(id, EndedLogState::Retired) => {
+                self.trimmed_logs.remove(&id);
+                self.retired_logs.insert(id);
+            }
+            Change::PutEndedLog(id, EndedLogState::Trimmed) => {
+                self.retired_logs.remove(&id);
+                self.trimmed_logs.insert(id);
+            }
+            Change::SetRebalancePaused(is_paused) => self.is_rebalance_paused = is_paused,
+        }
+    }
+
+    fn add_to_indexes(&mut self, record: &DatabaseRecord) {
+        self.names.insert(record.name.clone(), record.id);
+        if record.operation.is_some() {
+            self.busy_databases.insert(record.id);
+        }
+        self.hosted.insert(Some(&record.server), record.id);
+        self.incoming.insert(record.get_destination(), record.id);
+        self.displaced.insert(record.home_server.as_ref(), record.id);
+    }
+
+    fn remove_from_indexes(&mut self, record: &DatabaseRecord) {
+        self.names.remove(&record.name);
+        self.busy_databases.remove(&record.id);
+        self.hosted.remove(Some(&record.server), record.id);
+        self.incoming.remove(record.get_destination(), record.id);
+        self.displaced.remove(record.home_server.as_ref(), record.id);
+    }
+
+    /// Returns changes that turn an empty catalog into this one.
+    pub fn iter_snapshot(&self) -> impl Iterator<Item = Change> {
+        let put_log = |state| move |&id| Change::PutEndedLog(id, state);
+        std::iter::once(Change::SetRebalancePaused(self.is_rebalance_paused))
+            .chain(self.servers.values().cloned().map(Change::PutServer))
+            .chain(self.retired_logs.iter().map(put_log(EndedLogState::Retired)))
+            .chain(self.trimmed_logs.iter().map(put_log(EndedLogState::Trimmed)))
+            .chain(self.pending_purges.iter().copied().map(Change::RemoveDatabase))
+            .chain(self.databases.values().cloned().map(Change::PutDatabase))
+    }
+
+    /// Returns the database that holds `name`, even one that clients cannot see.
+    pub fn get_database_by_name(&self, name: &DatabaseName) -> Option<&Arc<DatabaseRecord>> {
+        self.databases.get(self.names.get(name)?)
+    }
+
+    /// Returns the database that a client means. An importing one is found only with its id.
+    pub fn select_database(
+        &self,
+        selector: &DatabaseSelector,
+    ) -> Result<&Arc<DatabaseRecord>, ApiError> {
+        match (&selector.name, selector.id) {
+            (name, Some(id)) => self
+                .databases
+                .get(&id)
+                .filter(|record| name.as_ref().is_none_or(|name| *name == record.name)),
+            (Some(name), None) => {
+                self.get_database_by_name(name).filter(|record| !record.is_importing)
+            }
+            (None, None) => None,
+        }
+        .filter(|record| record.is_created())
+        .ok_or_else(|| selector.to_not_found_error())
+    }
+
+    /// Returns the databases whose names are above `cursor`, in name order.
+    pub fn iter_databases_after(
+        &self,
+        cursor: Option<DatabaseName>,
+    ) -> impl Iterator<Item = &Arc<DatabaseRecord>> {
+        let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
+        self.names.range((start, Bound::Unbounded)).map(|(_, id)| &self.databases[id])
+    }
+
+    pub fn get_server(&self, id: &ServerId) -> Result<&ServerRecord, ApiError> {
+        let to_error = || ApiError::invalid_argument(format!("server {id} is not registered"));
+        self.servers.get(id).ok_or_else(to_error)
+    }
+
+    pub fn is_schedulable(&self, id: &ServerId) -> bool {
+        self.servers.get(id).is_some_and(ServerRecord::is_schedulable)
+    }
+
+    pub fn has_schedulable_server(&self) -> bool {
+        self.servers.values().any(ServerRecord::is_schedulable)
+    }
+
+    /// Returns the server unless it is down or has been removed.
+    pub fn get_live_server(&self, id: &ServerId) -> Option<&ServerRecord> {
+        self.servers.get(id).filter(|server| !server.is_down())
+    }
+
+    /// Returns the server if the process that writes `log_id` is believed to be alive.
+    pub fn get_live_process(&self, id: &ServerId, log_id: LogId) -> Option<&ServerRecord> {
+        self.get_live_server(id).filter(|server| server.log_id == log_id)
+    }
+
+    /// Returns the route of a database. A server that hosts one cannot be removed.
+    pub fn get_route(&self, record: &DatabaseRecord) -> ServerAddress {
+        let address = self.servers[&record.server].address.clone();
+        ServerAddress { id: record.server.clone(), address }
+    }
+
+    pub fn has_log_ended(&self, log_id: LogId) -> bool {
+        self.retired_logs.contains(&log_id) || self.trimmed_logs.contains(&log_id)
+    }
+
+    /// Returns the number of databases that are on `server` or moving to it.
+    pub fn count_assigned(&self, server: &ServerId) -> usize {
+        self.hosted.count(server) + self.incoming.count(server)
+    }
+}
+
+/// Sets of databases by server.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ServerIndex(OrdMap<ServerId, OrdSet<DatabaseId>>);
+
+impl ServerIndex {
+    pub fn count(&self, server: &ServerId) -> usize {
+        self.0.get(server).map_or(0, OrdSet::len)
+    }
+
+    pub fn list(&self, server: &ServerId) -> Vec<DatabaseId> {
+        self.0.get(server).into_iter().flatten().copied().collect()
+    }
+
+    fn insert(&mut self, server: Option<&ServerId>, id: DatabaseId) {
+        if let Some(server) = server {
+            self.0.entry(server.clone()).or_default().insert(id);
+        }
+    }
+
+    fn remove(&mut self, server: Option<&ServerId>, id: DatabaseId) {
+        if let Some(server) = server
+            && let Some(ids) = self.0.get_mut(server)
+        {
+            ids.remove(&id);
+            if ids.is_empty() {
+                self.0.remove(server);
+            }
+        }
+    }
+}

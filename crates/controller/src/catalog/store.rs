@@ -1,0 +1,176 @@
+//! Reads and writes the catalog's objects.
+//!
+//! Invariants:
+//! - A chunk is uploaded before a head names it.
+//! - Every head derives from its predecessor, so a chunk that is older than every chunk of a
+//!   committed head is never named again. Only such chunks are deleted.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_bucket::{Bucket, BucketError, ObjectVersion, WriteOutcome};
+use pagestore_platform::Backoff;
+use pagestore_types::envelope::{FormatError, StoredFormat};
+
+use super::{
+    CatalogState, Change,
+    format::{CHUNK_PREFIX, Chunk, ChunkName, HEAD_KEY, Head, LeaderIdentity},
+};
+
+/// Every commit rewrites the tail, so this bounds its cost: about 30 KB.
+const MAX_TAIL_LENGTH: usize = 512;
+/// With more chunks than this beyond those of a snapshot, the next commit writes a snapshot.
+const MAX_EXTRA_CHUNK_COUNT: usize = 256;
+const SNAPSHOT_CHUNK_LENGTH: usize = 8192;
+const TRANSFER_CONCURRENCY: usize = 32;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CatalogError {
+    #[error(transparent)]
+    Bucket(#[from] BucketError),
+    #[error("catalog object {key} cannot be read: {source}")]
+    Corrupt { key: String, source: FormatError },
+    #[error("catalog chunk {key} does not exist")]
+    MissingChunk { key: String },
+    #[error("another controller has written the catalog")]
+    Superseded,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct StoredHead {
+    pub head: Head,
+    /// `None` before the first controller has started.
+    object_version: Option<ObjectVersion>,
+}
+
+pub async fn read_head(bucket: &Bucket) -> Result<StoredHead, CatalogError> {
+    let Some(object) = bucket.get(HEAD_KEY).await? else { return Ok(StoredHead::default()) };
+    let head = Head::decode(&object.content)
+        .map_err(|source| CatalogError::Corrupt { key: HEAD_KEY.into(), source })?;
+    Ok(StoredHead { head, object_version: Some(object.version) })
+}
+
+async fn read_chunk(bucket: &Bucket, name: ChunkName) -> Result<Chunk, CatalogError> {
+    let key = name.get_key();
+    let Some(object) = bucket.get(&key).await? else {
+        return Err(CatalogError::MissingChunk { key });
+    };
+    Chunk::decode(&object.content).map_err(|source| CatalogError::Corrupt { key, source })
+}
+
+/// The write side of the catalog during one term.
+pub struct CatalogStore {
+    bucket: Bucket,
+    backoff: Backoff,
+    stored: StoredHead,
+    next_chunk_sequence: u64,
+}
+
+impl CatalogStore {
+    /// Loads the catalog of `stored` and starts the next term, which fences every earlier leader.
+    pub async fn take_over(
+        bucket: Bucket,
+        backoff: Backoff,
+        stored: StoredHead,
+        leader: LeaderIdentity,
+    ) -> Result<(Self, CatalogState), CatalogError> {
+        let mut state = CatalogState::default();
+        let requests: Vec<_> =
+            stored.head.chunks.iter().map(|&name| read_chunk(&bucket, name)).collect();
+        let mut chunks = stream::iter(requests).buffered(TRANSFER_CONCURRENCY);
+        while let Some(Chunk(changes)) = chunks.try_next().await? {
+            changes.into_iter().for_each(|change| state.apply(change));
+        }
+        drop(chunks);
+        stored.head.tail.iter().for_each(|change| state.apply(change.clone()));
+
+        let head = Head { term: stored.head.term + 1, leader: Some(leader), ..stored.head.clone() };
+        let mut store = Self { bucket, backoff, stored, next_chunk_sequence: 0 };
+        store.write_head(head).await?;
+        Ok((store, state))
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.stored.head.term
+    }
+
+    /// Makes `changes`, which lead to `state`, durable. It retries through an outage, so the only
+    /// error is [`CatalogError::Superseded`].
+    pub async fn commit(
+        &mut self,
+        changes: Vec<Change>,
+        state: &CatalogState,
+    ) -> Result<(), CatalogError> {
+        let mut head = self.stored.head.clone();
+        head.tail.extend(changes);
+        if head.tail.len() <= MAX_TAIL_LENGTH {
+            return self.write_head(head).await;
+        }
+        let tail = std::mem::take(&mut head.tail);
+        let snapshot_chunk_count = state.databases.len() / SNAPSHOT_CHUNK_LENGTH;
+        if head.chunks.len() < snapshot_chunk_count + MAX_EXTRA_CHUNK_COUNT {
+            head.chunks.extend(self.upload_chunks(&tail).await);
+            return self.write_head(head).await;
+        }
+        head.chunks = self.upload_chunks(&state.iter_snapshot().collect::<Vec<_>>()).await;
+        self.write_head(head).await?;
+        if let Err(error) = self.delete_obsolete_chunks().await {
+            tracing::warn!(%error, "obsolete catalog chunks remain until the next snapshot");
+        }
+        Ok(())
+    }
+
+    /// Lets a standby take over without waiting for the lease to expire.
+    pub async fn resign(mut self) -> Result<(), CatalogError> {
+        self.write_head(Head { leader: None, ..self.stored.head.clone() }).await
+    }
+
+    async fn upload_chunks(&mut self, changes: &[Change]) -> Vec<ChunkName> {
+        let mut names = Vec::new();
+        let mut objects = Vec::new();
+        for part in changes.chunks(SNAPSHOT_CHUNK_LENGTH) {
+            let name = ChunkName { term: self.get_term(), sequence: self.next_chunk_sequence };
+            self.next_chunk_sequence += 1;
+            names.push(name);
+            objects.push((name.get_key(), Chunk(part.to_vec()).encode()));
+        }
+        loop {
+            let requests: Vec<_> = objects
+                .iter()
+                .map(|(key, content)| self.bucket.put(key, content.clone()))
+                .collect();
+            match stream::iter(requests).buffered(TRANSFER_CONCURRENCY).try_collect::<()>().await {
+                Ok(()) => return names,
+                Err(error) => tracing::warn!(%error, "cannot upload a catalog chunk"),
+            }
+            self.backoff.sleep().await;
+        }
+    }
+
+    /// Resends identical bytes until the outcome is known.
+    async fn write_head(&mut self, mut head: Head) -> Result<(), CatalogError> {
+        head.version += 1;
+        let content = head.encode();
+        loop {
+            let outcome = match &self.stored.object_version {
+                Some(expected) => self.bucket.replace(HEAD_KEY, expected, content.clone()).await,
+                None => self.bucket.create(HEAD_KEY, content.clone()).await,
+            };
+            match outcome {
+                Ok(WriteOutcome::Written(version)) => {
+                    self.stored = StoredHead { head, object_version: Some(version) };
+                    self.backoff.reset();
+                    return Ok(());
+                }
+                Ok(WriteOutcome::Conflict(_)) => return Err(CatalogError::Superseded),
+                Err(error) => tracing::warn!(%error, "cannot write the catalog head"),
+            }
+            self.backoff.sleep().await;
+        }
+    }
+
+    async fn delete_obsolete_chunks(&mut self) -> Result<(), BucketError> {
+        let oldest_key = self.stored.head.chunks[0].get_key();
+        let objects = self.bucket.list(CHUNK_PREFIX).await?;
+        let keys = objects.into_iter().map(|object| object.key).filter(|key| *key < oldest_key);
+        self.bucket.delete(&keys.collect::<Vec<_>>()).await
+    }
+}

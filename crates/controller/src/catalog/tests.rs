@@ -1,0 +1,173 @@
+use std::sync::Arc;
+
+use futures::future::join_all;
+use pagestore_bucket::{MemoryFaults, MemoryStore};
+use pagestore_platform::{Environment, SimulatedNetwork};
+use pagestore_types::{LogId, PageSize, envelope::StoredFormat};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{
+    format::{CHUNK_PREFIX, Chunk, ChunkName, HEAD_KEY, Head, LeaderIdentity},
+    *,
+};
+
+type CommitTask = AbortOnDropHandle<Result<(), CatalogError>>;
+
+fn create_candidate(store: &MemoryStore, address: &str) -> Candidate {
+    let environment = Environment::simulated(&SimulatedNetwork::new(0), address);
+    Candidate::new(store.connect_as(address), environment, address.into())
+}
+
+async fn open_catalog(store: &MemoryStore, address: &str) -> (Arc<Catalog>, CommitTask) {
+    let (store, state) = create_candidate(store, address).wait_for_leadership().await.unwrap();
+    let catalog = Arc::new(Catalog::new(state));
+    let writer = catalog.clone();
+    let commits = async move { writer.run_commits(store, &CancellationToken::new()).await };
+    (catalog, AbortOnDropHandle::new(tokio::spawn(commits)))
+}
+
+fn create_record(index: u128) -> DatabaseRecord {
+    DatabaseRecord {
+        id: DatabaseId(index),
+        name: format!("database-{index}").parse().unwrap(),
+        page_size: PageSize::DEFAULT,
+        server: format!("server-{}", index % 3).parse().unwrap(),
+        home_server: None,
+        operation: None,
+        is_protected: false,
+        is_pinned: false,
+        is_importing: false,
+        import_key: None,
+    }
+}
+
+fn put_database(index: u128) -> Change {
+    Change::PutDatabase(Arc::new(create_record(index)))
+}
+
+async fn commit_changes(catalog: &Catalog, changes: impl IntoIterator<Item = Change>) {
+    let push_all = |transaction: &mut Transaction| {
+        changes.into_iter().for_each(|change| transaction.push(change));
+        Ok(())
+    };
+    catalog.transact(push_all).await.unwrap();
+}
+
+/// Returns one change of every kind, with every operation.
+fn list_example_changes() -> Vec<Change> {
+    let operations = [
+        Operation::Create { retention_s: Some(60) },
+        Operation::Move { destination: "b".parse().unwrap(), reason: MoveReason::Rebalance },
+        Operation::Delete,
+    ];
+    let databases = (1_000_000..).zip(operations).map(|(index, operation)| {
+        Change::PutDatabase(Arc::new(DatabaseRecord {
+            home_server: Some("a".parse().unwrap()),
+            operation: Some(operation),
+            is_protected: true,
+            is_importing: true,
+            import_key: Some("source".into()),
+            ..create_record(index)
+        }))
+    });
+    let server = ServerRecord {
+        id: "a".parse().unwrap(),
+        address: "a:1".into(),
+        log_id: LogId(1),
+        process_state: ProcessState::Stopping,
+        is_drained: true,
+    };
+    let others = [
+        Change::RemoveDatabase(DatabaseId(2_000_000)),
+        Change::FinishPurge(DatabaseId(2_000_001)),
+        Change::PutServer(server),
+        Change::RemoveServer("c".parse().unwrap()),
+        Change::PutEndedLog(LogId(2), EndedLogState::Retired),
+        Change::PutEndedLog(LogId(3), EndedLogState::Trimmed),
+        Change::SetRebalancePaused(true),
+    ];
+    databases.chain(others).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_transactions_share_one_write() {
+    let store = MemoryStore::new();
+    let (catalog, _commits) = open_catalog(&store, "first").await;
+    store.take_requests();
+    join_all((0..100).map(|index| commit_changes(&catalog, [put_database(index)]))).await;
+    assert_eq!(store.take_requests().len(), 1);
+    assert_eq!(catalog.get_state().databases.len(), 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn state_survives_chunks_snapshots_and_store_faults() {
+    let store = MemoryStore::with_seed(7);
+    store.set_faults(MemoryFaults {
+        error_probability: 0.1,
+        conflict_probability: 0.05,
+        lost_response_probability: 0.1,
+        late_write_probability: 0.05,
+        ..MemoryFaults::with_latency(Duration::from_millis(5))
+    });
+    let (catalog, commits) = open_catalog(&store, "first").await;
+    commit_changes(&catalog, list_example_changes()).await;
+    for round in 0..300 {
+        let added = (0..520).map(|offset| put_database(round * 40 + offset));
+        commit_changes(&catalog, added.chain([Change::RemoveDatabase(DatabaseId(round))])).await;
+    }
+    assert!(store.list_keys(CHUNK_PREFIX).len() < 100, "the snapshot replaces the older chunks");
+    drop(commits);
+    let (successor, _commits) = open_catalog(&store, "second").await;
+    assert!(successor.get_state() == catalog.get_state());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_leader_can_neither_commit_nor_confirm_a_read() {
+    let store = MemoryStore::new();
+    let (former, former_commits) = open_catalog(&store, "first").await;
+    store.set_disconnected("first", true);
+    let (_successor, commits) = open_catalog(&store, "second").await;
+    assert!(!former.has_lease());
+    store.set_disconnected("first", false);
+    tokio::select! {
+        biased;
+        () = commit_changes(&former, [put_database(1)]) => panic!("the change was acknowledged"),
+        () = commit_changes(&former, []) => panic!("the read was confirmed"),
+        result = former_commits => assert!(matches!(result, Ok(Err(CatalogError::Superseded)))),
+    }
+    drop(commits);
+    assert!(open_catalog(&store, "third").await.0.get_state().databases.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrupt_or_missing_object_stops_the_controller() {
+    let store = MemoryStore::new();
+    let (catalog, commits) = open_catalog(&store, "first").await;
+    commit_changes(&catalog, (0..1000).map(put_database)).await;
+    drop(commits);
+    let load = async || create_candidate(&store, "first").wait_for_leadership().await.err();
+    let chunk_key = &store.list_keys(CHUNK_PREFIX)[0];
+    store.corrupt_object(chunk_key, 20);
+    assert!(matches!(load().await, Some(CatalogError::Corrupt { key, .. }) if key == *chunk_key));
+    store.remove_object(chunk_key);
+    assert!(matches!(load().await, Some(CatalogError::MissingChunk { .. })));
+    store.corrupt_object(HEAD_KEY, 20);
+    assert!(matches!(load().await, Some(CatalogError::Corrupt { key, .. }) if key == HEAD_KEY));
+}
+
+#[test]
+fn format_version_1_stays_readable() {
+    let head = Head {
+        version: 9,
+        term: 2,
+        leader: Some(LeaderIdentity { address: "controller:6400".into(), process_id: 7 }),
+        chunks: vec![ChunkName { term: 1, sequence: 4 }],
+        tail: vec![put_database(1)],
+    };
+    assert_eq!(Head::decode(include_bytes!("../../fixtures/head-v1")), Ok(head));
+    let chunk = include_bytes!("../../fixtures/chunk-v1");
+    assert_eq!(Chunk::decode(chunk), Ok(Chunk(list_example_changes())));
+    let description = describe_catalog_object(chunk).unwrap().unwrap();
+    assert_eq!(description[0]["PutDatabase"]["name"], "database-1000000");
+    assert_eq!(describe_catalog_object(b"another format"), None);
+}

@@ -1,0 +1,65 @@
+//! The options of a controller.
+
+use std::time::Duration;
+
+use pagestore_bucket::BucketConfig;
+use pagestore_node::SecurityConfig;
+
+const DEFAULT_FAILURE_TIMEOUT: &str = "2s";
+const DEFAULT_MAX_CONNECTIONS: usize = 16_384;
+/// Servers send four heartbeats a second, and half of the timeout makes one a suspect.
+const MIN_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Everything that [`run`](crate::run) needs.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ControllerOptions {
+    #[command(flatten)]
+    pub config: ControllerConfig,
+    #[command(flatten)]
+    pub security: SecurityConfig,
+    #[command(flatten)]
+    pub bucket: BucketConfig,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ControllerConfig {
+    /// The address for the HTTP API and the binary protocol
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6400")]
+    pub listen: String,
+
+    /// Move databases automatically to even out read load, ingest and disk use
+    // It is off because it overrides placements that an operator has chosen. Turn it on when load
+    // shifts between databases. See journal/rebalancing.md.
+    #[arg(long, value_name = "BOOL", default_value_t = false, action = clap::ArgAction::Set)]
+    #[arg(num_args = 0..=1, default_missing_value = "true")]
+    pub rebalance: bool,
+
+    /// A server that sends no heartbeat for this long is failed over
+    #[arg(long, value_name = "DURATION", default_value = DEFAULT_FAILURE_TIMEOUT)]
+    #[arg(value_parser = parse_failure_timeout)]
+    pub failure_timeout: Duration,
+
+    /// Further connections are refused with `throttled`
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_CONNECTIONS)]
+    pub max_connections: usize,
+}
+
+impl ControllerConfig {
+    /// Returns the default options.
+    pub fn new(listen: impl Into<String>) -> Self {
+        Self {
+            listen: listen.into(),
+            rebalance: false,
+            failure_timeout: parse_failure_timeout(DEFAULT_FAILURE_TIMEOUT)
+                .expect("the default is valid"),
+            max_connections: DEFAULT_MAX_CONNECTIONS,
+        }
+    }
+}
+
+fn parse_failure_timeout(text: &str) -> Result<Duration, String> {
+    match humantime::parse_duration(text).map_err(|error| error.to_string())? {
+        duration if duration >= MIN_FAILURE_TIMEOUT => Ok(duration),
+        _ => Err(format!("the minimum is {MIN_FAILURE_TIMEOUT:?}")),
+    }
+}

@@ -1,0 +1,230 @@
+//! The administrative requests on databases.
+
+use std::sync::Arc;
+
+use pagestore_manifest::read_manifest;
+use pagestore_protocol::control::{
+    CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState, DatabaseUpdate,
+};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, ServerId};
+
+use crate::{
+    catalog::{CatalogState, Change, DatabaseRecord, MoveReason, Operation, Transaction},
+    leader::Leader,
+    placement::check_requested_server,
+};
+
+const DEFAULT_LIST_LIMIT: usize = 1000;
+const MAX_LIST_LIMIT: usize = 1000;
+const MAX_IMPORT_KEY_BYTES: usize = 256;
+
+impl Leader {
+    pub async fn create_database(
+        &self,
+        name: &DatabaseName,
+        options: &CreateOptions,
+    ) -> Result<DatabaseInfo, ApiError> {
+        if let Some(key) = &options.import_key
+            && key.len() > MAX_IMPORT_KEY_BYTES
+        {
+            return Err(ApiError::invalid_argument(format!(
+                "import_key has {} bytes; the limit is {MAX_IMPORT_KEY_BYTES}",
+                key.len()
+            )));
+        }
+        loop {
+            let bind =
+                self.catalog.transact(|transaction| match transaction.get_database_by_name(name) {
+                    Some(record) => Ok((record.id, false)),
+                    None => Ok((self.begin_create(transaction, name, options)?, true)),
+                });
+            let (id, is_new) = bind.await?;
+            let is_in_transition = |record: &Arc<DatabaseRecord>| {
+                matches!(record.operation, Some(Operation::Create { .. } | Operation::Delete))
+            };
+            let is_settled =
+                |state: &CatalogState| !state.databases.get(&id).is_some_and(is_in_transition);
+            let state = self.catalog.wait_until(is_settled).await;
+            // Without a record, the previous holder of the name has just been deleted.
+            if let Some(record) = state.databases.get(&id) {
+                if !is_new {
+                    self.check_same_settings(record, options).await?;
+                }
+                return Ok(describe_database(&state, record));
+            }
+        }
+    }
+
+    fn begin_create(
+        &self,
+        transaction: &mut Transaction,
+        name: &DatabaseName,
+        options: &CreateOptions,
+    ) -> Result<DatabaseId, ApiError> {
+        let server = match &options.server {
+            Some(server) => check_requested_server(transaction, server).map(|()| server.clone())?,
+            None => self.place_new_database(transaction)?,
+        };
+        let id = DatabaseId(self.environment.generate_u128());
+        transaction.push(Change::PutDatabase(Arc::new(DatabaseRecord {
+            id,
+            name: name.clone(),
+            page_size: options.page_size.unwrap_or_default(),
+            server,
+            home_server: None,
+            operation: Some(Operation::Create { retention_s: options.retention_s }),
+            is_protected: options.is_protected,
+            is_pinned: false,
+            is_importing: options.import_key.is_some(),
+            import_key: options.import_key.clone(),
+        })));
+        Ok(id)
+    }
+
+    /// Compares the settings that `options` specifies. The server is a placement, not a setting.
+    async fn check_same_settings(
+        &self,
+        record: &DatabaseRecord,
+        options: &CreateOptions,
+    ) -> Result<(), ApiError> {
+        let refuse = |difference: String| {
+            Err(ApiError::already_exists(format!("database {} exists {difference}", record.name)))
+        };
+        if options.import_key != record.import_key {
+            if record.is_importing {
+                return refuse("as an unfinished import of another source".into());
+            } else if options.import_key.is_some() {
+                return refuse("and was not imported from this source".into());
+            }
+        }
+        if options.page_size.is_some_and(|page_size| page_size != record.page_size) {
+            return refuse(format!("with page_size {}", record.page_size));
+        }
+        if options.is_protected && !record.is_protected {
+            return refuse("without deletion protection".into());
+        }
+        if options.retention_s.is_some() {
+            let stored = read_manifest(&self.bucket, record.id).await?;
+            match stored.and_then(|stored| stored.manifest.retention_s) {
+                retention_s if retention_s == options.retention_s => {}
+                Some(retention_s) => return refuse(format!("with retention_s {retention_s}")),
+                None => return refuse("with unlimited retention".into()),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn list_databases(
+        &self,
+        cursor: Option<DatabaseName>,
+        limit: Option<usize>,
+        include_importing: bool,
+    ) -> Result<DatabaseList, ApiError> {
+        let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
+        if !(1..=MAX_LIST_LIMIT).contains(&limit) {
+            let message = format!("limit {limit} must be from 1 to {MAX_LIST_LIMIT}");
+            return Err(ApiError::invalid_argument(message));
+        }
+        let state = self.catalog.get_state();
+        let mut records = state
+            .iter_databases_after(cursor)
+            .filter(|record| record.is_created() && (include_importing || !record.is_importing));
+        let databases: Vec<_> =
+            records.by_ref().take(limit).map(|record| describe_database(&state, record)).collect();
+        let next_cursor = records.next().and(databases.last()).map(|last| last.name.clone());
+        Ok(DatabaseList { databases, next_cursor })
+    }
+
+    /// Returns the id with a confirmation that no other controller has rebound the name.
+    pub async fn resolve_database(
+        &self,
+        selector: &DatabaseSelector,
+    ) -> Result<DatabaseId, ApiError> {
+        self.catalog.transact(|state| Ok(state.select_database(selector)?.id)).await
+    }
+
+    pub async fn move_database(
+        &self,
+        selector: &DatabaseSelector,
+        server: &ServerId,
+    ) -> Result<DatabaseInfo, ApiError> {
+        let id = self.resolve_database(selector).await?;
+        let state = self
+            .run_move(id, MoveReason::Request, |state, _| {
+                check_requested_server(state, server).map(|()| Some(server.clone()))
+            })
+            .await?;
+        let record = state.select_database(&id.into())?;
+        if record.server != *server {
+            return Err(ApiError::unavailable(format!(
+                "server {server} stopped accepting databases during the move; {} is on server {}",
+                record.name, record.server
+            )));
+        }
+        Ok(describe_database(&state, record))
+    }
+
+    pub async fn delete_database(&self, selector: &DatabaseSelector) -> Result<(), ApiError> {
+        let begin_delete = self.catalog.transact(|transaction| {
+            // An abandoned import can be deleted by name, although lookups do not find it.
+            let record = match (&selector.name, selector.id) {
+                (Some(name), None) => transaction
+                    .get_database_by_name(name)
+                    .filter(|record| record.is_created())
+                    .ok_or_else(|| selector.to_not_found_error())?,
+                _ => transaction.select_database(selector)?,
+            };
+            if record.is_protected {
+                return Err(ApiError::permission_denied(format!(
+                    "database {} has deletion protection; turn it off first",
+                    record.name
+                )));
+            }
+            let id = record.id;
+            transaction.edit_database(id, |record| record.operation = Some(Operation::Delete));
+            Ok(id)
+        });
+        self.wait_until_idle(begin_delete.await?).await;
+        Ok(())
+    }
+
+    pub async fn update_database(
+        &self,
+        selector: &DatabaseSelector,
+        update: &DatabaseUpdate,
+    ) -> Result<DatabaseInfo, ApiError> {
+        self.catalog
+            .transact(|transaction| {
+                let record = transaction.select_database(selector)?;
+                if record.operation == Some(Operation::Delete) {
+                    let message = format!("database {} is being deleted", record.name);
+                    return Err(ApiError::database_not_found(message));
+                }
+                let id = record.id;
+                transaction.edit_database(id, |record| {
+                    record.is_protected = update.is_protected.unwrap_or(record.is_protected);
+                    record.is_pinned = update.is_pinned.unwrap_or(record.is_pinned);
+                    record.is_importing &= !update.publish;
+                });
+                Ok(describe_database(transaction, &transaction.databases[&id]))
+            })
+            .await
+    }
+}
+
+pub fn describe_database(state: &CatalogState, record: &DatabaseRecord) -> DatabaseInfo {
+    DatabaseInfo {
+        id: record.id,
+        name: record.name.clone(),
+        state: match record.operation {
+            Some(Operation::Delete) => DatabaseState::Deleting,
+            _ if record.is_importing => DatabaseState::Importing,
+            Some(Operation::Move { .. }) => DatabaseState::Moving,
+            _ => DatabaseState::Active,
+        },
+        server: state.get_route(record),
+        page_size: record.page_size,
+        is_protected: record.is_protected,
+        is_pinned: record.is_pinned,
+    }
+}

@@ -1,0 +1,103 @@
+//! Deletes a database: first the tombstone, then the name, and in the background the objects.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use pagestore_manifest::{purge_objects, write_tombstone};
+use pagestore_protocol::control::ServerRequest;
+use pagestore_types::{ApiError, DatabaseId, LogId, ServerAddress};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    catalog::{Change, Operation},
+    leader::Leader,
+};
+
+const PURGE_INTERVAL: Duration = Duration::from_secs(1);
+const PURGE_CONCURRENCY: usize = 64;
+/// The second pass removes uploads that were in flight. A shutdown takes at most 30 s.
+const SECOND_PURGE_DELAY: Duration = Duration::from_secs(45);
+
+impl Leader {
+    pub async fn attempt_delete(&self, id: DatabaseId) -> Result<(), ApiError> {
+        self.reach_failpoint("delete.before_tombstone", id).await?;
+        write_tombstone(&self.bucket, id, |owner, log_id| self.stop_owner(id, owner, log_id))
+            .await?;
+        self.reach_failpoint("delete.before_catalog", id).await?;
+        self.catalog
+            .transact(|transaction| {
+                if transaction.databases.contains_key(&id) {
+                    transaction.push(Change::RemoveDatabase(id));
+                    self.record_completion(id, &Operation::Delete);
+                }
+                Ok(())
+            })
+            .await
+    }
+
+    /// Returns once `owner` can acknowledge no further commit of the database.
+    async fn stop_owner(
+        &self,
+        id: DatabaseId,
+        owner: ServerAddress,
+        log_id: LogId,
+    ) -> Result<(), ApiError> {
+        match self.catalog.get_state().get_live_process(&owner.id, log_id).cloned() {
+            Some(server) => self.call_server(&server, id, ServerRequest::Delete).await,
+            None => self.ensure_log_sealed(log_id).await,
+        }
+    }
+
+    /// Makes the catalog follow a manifest that was found to be a tombstone.
+    pub async fn begin_delete_of_tombstone(&self, id: DatabaseId) -> Result<(), ApiError> {
+        self.catalog
+            .transact(|transaction| {
+                if transaction.databases.contains_key(&id) {
+                    transaction
+                        .edit_database(id, |record| record.operation = Some(Operation::Delete));
+                }
+                Ok(())
+            })
+            .await
+    }
+
+    /// Purges every deleted database twice, `SECOND_PURGE_DELAY` apart.
+    pub async fn run_purges(self: Arc<Self>) {
+        let mut first_purge_times = BTreeMap::<DatabaseId, Instant>::new();
+        loop {
+            sleep(PURGE_INTERVAL).await;
+            let is_due = |id: &&DatabaseId| {
+                first_purge_times.get(id).is_none_or(|time| time.elapsed() >= SECOND_PURGE_DELAY)
+            };
+            let due_ids: Vec<_> =
+                self.catalog.get_state().pending_purges.iter().filter(is_due).copied().collect();
+            let mut results = stream::iter(due_ids)
+                .map(async |id| (id, self.purge(id).await))
+                .buffer_unordered(PURGE_CONCURRENCY);
+            let mut finished_ids = Vec::new();
+            while let Some((id, result)) = results.next().await {
+                if let Err(error) = result {
+                    tracing::warn!(%id, %error, "cannot purge a deleted database");
+                } else if first_purge_times.remove(&id).is_some() {
+                    finished_ids.push(id);
+                } else {
+                    first_purge_times.insert(id, Instant::now());
+                }
+            }
+            if !finished_ids.is_empty() {
+                let finish = self.catalog.transact(|transaction| {
+                    finished_ids.iter().for_each(|&id| transaction.push(Change::FinishPurge(id)));
+                    Ok(())
+                });
+                // After a refusal the purges remain pending and are repeated.
+                _ = finish.await;
+            }
+        }
+    }
+
+    async fn purge(&self, id: DatabaseId) -> Result<(), ApiError> {
+        self.reach_failpoint("delete.before_purge", id).await?;
+        purge_objects(&self.bucket, id).await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! The active controller during one term.
+//!
+//! Invariants:
+//! - Requests only record intent in the catalog and wait. Tasks derived from the committed catalog
+//!   do the work, so resuming after a crash is the same code path as starting.
+//! - A task may be dropped at any await, and a request that it sent may arrive arbitrarily late.
+//!   Every step therefore starts from the manifest, and only CAS and seals provide safety.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use pagestore_bucket::Bucket;
+use pagestore_commit_log::LogRecovery;
+use pagestore_platform::{Backoff, Environment};
+use pagestore_types::{ApiError, DatabaseId};
+use parking_lot::Mutex;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use crate::{
+    catalog::{Catalog, CatalogError, CatalogState, CatalogStore},
+    health::HealthMonitor,
+    links::ServerLinks,
+    metrics::Metrics,
+    node::Node,
+    operations::OperationProgress,
+    routes::RouteCheckQueue,
+};
+
+pub struct Leader {
+    pub environment: Environment,
+    pub bucket: Bucket,
+    pub recovery: LogRecovery,
+    pub metrics: Arc<Metrics>,
+    pub is_rebalance_enabled: bool,
+    pub catalog: Catalog,
+    pub links: ServerLinks,
+    pub health: Mutex<HealthMonitor>,
+    pub progress: Mutex<BTreeMap<DatabaseId, OperationProgress>>,
+    pub route_checks: RouteCheckQueue,
+    pub term_ended: CancellationToken,
+}
+
+impl Leader {
+    pub fn new(node: &Node, state: CatalogState) -> Arc<Self> {
+        Arc::new(Self {
+            environment: node.environment.clone(),
+            bucket: node.bucket.clone(),
+            recovery: LogRecovery::new(node.bucket.clone(), node.environment.clone()),
+            metrics: node.metrics.clone(),
+            is_rebalance_enabled: node.config.rebalance,
+            catalog: Catalog::new(state),
+            links: ServerLinks::new(
+                node.environment.clone(),
+                node.authenticator.get_admin_token().clone(),
+            ),
+            health: Mutex::new(HealthMonitor::new(node.config.failure_timeout)),
+            progress: Mutex::default(),
+            route_checks: RouteCheckQueue::default(),
+            term_ended: CancellationToken::new(),
+        })
+    }
+
+    /// Runs the term until another controller takes over or `stop` is cancelled.
+    pub async fn run_term(
+        self: &Arc<Self>,
+        store: CatalogStore,
+        stop: &CancellationToken,
+    ) -> Result<(), CatalogError> {
+        let _end_term = self.term_ended.drop_guard_ref();
+        let _tasks = [
+            tokio::spawn(self.clone().supervise_operations()),
+            tokio::spawn(self.clone().supervise_migrations()),
+            tokio::spawn(self.clone().supervise_retired_logs()),
+            tokio::spawn(self.clone().run_failure_detector()),
+            tokio::spawn(self.clone().run_orphan_log_scans()),
+            tokio::spawn(self.clone().run_route_checks()),
+            tokio::spawn(self.clone().run_purges()),
+            tokio::spawn(self.clone().run_rebalancer()),
+        ]
+        .map(AbortOnDropHandle::new);
+        self.catalog.run_commits(store, stop).await
+    }
+
+    /// Keeps one task running for each key that `list_keys` derives from the committed catalog.
+    /// The task is aborted when its key disappears.
+    pub async fn supervise<K: Ord + Clone, F: Future<Output = ()> + Send + 'static>(
+        self: Arc<Self>,
+        list_keys: impl Fn(&CatalogState) -> Vec<K>,
+        run_task: impl Fn(Arc<Self>, K) -> F,
+    ) {
+        let mut receiver = self.catalog.subscribe();
+        let mut tasks = BTreeMap::new();
+        loop {
+            let state = receiver.borrow_and_update().clone();
+            let mut previous_tasks = std::mem::take(&mut tasks);
+            for key in list_keys(&state) {
+                let task = previous_tasks.remove(&key).unwrap_or_else(|| {
+                    AbortOnDropHandle::new(tokio::spawn(run_task(self.clone(), key.clone())))
+                });
+                tasks.insert(key, task);
+            }
+            drop((previous_tasks, state));
+            receiver.changed().await.expect("self holds the sender");
+        }
+    }
+
+    pub fn create_backoff(&self) -> Backoff {
+        Backoff::new(&self.environment, Duration::from_millis(10), Duration::from_secs(1))
+    }
+
+    pub async fn reach_failpoint(
+        &self,
+        name: &'static str,
+        id: DatabaseId,
+    ) -> Result<(), ApiError> {
+        let result = self.environment.failpoints.reach(name, Some(id)).await;
+        result.map_err(|error| ApiError::unavailable(error.to_string()))
+    }
+}

@@ -1,0 +1,198 @@
+//! One controller process: its listener, and its alternation between standby and active.
+
+use std::{io, sync::Arc, time::Duration};
+
+use axum::Router;
+use pagestore_bucket::{Bucket, ConfigError, VerificationError};
+use pagestore_node::{Acceptor, AuthenticatedConnection, create_monitoring_router};
+use pagestore_platform::Environment;
+use pagestore_protocol::{Authenticator, ConnectionLimits, serve_requests};
+use pagestore_types::ApiError;
+use tokio::{runtime::Handle, sync::watch, time::timeout};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use crate::{
+    ControllerConfig,
+    catalog::{Candidate, CatalogError},
+    leader::Leader,
+    metrics::Metrics,
+};
+
+/// Without a resignation, a standby takes over when the lease has expired.
+const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ControllerError {
+    #[error("{}", .0.message)]
+    Security(#[from] ApiError),
+    #[error(transparent)]
+    BucketConfig(#[from] ConfigError),
+    #[error(transparent)]
+    Verification(#[from] VerificationError),
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: String, source: io::Error },
+    #[error("cannot set up the runtime: {0}")]
+    Runtime(#[from] io::Error),
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+}
+
+pub struct ControllerServices {
+    pub environment: Environment,
+    pub bucket: Bucket,
+    pub authenticator: Authenticator,
+}
+
+/// What the builder of the HTTP API needs.
+pub struct RouterContext {
+    pub environment: Environment,
+    pub authenticator: Authenticator,
+    /// The `host:port` that the controller listens on.
+    pub local_address: String,
+}
+
+pub struct Node {
+    pub config: ControllerConfig,
+    pub environment: Environment,
+    pub bucket: Bucket,
+    pub authenticator: Authenticator,
+    pub metrics: Arc<Metrics>,
+    /// `None` on a standby.
+    leader: watch::Sender<Option<Arc<Leader>>>,
+}
+
+/// A running controller. Dropping it stops all its tasks at once, like a crash.
+pub struct Controller {
+    node: Arc<Node>,
+    local_address: String,
+    stop: CancellationToken,
+    terms: AbortOnDropHandle<Result<(), CatalogError>>,
+    _acceptor: AbortOnDropHandle<()>,
+}
+
+/// Starts a controller on the current runtime. It is a standby until it has taken over.
+///
+/// `/health` and `/metrics` are added to the router that `create_router` returns.
+pub async fn start(
+    config: ControllerConfig,
+    services: ControllerServices,
+    create_router: impl FnOnce(RouterContext) -> Router,
+) -> Result<Controller, ControllerError> {
+    let ControllerServices { environment, bucket, authenticator } = services;
+    let listener = (environment.network.listen(&config.listen).await)
+        .map_err(|source| ControllerError::Listen { address: config.listen.clone(), source })?;
+    let local_address = listener.get_local_address();
+    let node = Arc::new(Node {
+        config,
+        environment: environment.clone(),
+        bucket,
+        authenticator: authenticator.clone(),
+        metrics: Arc::new(Metrics::new()),
+        leader: watch::Sender::new(None),
+    });
+
+    let (health_node, metrics_node) = (node.clone(), node.clone());
+    let monitoring_router = create_monitoring_router(
+        move || health_node.get_leader().map(drop),
+        move || metrics_node.encode_metrics(),
+    );
+    let router = create_router(RouterContext {
+        environment: environment.clone(),
+        authenticator: authenticator.clone(),
+        local_address: local_address.clone(),
+    });
+    let acceptor = Acceptor {
+        environment,
+        authenticator,
+        limits: ConnectionLimits::default(),
+        max_connections: node.config.max_connections,
+        runtimes: vec![Handle::current()],
+        router: router.merge(monitoring_router),
+    };
+    let connection_node = node.clone();
+    let accept = acceptor.run(listener, move |connection| connection_node.serve(connection));
+    let stop = CancellationToken::new();
+    let terms = node.clone().run_terms(local_address.clone(), stop.clone());
+    Ok(Controller {
+        node,
+        local_address,
+        stop,
+        terms: AbortOnDropHandle::new(tokio::spawn(terms)),
+        _acceptor: AbortOnDropHandle::new(tokio::spawn(accept)),
+    })
+}
+
+impl Controller {
+    pub fn get_local_address(&self) -> &str {
+        &self.local_address
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.node.get_leader().is_ok()
+    }
+
+    pub async fn wait_until_active(&self) {
+        _ = self.node.leader.subscribe().wait_for(Option::is_some).await;
+    }
+
+    pub fn encode_metrics(&self) -> String {
+        self.node.encode_metrics()
+    }
+
+    /// Runs until `termination` completes, and then hands over to a standby, if there is one.
+    /// Returns early if the catalog is unreadable.
+    pub async fn run_until(mut self, termination: impl Future) -> Result<(), ControllerError> {
+        let result = tokio::select! {
+            biased;
+            result = &mut self.terms => result,
+            _ = termination => {
+                self.stop.cancel();
+                timeout(RESIGNATION_TIMEOUT, &mut self.terms).await.unwrap_or(Ok(Ok(())))
+            }
+        };
+        Ok(result.expect("the leadership task is not aborted and does not panic")?)
+    }
+}
+
+impl Node {
+    pub fn get_leader(&self) -> Result<Arc<Leader>, ApiError> {
+        let leader = self.leader.borrow().clone();
+        leader.ok_or_else(|| ApiError::unavailable("this controller is a standby"))
+    }
+
+    fn encode_metrics(&self) -> String {
+        self.metrics.encode(self.get_leader().ok().map(|leader| leader.describe_cluster()))
+    }
+
+    async fn serve(self: Arc<Self>, connection: AuthenticatedConnection) {
+        let AuthenticatedConnection { stream, principal, .. } = connection;
+        let handle_request = |request| self.handle_request(principal, request);
+        let limits = ConnectionLimits::default();
+        let result = serve_requests(stream, principal, &self.environment, limits, handle_request);
+        if let Err(error) = result.await {
+            tracing::debug!(%error, "a connection failed");
+        }
+    }
+
+    async fn run_terms(
+        self: Arc<Self>,
+        address: String,
+        stop: CancellationToken,
+    ) -> Result<(), CatalogError> {
+        let mut candidate = Candidate::new(self.bucket.clone(), self.environment.clone(), address);
+        while let Some(leadership) = stop.run_until_cancelled(candidate.wait_for_leadership()).await
+        {
+            let (store, state) = leadership?;
+            let (term, database_count) = (store.get_term(), state.databases.len());
+            tracing::info!(term, database_count, "this controller is active");
+            let leader = Leader::new(&self, state);
+            self.leader.send_replace(Some(leader.clone()));
+            let result = leader.run_term(store, &stop).await;
+            self.leader.send_replace(None);
+            if let Err(error) = result {
+                tracing::warn!(term, %error, "this controller is now a standby");
+            }
+        }
+        Ok(())
+    }
+}

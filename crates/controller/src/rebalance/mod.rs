@@ -1,0 +1,100 @@
+//! Moves databases from overloaded servers, by measured reads, ingest and stored bytes.
+
+mod planner;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use pagestore_types::{DatabaseId, ServerId};
+use planner::{Load, PlannedMove, ServerModel, plan_moves};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    catalog::{CatalogState, DatabaseRecord, MoveReason},
+    leader::Leader,
+};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Each round plans on the mean of this many samples, all taken after the previous round's moves.
+const SAMPLES_PER_ROUND: u32 = 5;
+const MAX_MOVES_PER_ROUND: usize = 4;
+const MOVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A database that was rebalanced stays for at least this long.
+const COOLDOWN: Duration = Duration::from_secs(600);
+
+impl Leader {
+    pub async fn run_rebalancer(self: Arc<Self>) {
+        if !self.is_rebalance_enabled {
+            return;
+        }
+        let mut move_times = BTreeMap::<DatabaseId, Instant>::new();
+        loop {
+            let mut servers = self.measure_load().await;
+            let state = self.catalog.get_state();
+            if state.is_rebalance_paused || !self.is_cluster_stable(&state) {
+                continue;
+            }
+            move_times.retain(|_, time| time.elapsed() < COOLDOWN);
+            servers.retain(|id, _| state.is_schedulable(id));
+            for (server_id, server) in &mut servers {
+                server.databases.retain(|id, _| {
+                    let record = state.databases.get(id);
+                    !move_times.contains_key(id)
+                        && record.is_some_and(|record| is_movable(record, server_id))
+                });
+            }
+            let moves = plan_moves(servers, MAX_MOVES_PER_ROUND);
+            move_times.extend(moves.iter().map(|planned| (planned.database_id, Instant::now())));
+            let executions = moves.iter().map(|planned| self.execute_planned_move(planned));
+            _ = timeout(MOVE_TIMEOUT, join_all(executions)).await;
+        }
+    }
+
+    async fn measure_load(&self) -> BTreeMap<ServerId, ServerModel> {
+        let mut servers = BTreeMap::<ServerId, ServerModel>::new();
+        let weight = 1.0 / f64::from(SAMPLES_PER_ROUND);
+        for _ in 0..SAMPLES_PER_ROUND {
+            sleep(SAMPLE_INTERVAL).await;
+            let state = self.catalog.get_state();
+            let health = self.health.lock();
+            for id in state.servers.keys() {
+                let load = health.get_load(id);
+                let server = servers.entry(id.clone()).or_default();
+                server.local_disk_limit_bytes = load.local_disk_limit_bytes;
+                server.load.add_scaled(Load::from(load.total), weight);
+                for &(database_id, rates) in health.get_busiest_databases(id) {
+                    let database = server.databases.entry(database_id).or_default();
+                    database.add_scaled(Load::from(rates), weight);
+                }
+            }
+        }
+        servers
+    }
+
+    /// Loads measured during a drain, failover or refill are about to change anyway.
+    fn is_cluster_stable(&self, state: &CatalogState) -> bool {
+        let health = self.health.lock();
+        state.servers.values().all(|server| match server.is_schedulable() {
+            true => !health.is_suspect(&server.id) && state.displaced.count(&server.id) == 0,
+            false => state.hosted.count(&server.id) == 0,
+        })
+    }
+
+    async fn execute_planned_move(&self, planned: &PlannedMove) {
+        let PlannedMove { database_id, source, destination } = planned;
+        tracing::info!(%database_id, %source, %destination, "rebalancing");
+        let execution = self.run_move(*database_id, MoveReason::Rebalance, |state, record| {
+            let is_allowed = is_movable(record, source)
+                && state.is_schedulable(destination)
+                && !state.is_rebalance_paused;
+            Ok(is_allowed.then(|| destination.clone()))
+        });
+        if let Err(error) = execution.await {
+            tracing::debug!(%database_id, %error, "a planned move was not made");
+        }
+    }
+}
+
+fn is_movable(record: &DatabaseRecord, source: &ServerId) -> bool {
+    record.server == *source && !record.is_pinned && record.operation.is_none()
+}

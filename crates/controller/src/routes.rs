@@ -1,0 +1,107 @@
+//! Answers route lookups, and repairs routes that the manifest contradicts.
+//!
+//! A late request from an aborted task or a former leader can change a manifest behind the
+//! catalog. A client that cannot reach a database looks it up by id, which queues a check.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use pagestore_manifest::Ownership;
+use pagestore_protocol::control::{DatabaseInfo, DatabaseSelector};
+use pagestore_types::{ApiError, DatabaseId};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::{catalog::MoveReason, databases::describe_database, leader::Leader};
+
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const ROUTE_CHECK_CONCURRENCY: usize = 32;
+const MAX_QUEUED_ROUTE_CHECK_COUNT: usize = 1024;
+/// How long a caller waits for one recovery. The recovery itself continues.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A check that does not fit is dropped: its client asks again.
+#[derive(Default)]
+pub struct RouteCheckQueue(Mutex<BTreeSet<DatabaseId>>);
+
+impl RouteCheckQueue {
+    fn push(&self, id: DatabaseId) {
+        let mut ids = self.0.lock();
+        if ids.len() < MAX_QUEUED_ROUTE_CHECK_COUNT {
+            ids.insert(id);
+        }
+    }
+}
+
+impl Leader {
+    /// If the database's server is down, recovers the database ahead of those without a client.
+    pub async fn get_database(
+        &self,
+        selector: &DatabaseSelector,
+    ) -> Result<DatabaseInfo, ApiError> {
+        if self.catalog.get_state().select_database(selector).is_err() {
+            // `database_not_found` is final, so only a confirmed leader may answer it.
+            self.resolve_database(selector).await?;
+        }
+        let mut state = self.catalog.get_state();
+        let record = state.select_database(selector)?;
+        let (id, server) = (record.id, record.server.clone());
+        if state.get_live_server(&server).is_none() {
+            self.repair_route(id).await?;
+            state = self.catalog.get_state();
+        } else if selector.name.is_none() {
+            self.route_checks.push(id);
+        }
+        Ok(describe_database(&state, state.select_database(selector)?))
+    }
+
+    pub async fn run_route_checks(self: Arc<Self>) {
+        loop {
+            sleep(ROUTE_CHECK_INTERVAL).await;
+            let ids = std::mem::take(&mut *self.route_checks.0.lock());
+            self.repair_routes(ids, ROUTE_CHECK_CONCURRENCY).await;
+        }
+    }
+
+    pub async fn repair_routes(
+        &self,
+        ids: impl IntoIterator<Item = DatabaseId>,
+        concurrency: usize,
+    ) {
+        let repair = |id| async move {
+            if let Err(error) = self.repair_route(id).await {
+                tracing::debug!(%id, %error, "cannot repair a route");
+            }
+        };
+        stream::iter(ids).for_each_concurrent(concurrency, repair).await;
+    }
+
+    /// Attaches the database somewhere unless its route and its manifest name the same live server.
+    async fn repair_route(&self, id: DatabaseId) -> Result<(), ApiError> {
+        let repair = async {
+            let state = self.wait_until_idle(id).await;
+            let Some(record) = state.databases.get(&id).cloned() else { return Ok(()) };
+            let ownership = self.read_ownership(id).await?;
+            let has_ended_log = match ownership {
+                Ownership::Deleted => return self.begin_delete_of_tombstone(id).await,
+                Ownership::Owned { log_id, .. } => state.has_log_ended(log_id),
+                Ownership::Released { .. } => false,
+            };
+            let owner = ownership.get_server().map(|server| &server.id);
+            let is_live = state.get_live_server(&record.server).is_some();
+            if is_live && !has_ended_log && owner == Some(&record.server) {
+                return Ok(());
+            }
+            let preferred: Vec<_> = owner.into_iter().chain([&record.server]).collect();
+            let recovery = self.run_move(id, MoveReason::Recovery, |state, current| {
+                // Another move has run since the manifest was read.
+                let is_outdated = current.server != record.server;
+                if is_outdated { Ok(None) } else { self.choose_server(state, &preferred).map(Some) }
+            });
+            recovery.await.map(drop)
+        };
+        timeout(RECOVERY_TIMEOUT, repair).await.unwrap_or_else(|_| {
+            Err(ApiError::unavailable(format!("database id {id} is being recovered")))
+        })
+    }
+}
