@@ -3,7 +3,6 @@
 use axum::Router;
 use pagestore_bucket::{Bucket, verify_cluster};
 use pagestore_node::{ProcessSignals, raise_descriptor_limit};
-use pagestore_platform::Environment;
 use tokio::{net::lookup_host, runtime};
 
 use crate::{ControllerError, ControllerOptions, ControllerServices, RouterContext, start};
@@ -26,7 +25,7 @@ pub fn run(
         let mut addresses = (lookup_host(config.listen.clone()).await)
             .map_err(|source| ControllerError::Listen { address: config.listen.clone(), source })?;
         addresses.try_for_each(|address| security.check_listen_address(address))?;
-        let environment = Environment::system();
+        let environment = security.create_environment()?;
         let bucket = Bucket::connect(&bucket)?;
         let cluster_id = verify_cluster(&bucket, &environment).await?;
 
