@@ -11,6 +11,8 @@ pub enum ClusterError {
     DirectoryInUse(PathBuf),
     #[error("port {port} is unavailable: {cause}")]
     PortUnavailable { port: u16, cause: io::Error },
+    #[error("cannot create a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
     #[error("no loopback port is free")]
     NoFreePort,
     #[error("cannot create the HTTP client: {0}")]

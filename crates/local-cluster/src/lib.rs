@@ -11,6 +11,7 @@
 //! | `logs/<id>.log` | The standard output and standard error of a node. |
 //! | `<id>/` | The data directory of a server or an object server. |
 
+mod certificates;
 mod cluster;
 mod config;
 mod description;
@@ -22,6 +23,7 @@ mod ports;
 mod process;
 mod secrets;
 
+pub use certificates::{CertificateAuthority, CertificateFiles};
 pub use cluster::LocalCluster;
 pub use config::{ClusterConfig, NodeConfig, PreExecHook};
 pub use description::{ClusterDescription, NodeDescription, Role};

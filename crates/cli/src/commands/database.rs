@@ -1,0 +1,352 @@
+//! `pagestore db`: administration of databases.
+
+use std::{
+    io::{self, IsTerminal, Write},
+    time::Duration,
+};
+
+use anyhow::{Result, bail, ensure};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use pagestore_client::{Client, Database};
+use pagestore_http_api::models::{
+    DatabaseDetails, DatabaseListing, DatabaseSummary, Token, Version, parse_time,
+};
+use pagestore_protocol::{
+    Access,
+    control::{CreateOptions, DatabaseList, DatabaseSelector, DatabaseUpdate},
+};
+use pagestore_types::{DatabaseId, DatabaseName, Lsn, PageSize, ServerId, Timestamp, VersionQuery};
+use serde_json::json;
+
+use super::diagnosis::{format_retention, show_database};
+use crate::output::{
+    Confirmation, Output, ask_for_confirmation, format_table, format_variant, print_line,
+};
+
+#[derive(clap::Subcommand)]
+pub enum DatabaseCommand {
+    /// Create a database. Repeating the command returns the same database
+    Create(CreateArguments),
+    /// List all databases
+    List,
+    /// Show a database with its lag, layers, last error and gate holders
+    Show(DatabaseArgument),
+    /// Change the retention, the deletion protection or the pin of a database
+    Update(UpdateArguments),
+    /// Move a database to another server
+    Move {
+        #[command(flatten)]
+        database: DatabaseArgument,
+        /// The destination
+        #[arg(value_name = "SERVER", required_unless_present = "server")]
+        destination: Option<ServerId>,
+        /// The destination, as a flag
+        #[arg(long, conflicts_with = "destination")]
+        server: Option<ServerId>,
+    },
+    /// Delete a database with all its history
+    Delete {
+        #[command(flatten)]
+        database: DatabaseArgument,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Write one page to standard output; a terminal gets a hexadecimal dump
+    Read {
+        #[command(flatten)]
+        database: DatabaseArgument,
+        /// The page number, counted from 0
+        page: u64,
+        #[command(flatten)]
+        version: VersionArguments,
+    },
+    /// Show the last commit at or before an LSN or a time
+    Version {
+        #[command(flatten)]
+        database: DatabaseArgument,
+        #[command(flatten)]
+        version: VersionArguments,
+    },
+    /// Issue an expiring token for one database
+    Token {
+        #[command(flatten)]
+        database: DatabaseArgument,
+        /// Allow commits as well as reads
+        #[arg(long)]
+        write: bool,
+        /// The lifetime of the token
+        #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = parse_seconds)]
+        ttl: u64,
+    },
+    /// Write the in-memory layers to layer files
+    Flush(DatabaseArgument),
+    /// Compact the layer files and collect expired history
+    Compact(DatabaseArgument),
+    /// Drop the local copies of the layer files
+    Evict(DatabaseArgument),
+}
+
+#[derive(clap::Args)]
+pub struct DatabaseArgument {
+    /// The name of the database
+    pub name: DatabaseName,
+    /// Fail unless the name is still bound to this id
+    #[arg(long)]
+    id: Option<DatabaseId>,
+}
+
+impl DatabaseArgument {
+    pub fn to_selector(&self) -> DatabaseSelector {
+        DatabaseSelector { name: Some(self.name.clone()), id: self.id }
+    }
+
+    pub async fn open_database(&self, client: &Client) -> Result<Database> {
+        Ok(client.open_database(self.to_selector()).await?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct VersionArguments {
+    /// The version at this LSN [default: the durable LSN]
+    #[arg(long)]
+    lsn: Option<u64>,
+    /// The version at this RFC 3339 time
+    #[arg(long, conflicts_with = "lsn", value_parser = parse_time)]
+    time: Option<Timestamp>,
+}
+
+impl VersionArguments {
+    pub async fn resolve_lsn(&self, database: &Database) -> Result<Lsn> {
+        Ok(match (self.lsn, self.time) {
+            (Some(lsn), _) => Lsn(lsn),
+            (None, Some(time)) => database.find_version(VersionQuery::Time(time)).await?.lsn,
+            (None, None) => database.get_status().await?.durable_lsn,
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct CreateArguments {
+    /// 1 to 128 ASCII letters, digits, `.`, `_` and `-`, starting with a letter or digit
+    name: DatabaseName,
+    /// A power of two from 512 to 65536 [default: 8192]
+    #[arg(long, value_name = "BYTES")]
+    page_size: Option<u64>,
+    #[command(flatten)]
+    retention: RetentionArgument,
+    /// The initial owner [default: the controller chooses]
+    #[arg(long)]
+    server: Option<ServerId>,
+    /// Refuse to delete the database until `db update --protected false`
+    #[arg(long)]
+    protected: bool,
+}
+
+#[derive(clap::Args)]
+pub struct UpdateArguments {
+    #[command(flatten)]
+    database: DatabaseArgument,
+    #[command(flatten)]
+    retention: RetentionArgument,
+    /// Whether deletion is refused
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    protected: Option<bool>,
+    /// Whether rebalancing leaves the database on its server
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pinned: Option<bool>,
+    #[command(flatten)]
+    confirmation: Confirmation,
+}
+
+#[derive(clap::Args)]
+struct RetentionArgument {
+    /// How long past versions stay readable: seconds, a duration such as 7d, or `unlimited`
+    #[arg(long, alias = "retention-s", value_name = "DURATION", value_parser = parse_retention)]
+    retention: Option<Retention>,
+}
+
+/// Seconds, or `None` for unlimited.
+#[derive(Clone, Copy)]
+struct Retention(Option<u64>);
+
+fn parse_retention(text: &str) -> Result<Retention> {
+    Ok(Retention(if text == "unlimited" { None } else { Some(parse_seconds(text)?) }))
+}
+
+fn parse_seconds(text: &str) -> Result<u64> {
+    let duration =
+        text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))?;
+    ensure!(duration.subsec_nanos() == 0, "the duration must be a whole number of seconds");
+    Ok(duration.as_secs())
+}
+
+impl DatabaseCommand {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let report_success = |action: &str, database: &DatabaseArgument| {
+            output.print(&json!({}), |_| format!("{action} {}.", database.name))
+        };
+        match self {
+            Self::Create(arguments) => create_database(client, arguments, output).await,
+            Self::List => {
+                let databases = client.list_all_databases(false).await?;
+                output
+                    .print(&DatabaseList { databases, next_cursor: None }.into(), format_databases)
+            }
+            Self::Show(database) => {
+                show_database(&database.open_database(client).await?, output).await
+            }
+            Self::Update(arguments) => update_database(client, arguments, output).await,
+            Self::Move { database, destination, server } => {
+                let Some(server) = destination.or(server) else { bail!("SERVER is required") };
+                let info = client.move_database(database.to_selector(), server).await?;
+                output.print(&DatabaseSummary::from(info), format_placement)
+            }
+            Self::Delete { database, confirmation } => {
+                delete_database(client, &database, confirmation).await?;
+                report_success("Deleted", &database)
+            }
+            Self::Read { database, page, version } => {
+                let database = database.open_database(client).await?;
+                let lsn = version.resolve_lsn(&database).await?;
+                print_page(page, lsn, &database.read_page(page, lsn).await?, output)
+            }
+            Self::Version { database, version } => {
+                let database = database.open_database(client).await?;
+                let query = VersionQuery::Lsn(version.resolve_lsn(&database).await?);
+                output.print(&database.find_version(query).await?.into(), |version: &Version| {
+                    format!(
+                        "LSN {} at {}, page count {}",
+                        version.lsn, version.time, version.page_count
+                    )
+                })
+            }
+            Self::Token { database, write, ttl } => {
+                let access = if write { Access::Write } else { Access::Read };
+                let token = client
+                    .issue_token(database.to_selector(), access, Duration::from_secs(ttl))
+                    .await?;
+                output.print(&Token::from(token), |token| token.token.expose().to_owned())
+            }
+            Self::Flush(database) => {
+                database.open_database(client).await?.flush().await?;
+                report_success("Flushed", &database)
+            }
+            Self::Compact(database) => {
+                database.open_database(client).await?.compact().await?;
+                report_success("Compacted", &database)
+            }
+            Self::Evict(database) => {
+                database.open_database(client).await?.evict().await?;
+                report_success("Evicted", &database)
+            }
+        }
+    }
+}
+
+async fn create_database(
+    client: &Client,
+    arguments: CreateArguments,
+    output: Output,
+) -> Result<()> {
+    let options = CreateOptions {
+        page_size: arguments.page_size.map(PageSize::try_from).transpose()?,
+        retention_s: arguments.retention.retention.and_then(|retention| retention.0),
+        server: arguments.server,
+        is_protected: arguments.protected,
+        ..CreateOptions::default()
+    };
+    let info = client.create_database(arguments.name, options).await?;
+    let details = DatabaseDetails::fetch(&client.open_database_from_info(info)).await?;
+    output.print(&details, |details| format_placement(&details.summary))
+}
+
+async fn update_database(
+    client: &Client,
+    arguments: UpdateArguments,
+    output: Output,
+) -> Result<()> {
+    let update = DatabaseUpdate {
+        is_protected: arguments.protected,
+        is_pinned: arguments.pinned,
+        ..DatabaseUpdate::default()
+    };
+    let retention = arguments.retention.retention;
+    ensure!(
+        retention.is_some() || update != DatabaseUpdate::default(),
+        "nothing to update; give --retention, --protected or --pinned"
+    );
+    let database = arguments.database.open_database(client).await?;
+    if let Some(Retention(retention_s)) = retention {
+        if arguments.confirmation.is_required() {
+            confirm_retention(&database, retention_s).await?;
+        }
+        database.set_retention(retention_s).await?;
+    }
+    let info = client.update_database(database.get_id(), update).await?;
+    output.print(&DatabaseDetails::fetch(&client.open_database_from_info(info)).await?, |details| {
+        let DatabaseSummary { name, is_protected, is_pinned, .. } = &details.summary;
+        let retention = format_retention(details.retention_s);
+        format!("{name}: retention {retention}, protected {is_protected}, pinned {is_pinned}.")
+    })
+}
+
+async fn confirm_retention(database: &Database, retention_s: Option<u64>) -> Result<()> {
+    let current_retention_s = database.get_status().await?.retention_s;
+    if retention_s.unwrap_or(u64::MAX) >= current_retention_s.unwrap_or(u64::MAX) {
+        return Ok(());
+    }
+    let name = &database.get_info().name;
+    let warning = format!(
+        "This shortens the retention of {name} from {} to {}. Older versions are lost for good.",
+        format_retention(current_retention_s),
+        format_retention(retention_s)
+    );
+    ask_for_confirmation(&warning, name.as_str())
+}
+
+async fn delete_database(
+    client: &Client,
+    database: &DatabaseArgument,
+    confirmation: Confirmation,
+) -> Result<()> {
+    let mut selector = database.to_selector();
+    if confirmation.is_required() {
+        // The confirmation is for this id, even if the name is reused while the prompt is open.
+        let id = database.open_database(client).await?.get_id();
+        selector.id = Some(id);
+        let warning = format!("This deletes {} (id {id}) with all its history.", database.name);
+        ask_for_confirmation(&warning, database.name.as_str())?;
+    }
+    Ok(client.delete_database(selector).await?)
+}
+
+fn print_page(page: u64, lsn: Lsn, content: &[u8], output: Output) -> Result<()> {
+    if output.json {
+        return print_line(
+            json!({"page": page, "lsn": lsn, "data": BASE64_STANDARD.encode(content)}),
+        );
+    }
+    if io::stdout().is_terminal() {
+        return print_line(pretty_hex::pretty_hex(&content));
+    }
+    let mut stdout = io::stdout();
+    Ok(stdout.write_all(content).and_then(|()| stdout.flush())?)
+}
+
+fn format_placement(summary: &DatabaseSummary) -> String {
+    format!("{} (id {}) is on {}.", summary.name, summary.id, summary.server)
+}
+
+fn format_databases(listing: &DatabaseListing) -> String {
+    let header = ["NAME", "ID", "STATE", "SERVER", "PAGE SIZE"];
+    let rows = listing.databases.iter().map(|database| {
+        [
+            database.name.to_string(),
+            database.id.to_string(),
+            format_variant(&database.state),
+            database.server.to_string(),
+            database.page_size.to_string(),
+        ]
+    });
+    format_table([header.map(String::from)].into_iter().chain(rows))
+}

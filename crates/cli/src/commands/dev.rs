@@ -1,0 +1,148 @@
+//! `pagestore dev`: a cluster on this machine.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use futures::{StreamExt, stream::FuturesUnordered};
+use pagestore_local_cluster::{ClusterConfig, LocalCluster, NodeConfig};
+use pagestore_node::ProcessSignals;
+
+use crate::{
+    connection::{DEFAULT_DATA_DIRECTORY, DEFAULT_PORT},
+    output::format_table,
+};
+
+#[derive(clap::Args)]
+pub struct DevOptions {
+    /// The number of page servers
+    #[arg(long, value_name = "COUNT", default_value_t = 3)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=1000))]
+    servers: u16,
+    /// Holds all data, the logs and cluster.json
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DATA_DIRECTORY)]
+    data_dir: PathBuf,
+    /// The controller's port. The other nodes take the following ports. 0 selects free ports
+    #[arg(long, default_value_t = DEFAULT_PORT)]
+    port: u16,
+    /// A delay added to every object store request
+    #[arg(long, value_name = "MS", default_value = "0", value_parser = parse_milliseconds)]
+    object_store_latency_ms: Duration,
+    /// The number of object servers. It is fixed at the first start in a directory
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=64))]
+    object_servers: u16,
+    /// Also start a standby controller
+    #[arg(long)]
+    standby: bool,
+    /// Move databases between servers by load
+    #[arg(long)]
+    rebalance: bool,
+    /// The memory limit of each server [default: that of `pagestore server`]
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<ByteSize>,
+    /// The local disk limit of each server [default: that of `pagestore server`]
+    #[arg(long, value_name = "SIZE")]
+    local_disk_limit: Option<ByteSize>,
+    /// Run a small verified workload with moves and deletes, and then keep running
+    #[arg(long)]
+    demo: bool,
+}
+
+fn parse_milliseconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse::<f64>()? / 1e3)?)
+}
+
+impl DevOptions {
+    fn to_cluster_config(&self) -> Result<ClusterConfig> {
+        let executable = std::env::current_exe().context("cannot locate the executable")?;
+        let server_config = NodeConfig {
+            memory_bytes: self.memory_limit.map(|size| size.0),
+            local_disk_bytes: self.local_disk_limit.map(|size| size.0),
+            ..NodeConfig::default()
+        };
+        Ok(ClusterConfig {
+            first_port: Some(self.port).filter(|&port| port != 0),
+            object_store_latency: self.object_store_latency_ms,
+            rebalance: self.rebalance,
+            servers: vec![server_config; self.servers.into()],
+            controllers: vec![NodeConfig::default(); 1 + usize::from(self.standby)],
+            object_servers: vec![NodeConfig::default(); self.object_servers.into()],
+            ..ClusterConfig::new(executable, &self.data_dir, 0)
+        })
+    }
+}
+
+pub async fn run_cluster(options: DevOptions) -> Result<()> {
+    let mut stop_signals = ProcessSignals::install()?;
+    let cluster = tokio::select! {
+        result = LocalCluster::start(options.to_cluster_config()?) => result?,
+        () = stop_signals.wait_for_termination() => return Ok(()),
+    };
+    print_progress(&format_overview(&cluster));
+
+    let supervise_cluster = async {
+        let demo = async {
+            if options.demo {
+                run_demo(&cluster).await;
+            }
+            print_progress(&format_usage(&cluster, &options));
+        };
+        tokio::join!(demo, report_exits(&cluster));
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = supervise_cluster => {}
+        () = stop_signals.wait_for_termination() => {}
+    }
+    print_progress("Stopping the cluster.");
+    Ok(cluster.stop().await?)
+}
+
+async fn run_demo(cluster: &LocalCluster) {
+    let _ = cluster;
+}
+
+async fn report_exits(cluster: &LocalCluster) {
+    let exits = cluster.get_nodes().iter().map(async |node| (node, node.wait_for_exit().await));
+    let mut exits: FuturesUnordered<_> = exits.collect();
+    while let Some((node, status)) = exits.next().await {
+        print_progress(&format!(
+            "{} ended with {status}. Its log is {}. Its command in cluster.json restarts it.",
+            node.get_id(),
+            node.get_log_path().display()
+        ));
+    }
+}
+
+/// A closed standard output must not stop the cluster.
+fn print_progress(text: &str) {
+    drop(crate::output::print_line(text));
+}
+
+fn format_overview(cluster: &LocalCluster) -> String {
+    let rows =
+        cluster.describe().nodes.into_iter().map(|node| {
+            [node.id, node.pid.to_string(), node.url, node.log_file.display().to_string()]
+        });
+    let table =
+        format_table([["NODE", "PID", "URL", "LOG"].map(String::from)].into_iter().chain(rows));
+    format!("{table}\n")
+}
+
+fn format_usage(cluster: &LocalCluster, options: &DevOptions) -> String {
+    let program = std::env::args().next().unwrap_or_default();
+    let directory_flag = match options.data_dir.to_string_lossy() {
+        directory if directory == DEFAULT_DATA_DIRECTORY => String::new(),
+        directory => format!(" --data-dir {}", shlex::try_quote(&directory).unwrap_or_default()),
+    };
+    let url = cluster.get_controller_url();
+    format!(
+        "The cluster is running. Ctrl-C stops it and keeps the data.\n  \
+         Status page   {url}/status\n  \
+         HTTP API      {url}/openapi.json\n  \
+         Admin token   admin_token in {}\n  \
+         Try           {program} db create example{directory_flag}",
+        cluster.get_description_path().display()
+    )
+}

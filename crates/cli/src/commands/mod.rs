@@ -1,0 +1,125 @@
+//! The command tree.
+
+mod database;
+mod dev;
+mod diagnosis;
+mod generate;
+mod node;
+
+use std::{io, process::ExitCode};
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+
+use crate::{
+    connection::ConnectionOptions,
+    logging::LogOptions,
+    options::{add_option_sources, add_secret_files},
+    output::Output,
+};
+
+const NODE_COMMANDS: [&str; 1] = ["object-server"];
+
+/// A clustered page server that serves any page of a database as of any LSN
+#[derive(Parser)]
+#[command(name = "pagestore", version)]
+pub enum Cli {
+    /// Run an object server, a controller and page servers on this machine
+    Dev(dev::DevOptions),
+    /// Serve a local directory over the S3 API
+    ObjectServer(NodeOptions<pagestore_object_server::ObjectServerConfig>),
+    /// Create, inspect, move and delete databases
+    Db(ClientCommand<database::DatabaseCommand>),
+    /// List, drain, activate and remove page servers
+    Node(ClientCommand<node::NodeCommand>),
+    /// Create an admin token or TLS certificates
+    #[command(subcommand)]
+    Generate(generate::GenerateCommand),
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+#[derive(clap::Args)]
+pub struct NodeOptions<Config: clap::Args> {
+    #[command(flatten)]
+    config: Config,
+    #[command(flatten)]
+    logging: LogOptions,
+}
+
+impl<Config: clap::Args> NodeOptions<Config> {
+    fn start_logging(self) -> Result<Config> {
+        self.logging.install_subscriber().map(|()| self.config)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ClientCommand<Command: clap::Subcommand> {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+impl Cli {
+    /// Returns the derived definition with the options that `options` generates.
+    pub fn build_definition() -> clap::Command {
+        Self::command().mut_subcommands(|command| {
+            if NODE_COMMANDS.contains(&command.get_name()) {
+                add_option_sources(command)
+            } else {
+                add_secret_files(command)
+            }
+        })
+    }
+
+    pub fn is_json_requested(&self) -> bool {
+        match self {
+            Self::Db(ClientCommand { output, .. }) | Self::Node(ClientCommand { output, .. }) => {
+                output.json
+            }
+            _ => false,
+        }
+    }
+
+    pub fn run_command(self) -> Result<ExitCode> {
+        match self {
+            Self::Dev(options) => run_async(dev::run_cluster(options))?,
+            Self::ObjectServer(options) => pagestore_object_server::run(options.start_logging()?)?,
+            Self::Db(ClientCommand { command, output, connection }) => {
+                run_async(async { command.run(&connection.connect().await?, output).await })?;
+            }
+            Self::Node(ClientCommand { command, output, connection }) => {
+                run_async(async { command.run(&connection.connect().await?, output).await })?;
+            }
+            Self::Generate(command) => command.run()?,
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(
+                    shell,
+                    &mut Self::build_definition(),
+                    "pagestore",
+                    &mut script,
+                );
+                io::Write::write_all(&mut io::stdout(), &script)?;
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn definition_is_consistent() {
+        Cli::build_definition().debug_assert();
+    }
+}

@@ -1,0 +1,40 @@
+//! Structured logs on standard error.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::{Context, Result};
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Logging")]
+pub struct LogOptions {
+    /// The lowest level to log, optionally per module: `info,pagestore_storage=debug`
+    #[arg(long, default_value = "info", value_name = "FILTER")]
+    log_level: String,
+    /// The format of log lines
+    #[arg(long, value_enum, default_value_t = LogFormat::Text, value_name = "FORMAT")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl LogOptions {
+    pub fn install_subscriber(&self) -> Result<()> {
+        let filter = EnvFilter::try_new(&self.log_level)
+            .with_context(|| format!("--log-level {:?}", self.log_level))?;
+        let builder = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_writer(io::stderr)
+            // Reporting a failed write on standard error would fail too, and panic.
+            .log_internal_errors(false);
+        match self.log_format {
+            LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
+            LogFormat::Json => builder.json().flatten_event(true).init(),
+        }
+        Ok(())
+    }
+}

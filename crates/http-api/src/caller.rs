@@ -1,0 +1,67 @@
+//! Maps the bearer token of a request to a client that presents it.
+
+use std::time::Duration;
+
+use axum::{
+    extract::FromRequestParts,
+    http::{HeaderMap, header, request::Parts},
+};
+use pagestore_client::{Client, ClientConfig};
+use pagestore_protocol::Authenticator;
+use pagestore_types::ApiError;
+use quick_cache::sync::Cache;
+
+use crate::{ApiState, error::HttpError};
+
+/// Each client holds a connection to the controller and to the servers that it has used.
+const MAX_CLIENT_COUNT: usize = 256;
+/// How long a call is retried before the caller receives the retryable error.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each request opens its own database handle. When this many share a connection, the client opens
+/// another.
+const REQUESTS_PER_CONNECTION: usize = 256;
+
+pub(crate) struct ClientCache {
+    config: ClientConfig,
+    authenticator: Authenticator,
+    /// The key is the hash of the token.
+    clients: Cache<blake3::Hash, Client>,
+}
+
+impl ClientCache {
+    pub(crate) fn new(config: ClientConfig, authenticator: Authenticator) -> Self {
+        let config = ClientConfig {
+            request_timeout: REQUEST_TIMEOUT,
+            databases_per_connection: REQUESTS_PER_CONNECTION,
+            ..config
+        };
+        Self { config, authenticator, clients: Cache::new(MAX_CLIENT_COUNT) }
+    }
+
+    fn get_client(&self, token: &str) -> Result<Client, ApiError> {
+        // An invalid token is refused here, before it can cost a connection or a request body.
+        self.authenticator.authenticate(token, &self.config.environment)?;
+        self.clients.get_or_insert_with(&blake3::hash(token.as_bytes()), || {
+            Client::new(ClientConfig { token: token.into(), ..self.config.clone() })
+        })
+    }
+}
+
+/// A client with the privileges of the request's token.
+pub(crate) struct Caller(pub Client);
+
+impl FromRequestParts<ApiState> for Caller {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, HttpError> {
+        let token = get_bearer_token(&parts.headers).ok_or_else(|| {
+            ApiError::unauthenticated("the request needs the header `Authorization: Bearer TOKEN`")
+        })?;
+        Ok(Self(state.clients.get_client(token)?))
+    }
+}
+
+fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}

@@ -1,0 +1,46 @@
+//! The HTTP API and the status page. `docs/http-api.md` is the reference.
+//!
+//! Each call is translated into calls of the Rust client, made with the caller's own token. The
+//! controller and the page servers therefore decide authorization, as they do for every client.
+
+mod body;
+mod caller;
+mod error;
+pub mod models;
+mod parameters;
+mod records;
+mod routes;
+mod status_page;
+
+use std::sync::Arc;
+
+use axum::{Router, extract::FromRef};
+pub use body::MAX_COMMIT_BODY_BYTES;
+pub use error::HttpError;
+use pagestore_client::ClientConfig;
+use pagestore_protocol::Authenticator;
+
+use crate::{body::BodyBudget, caller::ClientCache};
+
+#[derive(Clone)]
+struct ApiState {
+    clients: Arc<ClientCache>,
+    body_budget: BodyBudget,
+}
+
+impl FromRef<ApiState> for BodyBudget {
+    fn from_ref(state: &ApiState) -> Self {
+        state.body_budget.clone()
+    }
+}
+
+/// Returns every route except `/health` and `/metrics`, which each node serves itself.
+/// `client_config` reaches the controller; its token is replaced by that of each caller.
+pub fn create_router(client_config: ClientConfig, authenticator: Authenticator) -> Router {
+    let clients = Arc::new(ClientCache::new(client_config, authenticator));
+    routes::create_router()
+        .with_state(ApiState { clients, body_budget: BodyBudget::default() })
+        .merge(status_page::create_router())
+        .method_not_allowed_fallback(error::refuse_unknown_method)
+        .fallback(error::refuse_unknown_route)
+}

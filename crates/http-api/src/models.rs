@@ -1,0 +1,190 @@
+//! The JSON forms of results. `pagestore --json` prints the same ones.
+
+use chrono::{DateTime, SecondsFormat};
+use pagestore_client::Database;
+use pagestore_protocol::control::{
+    DatabaseInfo, DatabaseList, DatabaseState, IssuedToken, ServerInfo, ServerLoad, ServerState,
+};
+use pagestore_protocol::{Access, Secret};
+use pagestore_types::{ApiError, CommitInfo, DatabaseId, DatabaseName, ServerId, Timestamp};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+/// What the catalog holds about a database.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct DatabaseSummary {
+    /// Unlike the name, it is never reused.
+    #[schema(value_type = String)]
+    pub id: DatabaseId,
+    #[schema(value_type = String)]
+    pub name: DatabaseName,
+    /// `active`, `importing`, `moving` or `deleting`.
+    #[schema(value_type = String)]
+    pub state: DatabaseState,
+    #[schema(value_type = String)]
+    pub server: ServerId,
+    pub page_size: u64,
+    /// A protected database cannot be deleted.
+    pub is_protected: bool,
+    /// Rebalancing does not move a pinned database.
+    pub is_pinned: bool,
+}
+
+impl From<DatabaseInfo> for DatabaseSummary {
+    fn from(info: DatabaseInfo) -> Self {
+        Self {
+            id: info.id,
+            name: info.name,
+            state: info.state,
+            server: info.server.id,
+            page_size: info.page_size.into(),
+            is_protected: info.is_protected,
+            is_pinned: info.is_pinned,
+        }
+    }
+}
+
+/// A database, with the state that its owner confirmed after the request arrived.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct DatabaseDetails {
+    #[serde(flatten)]
+    pub summary: DatabaseSummary,
+    /// Increases whenever a server attaches the database.
+    pub generation: u64,
+    /// The page count at `durable_lsn`.
+    pub page_count: u64,
+    pub durable_lsn: u64,
+    /// The lowest LSN that can be read.
+    pub oldest_lsn: u64,
+    /// Null keeps all history.
+    pub retention_s: Option<u64>,
+    pub writer_epoch: u64,
+}
+
+impl DatabaseDetails {
+    pub async fn fetch(database: &Database) -> Result<Self, ApiError> {
+        let status = database.get_status().await?;
+        // The database may have moved since the lookup.
+        let info = DatabaseInfo { server: database.get_server(), ..database.get_info().clone() };
+        Ok(Self {
+            summary: info.into(),
+            generation: status.generation.0,
+            page_count: status.page_count,
+            durable_lsn: status.durable_lsn.0,
+            oldest_lsn: status.oldest_lsn.0,
+            retention_s: status.retention_s,
+            writer_epoch: status.writer_epoch.0,
+        })
+    }
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct DatabaseListing {
+    /// In name order.
+    pub databases: Vec<DatabaseSummary>,
+    /// The `cursor` of the next page; null on the last page.
+    #[schema(value_type = Option<String>)]
+    pub next_cursor: Option<DatabaseName>,
+}
+
+impl From<DatabaseList> for DatabaseListing {
+    fn from(list: DatabaseList) -> Self {
+        let databases = list.databases.into_iter().map(Into::into).collect();
+        Self { databases, next_cursor: list.next_cursor }
+    }
+}
+
+/// One commit of a database.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Version {
+    pub lsn: u64,
+    #[schema(format = DateTime)]
+    pub time: String,
+    pub page_count: u64,
+}
+
+impl From<CommitInfo> for Version {
+    fn from(commit: CommitInfo) -> Self {
+        Self { lsn: commit.lsn.0, time: format_time(commit.time), page_count: commit.page_count }
+    }
+}
+
+/// A token for one database.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Token {
+    #[schema(value_type = String)]
+    pub token: Secret,
+    #[schema(value_type = String)]
+    pub database_id: DatabaseId,
+    /// `read` or `write`.
+    #[schema(value_type = String)]
+    pub access: Access,
+    #[schema(format = DateTime)]
+    pub expires_at: String,
+}
+
+impl From<IssuedToken> for Token {
+    fn from(IssuedToken { token, grant }: IssuedToken) -> Self {
+        let expires_at = format_time(grant.expires_at);
+        Self { token, database_id: grant.database_id, access: grant.access, expires_at }
+    }
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Server {
+    #[schema(value_type = String)]
+    pub id: ServerId,
+    /// `active`, `draining`, `drained`, `stopping`, `unreachable` or `down`.
+    #[schema(value_type = String)]
+    pub state: ServerState,
+    pub database_count: usize,
+    pub address: String,
+    /// Rates, resource use and latency from the latest heartbeat.
+    #[schema(value_type = Object)]
+    pub load: ServerLoad,
+}
+
+impl From<ServerInfo> for Server {
+    fn from(info: ServerInfo) -> Self {
+        let ServerInfo { id, state, database_count, address, load, .. } = info;
+        Self { id, state, database_count, address, load }
+    }
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ServerListing {
+    pub servers: Vec<Server>,
+}
+
+impl From<Vec<ServerInfo>> for ServerListing {
+    fn from(servers: Vec<ServerInfo>) -> Self {
+        Self { servers: servers.into_iter().map(Into::into).collect() }
+    }
+}
+
+/// Formats `time` in RFC 3339, with the precision at which commits record it.
+pub fn format_time(time: Timestamp) -> String {
+    let time = i64::try_from(time.0).ok().and_then(DateTime::from_timestamp_micros);
+    time.unwrap_or(DateTime::<chrono::Utc>::MAX_UTC).to_rfc3339_opts(SecondsFormat::Micros, true)
+}
+
+/// Parses an RFC 3339 time with any offset.
+pub fn parse_time(text: &str) -> Result<Timestamp, ApiError> {
+    let time = DateTime::parse_from_rfc3339(text).map_err(|_| {
+        let example = "2027-01-06T08:30:00Z";
+        ApiError::invalid_argument(format!("time {text:.80?} must be RFC 3339, such as {example}"))
+    })?;
+    Ok(Timestamp(u64::try_from(time.timestamp_micros()).unwrap_or(0)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_round_trips_with_microsecond_precision() {
+        let time = parse_time("2027-01-06T10:30:00.000123+02:00").unwrap();
+        assert_eq!(format_time(time), "2027-01-06T08:30:00.000123Z");
+        assert!(parse_time("2027-01-06T10:30:00").is_err());
+    }
+}

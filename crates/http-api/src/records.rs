@@ -1,0 +1,142 @@
+//! The JSON form of a commit.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use pagestore_types::{Commit, Lsn, Operation, RecordBatch, RecordBatchBuilder, WriterEpoch};
+use serde::{
+    Deserialize, Deserializer,
+    de::{self, SeqAccess, Visitor},
+};
+use utoipa::ToSchema;
+
+#[derive(Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct CommitRequest {
+    /// The epoch that opening the writer returned.
+    epoch: u64,
+    /// The end of the log before this commit.
+    previous_lsn: u64,
+    /// The end of the log after this commit: above `previous_lsn`, and at most 2^63 - 1.
+    lsn: u64,
+    /// The size of the database in pages after this commit.
+    page_count: u64,
+    #[serde(deserialize_with = "encode_records")]
+    #[schema(value_type = Vec<JsonRecord>)]
+    records: Vec<RecordBatch>,
+}
+
+impl CommitRequest {
+    pub(crate) fn into_commit(self) -> (WriterEpoch, Commit) {
+        let commit = Commit {
+            previous_lsn: Lsn(self.previous_lsn),
+            lsn: Lsn(self.lsn),
+            page_count: self.page_count,
+            batches: self.records,
+        };
+        (WriterEpoch(self.epoch), commit)
+    }
+}
+
+/// A change to one page. `image` takes `data`; `write` takes `offset` and `data`; `copy` takes
+/// `source`, `destination` and `length`; `add` takes `offset` and `value`.
+// A tagged enum would buffer each record, and its errors would not name the field.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(as = Record)]
+struct JsonRecord {
+    #[schema(inline)]
+    op: OperationKind,
+    page: u64,
+    /// Bytes in base64.
+    data: Option<String>,
+    offset: Option<u32>,
+    source: Option<u32>,
+    destination: Option<u32>,
+    length: Option<u32>,
+    /// Added modulo 2^64 to the little-endian integer at `offset`. It may be negative.
+    #[schema(value_type = Option<i128>)]
+    value: Option<i128>,
+}
+
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum OperationKind {
+    Image,
+    Write,
+    Copy,
+    Add,
+}
+
+impl JsonRecord {
+    fn append_to(mut self, builder: &mut RecordBatchBuilder) -> Result<(), String> {
+        let data;
+        let operation = match self.op {
+            OperationKind::Image => {
+                data = self.take_data()?;
+                Operation::Image { data: &data }
+            }
+            OperationKind::Write => {
+                data = self.take_data()?;
+                Operation::Write { offset: take_field("offset", &mut self.offset)?, data: &data }
+            }
+            OperationKind::Copy => Operation::Copy {
+                source: take_field("source", &mut self.source)?,
+                destination: take_field("destination", &mut self.destination)?,
+                length: take_field("length", &mut self.length)?,
+            },
+            OperationKind::Add => Operation::Add {
+                offset: take_field("offset", &mut self.offset)?,
+                value: match take_field("value", &mut self.value)? {
+                    value if (i64::MIN.into()..=u64::MAX.into()).contains(&value) => value as u64,
+                    value => return Err(format!("value {value} must be from -2^63 to 2^64 - 1")),
+                },
+            },
+        };
+        let remaining_fields = [
+            ("data", self.data.is_some()),
+            ("offset", self.offset.is_some()),
+            ("source", self.source.is_some()),
+            ("destination", self.destination.is_some()),
+            ("length", self.length.is_some()),
+            ("value", self.value.is_some()),
+        ];
+        if let Some((name, _)) = remaining_fields.iter().find(|(_, is_present)| *is_present) {
+            return Err(format!("field `{name}` does not belong to this op"));
+        }
+        builder.push(self.page, operation);
+        Ok(())
+    }
+
+    fn take_data(&mut self) -> Result<Vec<u8>, String> {
+        let text = take_field("data", &mut self.data)?;
+        BASE64_STANDARD.decode(text).map_err(|error| format!("data is not base64: {error}"))
+    }
+}
+
+fn take_field<T>(name: &str, field: &mut Option<T>) -> Result<T, String> {
+    field.take().ok_or_else(|| format!("missing field `{name}`"))
+}
+
+/// Encodes each record as soon as it is parsed, so that memory stays below the size of the body.
+fn encode_records<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<RecordBatch>, D::Error> {
+    struct RecordsVisitor;
+
+    impl<'de> Visitor<'de> for RecordsVisitor {
+        type Value = Vec<RecordBatch>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            formatter.write_str("an array of records")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut records: A) -> Result<Self::Value, A::Error> {
+            let mut builder = RecordBatchBuilder::default();
+            for index in 0_usize.. {
+                let Some(record) = records.next_element::<JsonRecord>()? else { break };
+                let result = record.append_to(&mut builder);
+                result.map_err(|error| de::Error::custom(format!("records[{index}]: {error}")))?;
+            }
+            Ok(builder.finish())
+        }
+    }
+
+    input.deserialize_seq(RecordsVisitor)
+}

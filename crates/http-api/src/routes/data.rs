@@ -1,0 +1,140 @@
+//! Reads and commits.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    http::header,
+    response::{IntoResponse, Response},
+};
+use pagestore_client::ReadOptions;
+use pagestore_types::{ApiError, Lsn, VersionQuery, WriterToken};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::databases::open_database;
+use crate::{
+    body::{JsonBody, MAX_COMMIT_BODY_BYTES},
+    caller::Caller,
+    error::HttpResult,
+    models::{Version, parse_time},
+    parameters::{DatabaseParameters, Parameters},
+    records::CommitRequest,
+};
+
+const DEFAULT_READ_TIMEOUT_MS: u64 = 5000;
+const MAX_READ_TIMEOUT_MS: u64 = 600_000;
+
+/// Returns a page as of an LSN.
+#[utoipa::path(
+    get, path = "/v1/databases/{name}/pages/{page}",
+    params(
+        DatabaseParameters,
+        ("page" = u64, Path, description = "Pages count from 0"),
+        ("lsn" = Option<u64>, Query, description = "The default is the durable LSN"),
+        ("timeout_ms" = Option<u64>, Query, maximum = 600_000,
+            description = "How long to wait until `lsn` is durable. The default is 5,000"),
+    ),
+    responses((
+        status = OK, description = "The bytes of the page",
+        content_type = "application/octet-stream",
+        headers(("Pagestore-Lsn" = u64, description = "The LSN at which the page was read")),
+    ))
+)]
+pub(super) async fn read_page(caller: Caller, mut parameters: Parameters) -> HttpResult<Response> {
+    let page = parameters.take_required("page")?;
+    let lsn = parameters.take_bounded("lsn", Lsn::MAX.0)?;
+    let timeout_ms = parameters.take_bounded("timeout_ms", MAX_READ_TIMEOUT_MS)?;
+    let database = open_database(caller, parameters).await?;
+    let lsn = match lsn {
+        Some(lsn) => Lsn(lsn),
+        None => database.get_status().await?.durable_lsn,
+    };
+    let lsn_timeout = Some(Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_READ_TIMEOUT_MS)));
+    let options = ReadOptions { lsn_timeout, ..ReadOptions::default() };
+    let pages = database.read_pages_with_options(&[page], lsn, options).await?;
+    let content_type = [(header::CONTENT_TYPE, "application/octet-stream")];
+    Ok((content_type, [("pagestore-lsn", pages.lsn.0)], pages.content).into_response())
+}
+
+/// Returns the last commit at or before an LSN or a time.
+#[utoipa::path(
+    get, path = "/v1/databases/{name}/version",
+    params(
+        DatabaseParameters,
+        ("lsn" = Option<u64>, Query),
+        ("time" = Option<String>, Query, format = DateTime),
+    ),
+    responses((status = OK, body = Version))
+)]
+pub(super) async fn find_version(
+    caller: Caller,
+    mut parameters: Parameters,
+) -> HttpResult<Json<Version>> {
+    let lsn = parameters.take_bounded("lsn", Lsn::MAX.0)?;
+    let query = match (lsn, parameters.take_optional::<String>("time")?) {
+        (Some(lsn), None) => VersionQuery::Lsn(Lsn(lsn)),
+        // An unescaped `+` in the offset arrives as a space.
+        (None, Some(time)) => VersionQuery::Time(
+            parse_time(&time)
+                .or_else(|error| parse_time(&time.replace(' ', "+")).map_err(|_| error))?,
+        ),
+        _ => Err(ApiError::invalid_argument("exactly one parameter, lsn or time, is required"))?,
+    };
+    Ok(Json(open_database(caller, parameters).await?.find_version(query).await?.into()))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct WriterRequest {
+    /// Any string. Repeating the call with the same token opens no further epoch.
+    token: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct OpenedWriter {
+    epoch: u64,
+    /// The `previous_lsn` of the writer's first commit.
+    durable_lsn: u64,
+}
+
+/// Starts a new writer epoch, which fences every earlier writer.
+#[utoipa::path(
+    post, path = "/v1/databases/{name}/writers", params(DatabaseParameters),
+    request_body = Option<WriterRequest>, responses((status = OK, body = OpenedWriter))
+)]
+pub(super) async fn open_writer(
+    caller: Caller,
+    parameters: Parameters,
+    JsonBody { value: request, .. }: JsonBody<WriterRequest>,
+) -> HttpResult<Json<OpenedWriter>> {
+    let token = WriterToken(request.token.as_deref().map_or_else(rand::random, hash_token));
+    let writer = open_database(caller, parameters).await?.open_epoch(token).await?;
+    Ok(Json(OpenedWriter { epoch: writer.epoch.0, durable_lsn: writer.durable_lsn.0 }))
+}
+
+fn hash_token(token: &str) -> u128 {
+    let mut prefix = [0; size_of::<u128>()];
+    blake3::Hasher::new().update(token.as_bytes()).finalize_xof().fill(&mut prefix);
+    u128::from_le_bytes(prefix)
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Acknowledgement {
+    durable_lsn: u64,
+}
+
+/// Appends an atomic commit. It answers once the commit is durable; a retry applies nothing.
+#[utoipa::path(
+    post, path = "/v1/databases/{name}/commits", params(DatabaseParameters),
+    request_body = CommitRequest, responses((status = OK, body = Acknowledgement))
+)]
+pub(super) async fn append_commit(
+    caller: Caller,
+    parameters: Parameters,
+    JsonBody { value: request, .. }: JsonBody<CommitRequest, MAX_COMMIT_BODY_BYTES>,
+) -> HttpResult<Json<Acknowledgement>> {
+    let (epoch, commit) = request.into_commit();
+    let durable_lsn = open_database(caller, parameters).await?.commit(epoch, commit).await?;
+    Ok(Json(Acknowledgement { durable_lsn: durable_lsn.0 }))
+}

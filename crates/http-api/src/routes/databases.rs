@@ -1,0 +1,268 @@
+//! Administration of databases.
+
+use std::time::Duration;
+
+use axum::Json;
+use pagestore_client::{Client, Database};
+use pagestore_protocol::{
+    Access,
+    control::{CreateOptions, DatabaseSelector, DatabaseUpdate},
+};
+use pagestore_types::{ApiError, DatabaseDiagnostics, PageSize, ServerId};
+use serde::{Deserialize, Deserializer};
+use utoipa::ToSchema;
+
+use super::Empty;
+use crate::{
+    body::JsonBody,
+    caller::Caller,
+    error::HttpResult,
+    models::{DatabaseDetails, DatabaseListing, DatabaseSummary, Token},
+    parameters::{DatabaseParameters, Parameters},
+};
+
+/// Lists databases in name order.
+#[utoipa::path(
+    get, path = "/v1/databases",
+    params(
+        ("cursor" = Option<String>, Query, description = "`next_cursor` of the previous page"),
+        ("limit" = Option<usize>, Query, description = "The most databases to return"),
+    ),
+    responses((status = OK, body = DatabaseListing))
+)]
+pub(super) async fn list_databases(
+    Caller(client): Caller,
+    mut parameters: Parameters,
+) -> HttpResult<Json<DatabaseListing>> {
+    let cursor = parameters.take_optional::<String>("cursor")?.filter(|text| !text.is_empty());
+    let cursor = cursor.map(|text| text.parse()).transpose()?;
+    let limit = parameters.take_optional("limit")?;
+    parameters.refuse_remaining()?;
+    Ok(Json(client.list_databases(cursor, limit, false).await?.into()))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct CreateRequest {
+    /// A power of two from 512 to 65,536. The default is 8,192.
+    page_size: Option<u64>,
+    /// How long past versions stay readable. The default is unlimited.
+    retention_s: Option<u64>,
+    /// The initial owner. By default the controller chooses.
+    #[schema(value_type = Option<String>)]
+    server: Option<ServerId>,
+    #[serde(default)]
+    is_protected: bool,
+}
+
+/// Creates a database. Repeating the call returns the same database.
+#[utoipa::path(
+    put, path = "/v1/databases/{name}", params(DatabaseParameters),
+    request_body = Option<CreateRequest>, responses((status = OK, body = DatabaseDetails))
+)]
+pub(super) async fn create_database(
+    Caller(client): Caller,
+    parameters: Parameters,
+    JsonBody { value: request, .. }: JsonBody<CreateRequest>,
+) -> HttpResult<Json<DatabaseDetails>> {
+    let options = CreateOptions {
+        page_size: request.page_size.map(PageSize::try_from).transpose()?,
+        retention_s: request.retention_s,
+        server: request.server,
+        is_protected: request.is_protected,
+        ..CreateOptions::default()
+    };
+    match parameters.into_database()? {
+        DatabaseSelector { name: Some(name), id: None } => {
+            let info = client.create_database(name, options).await?;
+            Ok(Json(DatabaseDetails::fetch(&client.open_database_from_info(info)).await?))
+        }
+        selector => Ok(Json(confirm_settings(&client, selector, &options).await?)),
+    }
+}
+
+/// A create with `id` must never bind the name to a new id, so it only compares.
+async fn confirm_settings(
+    client: &Client,
+    selector: DatabaseSelector,
+    options: &CreateOptions,
+) -> Result<DatabaseDetails, ApiError> {
+    let details = DatabaseDetails::fetch(&client.open_database(selector).await?).await?;
+    let page_size = u64::from(options.page_size.unwrap_or_default());
+    if (page_size, options.retention_s) == (details.summary.page_size, details.retention_s) {
+        return Ok(details);
+    }
+    Err(ApiError::already_exists(format!(
+        "database {} exists with page_size {} and retention_s {}",
+        details.summary.name,
+        details.summary.page_size,
+        serde_json::Value::from(details.retention_s)
+    )))
+}
+
+/// Returns a database and its durable LSN.
+#[utoipa::path(
+    get, path = "/v1/databases/{name}", params(DatabaseParameters),
+    responses((status = OK, body = DatabaseDetails))
+)]
+pub(super) async fn get_database(
+    caller: Caller,
+    parameters: Parameters,
+) -> HttpResult<Json<DatabaseDetails>> {
+    Ok(Json(DatabaseDetails::fetch(&open_database(caller, parameters).await?).await?))
+}
+
+/// An absent field keeps its value.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct UpdateRequest {
+    /// Null keeps all history.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<u64>)]
+    retention_s: Option<Option<u64>>,
+    is_protected: Option<bool>,
+    is_pinned: Option<bool>,
+}
+
+/// Tells an explicit null from an absent field.
+fn deserialize_present<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<Option<u64>>, D::Error> {
+    Deserialize::deserialize(input).map(Some)
+}
+
+/// Changes the retention, the deletion protection or the pin of a database.
+#[utoipa::path(
+    patch, path = "/v1/databases/{name}", params(DatabaseParameters),
+    request_body = UpdateRequest, responses((status = OK, body = DatabaseDetails))
+)]
+pub(super) async fn update_database(
+    Caller(client): Caller,
+    parameters: Parameters,
+    JsonBody { value: request, .. }: JsonBody<UpdateRequest>,
+) -> HttpResult<Json<DatabaseDetails>> {
+    let UpdateRequest { retention_s, is_protected, is_pinned } = request;
+    let update = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
+    let info = client.update_database(parameters.into_database()?, update).await?;
+    let database = client.open_database_from_info(info);
+    if let Some(retention_s) = retention_s {
+        database.set_retention(retention_s).await?;
+    }
+    Ok(Json(DatabaseDetails::fetch(&database).await?))
+}
+
+/// Deletes a database with all its history. It answers once the deletion is durable.
+#[utoipa::path(
+    delete, path = "/v1/databases/{name}", params(DatabaseParameters),
+    responses((status = OK, body = Empty))
+)]
+pub(super) async fn delete_database(
+    Caller(client): Caller,
+    parameters: Parameters,
+) -> HttpResult<Json<Empty>> {
+    client.delete_database(parameters.into_database()?).await?;
+    Ok(Json(Empty {}))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct MoveRequest {
+    #[schema(value_type = String)]
+    server: ServerId,
+}
+
+/// Moves a database. It answers once the destination serves it.
+#[utoipa::path(
+    post, path = "/v1/databases/{name}/move", params(DatabaseParameters),
+    request_body = MoveRequest, responses((status = OK, body = DatabaseSummary))
+)]
+pub(super) async fn move_database(
+    Caller(client): Caller,
+    parameters: Parameters,
+    JsonBody { value: request, .. }: JsonBody<MoveRequest>,
+) -> HttpResult<Json<DatabaseSummary>> {
+    Ok(Json(client.move_database(parameters.into_database()?, request.server).await?.into()))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct TokenRequest {
+    /// `read` or `write`.
+    #[schema(value_type = String)]
+    access: Access,
+    /// The lifetime of the token.
+    ttl_s: u64,
+}
+
+/// Issues an expiring token that is bound to the id of a database.
+#[utoipa::path(
+    post, path = "/v1/databases/{name}/tokens", params(DatabaseParameters),
+    request_body = TokenRequest, responses((status = OK, body = Token))
+)]
+pub(super) async fn issue_token(
+    Caller(client): Caller,
+    parameters: Parameters,
+    JsonBody { value: request, .. }: JsonBody<TokenRequest>,
+) -> HttpResult<Json<Token>> {
+    let ttl = Duration::from_secs(request.ttl_s);
+    Ok(Json(client.issue_token(parameters.into_database()?, request.access, ttl).await?.into()))
+}
+
+/// Returns the owner's view of a database: lag, gate holders, last error and layer map.
+#[utoipa::path(
+    get, path = "/v1/databases/{name}/diagnostics", params(DatabaseParameters),
+    responses((status = OK, body = Object))
+)]
+pub(super) async fn get_diagnostics(
+    caller: Caller,
+    parameters: Parameters,
+) -> HttpResult<Json<DatabaseDiagnostics>> {
+    Ok(Json(open_database(caller, parameters).await?.describe().await?))
+}
+
+/// Writes the in-memory layers of a database to layer files.
+#[utoipa::path(
+    post, path = "/v1/databases/{name}/flush", params(DatabaseParameters),
+    responses((status = OK, body = Empty))
+)]
+pub(super) async fn flush_database(
+    caller: Caller,
+    parameters: Parameters,
+) -> HttpResult<Json<Empty>> {
+    open_database(caller, parameters).await?.flush().await?;
+    Ok(Json(Empty {}))
+}
+
+/// Compacts the layer files of a database and collects expired history.
+#[utoipa::path(
+    post, path = "/v1/databases/{name}/compact", params(DatabaseParameters),
+    responses((status = OK, body = Empty))
+)]
+pub(super) async fn compact_database(
+    caller: Caller,
+    parameters: Parameters,
+) -> HttpResult<Json<Empty>> {
+    open_database(caller, parameters).await?.compact().await?;
+    Ok(Json(Empty {}))
+}
+
+/// Drops the local copies of a database's layer files.
+#[utoipa::path(
+    post, path = "/v1/databases/{name}/evict", params(DatabaseParameters),
+    responses((status = OK, body = Empty))
+)]
+pub(super) async fn evict_database(
+    caller: Caller,
+    parameters: Parameters,
+) -> HttpResult<Json<Empty>> {
+    open_database(caller, parameters).await?.evict().await?;
+    Ok(Json(Empty {}))
+}
+
+/// Resolves the name anew for each request, so that a recreated database is never mistaken.
+pub(super) async fn open_database(
+    Caller(client): Caller,
+    parameters: Parameters,
+) -> Result<Database, ApiError> {
+    client.open_database(parameters.into_database()?).await
+}

@@ -1,0 +1,82 @@
+//! Administration of servers and of the cluster.
+
+use axum::Json;
+use pagestore_protocol::control::ClusterInfo;
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+use super::Empty;
+use crate::{
+    body::JsonBody,
+    caller::Caller,
+    error::HttpResult,
+    models::{Server, ServerListing},
+    parameters::Parameters,
+};
+
+/// Lists the page servers.
+#[utoipa::path(get, path = "/v1/servers", responses((status = OK, body = ServerListing)))]
+pub(super) async fn list_servers(Caller(client): Caller) -> HttpResult<Json<ServerListing>> {
+    Ok(Json(client.list_servers().await?.into()))
+}
+
+/// Moves all databases off a server, and places none on it until it is activated.
+#[utoipa::path(
+    post, path = "/v1/servers/{id}/drain", params(("id" = String, Path)),
+    responses((status = OK, body = Server))
+)]
+pub(super) async fn drain_server(
+    Caller(client): Caller,
+    parameters: Parameters,
+) -> HttpResult<Json<Server>> {
+    Ok(Json(client.drain_server(parameters.into_server()?).await?.into()))
+}
+
+/// Lets a drained server receive databases again.
+#[utoipa::path(
+    post, path = "/v1/servers/{id}/activate", params(("id" = String, Path)),
+    responses((status = OK, body = Server))
+)]
+pub(super) async fn activate_server(
+    Caller(client): Caller,
+    parameters: Parameters,
+) -> HttpResult<Json<Server>> {
+    Ok(Json(client.activate_server(parameters.into_server()?).await?.into()))
+}
+
+/// Forgets a server that is down and has no database.
+#[utoipa::path(
+    delete, path = "/v1/servers/{id}", params(("id" = String, Path)),
+    responses((status = OK, body = Empty))
+)]
+pub(super) async fn remove_server(
+    Caller(client): Caller,
+    parameters: Parameters,
+) -> HttpResult<Json<Empty>> {
+    client.remove_server(parameters.into_server()?).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Returns the servers with their load, and the operations in progress.
+#[utoipa::path(get, path = "/v1/cluster", responses((status = OK, body = Object)))]
+pub(super) async fn get_cluster(Caller(client): Caller) -> HttpResult<Json<ClusterInfo>> {
+    Ok(Json(client.get_cluster().await?))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ClusterUpdate {
+    is_rebalance_paused: bool,
+}
+
+/// Pauses or resumes automatic rebalancing.
+#[utoipa::path(
+    patch, path = "/v1/cluster", request_body = ClusterUpdate,
+    responses((status = OK, body = Object))
+)]
+pub(super) async fn update_cluster(
+    Caller(client): Caller,
+    JsonBody { value: update, .. }: JsonBody<ClusterUpdate>,
+) -> HttpResult<Json<ClusterInfo>> {
+    Ok(Json(client.set_rebalance_paused(update.is_rebalance_paused).await?))
+}
