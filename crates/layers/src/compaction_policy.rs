@@ -40,29 +40,33 @@ fn split_runs<'a, 'b, L: LayerHandle>(
 }
 
 impl CompactionPolicy {
-    /// Returns the most useful job, or `None` if reads are cheap enough. With `is_forced`, jobs are
-    /// returned until every partition has an image at the flushed LSN.
+    /// Returns the most useful job, or `None` if reads are cheap enough. With `forced_lsn`, jobs are
+    /// returned until every delta that starts below that LSN is below an image.
     pub fn plan_job<L: LayerHandle>(
         &self,
         map: &LayerMap<L>,
-        is_forced: bool,
+        forced_lsn: Option<Lsn>,
     ) -> Option<CompactionJob<L>> {
-        if let Some(job) = self.plan_recent_merge(map, is_forced) {
+        let is_forced = |oldest_delta: Option<&Arc<L>>| {
+            oldest_delta.is_some_and(|layer| Some(layer.get_descriptor().start_lsn) < forced_lsn)
+        };
+        if let Some(job) = self.plan_recent_merge(map, is_forced(map.recent_deltas.first())) {
             return Some(job);
         }
-        // An image may not be above a recent delta, or it would hide later merges from this plan.
+        // Below the recent deltas, an image needs the files of its own partition only.
         let image_lsn = (map.recent_deltas.first())
             .map_or(map.flushed.lsn, |layer| layer.get_descriptor().start_lsn);
         let jobs = map.iter_partitions(0..=u64::MAX).filter_map(|(pages, partition)| {
             let (image, deltas) = partition.list_visible_layers(Lsn::MAX);
             let run_count = split_runs(&deltas).count();
+            let is_forced = is_forced(deltas.last().copied());
             let job = self.plan_partition_merge(map, &pages, &deltas, is_forced).or_else(|| {
                 let layers = deltas.iter().copied().chain(image);
                 let image_bytes = estimate_page_count(layers, &pages) * u64::from(map.page_size);
                 let is_due = run_count >= 3 * self.image_run_count
                     || (run_count >= self.image_run_count
                         && sum_bytes(deltas.iter().copied()) >= 2 * image_bytes)
-                    || (is_forced && run_count > 0);
+                    || is_forced;
                 let is_new = image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn);
                 (is_due && is_new && image_lsn >= map.oldest_lsn)
                     .then_some(CompactionJob::Image { pages, lsn: image_lsn })

@@ -1,0 +1,147 @@
+//! Executes the jobs that the compaction and retention policies plan.
+//!
+//! A job reads one version of the layer map and publishes its outputs with one manifest update.
+//! The caller holds the maintenance lock, so only flushes, which add newer files, run beside it.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use pagestore_layers::{BlockSource, CommitTable, CompactionJob, PartitionPlanner};
+use pagestore_manifest::LayerKind;
+use pagestore_types::{Lsn, Operation};
+
+use super::Attachment;
+use crate::{
+    Result,
+    files::{BlockProvider, FileMap, Layer, OutputOptions, RunWriter, ScanProvider, Uploader},
+    node::Priority,
+};
+
+impl Attachment {
+    /// Runs the job that `plan` chooses, if any. Returns whether there was one.
+    pub(super) async fn run_planned_job(
+        self: &Arc<Self>,
+        plan: impl Fn(&FileMap) -> Option<CompactionJob<Layer>>,
+    ) -> Result<bool> {
+        let node = self.get_node();
+        if plan(&*self.load_map()?).is_none() {
+            return Ok(false);
+        }
+        // The job is planned again because the wait may be long, and a job pins its input.
+        let _permit = node.compaction_permits.acquire().await;
+        let map = self.load_map()?;
+        let Some(job) = plan(&map) else { return Ok(false) };
+        self.store.reach_failpoint("compaction.before_upload").await?;
+        let (added, removed, counter) = match job {
+            CompactionJob::Merge { inputs } => {
+                (self.merge_deltas(&map, &inputs).await?, inputs, &node.counters.merges)
+            }
+            CompactionJob::Image { pages, lsn } => {
+                (self.create_images(&map, pages, lsn).await?, Vec::new(), &node.counters.images)
+            }
+        };
+        drop(map);
+        self.store.reach_failpoint("compaction.before_manifest").await?;
+        self.update_manifest(Priority::Background, added, removed, |_| Ok(())).await?;
+        counter.add(1);
+        self.update_read_depth();
+        Ok(true)
+    }
+
+    fn create_uploader(&self) -> Uploader<'_> {
+        let scope = self.scopes.maintenance.clone();
+        let options = OutputOptions {
+            scope,
+            priority: Priority::Background,
+            is_urgent: false,
+            is_cached: true,
+        };
+        Uploader::new(&self.store, options)
+    }
+
+    /// Rewrites `inputs`, which are in LSN order, as one run of partitioned deltas.
+    async fn merge_deltas(&self, map: &FileMap, inputs: &[Arc<Layer>]) -> Result<Vec<Arc<Layer>>> {
+        let node = self.get_node();
+        let byte_count = inputs.iter().map(|layer| layer.descriptor.byte_count).sum();
+        let _buffer = node.acquire_file_buffer(byte_count).await;
+        let mut provider = ScanProvider::new(node);
+        let mut commit_table = CommitTable::default();
+        let mut entries = Vec::new();
+        for layer in inputs {
+            if let Some(range) = &layer.descriptor.commits {
+                let commits = provider.resolve(|source| source.list_commits(layer)).await?;
+                commit_table.extend(&commits, range.max_durability_delay_us);
+            }
+            let index = provider.resolve(|source| source.list_index_entries(layer)).await?;
+            entries.extend(index.into_iter().map(|entry| (entry, layer)));
+        }
+        // The sort is stable, so the chunks of a page stay in log order.
+        entries.sort_by_key(|(entry, _)| entry.get_page());
+
+        let (first, last) = (&inputs[0], &inputs[inputs.len() - 1]);
+        let lsn_range = (first.descriptor.start_lsn, last.descriptor.end_lsn);
+        let planner = PartitionPlanner::new(map, &node.config.compaction);
+        let uploader = self.create_uploader();
+        let mut writer =
+            RunWriter::new(map, planner, uploader, lsn_range, commit_table, byte_count);
+        for (entry, layer) in entries {
+            let chunk = provider.resolve(|source| source.get_chunk(layer, &entry)).await?;
+            let (page, first_lsn) = (entry.get_page(), entry.get_first_lsn());
+            let image = chunk.get_image().map(|data| (first_lsn, Operation::Image { data }));
+            for (lsn, operation) in image.into_iter().chain(chunk.iter_records(first_lsn)) {
+                writer.push(page, lsn, operation).await?;
+            }
+        }
+        writer.finish().await
+    }
+
+    /// Writes every page of one partition as of `lsn`. A partition that has outgrown one file is
+    /// split into several of equal size.
+    async fn create_images(
+        &self,
+        map: &FileMap,
+        range: RangeInclusive<u64>,
+        lsn: Lsn,
+    ) -> Result<Vec<Arc<Layer>>> {
+        let (node, store) = (self.get_node(), &self.store);
+        let mut provider = ScanProvider::new(node);
+        let mut pages = Vec::new();
+        for layer in map.list_visible_files(&range, lsn) {
+            let index = provider.resolve(|source| source.list_index_entries(&layer)).await?;
+            pages.extend(index.iter().map(|entry| entry.get_page()).filter(|p| range.contains(p)));
+        }
+        pages.sort_unstable();
+        pages.dedup();
+
+        let page_size = u64::from(store.page_size);
+        let byte_count = pages.len() as u64 * page_size;
+        let _buffer = node.acquire_file_buffer(byte_count).await;
+        let file_count = byte_count.div_ceil(node.config.compaction.target_layer_bytes * 5 / 4);
+        let pages_per_file = pages.len().div_ceil(file_count.max(1) as usize);
+        let mut uploader = self.create_uploader();
+        let (mut first_page, mut remaining_pages) = (*range.start(), &pages[..]);
+        loop {
+            let file_pages;
+            (file_pages, remaining_pages) =
+                remaining_pages.split_at(pages_per_file.min(remaining_pages.len()));
+            let mut file = uploader.create_file_writer(file_pages.len() as u64 * page_size);
+            for &page in file_pages {
+                let data =
+                    provider.resolve(|source| map.reconstruct_page(source, page, lsn)).await?;
+                if data.iter().any(|&byte| byte != 0) {
+                    file.push(page, lsn, Operation::Image { data: &data });
+                }
+                tokio::task::coop::consume_budget().await;
+            }
+            let (name, no_commits) = (store.allocate_name(), CommitTable::default());
+            let (mut descriptor, content) =
+                file.finish(store.database_id, name, LayerKind::Image, (lsn, lsn), &no_commits);
+            descriptor.first_page = first_page;
+            descriptor.last_page = remaining_pages.first().map_or(*range.end(), |page| page - 1);
+            uploader.push(descriptor, content).await?;
+            match remaining_pages.first() {
+                Some(&page) => first_page = page,
+                None => return uploader.finish().await,
+            }
+        }
+    }
+}

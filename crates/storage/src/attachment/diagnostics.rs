@@ -1,0 +1,111 @@
+//! Reports the state of an attachment to operators and to the controller.
+
+use std::cmp::Reverse;
+
+use pagestore_manifest::LayerId;
+use pagestore_types::{DatabaseDiagnostics, DatabaseLoad, LayerDiagnostics};
+
+use super::Attachment;
+use crate::files::FileMap;
+
+/// A layer that was read within this time is part of the hot set.
+const HOT_PERIOD_S: u32 = 600;
+
+fn describe_layers(map: &FileMap, has_open_layer: bool) -> Vec<LayerDiagnostics> {
+    let mut files: Vec<_> = map.iter_files().collect();
+    files.sort_by_key(|layer| Reverse(layer.descriptor.end_lsn));
+    files.truncate(DatabaseDiagnostics::MAX_LAYER_COUNT.saturating_sub(map.memory_layers.len()));
+    let files = files.into_iter().rev().map(|layer| LayerDiagnostics {
+        name: layer.descriptor.get_file_name(),
+        kind: layer.descriptor.get_extension().to_owned(),
+        first_page: layer.descriptor.first_page,
+        last_page: layer.descriptor.last_stored_page.max(layer.descriptor.first_page),
+        start_lsn: layer.descriptor.start_lsn,
+        end_lsn: layer.descriptor.end_lsn,
+        byte_count: layer.descriptor.byte_count,
+        is_local: layer.is_local(),
+    });
+    let memory_layers = map.memory_layers.iter().enumerate().map(|(index, layer)| {
+        let content = layer.lock_content();
+        let is_open = has_open_layer && index + 1 == map.memory_layers.len();
+        LayerDiagnostics {
+            name: format!("memory-{}", layer.id.sequence),
+            kind: if is_open { "open" } else { "frozen" }.to_owned(),
+            first_page: 0,
+            last_page: content.get_last_commit().page_count.saturating_sub(1),
+            start_lsn: layer.start_lsn,
+            end_lsn: content.get_last_commit().lsn,
+            byte_count: content.get_byte_count(),
+            is_local: true,
+        }
+    });
+    files.chain(memory_layers).collect()
+}
+
+impl Attachment {
+    pub fn get_load(&self) -> DatabaseLoad {
+        DatabaseLoad {
+            read_count: self.read_count.get(),
+            ingested_bytes: self.ingested_bytes.get(),
+            stored_bytes: self.map.load().as_ref().map_or(0, |map| map.get_stored_bytes()),
+        }
+    }
+
+    /// Describes the local state. It makes no request and waits for no task.
+    pub fn describe(&self) -> DatabaseDiagnostics {
+        let (admitted_lsn, unflushed_bytes, is_throttled) = {
+            let admission = self.admission.lock();
+            let is_throttled = self.find_throttling_cause(&admission).is_some();
+            (admission.last_lsn, admission.memory.get_byte_count(), is_throttled)
+        };
+        let state = match (self.is_active(), self.is_shutdown_finished()) {
+            (true, _) if is_throttled => "throttled",
+            (true, _) => "active",
+            (false, false) => "stopping",
+            (false, true) => "stopped",
+        };
+        let has_open_layer = self.applied.try_lock().is_none_or(|state| state.open_layer.is_some());
+        let gate_holders = self.store.scope.get_gate().list_holders();
+        let durable = self.durable.borrow().clone();
+        let map = self.map.load_full();
+        let local_layers =
+            map.iter().flat_map(|map| map.iter_files()).filter(|layer| layer.is_local());
+        DatabaseDiagnostics {
+            status: self.create_status(&durable),
+            state: state.to_owned(),
+            admitted_lsn,
+            flushed_lsn: self.manifest.load().stored.manifest.flushed.lsn,
+            unflushed_bytes,
+            stored_bytes: self.get_load().stored_bytes,
+            local_bytes: local_layers.map(|layer| layer.descriptor.byte_count).sum(),
+            read_depth: map.as_ref().map_or(0, |map| map.get_read_depth()),
+            last_error: self.last_error.lock().clone(),
+            gate_holders: gate_holders
+                .into_iter()
+                .map(|(name, count)| (name.to_owned(), count))
+                .collect(),
+            layer_count: map
+                .as_ref()
+                .map_or(0, |map| map.iter_files().len() + map.memory_layers.len()),
+            layers: map.as_ref().map_or_else(Vec::new, |map| describe_layers(map, has_open_layer)),
+        }
+    }
+
+    /// Returns the local layers that were used recently, most recent first, up to `max_bytes`.
+    pub(crate) fn list_hot_layers(&self, max_bytes: u64) -> Vec<LayerId> {
+        let Some(map) = self.map.load_full() else { return Vec::new() };
+        let min_access_s = self.get_node().disk_cache.get_clock_s().saturating_sub(HOT_PERIOD_S);
+        let layers =
+            map.iter_files().filter(|l| l.is_local() && l.get_last_access_s() >= min_access_s);
+        let mut layers: Vec<_> = layers.collect();
+        layers.sort_by_cached_key(|layer| {
+            Reverse((layer.get_last_access_s(), layer.descriptor.end_lsn))
+        });
+        let mut byte_count = 0;
+        let layers = layers.into_iter().take_while(|layer| {
+            byte_count += layer.descriptor.byte_count;
+            byte_count <= max_bytes
+        });
+        layers.map(|layer| layer.get_id()).collect()
+    }
+}

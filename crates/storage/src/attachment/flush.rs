@@ -1,0 +1,160 @@
+//! Turns frozen memory layers into delta files, oldest first.
+//!
+//! Invariants:
+//! - One flush runs at a time, under `flush_lock`, and it starts at the flushed LSN. Shutdown's
+//!   final flush does not take the lock; the manifest CAS decides between the two.
+//! - `is_flush_scheduled` is cleared before the flush task looks for work for the last time, so a
+//!   freeze is never left without a task.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use pagestore_layers::MemoryContent;
+use pagestore_manifest::Manifest;
+use pagestore_platform::Backoff;
+use pagestore_types::Lsn;
+use tokio::time::Instant;
+
+use super::{Attachment, DurableState};
+use crate::{
+    Result,
+    files::{FileMap, OutputOptions, RunWriter},
+    node::Priority,
+};
+
+impl DurableState {
+    pub(super) fn is_covered_by(&self, manifest: &Manifest) -> bool {
+        self.commit.lsn <= manifest.flushed.lsn
+            && self.get_writer_epoch() <= manifest.get_writer_epoch()
+    }
+}
+
+/// Returns the frozen layers of `map` above `start_lsn` through `end_lsn`.
+pub(super) fn iter_frozen_contents(
+    map: &FileMap,
+    start_lsn: Lsn,
+    end_lsn: Lsn,
+) -> impl Iterator<Item = Arc<MemoryContent>> {
+    let layers = map
+        .memory_layers
+        .iter()
+        .filter(move |layer| (start_lsn..end_lsn).contains(&layer.start_lsn));
+    layers.map(|layer| layer.get_frozen_content())
+}
+
+impl Attachment {
+    /// Stores everything that is durable now in layer files.
+    pub async fn flush(self: &Arc<Self>) -> Result<()> {
+        self.ensure_active()?;
+        let attachment = self.clone();
+        let flush = async move {
+            let target = {
+                let mut applied = attachment.applied.lock();
+                attachment.freeze(&mut applied);
+                applied.frozen.clone()
+            };
+            // The background task takes over if this flush fails.
+            let outcome = attachment.flush_through(&target).await;
+            attachment.schedule_flush();
+            outcome
+        };
+        self.store.run_task(&self.scopes.flush, Priority::Background, "flush", flush).await
+    }
+
+    async fn flush_through(self: &Arc<Self>, target: &DurableState) -> Result<()> {
+        while !target.is_covered_by(&self.manifest.load().stored.manifest) {
+            self.flush_oldest_layers().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the size and age of the open layer, and whether it is due to be flushed. It never
+    /// blocks, and returns `None` while a commit is being applied.
+    pub(crate) fn inspect_open_layer(&self, now: Instant) -> Option<(u64, Duration, bool)> {
+        let applied = self.applied.try_lock()?;
+        let (start_time, flush_time) = applied.open_period?;
+        Some((applied.open_bytes, now - start_time, now >= flush_time))
+    }
+
+    /// Freezes the open layer and flushes it in the background.
+    pub(crate) fn start_flush(self: &Arc<Self>) {
+        if let Some(mut applied) = self.applied.try_lock() {
+            self.freeze(&mut applied);
+            self.schedule_flush();
+        }
+    }
+
+    pub(super) fn schedule_flush(self: &Arc<Self>) {
+        if !self.is_flush_scheduled.swap(true, Ordering::SeqCst) {
+            let task = self.clone().run_flushes();
+            let _ = self.store.spawn(&self.scopes.flush, Priority::Background, "flush", task);
+        }
+    }
+
+    async fn run_flushes(self: Arc<Self>) {
+        let environment = &self.get_node().environment;
+        let mut backoff =
+            Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(5));
+        loop {
+            let target = self.applied.lock().frozen.clone();
+            if let Err(error) = self.flush_through(&target).await {
+                self.record_background_error("flush", &error);
+                backoff.sleep().await;
+                continue;
+            }
+            self.is_flush_scheduled.store(false, Ordering::SeqCst);
+            let is_done =
+                self.applied.lock().frozen.is_covered_by(&self.manifest.load().stored.manifest);
+            if is_done || self.is_flush_scheduled.swap(true, Ordering::SeqCst) {
+                return;
+            }
+        }
+    }
+
+    /// Flushes as many frozen layers as one job may buffer, and the frozen writer epochs.
+    async fn flush_oldest_layers(self: &Arc<Self>) -> Result<()> {
+        let node = self.get_node();
+        let _flusher = self.flush_lock.lock().await;
+        let frozen = self.applied.lock().frozen.clone();
+        let map = self.load_map()?;
+        let max_bytes =
+            node.get_max_buffered_file_count() as u64 * node.config.compaction.target_layer_bytes;
+        let (mut contents, mut byte_count) = (Vec::new(), 0);
+        for content in iter_frozen_contents(&map, map.flushed.lsn, frozen.commit.lsn) {
+            if byte_count < max_bytes {
+                byte_count += content.get_byte_count();
+                contents.push(content);
+            }
+        }
+        let flushed = contents.last().map_or(map.flushed, |content| content.get_last_commit());
+
+        let buffer = node.acquire_file_buffer(byte_count).await;
+        self.store.reach_failpoint("flush.before_upload").await?;
+        let scope = self.scopes.flush.clone();
+        let options = OutputOptions {
+            scope,
+            priority: Priority::Background,
+            is_urgent: false,
+            is_cached: true,
+        };
+        let layers = RunWriter::write_memory_layers(&self.store, options, &map, &contents).await?;
+        drop((buffer, contents, map));
+        self.store.reach_failpoint("flush.before_manifest").await?;
+        self.update_manifest(Priority::Background, layers, Vec::new(), |manifest| {
+            manifest.flushed = flushed;
+            manifest.writer_epochs.clone_from(&frozen.writer_epochs);
+            Ok(())
+        })
+        .await?;
+
+        self.admission.lock().memory.shrink(byte_count);
+        if byte_count > 0 {
+            node.counters.flushes.add(1);
+            self.update_read_depth();
+            self.schedule_maintenance();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,178 @@
+//! Expires history and deletes objects that nothing needs.
+//!
+//! `oldest_lsn` is raised in the manifest before any file below it is dropped, and an object is
+//! deleted only after a stored manifest has dropped it and its last reader has finished (I5).
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use pagestore_manifest::{Manifest, ObjectName, VersionHold, get_layer_prefix};
+use pagestore_types::{ApiError, Lsn, Timestamp};
+
+use super::{Attachment, read::create_expired_error};
+use crate::{
+    Result,
+    files::{BlockProvider, CacheProvider},
+    node::Priority,
+};
+
+const MAX_VERSION_HOLD_COUNT: usize = 64;
+const MAX_VERSION_HOLD_DURATION: Duration = Duration::from_secs(24 * 3600);
+
+/// Returns the time before which history has expired, and the lowest LSN that is held anyway.
+fn get_retention_limits(manifest: &Manifest, now: Timestamp) -> Option<(Timestamp, Lsn)> {
+    let cutoff_time = now.saturating_sub(Duration::from_secs(manifest.retention_s?));
+    let holds = manifest.version_holds.iter().filter(|hold| hold.expiration_time > now);
+    Some((cutoff_time, holds.map(|hold| hold.lsn).min().unwrap_or(Lsn::MAX)))
+}
+
+impl Attachment {
+    /// Sets how long history is kept. `None` keeps all of it.
+    pub async fn set_retention(self: &Arc<Self>, retention_s: Option<u64>) -> Result<()> {
+        self.update_settings(move |manifest| {
+            manifest.retention_s = retention_s;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Keeps `lsn` readable for `duration`, across moves and restarts. A later call with the same
+    /// `hold_id` replaces the hold, so a zero `duration` ends it.
+    pub async fn hold_version(
+        self: &Arc<Self>,
+        hold_id: u64,
+        lsn: Lsn,
+        duration: Duration,
+    ) -> Result<()> {
+        if duration > MAX_VERSION_HOLD_DURATION {
+            return Err(ApiError::invalid_argument(format!(
+                "the hold duration {duration:?} exceeds the limit of {MAX_VERSION_HOLD_DURATION:?}"
+            )));
+        }
+        let now = self.get_node().environment.get_wall_time();
+        self.update_settings(move |manifest| {
+            manifest.version_holds.retain(|hold| hold.id != hold_id && hold.expiration_time > now);
+            if duration.is_zero() {
+                return Ok(());
+            }
+            if lsn < manifest.oldest_lsn {
+                return Err(create_expired_error(lsn, manifest.oldest_lsn));
+            }
+            if manifest.version_holds.len() >= MAX_VERSION_HOLD_COUNT {
+                let message =
+                    format!("the database has the limit of {MAX_VERSION_HOLD_COUNT} version holds");
+                return Err(ApiError::throttled(message));
+            }
+            let expiration_time = Timestamp(now.0 + duration.as_micros() as u64);
+            manifest.version_holds.push(VersionHold { id: hold_id, lsn, expiration_time });
+            Ok(())
+        })
+        .await
+    }
+
+    async fn update_settings(
+        self: &Arc<Self>,
+        change: impl FnOnce(&mut Manifest) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        // An update that changes nothing sends no CAS, which would notice a later owner.
+        self.confirm_durable_state().await?;
+        let attachment = self.clone();
+        let update = async move {
+            attachment.update_manifest(Priority::Foreground, Vec::new(), Vec::new(), change).await
+        };
+        self.store
+            .run_task(&self.scopes.maintenance, Priority::Foreground, "settings update", update)
+            .await
+    }
+
+    /// Returns whether a whole file has expired since the last collection.
+    pub(super) fn has_expired_file(&self) -> bool {
+        let now = self.get_node().environment.get_wall_time();
+        let limits = get_retention_limits(&self.manifest.load().stored.manifest, now);
+        limits.zip(self.map.load().as_ref()).is_some_and(|((cutoff_time, held_lsn), map)| {
+            map.find_expired_file_end(cutoff_time).is_some_and(|end_lsn| end_lsn <= held_lsn)
+        })
+    }
+
+    /// Raises `oldest_lsn` as far as the retention allows.
+    pub(super) async fn expire_history(self: &Arc<Self>) -> Result<()> {
+        let node = self.get_node();
+        let now = node.environment.get_wall_time();
+        let limits = get_retention_limits(&self.manifest.load().stored.manifest, now);
+        let Some((cutoff_time, held_lsn)) = limits else { return Ok(()) };
+        let map = self.load_map()?;
+        let mut provider = CacheProvider(node);
+        let mut lsn =
+            provider.resolve(|source| map.find_retention_lsn(source, cutoff_time)).await?;
+        if held_lsn < lsn {
+            // `oldest_lsn` is always the LSN of a commit.
+            let is_held = |lsn, _| lsn <= held_lsn;
+            lsn = provider.resolve(|source| map.find_commit(source, is_held)).await?.lsn;
+        }
+        self.update_manifest(Priority::Background, Vec::new(), Vec::new(), |manifest| {
+            // The settings may have changed during the search.
+            let limits = get_retention_limits(manifest, now);
+            if limits.is_some_and(|(time, held_lsn)| time >= cutoff_time && held_lsn >= lsn) {
+                manifest.oldest_lsn = manifest.oldest_lsn.max(lsn);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Drops the files that no retained read needs.
+    pub(super) async fn drop_garbage(self: &Arc<Self>) -> Result<()> {
+        let map = self.load_map()?;
+        if map.oldest_lsn == Lsn::ZERO {
+            return Ok(());
+        }
+        let garbage = map.list_garbage();
+        drop(map);
+        self.store.reach_failpoint("garbage_collection.before_manifest").await?;
+        self.update_manifest(Priority::Background, Vec::new(), garbage, |_| Ok(())).await
+    }
+
+    /// Deletes the objects whose last handle has been dropped.
+    pub(super) async fn delete_unused_objects(&self) -> Result<()> {
+        // The keys stay queued until they are deleted, so that shutdown knows about them.
+        let keys = self.store.objects.lock().deletable_keys.clone();
+        if !keys.is_empty() {
+            let (bucket, _guard) =
+                self.store.enter_bucket(Priority::Background, "delete objects")?;
+            bucket.delete(&keys).await?;
+            self.store.objects.lock().deletable_keys.drain(..keys.len());
+        }
+        Ok(())
+    }
+
+    /// Queues the unlisted objects of earlier generations for deletion. No later manifest can list
+    /// one, because a generation adds only objects that are named after it.
+    pub(super) async fn sweep_orphans(self: &Arc<Self>) -> Result<()> {
+        let store = &self.store;
+        let objects = {
+            let (bucket, _guard) = store.enter_bucket(Priority::Background, "list objects")?;
+            bucket.list(&get_layer_prefix(store.database_id)).await?
+        };
+        let lists: BTreeSet<_> =
+            self.manifest.load().stored.manifest.layer_lists.iter().copied().collect();
+        // While the map exists, every listed layer has a handle.
+        let _map = self.load_map()?;
+        {
+            let mut tracker = store.objects.lock();
+            for object in objects {
+                if let Some(name) = ObjectName::parse(&object.key)
+                    && name.generation < store.generation
+                    && !lists.contains(&name)
+                    && !tracker.live_ids.contains(&name.id)
+                {
+                    tracker.deletable_keys.push(object.key);
+                }
+            }
+        }
+        self.delete_unused_objects().await?;
+        self.update_manifest(Priority::Background, Vec::new(), Vec::new(), |manifest| {
+            manifest.may_have_orphans = false;
+            Ok(())
+        })
+        .await
+    }
+}

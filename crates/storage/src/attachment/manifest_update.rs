@@ -1,0 +1,122 @@
+//! Changes the manifest of an active attachment, and then its layer map.
+//!
+//! Invariants:
+//! - One update runs at a time, and it resends identical bytes until the outcome is known. A
+//!   conflict therefore means that shutdown or a later owner has written the manifest.
+//! - The map gains a file, or loses a memory layer or a file, only after the CAS, in one swap (R2).
+
+use std::{sync::Arc, time::Duration};
+
+use pagestore_commit_log::Coverage;
+use pagestore_manifest::{
+    CasOutcome, LayerCatalog, LayerEdit, LayerList, Manifest, ManifestError, StoredManifest,
+    replace_manifest,
+};
+use pagestore_platform::Backoff;
+use pagestore_types::envelope::StoredFormat;
+
+use super::{Attachment, ShutdownMode};
+use crate::{Result, files::Layer, node::Priority};
+
+/// The last manifest that this attachment knows to be stored.
+pub(crate) struct CommittedManifest {
+    pub stored: StoredManifest,
+    pub catalog: LayerCatalog,
+}
+
+/// Returns the log entries that `manifest` makes redundant.
+pub(crate) fn get_coverage(manifest: &Manifest) -> Coverage {
+    Coverage::Through {
+        flushed_lsn: manifest.flushed.lsn,
+        writer_epoch: manifest.get_writer_epoch(),
+    }
+}
+
+impl Attachment {
+    /// Stores a manifest with `added` instead of `removed` and with `change` applied. It must run
+    /// in a task that only shutdown cancels.
+    pub(super) async fn update_manifest(
+        self: &Arc<Self>,
+        priority: Priority,
+        added: Vec<Arc<Layer>>,
+        removed: Vec<Arc<Layer>>,
+        change: impl FnOnce(&mut Manifest) -> Result<()>,
+    ) -> Result<()> {
+        let store = &self.store;
+        let _updater = self.manifest_lock.lock().await;
+        let current = self.manifest.load_full();
+        let (mut manifest, mut catalog) =
+            (current.stored.manifest.clone(), current.catalog.clone());
+        change(&mut manifest)?;
+        let edit = LayerEdit {
+            added: added.iter().map(|layer| layer.descriptor.clone()).collect(),
+            removed: removed.iter().map(|layer| layer.get_id()).collect(),
+        };
+        let list_length = store.node.config.layer_list_length;
+        let new_lists = catalog.apply(&mut manifest, &edit, list_length, || store.allocate_name());
+        if manifest == current.stored.manifest {
+            return Ok(());
+        }
+        self.store_layer_lists(priority, &new_lists).await?;
+
+        added.iter().for_each(|layer| layer.set_listed(true));
+        let stored = self.replace_manifest(priority, &current.stored, manifest).await?;
+        let _ = store.reach_failpoint("manifest.before_publish").await;
+
+        let manifest = &stored.manifest;
+        self.update_map(|map| {
+            for layer in &removed {
+                map.remove_file(layer.get_id());
+                layer.set_listed(false);
+            }
+            map.insert_files(added);
+            map.set_flushed(manifest.flushed);
+            map.oldest_lsn = manifest.oldest_lsn;
+        });
+        store.node.log.mark_covered(store.database_id, store.generation, get_coverage(manifest));
+        let dropped_lists = (current.stored.manifest.layer_lists.iter())
+            .filter(|name| !manifest.layer_lists.contains(name))
+            .map(|&name| LayerList::get_key(store.database_id, name));
+        store.objects.lock().deletable_keys.extend(dropped_lists);
+        self.manifest.store(Arc::new(CommittedManifest { stored, catalog }));
+        Ok(())
+    }
+
+    async fn store_layer_lists(&self, priority: Priority, lists: &[Arc<LayerList>]) -> Result<()> {
+        let get_key = |list: &Arc<LayerList>| LayerList::get_key(self.get_id(), list.name);
+        for list in lists {
+            let (bucket, _guard) = self.store.enter_bucket(priority, "write layer list")?;
+            if let Err(error) = bucket.put(&get_key(list), list.encode()).await {
+                self.store.objects.lock().deletable_keys.extend(lists.iter().map(get_key));
+                return Err(error.into());
+            }
+        }
+        Ok(())
+    }
+
+    async fn replace_manifest(
+        self: &Arc<Self>,
+        priority: Priority,
+        current: &StoredManifest,
+        next: Manifest,
+    ) -> Result<StoredManifest> {
+        let environment = &self.get_node().environment;
+        let mut backoff =
+            Backoff::new(environment, Duration::from_millis(50), Duration::from_secs(2));
+        loop {
+            let (bucket, guard) = self.store.enter_bucket(priority, "write manifest")?;
+            match replace_manifest(bucket, current, next.clone()).await {
+                Ok(CasOutcome::Written(stored)) => return Ok(stored),
+                Err(ManifestError::Bucket(error)) => {
+                    self.record_background_error("manifest update", &error.into());
+                }
+                Ok(CasOutcome::Conflict(_)) | Err(_) => {
+                    self.start_shutdown(ShutdownMode::Abandon);
+                    return Err(self.store.create_refusal());
+                }
+            }
+            drop(guard);
+            backoff.sleep().await;
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! One generation of one database on this server.
+//!
+//! Invariants:
+//! - The layer map changes only in [`Attachment::update_map`], by one atomic swap, and a read uses
+//!   one version throughout (I4). After shutdown there is no map, rather than an empty one.
+//! - The durable LSN is published after the map has its commit, and a read loads the LSN first.
+//! - An idle attachment has no task, timer or descriptor. Tasks are spawned when there is work,
+//!   always through the gate.
+//!
+//! Lock order: `applied`, then `admission` or `map_lock`. No synchronous lock is held across an
+//! await.
+
+mod compaction;
+mod diagnostics;
+mod flush;
+mod garbage_collection;
+mod ingest;
+mod maintenance;
+mod manifest_update;
+mod read;
+mod shutdown;
+mod writer;
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, AtomicU64, Ordering},
+};
+
+use arc_swap::{ArcSwap, ArcSwapOption};
+pub use ingest::CommitTicket;
+pub(crate) use manifest_update::{CommittedManifest, get_coverage};
+use pagestore_lifecycle::TaskScope;
+use pagestore_types::{ApiError, CommitInfo, DatabaseId, Lsn, PageSize, WriterEpochStart};
+use parking_lot::Mutex;
+pub(crate) use shutdown::ShutdownMode;
+use tokio::sync::watch;
+pub(crate) use writer::record_writer_epoch;
+
+use self::{
+    ingest::{AdmissionState, AppliedState},
+    maintenance::MaintenanceState,
+    shutdown::Shutdown,
+};
+use crate::{
+    Result,
+    files::{FileMap, LayerStore},
+    node::Node,
+    statistics::Counter,
+};
+
+/// What has become durable. The two fields change in log order.
+#[derive(Clone)]
+struct DurableState {
+    commit: CommitInfo,
+    writer_epochs: Arc<Vec<WriterEpochStart>>,
+}
+
+/// The children of the store's root scope, in the order in which shutdown cancels them.
+struct Scopes {
+    requests: TaskScope,
+    maintenance: TaskScope,
+    ingest: TaskScope,
+    flush: TaskScope,
+}
+
+pub struct Attachment {
+    store: Arc<LayerStore>,
+    scopes: Scopes,
+    map: ArcSwapOption<FileMap>,
+    /// Serializes the writers of `map`.
+    map_lock: Mutex<()>,
+    /// A copy of the LSN in `durable` that reads load without a lock.
+    durable_lsn: AtomicU64,
+    durable: watch::Sender<DurableState>,
+    admission: Mutex<AdmissionState>,
+    applied: Mutex<AppliedState>,
+    manifest: ArcSwap<CommittedManifest>,
+    /// Held from the choice of the next manifest until its layer map is published.
+    manifest_lock: tokio::sync::Mutex<()>,
+    flush_lock: tokio::sync::Mutex<()>,
+    is_flush_scheduled: AtomicBool,
+    maintenance: MaintenanceState,
+    /// Set when shutdown begins.
+    shutdown: OnceLock<Shutdown>,
+    last_error: Mutex<Option<String>>,
+    read_count: Counter,
+    ingested_bytes: Counter,
+}
+
+impl Attachment {
+    /// Starts to serve a database whose `manifest` names this process, and whose files are `map`.
+    pub(crate) fn new(
+        store: Arc<LayerStore>,
+        committed: CommittedManifest,
+        map: FileMap,
+    ) -> Arc<Self> {
+        let manifest = &committed.stored.manifest;
+        let durable = DurableState {
+            commit: manifest.flushed,
+            writer_epochs: Arc::new(manifest.writer_epochs.clone()),
+        };
+        let scopes = Scopes {
+            requests: store.scope.create_child(),
+            maintenance: store.scope.create_child(),
+            ingest: store.scope.create_child(),
+            flush: store.scope.create_child(),
+        };
+        Arc::new(Self {
+            scopes,
+            map: ArcSwapOption::from_pointee(map),
+            map_lock: Mutex::new(()),
+            durable_lsn: AtomicU64::new(durable.commit.lsn.0),
+            admission: Mutex::new(AdmissionState::new(&store.node, &durable)),
+            applied: Mutex::new(AppliedState::new(&durable)),
+            durable: watch::Sender::new(durable),
+            maintenance: MaintenanceState::new(&store.node, manifest),
+            manifest: ArcSwap::from_pointee(committed),
+            manifest_lock: tokio::sync::Mutex::new(()),
+            flush_lock: tokio::sync::Mutex::new(()),
+            is_flush_scheduled: AtomicBool::new(false),
+            shutdown: OnceLock::new(),
+            last_error: Mutex::new(None),
+            read_count: Counter::default(),
+            ingested_bytes: Counter::default(),
+            store,
+        })
+    }
+
+    pub fn get_id(&self) -> DatabaseId {
+        self.store.database_id
+    }
+
+    #[inline]
+    pub fn get_page_size(&self) -> PageSize {
+        self.store.page_size
+    }
+
+    /// Returns `false` from the moment that shutdown begins.
+    #[inline]
+    pub fn is_active(&self) -> bool {
+        self.shutdown.get().is_none()
+    }
+
+    #[inline]
+    fn get_node(&self) -> &Node {
+        &self.store.node
+    }
+
+    #[inline]
+    fn get_durable_lsn(&self) -> Lsn {
+        Lsn(self.durable_lsn.load(Ordering::Acquire))
+    }
+
+    #[inline]
+    fn ensure_active(&self) -> Result<()> {
+        if self.is_active() { Ok(()) } else { Err(self.store.create_refusal()) }
+    }
+
+    fn load_map(&self) -> Result<Arc<FileMap>> {
+        self.map.load_full().ok_or_else(|| self.store.create_refusal())
+    }
+
+    /// Publishes a new version of the layer map, unless shutdown has removed the map.
+    fn update_map(&self, change: impl FnOnce(&mut FileMap)) {
+        let _writer = self.map_lock.lock();
+        if let Some(map) = self.map.load_full() {
+            let mut map = FileMap::clone(&map);
+            change(&mut map);
+            if cfg!(debug_assertions) {
+                map.check_invariants();
+            }
+            self.map.store(Some(Arc::new(map)));
+        }
+    }
+
+    fn record_background_error(&self, activity: &str, error: &ApiError) {
+        if self.is_active() {
+            tracing::warn!(database_id = %self.get_id(), %error, "{activity} failed");
+            self.get_node().counters.background_errors.add(1);
+            *self.last_error.lock() = Some(format!("{activity}: {error}"));
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! The shutdown of one attachment.
+//!
+//! It runs once, in a task of its own, and every caller joins that task. Each step has a timeout
+//! and needs no help from the tasks that it stops, so it ends within 20 s whatever they do (I8):
+//!
+//! 1. Refuse new requests, and wake those that wait.
+//! 2. Cancel compaction, eviction and garbage collection.
+//! 3. Close ingest, wait for the admitted commits, and disown what is left (I6).
+//! 4. Freeze, flush and release the manifest, or write the tombstone. If this fails, nothing is
+//!    lost: the manifest still names the commit log, which has the commits.
+//! 5. Cancel everything else, close the gate and wait for it.
+//! 6. Revoke the handle, and report what is stuck (I7).
+
+use std::{sync::Arc, time::Duration};
+
+use pagestore_commit_log::Coverage;
+use pagestore_manifest::{CasOutcome, Ownership, replace_manifest, write_tombstone};
+use pagestore_types::{ApiError, ServerAddress};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use super::{Attachment, DurableState, flush::iter_frozen_contents};
+use crate::{
+    Result,
+    files::{FileMap, OutputOptions, RunWriter},
+    node::Priority,
+};
+
+const INGEST_TIMEOUT: Duration = Duration::from_secs(3);
+const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(11);
+/// A final flush of more than this would delay other databases' commits in the foreground.
+const MAX_FOREGROUND_FLUSH_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum ShutdownMode {
+    /// Flush everything, and let `successor` attach.
+    Release {
+        successor: Option<ServerAddress>,
+        keeps_local_files: bool,
+    },
+    Delete,
+    /// Leave the manifest as it is. Another server may own the database already.
+    Abandon,
+}
+
+#[derive(Clone, Default)]
+struct Progress {
+    /// The result of step 4, once it has ended.
+    handover: Option<Result<()>>,
+    is_finished: bool,
+}
+
+pub(super) struct Shutdown {
+    mode: ShutdownMode,
+    progress: watch::Sender<Progress>,
+}
+
+impl Shutdown {
+    async fn wait_until(&self, condition: impl FnMut(&Progress) -> bool) -> Result<()> {
+        let mut progress = self.progress.subscribe();
+        let progress = progress.wait_for(condition).await.expect("the sender is borrowed");
+        progress.handover.clone().expect("step 4 has ended")
+    }
+}
+
+impl Attachment {
+    /// Begins the shutdown, unless it has begun. Returns the mode that is in effect.
+    pub(crate) fn start_shutdown(self: &Arc<Self>, mode: ShutdownMode) -> &ShutdownMode {
+        let mut is_first = false;
+        let shutdown = self.shutdown.get_or_init(|| {
+            is_first = true;
+            Shutdown { mode, progress: watch::Sender::default() }
+        });
+        if is_first {
+            self.get_node().get_runtime(Priority::Foreground).spawn(self.clone().run_shutdown());
+        }
+        &shutdown.mode
+    }
+
+    fn get_shutdown(&self) -> &Shutdown {
+        self.shutdown.get().expect("shutdown has begun")
+    }
+
+    /// Waits for step 4 of a shutdown that has begun. Returns its mode if it succeeded.
+    pub(crate) async fn wait_for_handover(&self) -> Result<&ShutdownMode> {
+        let shutdown = self.get_shutdown();
+        shutdown.wait_until(|progress| progress.handover.is_some()).await.map(|()| &shutdown.mode)
+    }
+
+    /// Waits for the end of a shutdown that has begun. Returns the result of step 4.
+    pub(crate) async fn wait_for_shutdown(&self) -> Result<()> {
+        self.get_shutdown().wait_until(|progress| progress.is_finished).await
+    }
+
+    pub(crate) fn is_shutdown_finished(&self) -> bool {
+        self.shutdown.get().is_some_and(|shutdown| shutdown.progress.borrow().is_finished)
+    }
+
+    async fn run_shutdown(self: Arc<Self>) {
+        let Shutdown { mode, progress } = self.get_shutdown();
+        let (node, store, database_id) = (self.get_node(), &self.store, self.get_id());
+        self.scopes.requests.cancel();
+        self.scopes.maintenance.cancel();
+        let frozen = self.close_ingest(matches!(mode, ShutdownMode::Release { .. })).await;
+        self.scopes.flush.cancel();
+
+        let handover = timeout(HANDOVER_TIMEOUT, self.hand_over(mode, frozen)).await;
+        let handover = handover.unwrap_or_else(|_| {
+            Err(ApiError::unavailable(format!(
+                "the final flush of database {database_id} timed out"
+            )))
+        });
+        match &handover {
+            Ok(()) => node.log.mark_covered(database_id, store.generation, Coverage::All),
+            Err(error) => tracing::warn!(%database_id, %error, "shutting down without a handover"),
+        }
+        // After a failed handover, the database is likely to be attached here again.
+        let keeps_local_files = handover.is_err()
+            || matches!(mode, ShutdownMode::Release { keeps_local_files: true, .. });
+        progress.send_modify(|progress| progress.handover = Some(handover));
+
+        let stuck_tasks = store.close().await;
+        if !stuck_tasks.is_empty() {
+            tracing::error!(%database_id, ?stuck_tasks, "shutdown left stuck tasks behind");
+            node.counters.stuck_shutdowns.add(1);
+        }
+        self.drop_map();
+        self.admission.lock().memory.shrink(u64::MAX);
+        store.dispose_of_directory(keeps_local_files).await;
+        node.counters.shutdowns.add(1);
+        progress.send_modify(|progress| progress.is_finished = true);
+    }
+
+    fn drop_map(&self) {
+        let _writer = self.map_lock.lock();
+        self.map.store(None);
+    }
+
+    /// Step 3. Returns the state at the final freeze, or `None` if a commit is stuck half applied.
+    async fn close_ingest(self: &Arc<Self>, waits_for_commits: bool) -> Option<DurableState> {
+        let barrier = {
+            let mut admission = self.admission.lock();
+            admission.is_closed = true;
+            self.enqueue(&mut admission, None)
+        };
+        if waits_for_commits {
+            let _ = timeout(INGEST_TIMEOUT, barrier).await;
+        }
+        let final_freeze = async {
+            loop {
+                if let Some(mut applied) = self.applied.try_lock() {
+                    applied.is_closed = true;
+                    self.freeze(&mut applied);
+                    return applied.frozen.clone();
+                }
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let frozen = timeout(APPLY_TIMEOUT, final_freeze).await.ok();
+        self.admission.lock().disown_queue();
+        self.scopes.ingest.cancel();
+        frozen
+    }
+
+    /// Step 4.
+    async fn hand_over(
+        self: &Arc<Self>,
+        mode: &ShutdownMode,
+        frozen: Option<DurableState>,
+    ) -> Result<()> {
+        let store = &self.store;
+        let attachment = self.clone();
+        match (mode, frozen) {
+            (ShutdownMode::Release { successor, .. }, Some(frozen)) => {
+                let priority = match self.admission.lock().memory.get_byte_count() {
+                    ..=MAX_FOREGROUND_FLUSH_BYTES => Priority::Foreground,
+                    _ => Priority::Background,
+                };
+                let scope = store.scope.clone();
+                let options = OutputOptions { scope, priority, is_urgent: true, is_cached: false };
+                let (map, successor) = (self.load_map()?, successor.clone());
+                let release =
+                    async move { attachment.release(options, &map, frozen, successor).await };
+                store.run_task(&store.scope, priority, "final flush", release).await
+            }
+            (ShutdownMode::Delete, _) => {
+                let deletion = async move { attachment.write_tombstone().await };
+                store.run_task(&store.scope, Priority::Foreground, "tombstone", deletion).await
+            }
+            _ => Err(store.create_refusal()),
+        }
+    }
+
+    /// Flushes the memory layers of `map` and releases the manifest in the same CAS.
+    ///
+    /// An update by a cancelled or stuck task may land first. `map` was loaded before the manifest
+    /// is, so it has every memory layer that any such manifest lacks.
+    async fn release(
+        &self,
+        options: OutputOptions,
+        map: &FileMap,
+        frozen: DurableState,
+        successor: Option<ServerAddress>,
+    ) -> Result<()> {
+        let store = &self.store;
+        store.reach_failpoint("shutdown.before_final_flush").await?;
+        let mut may_have_orphans = store.may_leave_objects(map);
+        let mut current = self.manifest.load().stored.clone();
+        let mut flushed = None;
+        while current.manifest.is_owned_in(store.generation) {
+            let start_lsn = current.manifest.flushed.lsn;
+            let layers = match flushed.take() {
+                Some((flushed_start_lsn, layers)) if flushed_start_lsn == start_lsn => layers,
+                _ => {
+                    let contents: Vec<_> =
+                        iter_frozen_contents(map, start_lsn, frozen.commit.lsn).collect();
+                    RunWriter::write_memory_layers(store, options.clone(), map, &contents).await?
+                }
+            };
+            let mut manifest = current.manifest.clone();
+            manifest.ownership = Ownership::Released { successor: successor.clone() };
+            manifest.flushed = frozen.commit;
+            manifest.writer_epochs.clone_from(&frozen.writer_epochs);
+            manifest.may_have_orphans |= may_have_orphans;
+            for layer in &layers {
+                layer.set_listed(true);
+                manifest.layers.push(layer.descriptor.clone());
+            }
+            store.reach_failpoint("shutdown.before_release").await?;
+            let (bucket, _guard) = store.enter_bucket(options.priority, "release manifest")?;
+            match replace_manifest(bucket, &current, manifest).await? {
+                CasOutcome::Written(_) => return Ok(()),
+                CasOutcome::Conflict(stored) => current = stored,
+            }
+            may_have_orphans = true;
+            flushed = Some((start_lsn, layers));
+        }
+        // Either an earlier attempt landed and the successor has attached, or the log is sealed
+        // and was replayed. In both cases this generation is over and nothing is lost.
+        Ok(())
+    }
+
+    async fn write_tombstone(&self) -> Result<()> {
+        let own_log_id = self.get_node().log.get_id();
+        let ensure_owner_stopped = |owner: ServerAddress, log_id| {
+            let refusal = || self.store.create_refusal().with_owner(Some(owner));
+            std::future::ready(if log_id == own_log_id { Ok(()) } else { Err(refusal()) })
+        };
+        self.store.reach_failpoint("shutdown.before_tombstone").await?;
+        let (bucket, _guard) = self.store.enter_bucket(Priority::Foreground, "write tombstone")?;
+        write_tombstone(bucket, self.get_id(), ensure_owner_stopped).await
+    }
+}

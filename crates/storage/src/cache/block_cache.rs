@@ -1,0 +1,133 @@
+//! The memory cache of decoded blocks and reconstructed pages.
+//!
+//! Keys name immutable content and are never reused, so entries are never invalidated: those of a
+//! dropped layer or database just stop being hit. Metadata and small chunks have a cache of their
+//! own. Each of them saves a disk read, as a page does, for a fraction of the memory, and the
+//! replacement policy alone would not favor them.
+
+use bytes::Bytes;
+use pagestore_layers::{BaseKey, Block, BlockAddress, BlockKind, Chunk, visit_blocks};
+use pagestore_manifest::{LayerDescriptor, LayerId};
+use pagestore_types::{PageSize, envelope::FormatError};
+use quick_cache::{
+    OptionsBuilder, Weighter,
+    sync::{Cache, DefaultLifecycle},
+};
+use rustc_hash::FxBuildHasher;
+
+use crate::StorageConfig;
+
+/// The key, the value, the policy's links, the hash table slot and allocation headers.
+const ENTRY_OVERHEAD_BYTES: u64 = 224;
+const MAX_SMALL_CHUNK_BYTES: u32 = 2048;
+/// The `page` of a key that names a block. No page has this number, since it is below a count.
+const BLOCK_MARKER: u64 = u64::MAX;
+
+#[derive(Clone, Copy)]
+struct BlockWeighter;
+
+impl Weighter<BaseKey, Block> for BlockWeighter {
+    fn weight(&self, _key: &BaseKey, block: &Block) -> u64 {
+        block.get_byte_count() as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+type Pool = Cache<BaseKey, Block, BlockWeighter, FxBuildHasher>;
+
+fn create_pool(capacity_bytes: u64, typical_entry_bytes: u64) -> Pool {
+    let options = OptionsBuilder::new()
+        .weight_capacity(capacity_bytes)
+        .estimated_items_capacity((capacity_bytes / typical_entry_bytes) as usize)
+        .shards((capacity_bytes >> 21).clamp(1, 256) as usize)
+        .hot_allocation(0.9)
+        .build()
+        .expect("the options are in range");
+    Cache::with_options(options, BlockWeighter, FxBuildHasher, DefaultLifecycle::default())
+}
+
+fn get_block_key(layer_id: LayerId, address: BlockAddress) -> BaseKey {
+    BaseKey { layer_id, page: BLOCK_MARKER, position: address.extent.offset }
+}
+
+pub(crate) struct BlockCache {
+    small_blocks: Pool,
+    pages: Pool,
+    is_page_cache_enabled: bool,
+}
+
+impl BlockCache {
+    pub fn new(config: &StorageConfig) -> Self {
+        Self {
+            small_blocks: create_pool(config.shared_memory_bytes / 5, 1024),
+            pages: create_pool(config.shared_memory_bytes, 8192),
+            is_page_cache_enabled: config.is_page_cache_enabled,
+        }
+    }
+
+    #[inline]
+    fn select_pool(&self, address: BlockAddress) -> &Pool {
+        if is_small(address) { &self.small_blocks } else { &self.pages }
+    }
+
+    #[inline]
+    pub fn get(&self, layer_id: LayerId, address: BlockAddress) -> Option<Block> {
+        self.select_pool(address).get(&get_block_key(layer_id, address))
+    }
+
+    /// Like [`Self::get`], but does not count as a use of the block.
+    pub fn peek(&self, layer_id: LayerId, address: BlockAddress) -> Option<Block> {
+        self.select_pool(address).peek(&get_block_key(layer_id, address))
+    }
+
+    pub fn insert(&self, layer_id: LayerId, address: BlockAddress, block: Block) {
+        self.select_pool(address).insert(get_block_key(layer_id, address), block);
+    }
+
+    #[inline]
+    pub fn get_base(&self, key: BaseKey) -> Option<Bytes> {
+        match self.is_page_cache_enabled.then(|| self.pages.get(&key))?? {
+            Block::Chunk(chunk) => chunk.into_image(),
+            _ => None,
+        }
+    }
+
+    pub fn insert_base(&self, key: BaseKey, page: &[u8]) {
+        if self.is_page_cache_enabled {
+            self.pages.insert(key, Block::Chunk(Chunk::from_image(Bytes::copy_from_slice(page))));
+        }
+    }
+
+    /// Caches the blocks of a file that is in memory anyway. Pages are taken only into free
+    /// space, so that flushes and downloads do not displace the working set.
+    pub fn insert_file(
+        &self,
+        descriptor: &LayerDescriptor,
+        content: &[u8],
+        page_size: PageSize,
+    ) -> Result<(), FormatError> {
+        let has_space =
+            self.pages.weight() + descriptor.byte_count <= self.pages.capacity() / 8 * 7;
+        let is_selected = |address| has_space || is_small(address);
+        let insert = |address, block| self.insert(descriptor.name.id, address, block);
+        visit_blocks(content, descriptor.summary, page_size, is_selected, insert)
+    }
+
+    /// Lets pages use what remains of `capacity_bytes` after the small blocks.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.pages.set_capacity(capacity_bytes.saturating_sub(self.small_blocks.weight()));
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.small_blocks.weight() + self.pages.weight()
+    }
+}
+
+#[inline]
+fn is_small(address: BlockAddress) -> bool {
+    match address.kind {
+        BlockKind::Chunk { has_image, is_compressed } => {
+            !has_image && !is_compressed && address.extent.length <= MAX_SMALL_CHUNK_BYTES
+        }
+        BlockKind::Summary | BlockKind::Index | BlockKind::Commits => true,
+    }
+}

@@ -1,0 +1,230 @@
+//! The local disk as a cache of uploaded layers: space accounting, eviction and open files.
+//!
+//! Invariants:
+//! - Space is reserved before a file is written and returned after it is unlinked.
+//! - Eviction acts on layer handles, never on paths. It only drops a layer's reference to its
+//!   local file, so it cannot affect a file that compaction has put in that layer's place (R4).
+//! - A spare directory belongs to no attachment. Whoever takes it from the map owns it.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
+
+use pagestore_manifest::LayerId;
+use pagestore_platform::{DirectoryEntry, Disk, DiskFile};
+use pagestore_types::DatabaseId;
+use parking_lot::Mutex;
+use quick_cache::{
+    UnitWeighter,
+    sync::{Cache, DefaultLifecycle},
+};
+use rustc_hash::FxBuildHasher;
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    StorageConfig,
+    files::Layer,
+    memory_budget::{ByteBudget, Reservation},
+};
+
+const ROOT_DIRECTORY: &str = "attachments";
+const FILE_BLOCK_BYTES: u64 = 4096;
+/// How long a writer waits for eviction before it does without a local copy.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_SPARE_AGE: Duration = Duration::from_secs(600);
+
+/// Layer files that a former process, an earlier attachment or a prefetch left for the next
+/// attachment of their database.
+pub(crate) struct SpareDirectory {
+    pub path: PathBuf,
+    pub files: Vec<DirectoryEntry>,
+    reservation: Reservation,
+    creation_time: Instant,
+}
+
+pub(crate) struct DiskCache {
+    disk: Arc<dyn Disk>,
+    limit_bytes: u64,
+    budget: Arc<ByteBudget>,
+    /// Keyed by the id of the local copy.
+    resident_layers: Mutex<BTreeMap<u64, Weak<Layer>>>,
+    spare_directories: Mutex<BTreeMap<DatabaseId, SpareDirectory>>,
+    pub open_files: Cache<u64, Arc<dyn DiskFile>, UnitWeighter, FxBuildHasher>,
+    /// Seconds since the start of the engine, as of the last housekeeping tick.
+    clock_s: AtomicU32,
+}
+
+impl DiskCache {
+    pub fn new(config: &StorageConfig, disk: Arc<dyn Disk>) -> Self {
+        let file_count = config.max_open_file_count;
+        let lifecycle = DefaultLifecycle::default();
+        Self {
+            disk,
+            // The rest is for directories and other file system metadata.
+            limit_bytes: config.local_disk_bytes - config.local_disk_bytes / 50,
+            budget: Arc::default(),
+            resident_layers: Mutex::default(),
+            spare_directories: Mutex::default(),
+            open_files: Cache::with(
+                file_count,
+                file_count as u64,
+                UnitWeighter,
+                FxBuildHasher,
+                lifecycle,
+            ),
+            clock_s: AtomicU32::new(0),
+        }
+    }
+
+    /// Returns a directory name that is never used again.
+    pub fn get_directory_path(database_id: DatabaseId, id: LayerId) -> PathBuf {
+        Path::new(ROOT_DIRECTORY).join(format!("{database_id}-{}-{}", id.log_id, id.sequence))
+    }
+
+    #[inline]
+    pub fn get_clock_s(&self) -> u32 {
+        self.clock_s.load(Ordering::Relaxed)
+    }
+
+    pub fn set_clock_s(&self, clock_s: u32) {
+        self.clock_s.store(clock_s, Ordering::Relaxed);
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.budget.get_used_bytes()
+    }
+
+    /// Returns whether a file fits without causing eviction.
+    pub fn has_free_space(&self, byte_count: u64) -> bool {
+        self.get_used_bytes() + byte_count <= self.get_eviction_threshold()
+    }
+
+    fn get_eviction_threshold(&self) -> u64 {
+        self.limit_bytes - self.limit_bytes / 16
+    }
+
+    /// Accounts for a file that exists already.
+    pub fn reserve_existing(&self, byte_count: u64) -> Reservation {
+        self.budget.reserve(byte_count.next_multiple_of(FILE_BLOCK_BYTES))
+    }
+
+    /// Reserves space for a new file. Returns `None` if eviction does not free it in time.
+    pub async fn reserve(&self, byte_count: u64) -> Option<Reservation> {
+        let byte_count = byte_count.next_multiple_of(FILE_BLOCK_BYTES);
+        if byte_count > self.limit_bytes / 2 {
+            return None;
+        }
+        let wait_for_space = async {
+            loop {
+                let released = self.budget.released.notified();
+                if let Some(reservation) = self.budget.try_reserve(byte_count, self.limit_bytes) {
+                    return reservation;
+                }
+                self.evict_layers(byte_count);
+                released.await;
+            }
+        };
+        timeout(RESERVATION_TIMEOUT, wait_for_space).await.ok()
+    }
+
+    pub fn register(&self, copy_id: u64, layer: &Arc<Layer>) {
+        self.resident_layers.lock().insert(copy_id, Arc::downgrade(layer));
+    }
+
+    pub fn unregister(&self, copy_id: u64) {
+        self.resident_layers.lock().remove(&copy_id);
+        self.open_files.remove(&copy_id);
+    }
+
+    /// Returns the resident layers that were read least recently, `byte_count` bytes in all.
+    pub fn select_victims(&self, byte_count: u64) -> Vec<Arc<Layer>> {
+        let layers: Vec<_> = self.resident_layers.lock().values().cloned().collect();
+        let mut layers: Vec<_> = layers.iter().filter_map(Weak::upgrade).collect();
+        layers.sort_by_cached_key(|layer| layer.get_last_access_s());
+        let mut selected_bytes = 0;
+        layers.retain(|layer| {
+            let is_selected = selected_bytes < byte_count;
+            selected_bytes += layer.descriptor.byte_count.next_multiple_of(FILE_BLOCK_BYTES);
+            is_selected
+        });
+        layers
+    }
+
+    /// Starts the eviction of at least `byte_count` bytes.
+    pub fn evict_layers(&self, byte_count: u64) {
+        for layer in self.select_victims(byte_count.max(self.limit_bytes / 64)) {
+            layer.start_eviction();
+        }
+    }
+
+    /// Removes old spare directories, and keeps some space free so that writers need not wait.
+    pub async fn free_space(&self) {
+        loop {
+            let is_full = !self.has_free_space(0);
+            let is_removable = |_: &_, spare: &mut SpareDirectory| {
+                is_full || spare.creation_time.elapsed() > MAX_SPARE_AGE
+            };
+            let Some((_, spare)) =
+                self.spare_directories.lock().extract_if(.., is_removable).next()
+            else {
+                break;
+            };
+            self.remove_directory(&spare.path).await;
+        }
+        if !self.has_free_space(0) {
+            self.evict_layers(self.get_used_bytes().saturating_sub(self.get_eviction_threshold()));
+        }
+    }
+
+    /// Turns the directories of earlier processes into spare directories.
+    pub async fn scan_directories(&self) -> std::io::Result<()> {
+        let root = Path::new(ROOT_DIRECTORY);
+        self.disk.create_directory(root, Box::new(())).await?;
+        for entry in self.disk.list_directory(root).await? {
+            let path = root.join(&entry.name);
+            match entry.name.split('-').next().and_then(|id| id.parse().ok()) {
+                Some(database_id) => self.add_spare_directory(database_id, path).await,
+                None => tracing::warn!(?path, "ignoring an unknown entry in the cache directory"),
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the files in `path` for the next attachment. Of two directories, the larger stays.
+    pub async fn add_spare_directory(&self, database_id: DatabaseId, path: PathBuf) {
+        let Ok(files) = self.disk.list_directory(&path).await else { return };
+        let sizes = files.iter().map(|file| file.byte_count.next_multiple_of(FILE_BLOCK_BYTES));
+        let reservation = self.budget.reserve(sizes.sum());
+        let spare = SpareDirectory { path, files, reservation, creation_time: Instant::now() };
+        let redundant = {
+            let mut spares = self.spare_directories.lock();
+            let size = spare.reservation.get_byte_count();
+            match spares.get(&database_id) {
+                Some(other) if other.reservation.get_byte_count() > size => Some(spare),
+                _ => spares.insert(database_id, spare),
+            }
+        };
+        if let Some(redundant) = redundant {
+            self.remove_directory(&redundant.path).await;
+        }
+    }
+
+    pub fn take_spare_directory(&self, database_id: DatabaseId) -> Option<SpareDirectory> {
+        self.spare_directories.lock().remove(&database_id)
+    }
+
+    /// Removes a directory that no attachment uses.
+    pub async fn remove_directory(&self, path: &Path) {
+        if let Err(error) = self.disk.remove_directory(path, Box::new(())).await
+            && error.kind() != std::io::ErrorKind::NotFound
+        {
+            tracing::warn!(?path, %error, "cannot remove a cache directory");
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! The server-wide caches in front of object storage: memory and the local disk.
+
+mod block_cache;
+mod disk_cache;
+
+pub(crate) use block_cache::BlockCache;
+pub(crate) use disk_cache::{DiskCache, SpareDirectory};

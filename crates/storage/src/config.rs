@@ -1,0 +1,76 @@
+//! The limits and policies of the storage engine.
+
+use std::time::Duration;
+
+use pagestore_layers::CompactionPolicy;
+
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct StorageConfig {
+    /// The block cache, the memory layers and commits that are arriving in parts share this much.
+    pub shared_memory_bytes: u64,
+    /// Senders are throttled when unflushed commits occupy this much.
+    pub max_unflushed_bytes: u64,
+    /// Open layers are flushed when they occupy this much in all. It bounds the work of recovery.
+    pub max_open_layer_bytes: u64,
+    /// The memory for layer files that are being written or downloaded.
+    pub file_buffer_bytes: u64,
+    pub max_commit_bytes: u64,
+    pub local_disk_bytes: u64,
+    pub max_open_file_count: usize,
+    /// A commit is flushed after half to all of this time, at the latest.
+    pub max_unflushed_age: Duration,
+    pub compaction: CompactionPolicy,
+    /// Zero disables background compaction; [`crate::Attachment::compact`] still works.
+    pub max_concurrent_compactions: usize,
+    /// Compresses the chunks of layer files with LZ4.
+    pub is_compression_enabled: bool,
+    /// Keeps reconstructed pages in the cache, as bases for later reads.
+    pub is_page_cache_enabled: bool,
+    /// The number of layers in one layer list object.
+    pub layer_list_length: usize,
+    /// The delay from an attach until the search for objects that earlier generations left. It
+    /// lets their uploads in flight finish first.
+    pub orphan_sweep_delay: Duration,
+}
+
+impl StorageConfig {
+    /// Divides the memory of the whole process, leaving room for connections and the allocator.
+    pub fn new(memory_bytes: u64, local_disk_bytes: u64) -> Self {
+        let file_buffer_bytes = (memory_bytes / 10).min(1024 * MIB);
+        let headroom_bytes = (memory_bytes / 8 + 128 * MIB).min(memory_bytes / 2);
+        let shared_memory_bytes = memory_bytes - file_buffer_bytes - headroom_bytes;
+        Self {
+            shared_memory_bytes,
+            max_unflushed_bytes: (shared_memory_bytes / 3).min(2048 * MIB),
+            max_open_layer_bytes: (shared_memory_bytes / 6).min(256 * MIB),
+            file_buffer_bytes,
+            max_commit_bytes: (shared_memory_bytes / 2).min(1024 * MIB),
+            local_disk_bytes,
+            max_open_file_count: 8192,
+            max_unflushed_age: Duration::from_secs(120),
+            compaction: CompactionPolicy {
+                target_layer_bytes: (file_buffer_bytes / 4).clamp(MIB, 32 * MIB),
+                merge_run_count: 4,
+                image_run_count: 8,
+            },
+            max_concurrent_compactions: 3,
+            is_compression_enabled: false,
+            is_page_cache_enabled: true,
+            layer_list_length: 256,
+            orphan_sweep_delay: Duration::from_secs(15),
+        }
+    }
+
+    /// Returns the size at which an open layer is frozen. It is below the throttling limit, so a
+    /// throttled database always has a flush to wait for.
+    pub(crate) fn get_max_open_bytes_per_database(&self) -> u64 {
+        self.compaction.target_layer_bytes.min(self.get_max_unflushed_bytes_per_database() / 2)
+    }
+
+    /// Returns the unflushed size at which one database's sender is throttled.
+    pub(crate) fn get_max_unflushed_bytes_per_database(&self) -> u64 {
+        (8 * self.compaction.target_layer_bytes).min(self.max_unflushed_bytes / 3)
+    }
+}

@@ -1,0 +1,175 @@
+//! Reads bytes of a layer from its local file or, failing that, from object storage.
+//!
+//! A local file that cannot be read or fails a checksum is dropped and costs one retry. An object
+//! that fails a checksum is an error, never a page.
+
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+};
+
+use bytes::Bytes;
+use pagestore_bucket::BucketError;
+use pagestore_layers::{Block, BlockAddress};
+use pagestore_manifest::read_manifest;
+use pagestore_types::{ApiError, envelope::FormatError};
+
+use super::Layer;
+use crate::{Result, node::Priority};
+
+/// Reading this much from object storage costs about as much as reading one block.
+const REQUEST_EQUIVALENT_BYTES: u64 = 256 * 1024;
+/// While the disk has free space, a layer is downloaded after this many reads of single blocks.
+const READS_BEFORE_DOWNLOAD: u32 = 4;
+
+impl Layer {
+    /// Fetches a block that the cache does not have, and caches it.
+    pub async fn fetch_block(self: &Arc<Self>, address: BlockAddress) -> Result<Block> {
+        let store = &self.store;
+        let decode = |stored: Bytes| Block::decode(address, &stored, store.page_size);
+        let block = match self.read_local(address.extent.get_range(), decode).await {
+            Some(block) => {
+                store.node.counters.disk_block_reads.add(1);
+                block
+            }
+            None => {
+                let fetch = self.clone().fetch_remote_block(address);
+                Box::pin(store.run_task(&store.scope, Priority::Foreground, "remote read", fetch))
+                    .await?
+            }
+        };
+        store.node.block_cache.insert(self.get_id(), address, block.clone());
+        Ok(block)
+    }
+
+    /// Returns `None` if there is no local file, or it is bad.
+    pub(super) async fn read_local<T>(
+        &self,
+        range: Range<u64>,
+        decode: impl FnOnce(Bytes) -> Result<T, FormatError>,
+    ) -> Option<T> {
+        let file = self.local_file.load_full()?;
+        let error = match file.read_range(range).await.map(decode) {
+            Ok(Ok(value)) => return Some(value),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) if self.store.scope.get_gate().is_closed() => return None,
+            Err(error) => error.to_string(),
+        };
+        tracing::warn!(layer = self.get_key(), error, "dropping a bad local layer file");
+        self.store.node.counters.local_file_errors.add(1);
+        self.local_file.compare_and_swap(&Some(file), None);
+        self.remote_read_count.store(0, Ordering::Relaxed);
+        None
+    }
+
+    /// Reads `range` of the object. A failed checksum is retried once, since the network may have
+    /// caused it.
+    pub(super) async fn read_remote<T>(
+        &self,
+        priority: Priority,
+        range: Range<u64>,
+        decode: impl Fn(Bytes) -> Result<T, FormatError>,
+    ) -> Result<T> {
+        let (store, key) = (&self.store, self.get_key());
+        let mut is_retry = false;
+        let problem = loop {
+            store.reach_failpoint("download.before_request").await?;
+            let (bucket, _guard) = store.enter_bucket(priority, "read object")?;
+            match bucket.get_range(&key, range.clone()).await.map(&decode) {
+                Ok(Ok(value)) => return Ok(value),
+                Ok(Err(error)) if is_retry => break format!("is corrupt: {error}"),
+                Ok(Err(_)) => is_retry = true,
+                Err(BucketError::NotFound { .. }) => {
+                    // A later owner may have compacted the layer away.
+                    let stored = read_manifest(bucket, store.database_id).await?;
+                    if !stored.is_some_and(|stored| stored.manifest.is_owned_in(store.generation)) {
+                        return Err(store.create_refusal());
+                    }
+                    break "does not exist".to_owned();
+                }
+                Err(error) => return Err(error.into()),
+            }
+        };
+        store.node.counters.corrupt_objects.add(1);
+        tracing::error!(key, problem, "a layer object is unusable");
+        Err(ApiError::data_corrupt(format!("layer object {key} {problem}")))
+    }
+
+    async fn fetch_remote_block(self: Arc<Self>, address: BlockAddress) -> Result<Block> {
+        let (node, page_size) = (&self.store.node, self.store.page_size);
+        let (range, byte_count) = (address.extent.get_range(), self.descriptor.byte_count);
+        if byte_count <= REQUEST_EQUIVALENT_BYTES {
+            let _download = self.download_lock.lock().await;
+            if let Some(block) = node.block_cache.get(self.get_id(), address) {
+                return Ok(block);
+            }
+            if self.remote_read_count.fetch_add(1, Ordering::Relaxed) == 0 {
+                node.counters.remote_block_reads.add(1);
+                let content = self.read_whole_object(Priority::Foreground).await?;
+                let stored = content.get(range.start as usize..range.end as usize);
+                let block = Block::decode(address, stored.unwrap_or_default(), page_size);
+                let layer = self.clone();
+                let write = async move { layer.write_local_file(content).await };
+                self.store.spawn(&self.store.scope, Priority::Background, "download", write)?;
+                if let Ok(block) = block {
+                    return Ok(block);
+                }
+            }
+        }
+        self.count_remote_read();
+        node.counters.remote_block_reads.add(1);
+        let decode = |stored: Bytes| Block::decode(address, &stored, page_size);
+        self.read_remote(Priority::Foreground, range, decode).await
+    }
+
+    /// Starts a download once single reads have shown the layer to be in use. If that evicts
+    /// another layer, they must first have cost as much as the download will.
+    fn count_remote_read(self: &Arc<Self>) {
+        let byte_count = self.descriptor.byte_count;
+        let mut threshold = READS_BEFORE_DOWNLOAD;
+        if !self.store.node.disk_cache.has_free_space(byte_count) {
+            threshold += (byte_count / REQUEST_EQUIVALENT_BYTES) as u32;
+        }
+        if self.remote_read_count.fetch_add(1, Ordering::Relaxed) >= threshold
+            && self.download_lock.try_lock().is_ok()
+        {
+            self.remote_read_count.store(1, Ordering::Relaxed);
+            let (store, layer) = (&self.store, self.clone());
+            let download = async move { layer.download().await };
+            let _ = store.spawn(&store.scope, Priority::Background, "download", download);
+        }
+    }
+
+    /// Makes a local copy of the layer unless one exists or is being made.
+    pub async fn download(self: &Arc<Self>) -> Result<()> {
+        let node = &self.store.node;
+        let Ok(_download) = self.download_lock.try_lock() else { return Ok(()) };
+        if self.is_local() {
+            return Ok(());
+        }
+        // A reader of a small layer waits for `download_lock`, so it must not wait for permits.
+        let _permits = match self.descriptor.byte_count {
+            ..=REQUEST_EQUIVALENT_BYTES => None,
+            byte_count => {
+                let download_permit = node.download_permits.acquire().await;
+                Some((download_permit, node.acquire_file_buffer(byte_count).await))
+            }
+        };
+        let content = self.read_whole_object(Priority::Background).await?;
+        self.write_local_file(content).await;
+        Ok(())
+    }
+
+    async fn read_whole_object(&self, priority: Priority) -> Result<Bytes> {
+        let (node, descriptor) = (&self.store.node, &self.descriptor);
+        let check_length = |content: Bytes| match content.len() as u64 == descriptor.byte_count {
+            true => Ok(content),
+            false => Err(FormatError::Truncated),
+        };
+        let content = self.read_remote(priority, 0..descriptor.byte_count, check_length).await?;
+        node.counters.downloaded_bytes.add(descriptor.byte_count);
+        // A corrupt block is reported to the read that needs it. The other blocks stay readable.
+        let _ = node.block_cache.insert_file(descriptor, &content, self.store.page_size);
+        Ok(content)
+    }
+}

@@ -1,0 +1,114 @@
+//! The handle of one layer file.
+//!
+//! Invariants:
+//! - Readers pin a layer through their layer map version. Its object becomes deletable only when
+//!   the last handle is dropped while no manifest lists it (I5).
+//! - A layer counts as listed from before the first CAS that names it, because a CAS that failed
+//!   may still take effect.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU32, Ordering},
+};
+
+use arc_swap::ArcSwapOption;
+use pagestore_layers::LayerHandle;
+use pagestore_manifest::{LayerDescriptor, LayerId, get_layer_prefix};
+
+use super::{LayerStore, local_file::LocalFile};
+use crate::node::Priority;
+
+pub(crate) struct Layer {
+    pub descriptor: Arc<LayerDescriptor>,
+    pub store: Arc<LayerStore>,
+    pub(super) local_file: ArcSwapOption<LocalFile>,
+    /// Held while the whole object is read, so that it is read once.
+    pub(super) download_lock: tokio::sync::Mutex<()>,
+    /// The reads from object storage since the layer last had a local file.
+    pub(super) remote_read_count: AtomicU32,
+    last_access_s: AtomicU32,
+    is_listed: AtomicBool,
+}
+
+impl LayerHandle for Layer {
+    #[inline]
+    fn get_descriptor(&self) -> &LayerDescriptor {
+        &self.descriptor
+    }
+}
+
+impl Layer {
+    pub fn new(
+        store: &Arc<LayerStore>,
+        descriptor: Arc<LayerDescriptor>,
+        is_listed: bool,
+    ) -> Arc<Self> {
+        store.objects.lock().live_ids.insert(descriptor.name.id);
+        Arc::new(Self {
+            descriptor,
+            store: store.clone(),
+            local_file: ArcSwapOption::empty(),
+            download_lock: tokio::sync::Mutex::new(()),
+            remote_read_count: AtomicU32::new(0),
+            last_access_s: AtomicU32::new(0),
+            is_listed: AtomicBool::new(is_listed),
+        })
+    }
+
+    #[inline]
+    pub fn get_id(&self) -> LayerId {
+        self.descriptor.name.id
+    }
+
+    pub fn get_key(&self) -> String {
+        get_layer_prefix(self.store.database_id) + &self.descriptor.get_file_name()
+    }
+
+    pub fn set_listed(&self, is_listed: bool) {
+        self.is_listed.store(is_listed, Ordering::Release);
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.local_file.load().is_some()
+    }
+
+    pub fn get_last_access_s(&self) -> u32 {
+        self.last_access_s.load(Ordering::Relaxed)
+    }
+
+    /// Writes at most once per second, so that readers on many cores share the cache line.
+    #[inline]
+    pub fn record_access(&self, clock_s: u32) {
+        if self.get_last_access_s() != clock_s {
+            self.last_access_s.store(clock_s, Ordering::Relaxed);
+        }
+    }
+
+    /// Drops the local copy. Reads in progress keep the file until they finish.
+    pub async fn evict(&self) {
+        if self.store.reach_failpoint("eviction.after_selection").await.is_ok()
+            && let Some(file) = self.local_file.swap(None)
+        {
+            self.store.node.counters.evicted_layers.add(1);
+            self.remote_read_count.store(0, Ordering::Relaxed);
+            LocalFile::release(file).await;
+        }
+    }
+
+    /// Evicts the layer in a task of its own attachment, so that a stuck one delays no other.
+    pub fn start_eviction(self: Arc<Self>) {
+        let store = self.store.clone();
+        let eviction = async move { self.evict().await };
+        let _ = store.spawn(&store.scope, Priority::Background, "eviction", eviction);
+    }
+}
+
+impl Drop for Layer {
+    fn drop(&mut self) {
+        let mut objects = self.store.objects.lock();
+        objects.live_ids.remove(&self.get_id());
+        if !self.is_listed.load(Ordering::Acquire) {
+            objects.deletable_keys.push(self.get_key());
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! The copy of a layer on the local disk.
+//!
+//! Invariants:
+//! - Each copy has a name of its own, so a late unlink cannot hit a newer copy of the same layer.
+//! - The file is unlinked by whoever releases the last reference.
+//! - Nothing depends on a local file being complete or intact, so it is never synced: every block
+//!   is verified against the manifest's checksum tree when it is read.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use pagestore_manifest::ObjectName;
+use tokio::time::timeout;
+
+use super::{Layer, LayerStore};
+use crate::{cache::SpareDirectory, memory_budget::Reservation, node::Priority};
+
+const TEMPORARY_EXTENSION: &str = "tmp";
+/// After this time a flush goes on without a local copy.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct LocalFile {
+    store: Arc<LayerStore>,
+    copy_id: u64,
+    path: PathBuf,
+    /// `None` once the unlink has been started.
+    reservation: Option<Reservation>,
+}
+
+impl LocalFile {
+    fn new(store: &Arc<LayerStore>, copy_id: u64, path: PathBuf, reservation: Reservation) -> Self {
+        Self { store: store.clone(), copy_id, path, reservation: Some(reservation) }
+    }
+
+    pub async fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let open_files = &self.store.node.disk_cache.open_files;
+        let file = match open_files.get(&self.copy_id) {
+            Some(file) => file,
+            None => {
+                let (disk, guard) = self.store.enter_disk("open file")?;
+                let file = disk.open_file(&self.path, guard).await?;
+                open_files.insert(self.copy_id, file.clone());
+                file
+            }
+        };
+        let (_, guard) = self.store.enter_disk("read file")?;
+        file.read_range(range.start, (range.end - range.start) as usize, guard).await
+    }
+
+    /// Drops a reference and, if it was the last, waits for the unlink.
+    pub async fn release(file: Arc<Self>) {
+        if let Some(unlink) = Arc::into_inner(file).and_then(|mut file| file.take_unlink()) {
+            unlink.await;
+        }
+    }
+
+    fn take_unlink(&mut self) -> Option<impl Future<Output = ()> + use<>> {
+        let reservation = self.reservation.take()?;
+        self.store.node.disk_cache.unregister(self.copy_id);
+        let (store, path) = (self.store.clone(), std::mem::take(&mut self.path));
+        Some(async move {
+            let _ = store.reach_failpoint("local_file.before_unlink").await;
+            if let Ok((disk, guard)) = store.enter_disk("unlink file")
+                && let Err(error) = disk.remove_file(&path, guard).await
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                tracing::warn!(?path, %error, "cannot remove a local layer file");
+            }
+            drop(reservation);
+        })
+    }
+}
+
+impl Drop for LocalFile {
+    /// Once the gate is closed the file stays, and shares the fate of its directory.
+    fn drop(&mut self) {
+        if let Some(unlink) = self.take_unlink() {
+            let _ = self.store.spawn(&self.store.scope, Priority::Background, "unlink", unlink);
+        }
+    }
+}
+
+impl Layer {
+    fn set_local_file(self: &Arc<Self>, file: LocalFile) {
+        let disk_cache = &self.store.node.disk_cache;
+        disk_cache.register(file.copy_id, self);
+        self.record_access(disk_cache.get_clock_s());
+        self.local_file.store(Some(Arc::new(file)));
+    }
+
+    /// Stores a local copy if the disk has or can make room. A failure only costs later reads time.
+    pub(super) async fn write_local_file(self: &Arc<Self>, content: Bytes) {
+        let node = &self.store.node;
+        let byte_count = content.len() as u64;
+        let Some(reservation) = node.disk_cache.reserve(byte_count).await else { return };
+        let write = timeout(WRITE_TIMEOUT, self.create_local_file(content, reservation));
+        match write.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(file) => {
+                node.counters.local_written_bytes.add(byte_count);
+                self.set_local_file(file);
+            }
+            Err(_) if self.store.scope.is_cancelled() => {}
+            Err(error) => {
+                tracing::warn!(layer = self.get_key(), %error, "cannot write a local layer file");
+                node.counters.local_file_errors.add(1);
+                if error.kind() == io::ErrorKind::StorageFull {
+                    node.disk_cache.evict_layers(byte_count);
+                }
+            }
+        }
+    }
+
+    async fn create_local_file(
+        &self,
+        content: Bytes,
+        reservation: Reservation,
+    ) -> io::Result<LocalFile> {
+        let store = &self.store;
+        // Set first, so that shutdown removes the directory even if this task is cancelled.
+        store.has_directory.store(true, Ordering::Release);
+        let (disk, guard) = store.enter_disk("create directory")?;
+        disk.create_directory(&store.directory, guard).await?;
+
+        let copy_id = store.node.allocate_id().sequence;
+        let suffix = format!("{}-{copy_id}", store.node.log.get_id());
+        let path = store.directory.join(format!("{}.{suffix}", self.descriptor.get_file_name()));
+        let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
+        let mut file = LocalFile::new(store, copy_id, temporary_path, reservation);
+        let (disk, guard) = store.enter_disk("write file")?;
+        disk.write_file(&file.path, content, guard).await?;
+        let (disk, guard) = store.enter_disk("rename file")?;
+        disk.rename(&file.path, &path, guard).await?;
+        file.path = path;
+        Ok(file)
+    }
+}
+
+impl LayerStore {
+    /// Takes over the spare directory of this database, if any. Files that are not a complete
+    /// copy of one of `layers` are removed.
+    pub async fn adopt_spare_directory(self: &Arc<Self>, layers: &[Arc<Layer>]) {
+        let disk_cache = &self.node.disk_cache;
+        let Some(spare) = disk_cache.take_spare_directory(self.database_id) else { return };
+        if let Err(error) = self.rename_directory(&spare).await {
+            tracing::warn!(path = ?spare.path, %error, "cannot reuse a cache directory");
+            return;
+        }
+        let mut layers: BTreeMap<_, _> = layers.iter().map(|l| (l.descriptor.name, l)).collect();
+        for entry in &spare.files {
+            let reservation = disk_cache.reserve_existing(entry.byte_count);
+            let copy_id = self.node.allocate_id().sequence;
+            let file = LocalFile::new(self, copy_id, self.directory.join(&entry.name), reservation);
+            if !entry.name.ends_with(TEMPORARY_EXTENSION)
+                && let Some(layer) = ObjectName::parse(&entry.name).and_then(|n| layers.remove(&n))
+                && entry.byte_count >= layer.descriptor.byte_count
+            {
+                layer.set_local_file(file);
+            }
+        }
+    }
+
+    async fn rename_directory(&self, spare: &SpareDirectory) -> io::Result<()> {
+        self.has_directory.store(true, Ordering::Release);
+        let (disk, guard) = self.enter_disk("rename directory")?;
+        timeout(WRITE_TIMEOUT, disk.rename(&spare.path, &self.directory, guard)).await?
+    }
+}

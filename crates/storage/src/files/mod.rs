@@ -1,0 +1,15 @@
+//! The layer files of one attachment: their handles, and how they are read and written.
+
+mod fetch;
+mod layer;
+mod local_file;
+mod provider;
+mod run_writer;
+mod store;
+
+pub(crate) use layer::Layer;
+pub(crate) use provider::{BlockProvider, CacheProvider, ScanProvider};
+pub(crate) use run_writer::{OutputOptions, RunWriter, Uploader};
+pub(crate) use store::LayerStore;
+
+pub(crate) type FileMap = pagestore_layers::LayerMap<Layer>;

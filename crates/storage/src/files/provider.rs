@@ -1,0 +1,211 @@
+//! Runs the I/O-free searches of `pagestore_layers`: attempt, fetch what was missing, repeat.
+//!
+//! Fetched blocks stay pinned until the search ends, so each round makes progress however small
+//! the cache is.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_layers::{BaseKey, Block, BlockAddress, BlockKind, BlockSource};
+use pagestore_manifest::LayerId;
+use pagestore_types::envelope::FormatError;
+use rustc_hash::FxHashMap;
+
+use super::Layer;
+use crate::{
+    Result,
+    node::{Node, Priority},
+};
+
+const MAX_CONCURRENT_FETCHES: usize = 64;
+const SCAN_WINDOW_BYTES: u64 = 512 * 1024;
+
+type BlockRequest = (Arc<Layer>, BlockAddress);
+type PinnedBlocks = FxHashMap<(LayerId, u64), Block>;
+
+/// Supplies the blocks of layers.
+pub(crate) trait BlockProvider: Sized + Send + Sync {
+    fn get_node(&self) -> &Node;
+
+    /// Returns a block if that needs no I/O.
+    fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block>;
+
+    fn fetch_blocks(
+        &mut self,
+        requests: Vec<BlockRequest>,
+        pinned: &mut PinnedBlocks,
+    ) -> impl Future<Output = Result<()>> + Send;
+
+    fn put_base(&self, key: BaseKey, page: &[u8]);
+
+    /// Runs `search` once, without I/O.
+    #[inline]
+    fn try_resolve<T>(&self, search: impl FnOnce(&mut Attempt<Self>) -> Option<T>) -> Option<T> {
+        search(&mut Attempt { provider: self, pinned: None, missing: Vec::new() })
+    }
+
+    /// Runs `search` until it has all the blocks that it needs.
+    fn resolve<T: Send>(
+        &mut self,
+        search: impl Fn(&mut Attempt<Self>) -> Option<T> + Send,
+    ) -> impl Future<Output = Result<T>> + Send {
+        async move {
+            let mut pinned = PinnedBlocks::default();
+            loop {
+                let mut attempt =
+                    Attempt { provider: self, pinned: Some(&pinned), missing: Vec::new() };
+                if let Some(value) = search(&mut attempt) {
+                    return Ok(value);
+                }
+                let missing = attempt.missing;
+                assert!(!missing.is_empty(), "an incomplete search must request a block");
+                self.fetch_blocks(missing, &mut pinned).await?;
+            }
+        }
+    }
+}
+
+/// One run of a search.
+pub(crate) struct Attempt<'a, P> {
+    provider: &'a P,
+    /// `None` if no fetch will follow.
+    pinned: Option<&'a PinnedBlocks>,
+    missing: Vec<BlockRequest>,
+}
+
+impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
+    #[inline]
+    fn get_block(&mut self, layer: &Arc<Layer>, address: BlockAddress) -> Option<Block> {
+        let Some(pinned) = self.pinned else { return self.provider.get_cached(layer, address) };
+        let block = pinned.get(&(layer.get_id(), address.extent.offset)).cloned();
+        let block = block.or_else(|| self.provider.get_cached(layer, address));
+        if block.is_none() {
+            self.missing.push((layer.clone(), address));
+        }
+        block
+    }
+
+    #[inline]
+    fn get_base(&mut self, key: BaseKey) -> Option<Bytes> {
+        self.provider.get_node().block_cache.get_base(key)
+    }
+
+    fn put_base(&mut self, key: BaseKey, page: &[u8]) {
+        self.provider.put_base(key, page);
+    }
+}
+
+/// Serves client reads through the shared cache.
+pub(crate) struct CacheProvider<'a>(pub &'a Node);
+
+impl BlockProvider for CacheProvider<'_> {
+    #[inline]
+    fn get_node(&self) -> &Node {
+        self.0
+    }
+
+    #[inline]
+    fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
+        layer.record_access(self.0.disk_cache.get_clock_s());
+        self.0.block_cache.get(layer.get_id(), address)
+    }
+
+    async fn fetch_blocks(
+        &mut self,
+        mut requests: Vec<BlockRequest>,
+        pinned: &mut PinnedBlocks,
+    ) -> Result<()> {
+        if requests.len() == 1 {
+            pinned.extend([fetch_block(requests.remove(0)).await?]);
+            return Ok(());
+        }
+        let mut blocks =
+            stream::iter(requests).map(fetch_block).buffer_unordered(MAX_CONCURRENT_FETCHES);
+        while let Some(block) = blocks.try_next().await? {
+            pinned.extend([block]);
+        }
+        Ok(())
+    }
+
+    fn put_base(&self, key: BaseKey, page: &[u8]) {
+        self.0.block_cache.insert_base(key, page);
+    }
+}
+
+async fn fetch_block((layer, address): BlockRequest) -> Result<((LayerId, u64), Block)> {
+    Ok(((layer.get_id(), address.extent.offset), layer.fetch_block(address).await?))
+}
+
+/// Serves a job that reads layers in page order. It reads ahead, and leaves the pages in the
+/// shared cache as they are.
+pub(crate) struct ScanProvider<'a> {
+    node: &'a Node,
+    /// For each layer, the offset and content of the last range read.
+    windows: FxHashMap<LayerId, (u64, Bytes)>,
+}
+
+fn decode_from_window(
+    layer: &Layer,
+    (offset, content): &(u64, Bytes),
+    address: BlockAddress,
+) -> Result<Block, FormatError> {
+    let start = address.extent.offset.checked_sub(*offset).ok_or(FormatError::Truncated)? as usize;
+    let stored = content.get(start..start + address.extent.length as usize);
+    Block::decode(address, stored.ok_or(FormatError::Truncated)?, layer.store.page_size)
+}
+
+impl<'a> ScanProvider<'a> {
+    pub fn new(node: &'a Node) -> Self {
+        Self { node, windows: FxHashMap::default() }
+    }
+
+    async fn read_window(&mut self, layer: &Layer, address: BlockAddress) -> Result<Block> {
+        let Range { start, end } = address.extent.get_range();
+        let end = end.max((start + SCAN_WINDOW_BYTES).min(layer.descriptor.byte_count));
+        let decode = |content| {
+            let window = (start, content);
+            decode_from_window(layer, &window, address).map(|block| (block, window))
+        };
+        let (block, window) = match layer.read_local(start..end, decode).await {
+            Some(result) => result,
+            None => layer.read_remote(Priority::Background, start..end, decode).await?,
+        };
+        self.node.counters.scanned_bytes.add(end - start);
+        self.windows.insert(layer.get_id(), window);
+        Ok(block)
+    }
+}
+
+impl BlockProvider for ScanProvider<'_> {
+    fn get_node(&self) -> &Node {
+        self.node
+    }
+
+    fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
+        (self.node.block_cache.peek(layer.get_id(), address))
+            .or_else(|| decode_from_window(layer, self.windows.get(&layer.get_id())?, address).ok())
+    }
+
+    async fn fetch_blocks(
+        &mut self,
+        mut requests: Vec<BlockRequest>,
+        pinned: &mut PinnedBlocks,
+    ) -> Result<()> {
+        let is_chunk =
+            |(_, address): &mut BlockRequest| matches!(address.kind, BlockKind::Chunk { .. });
+        let mut chunk_requests: Vec<_> = requests.extract_if(.., is_chunk).collect();
+        CacheProvider(self.node).fetch_blocks(requests, pinned).await?;
+        chunk_requests.sort_by_key(|(_, address)| address.extent.offset);
+        for (layer, address) in chunk_requests {
+            let block = match self.get_cached(&layer, address) {
+                Some(block) => block,
+                None => self.read_window(&layer, address).await?,
+            };
+            pinned.insert((layer.get_id(), address.extent.offset), block);
+        }
+        Ok(())
+    }
+
+    fn put_base(&self, _key: BaseKey, _page: &[u8]) {}
+}

@@ -1,0 +1,248 @@
+//! Writes new layer files. Flush, recovery and compaction all produce their output here.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use pagestore_layers::{CommitTable, LayerFileWriter, MemoryContent, PartitionPlanner};
+use pagestore_lifecycle::{TaskHandle, TaskScope};
+use pagestore_manifest::{LayerDescriptor, LayerKind};
+use pagestore_types::{Lsn, Operation};
+
+use super::{BlockProvider, CacheProvider, FileMap, Layer, LayerStore};
+use crate::{Result, node::Priority};
+
+/// A job yields after writing this much, so that it can be cancelled and shares its thread.
+const YIELD_INTERVAL_BYTES: usize = 256 * 1024;
+
+#[derive(Clone)]
+pub(crate) struct OutputOptions {
+    pub scope: TaskScope,
+    pub priority: Priority,
+    /// The job is part of a shutdown or an attach, so it must not wait for any read.
+    pub is_urgent: bool,
+    /// The output will be read on this server.
+    pub is_cached: bool,
+}
+
+/// Uploads the files of one job while the job builds the next.
+pub(crate) struct Uploader<'a> {
+    store: &'a Arc<LayerStore>,
+    options: OutputOptions,
+    uploads: VecDeque<TaskHandle<Result<Arc<Layer>>>>,
+    layers: Vec<Arc<Layer>>,
+}
+
+impl<'a> Uploader<'a> {
+    pub fn new(store: &'a Arc<LayerStore>, options: OutputOptions) -> Self {
+        Self { store, options, uploads: VecDeque::new(), layers: Vec::new() }
+    }
+
+    pub fn create_file_writer(&self, expected_bytes: u64) -> LayerFileWriter {
+        let config = &self.store.node.config;
+        let capacity = expected_bytes.min(config.compaction.target_layer_bytes * 5 / 4);
+        let capacity = (capacity + capacity / 8) as usize;
+        LayerFileWriter::new(self.store.page_size, config.is_compression_enabled, capacity)
+    }
+
+    pub async fn push(&mut self, descriptor: LayerDescriptor, content: Bytes) -> Result<()> {
+        let OutputOptions { scope, priority, is_cached, .. } = &self.options;
+        let layer = Layer::new(self.store, Arc::new(descriptor), false);
+        let upload = upload_layer(layer, content, *priority, *is_cached);
+        self.uploads.push_back(self.store.spawn(scope, *priority, "upload", upload)?);
+        self.wait_for_uploads(self.store.node.get_max_buffered_file_count() - 1).await
+    }
+
+    async fn wait_for_uploads(&mut self, max_remaining_count: usize) -> Result<()> {
+        while self.uploads.len() > max_remaining_count {
+            let upload = self.uploads.pop_front().expect("the queue is not empty");
+            self.layers.push(upload.await.map_err(|_| self.store.create_refusal())??);
+        }
+        Ok(())
+    }
+
+    /// Returns the layers once all are in object storage. No manifest lists them yet.
+    pub async fn finish(mut self) -> Result<Vec<Arc<Layer>>> {
+        self.wait_for_uploads(0).await?;
+        Ok(self.layers)
+    }
+}
+
+async fn upload_layer(
+    layer: Arc<Layer>,
+    content: Bytes,
+    priority: Priority,
+    is_cached: bool,
+) -> Result<Arc<Layer>> {
+    let (store, key) = (&layer.store, layer.get_key());
+    let upload = async {
+        let (bucket, _guard) = store.enter_bucket(priority, "write object")?;
+        bucket.put(&key, content.clone()).await?;
+        store.node.counters.uploaded_bytes.add(content.len() as u64);
+        Result::<()>::Ok(())
+    };
+    let cache = async {
+        if is_cached {
+            layer.write_local_file(content.clone()).await;
+            let outcome =
+                store.node.block_cache.insert_file(&layer.descriptor, &content, store.page_size);
+            outcome.expect("a file that was just built is valid");
+        }
+        Ok(())
+    };
+    tokio::try_join!(biased; upload, cache)?;
+    Ok(layer)
+}
+
+/// Writes one run: the delta files of one LSN range. Operations must arrive sorted by page, and
+/// in log order within a page.
+pub(crate) struct RunWriter<'a> {
+    /// A version that has all the input, from which images for long chunks are reconstructed.
+    map: &'a FileMap,
+    planner: PartitionPlanner<'a, Layer>,
+    uploader: Uploader<'a>,
+    lsn_range: (Lsn, Lsn),
+    /// Goes into the first file, and is empty afterwards.
+    commit_table: CommitTable,
+    remaining_bytes: u64,
+    file: LayerFileWriter,
+    /// The page and LSN of the last operation.
+    position: Option<(u64, Lsn)>,
+    next_yield_bytes: usize,
+}
+
+impl<'a> RunWriter<'a> {
+    pub fn new(
+        map: &'a FileMap,
+        planner: PartitionPlanner<'a, Layer>,
+        uploader: Uploader<'a>,
+        lsn_range: (Lsn, Lsn),
+        commit_table: CommitTable,
+        input_bytes: u64,
+    ) -> Self {
+        Self {
+            file: uploader.create_file_writer(input_bytes),
+            map,
+            planner,
+            uploader,
+            lsn_range,
+            commit_table,
+            remaining_bytes: input_bytes,
+            position: None,
+            next_yield_bytes: YIELD_INTERVAL_BYTES,
+        }
+    }
+
+    /// Writes adjacent frozen layers of `map` to files.
+    pub async fn write_memory_layers(
+        store: &Arc<LayerStore>,
+        options: OutputOptions,
+        map: &FileMap,
+        contents: &[Arc<MemoryContent>],
+    ) -> Result<Vec<Arc<Layer>>> {
+        let mut commit_table = CommitTable::default();
+        for table in contents.iter().map(|content| content.get_commit_table()) {
+            commit_table.extend(&table.commits, table.max_durability_delay_us);
+        }
+        let [first_commit, .., last_commit] = commit_table.commits[..] else {
+            return Ok(Vec::new());
+        };
+        let mut pages: Vec<_> = contents.iter().flat_map(|content| content.iter_pages()).collect();
+        pages.sort_unstable();
+        pages.dedup();
+        let byte_count = contents.iter().map(|content| content.get_byte_count()).sum();
+        let policy = &store.node.config.compaction;
+        let planner = PartitionPlanner::for_flush(map, policy, &pages, byte_count);
+        let uploader = Uploader::new(store, options);
+        let lsn_range = (first_commit.lsn, last_commit.lsn);
+        let mut writer =
+            RunWriter::new(map, planner, uploader, lsn_range, commit_table, byte_count);
+        for page in pages {
+            for content in contents {
+                for (lsn, operation) in content.iter_records(page) {
+                    writer.push(page, lsn, operation).await?;
+                }
+            }
+        }
+        writer.finish().await
+    }
+
+    #[inline]
+    pub async fn push(&mut self, page: u64, lsn: Lsn, operation: Operation<'_>) -> Result<()> {
+        let previous_position = self.position.replace((page, lsn));
+        let is_same_page =
+            previous_position.is_some_and(|(previous_page, _)| previous_page == page);
+        if previous_position != Some((page, lsn))
+            && self.file.get_long_chunk().is_some()
+            && !(is_same_page && operation.as_image(self.map.page_size).is_some())
+        {
+            self.end_long_chunk().await;
+        }
+        if !is_same_page
+            && let Some(kind) = self.planner.advance(page, self.file.get_byte_count() as u64)
+        {
+            self.end_file(kind).await?;
+        }
+        self.file.push(page, lsn, operation);
+        if self.file.get_byte_count() >= self.next_yield_bytes {
+            self.next_yield_bytes = self.file.get_byte_count() + YIELD_INTERVAL_BYTES;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Follows a long chunk with an image of its page, so that no read replays past it. The image
+    /// is redundant, and is left out if the page cannot be read.
+    async fn end_long_chunk(&mut self) {
+        let Some((page, lsn)) = self.file.get_long_chunk() else { return };
+        let map = self.map;
+        // Below `oldest_lsn` the map may lack the shrinks and bases that the image depends on.
+        if lsn < map.oldest_lsn {
+            return;
+        }
+        let mut provider = CacheProvider(&self.uploader.store.node);
+        let replayed = self.file.replay_open_chunk().filter(|&(image_lsn, _)| {
+            image_lsn >= map.oldest_lsn
+                && provider.try_resolve(|source| map.find_last_shrink(source, page, image_lsn, lsn))
+                    == Some(image_lsn)
+        });
+        let image = match replayed {
+            Some((_, image)) => Some(image),
+            None if self.uploader.options.is_urgent => {
+                provider.try_resolve(|source| map.reconstruct_page(source, page, lsn))
+            }
+            None => provider.resolve(|source| map.reconstruct_page(source, page, lsn)).await.ok(),
+        };
+        if let Some(image) = image {
+            self.file.push(page, lsn, Operation::Image { data: &image });
+        }
+    }
+
+    async fn end_file(&mut self, kind: LayerKind) -> Result<()> {
+        let byte_count = self.file.get_byte_count() as u64;
+        if byte_count == 0 && self.commit_table.commits.is_empty() {
+            return Ok(());
+        }
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(byte_count);
+        let file = std::mem::replace(&mut self.file, self.uploader.create_file_writer(0));
+        let store = self.uploader.store;
+        let commit_table = std::mem::take(&mut self.commit_table);
+        let (descriptor, content) = file.finish(
+            store.database_id,
+            store.allocate_name(),
+            kind,
+            self.lsn_range,
+            &commit_table,
+        );
+        self.uploader.push(descriptor, content).await?;
+        self.file = self.uploader.create_file_writer(self.remaining_bytes);
+        self.next_yield_bytes = YIELD_INTERVAL_BYTES;
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<Vec<Arc<Layer>>> {
+        self.end_long_chunk().await;
+        self.remaining_bytes = 0;
+        self.end_file(self.planner.get_kind()).await?;
+        self.uploader.finish().await
+    }
+}

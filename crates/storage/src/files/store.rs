@@ -1,0 +1,173 @@
+//! The one path from an attachment to its files and objects.
+//!
+//! Invariants:
+//! - Every operation enters the revocable handle, and every task is spawned through the gate, so
+//!   nothing starts after [`LayerStore::close`] has returned (I7).
+//! - The local directory has a name that is never reused. A system call that was already blocked
+//!   at that time can therefore not affect a later attachment.
+
+use std::{
+    collections::BTreeSet,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use pagestore_bucket::Bucket;
+use pagestore_lifecycle::{Gate, GateGuard, RevocableHandle, TaskHandle, TaskScope};
+use pagestore_manifest::{LayerId, ObjectName};
+use pagestore_platform::{Disk, OperationGuard};
+use pagestore_types::{ApiError, DatabaseId, Generation, PageSize};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::FileMap;
+use crate::{
+    Result,
+    cache::DiskCache,
+    node::{Node, Priority, Resources},
+};
+
+const GATE_TIMEOUT: Duration = Duration::from_secs(3);
+const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Which objects this attachment may delete (I5).
+#[derive(Default)]
+pub(crate) struct ObjectTracker {
+    /// The layers that have a handle, and so may still be read.
+    pub live_ids: BTreeSet<LayerId>,
+    /// Objects that no manifest lists or will list, and that have no handle.
+    pub deletable_keys: Vec<String>,
+}
+
+pub(crate) struct LayerStore {
+    pub database_id: DatabaseId,
+    pub generation: Generation,
+    pub page_size: PageSize,
+    pub node: Arc<Node>,
+    /// The root of the cancellation tree.
+    pub scope: TaskScope,
+    pub directory: PathBuf,
+    pub has_directory: AtomicBool,
+    pub objects: Mutex<ObjectTracker>,
+    handle: RevocableHandle<Arc<Resources>>,
+}
+
+impl LayerStore {
+    pub fn new(
+        node: Arc<Node>,
+        resources: Arc<Resources>,
+        database_id: DatabaseId,
+        generation: Generation,
+        page_size: PageSize,
+    ) -> Arc<Self> {
+        let gate = Gate::new();
+        Arc::new(Self {
+            database_id,
+            generation,
+            page_size,
+            scope: TaskScope::new(gate.clone()),
+            directory: DiskCache::get_directory_path(database_id, node.allocate_id()),
+            has_directory: AtomicBool::new(false),
+            objects: Mutex::default(),
+            handle: RevocableHandle::new(gate, resources),
+            node,
+        })
+    }
+
+    pub fn allocate_name(&self) -> ObjectName {
+        ObjectName { generation: self.generation, id: self.node.allocate_id() }
+    }
+
+    pub fn create_refusal(&self) -> ApiError {
+        ApiError::unavailable(format!(
+            "database {} is shutting down on this server",
+            self.database_id
+        ))
+    }
+
+    pub fn enter_bucket(
+        &self,
+        priority: Priority,
+        operation: &'static str,
+    ) -> Result<(&Bucket, GateGuard)> {
+        let (resources, guard) = self.handle.enter(operation).map_err(|_| self.create_refusal())?;
+        Ok((resources.get_bucket(priority), guard))
+    }
+
+    pub fn enter_disk(
+        &self,
+        operation: &'static str,
+    ) -> std::io::Result<(&dyn Disk, OperationGuard)> {
+        let (resources, guard) = self.handle.enter(operation).map_err(std::io::Error::other)?;
+        Ok((&*resources.disk, Box::new(guard)))
+    }
+
+    /// Spawns a task in `scope`, which must be part of this store's cancellation tree.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        scope: &TaskScope,
+        priority: Priority,
+        name: &'static str,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Result<TaskHandle<T>> {
+        scope.spawn(self.node.get_runtime(priority), name, task).map_err(|_| self.create_refusal())
+    }
+
+    /// Runs `task` to completion even if the caller stops polling, and returns its result.
+    pub async fn run_task<T: Send + 'static>(
+        &self,
+        scope: &TaskScope,
+        priority: Priority,
+        name: &'static str,
+        task: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.spawn(scope, priority, name, task)?.await.map_err(|_| self.create_refusal())?
+    }
+
+    pub async fn reach_failpoint(&self, name: &'static str) -> Result<()> {
+        self.node.reach_failpoint(name, self.database_id).await
+    }
+
+    /// Returns whether objects may remain that a manifest with the files of `map` does not list.
+    pub fn may_leave_objects(&self, map: &FileMap) -> bool {
+        let is_writing =
+            |(holder, _): &(&str, usize)| ["flush", "compaction", "upload"].contains(holder);
+        let objects = self.objects.lock();
+        !objects.deletable_keys.is_empty()
+            || objects.live_ids.len() != map.iter_files().len()
+            || self.scope.get_gate().list_holders().iter().any(is_writing)
+    }
+
+    /// Cancels every task, waits a bounded time for them, and revokes the handle. Returns the
+    /// names of what is still running.
+    pub async fn close(&self) -> Vec<(&'static str, usize)> {
+        let gate = self.scope.get_gate();
+        gate.close();
+        self.scope.cancel();
+        let _ = timeout(GATE_TIMEOUT, gate.wait_until_empty()).await;
+        self.handle.revoke();
+        gate.list_holders()
+    }
+
+    /// After [`Self::close`], hands the local files to the next attachment or removes them.
+    pub async fn dispose_of_directory(&self, is_kept: bool) {
+        if !self.has_directory.load(Ordering::Acquire) {
+            return;
+        }
+        let disk_cache = &self.node.disk_cache;
+        let disposal = async {
+            if is_kept {
+                disk_cache.add_spare_directory(self.database_id, self.directory.clone()).await;
+            } else {
+                disk_cache.remove_directory(&self.directory).await;
+            }
+        };
+        if timeout(DIRECTORY_TIMEOUT, disposal).await.is_err() {
+            tracing::warn!(directory = ?self.directory, "the local disk did not respond in time");
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The one periodic task of the engine. It stands in for a timer per database: it starts flushes
+//! and maintenance, and keeps memory and the local disk within their limits. It never waits for a
+//! database, so a stuck one cannot stall it.
+
+use std::{cmp::Reverse, sync::Arc, time::Duration};
+
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Attachment, StorageEngine, node::Node};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
+/// How often every attachment is examined while memory is not short.
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) async fn run_housekeeping(engine: Arc<StorageEngine>) {
+    let node = &engine.takeover.node;
+    tokio::join!(biased; manage_databases(&engine), manage_disk(node));
+}
+
+async fn manage_disk(node: &Node) {
+    let start_time = Instant::now();
+    loop {
+        node.disk_cache.set_clock_s(start_time.elapsed().as_secs() as u32);
+        node.disk_cache.free_space().await;
+        sleep(SCAN_INTERVAL / 4).await;
+    }
+}
+
+async fn manage_databases(engine: &Arc<StorageEngine>) {
+    let node = &engine.takeover.node;
+    let mut next_scan_time = Instant::now();
+    loop {
+        let unflushed_bytes = node.unflushed_memory.get_used_bytes();
+        let is_scan_due = Instant::now() >= next_scan_time;
+        if is_scan_due || unflushed_bytes > node.config.max_open_layer_bytes {
+            let attachments = engine.list_attachments();
+            start_flushes(node, &attachments);
+            if is_scan_due {
+                next_scan_time = Instant::now() + SCAN_INTERVAL;
+                attachments.iter().for_each(Attachment::check_maintenance);
+                engine.remove_unused_slots();
+            }
+        }
+        // Memory layers grow between ticks, so the cache leaves room for them even when idle.
+        let reserved_bytes = unflushed_bytes.max(node.config.max_open_layer_bytes)
+            + node.partial_commit_memory.get_used_bytes();
+        node.block_cache
+            .set_capacity(node.config.shared_memory_bytes.saturating_sub(reserved_bytes));
+
+        sleep(MIN_TICK_INTERVAL).await;
+        let _ = timeout(TICK_INTERVAL, node.memory_pressure.notified()).await;
+    }
+}
+
+/// Flushes the open layers that are too old, and then more until the rest fit their budget.
+///
+/// The product of size and age decides: flushing a large layer frees much memory for one file,
+/// and an old one is unlikely to grow into a large one soon.
+fn start_flushes(node: &Node, attachments: &[Arc<Attachment>]) {
+    let now = Instant::now();
+    let mut candidates = Vec::new();
+    for attachment in attachments {
+        match attachment.inspect_open_layer(now) {
+            Some((_, _, true)) => attachment.start_flush(),
+            Some((byte_count, age, false)) => candidates.push((attachment, byte_count, age)),
+            None => {}
+        }
+    }
+    let mut open_bytes: u64 = candidates.iter().map(|&(_, byte_count, _)| byte_count).sum();
+    let limit_bytes = node.config.max_open_layer_bytes;
+    if open_bytes > limit_bytes {
+        candidates
+            .sort_by_key(|&(_, byte_count, age)| Reverse(u128::from(byte_count) * age.as_micros()));
+        for (attachment, byte_count, _) in candidates {
+            if open_bytes > limit_bytes - limit_bytes / 16 {
+                attachment.start_flush();
+                open_bytes -= byte_count;
+            }
+        }
+    }
+}

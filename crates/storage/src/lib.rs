@@ -1,0 +1,27 @@
+//! The storage engine of a page server.
+//!
+//! [`StorageEngine`] attaches, releases and deletes databases. An [`Attachment`] is one generation
+//! of one database on this server: it ingests commits, serves reads, and runs its own flushes and
+//! maintenance. `files` moves layer files between object storage, the local disk and the caches of
+//! `cache`, which all attachments share.
+
+mod attachment;
+mod cache;
+mod config;
+mod engine;
+mod files;
+mod housekeeping;
+mod memory_budget;
+mod node;
+mod prefetch;
+mod statistics;
+mod takeover;
+
+pub use attachment::{Attachment, CommitTicket};
+pub use config::StorageConfig;
+pub use engine::{AttachMode, StorageEngine, StorageServices};
+pub use memory_budget::MemoryReservation;
+pub use prefetch::HotSet;
+pub use statistics::EngineStatistics;
+
+type Result<T, E = pagestore_types::ApiError> = std::result::Result<T, E>;

@@ -1,0 +1,132 @@
+//! The state that all attachments of one process share.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+use pagestore_bucket::Bucket;
+use pagestore_commit_log::CommitLog;
+use pagestore_manifest::LayerId;
+use pagestore_platform::{Disk, Environment};
+use pagestore_types::{ApiError, DatabaseId};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, Semaphore, SemaphorePermit},
+};
+
+use crate::{
+    Result, StorageConfig, StorageServices,
+    cache::{BlockCache, DiskCache},
+    memory_budget::ByteBudget,
+    statistics::Counters,
+};
+
+const MAX_CONCURRENT_DOWNLOADS: usize = 8;
+const FILE_BUFFER_PERMIT_COUNT: u32 = 64;
+
+/// Selects a runtime, together with the connection pool whose tasks run on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Priority {
+    /// A client is waiting, and the work is short.
+    Foreground,
+    Background,
+}
+
+/// Files and objects. An attachment reaches them only through its revocable handle.
+pub(crate) struct Resources {
+    foreground_bucket: Bucket,
+    background_bucket: Bucket,
+    pub disk: Arc<dyn Disk>,
+}
+
+impl Resources {
+    pub fn new(services: &StorageServices) -> Self {
+        Self {
+            foreground_bucket: services.bucket.clone(),
+            background_bucket: services.background_bucket.clone(),
+            disk: services.disk.clone(),
+        }
+    }
+
+    pub fn get_bucket(&self, priority: Priority) -> &Bucket {
+        match priority {
+            Priority::Foreground => &self.foreground_bucket,
+            Priority::Background => &self.background_bucket,
+        }
+    }
+}
+
+pub(crate) struct Node {
+    pub config: StorageConfig,
+    pub environment: Environment,
+    pub log: CommitLog,
+    pub block_cache: BlockCache,
+    pub disk_cache: DiskCache,
+    pub unflushed_memory: Arc<ByteBudget>,
+    pub partial_commit_memory: Arc<ByteBudget>,
+    /// Asks housekeeping to look for layers to flush before its next tick.
+    pub memory_pressure: Notify,
+    pub compaction_permits: Semaphore,
+    pub download_permits: Semaphore,
+    pub counters: Counters,
+    file_buffer_permits: Semaphore,
+    foreground: Handle,
+    background: Handle,
+    next_sequence: AtomicU64,
+}
+
+impl Node {
+    pub fn new(config: StorageConfig, services: &StorageServices) -> Self {
+        Self {
+            environment: services.environment.clone(),
+            log: services.log.clone(),
+            block_cache: BlockCache::new(&config),
+            disk_cache: DiskCache::new(&config, services.disk.clone()),
+            unflushed_memory: Arc::default(),
+            partial_commit_memory: Arc::default(),
+            memory_pressure: Notify::new(),
+            compaction_permits: Semaphore::new(config.max_concurrent_compactions.max(1)),
+            download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
+            counters: Counters::default(),
+            file_buffer_permits: Semaphore::new(FILE_BUFFER_PERMIT_COUNT as usize),
+            foreground: services.foreground.clone(),
+            background: services.background.clone(),
+            next_sequence: AtomicU64::new(0),
+            config,
+        }
+    }
+
+    pub fn get_runtime(&self, priority: Priority) -> &Handle {
+        match priority {
+            Priority::Foreground => &self.foreground,
+            Priority::Background => &self.background,
+        }
+    }
+
+    /// Returns an id that no other layer, file or directory in the cluster has.
+    pub fn allocate_id(&self) -> LayerId {
+        let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
+        LayerId { log_id: self.log.get_id(), sequence }
+    }
+
+    /// Waits until a job may hold `byte_count` bytes of layer files in memory. One job gets at
+    /// most a third of the buffers, so that a stuck job leaves enough for the others.
+    pub async fn acquire_file_buffer(&self, byte_count: u64) -> SemaphorePermit<'_> {
+        let permit_bytes = self.config.file_buffer_bytes / u64::from(FILE_BUFFER_PERMIT_COUNT);
+        let permit_count = byte_count.div_ceil(permit_bytes.max(1));
+        let permit_count = permit_count.clamp(1, (FILE_BUFFER_PERMIT_COUNT / 3).into()) as u32;
+        self.file_buffer_permits.acquire_many(permit_count).await.expect("it is never closed")
+    }
+
+    /// Returns how many layer files one job may hold in memory.
+    pub fn get_max_buffered_file_count(&self) -> usize {
+        (self.config.file_buffer_bytes / 3 / self.config.compaction.target_layer_bytes).clamp(1, 4)
+            as usize
+    }
+
+    pub async fn reach_failpoint(&self, name: &'static str, database_id: DatabaseId) -> Result<()> {
+        let outcome = self.environment.failpoints.reach(name, Some(database_id)).await;
+        outcome.map_err(|failure| ApiError::unavailable(failure.to_string()))
+    }
+}

@@ -1,0 +1,85 @@
+//! Counters and gauges of the whole engine.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use serde::Serialize;
+
+#[derive(Debug, Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, amount: u64) {
+        self.0.fetch_add(amount, Ordering::Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+macro_rules! define_statistics {
+    (
+        counters { $($counter:ident: $counter_help:literal,)* }
+        gauges { $($gauge:ident: $gauge_help:literal,)* }
+    ) => {
+        #[derive(Debug, Default)]
+        pub(crate) struct Counters {
+            $(pub $counter: Counter,)*
+        }
+
+        impl Counters {
+            /// Returns the counters, with every gauge at zero.
+            pub fn take_snapshot(&self) -> EngineStatistics {
+                EngineStatistics { $($counter: self.$counter.get(),)* $($gauge: 0,)* }
+            }
+        }
+
+        #[derive(Clone, Debug, Default, Serialize)]
+        pub struct EngineStatistics {
+            $(#[doc = $counter_help] pub $counter: u64,)*
+            $(#[doc = $gauge_help] pub $gauge: u64,)*
+        }
+
+        impl EngineStatistics {
+            /// Returns the name, description and value of each value that only increases.
+            pub fn list_counters(&self) -> Vec<(&'static str, &'static str, u64)> {
+                vec![$((stringify!($counter), $counter_help, self.$counter)),*]
+            }
+
+            /// Returns the name, description and value of each other value.
+            pub fn list_gauges(&self) -> Vec<(&'static str, &'static str, u64)> {
+                vec![$((stringify!($gauge), $gauge_help, self.$gauge)),*]
+            }
+        }
+    };
+}
+
+define_statistics! {
+    counters {
+        uncached_page_reads: "Page reads that needed I/O.",
+        disk_block_reads: "Blocks read from the local disk, scans excluded.",
+        remote_block_reads: "Reads from object storage for a block, scans excluded.",
+        scanned_bytes: "Bytes read by compaction.",
+        ingested_bytes: "Record bytes that became durable.",
+        throttled_commits: "Commits refused because of backpressure.",
+        flushes: "Completed flushes.",
+        merges: "Completed merges of delta files.",
+        images: "Completed images of a partition.",
+        uploaded_bytes: "Layer bytes written to object storage.",
+        downloaded_bytes: "Bytes of whole layers read from object storage.",
+        local_written_bytes: "Layer bytes written to the local disk.",
+        evicted_layers: "Local layer files dropped to free disk space.",
+        local_file_errors: "Local layer files that were unreadable, corrupt or unwritable.",
+        corrupt_objects: "Reads that found a corrupt or missing layer object.",
+        background_errors: "Failed flushes and maintenance jobs.",
+        attaches: "Completed attaches.",
+        shutdowns: "Completed shutdowns of an attachment.",
+        stuck_shutdowns: "Shutdowns that left a stuck task behind.",
+    }
+    gauges {
+        attachment_count: "Attached databases.",
+        unflushed_bytes: "Memory occupied by commits that are not flushed.",
+        cache_bytes: "Memory occupied by cached blocks and pages.",
+        local_disk_bytes: "Local disk space occupied by layer files.",
+    }
+}

@@ -1,0 +1,204 @@
+//! Compares random histories with the reference replay at every LSN.
+
+use std::time::Duration;
+
+use pagestore_platform::MemoryDisk;
+use pagestore_reference::{Commit, Operation, Record};
+use pagestore_storage::StorageConfig;
+use pagestore_types::{Lsn, WriterToken};
+use proptest::prelude::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::time::{Instant, sleep};
+
+use crate::support::{Cluster, Database, PAGE_BYTES, create_small_config};
+
+/// The pages that histories use: a dense range, and a few that are far apart.
+fn list_pages() -> Vec<u64> {
+    (0..28).chain([1 << 20, 1 << 40, u64::MAX - 1]).collect()
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    /// `page_count` is an index into the pages, and `None` keeps the count. With `hot_page`, all
+    /// records change one page, so that its chunks get long.
+    Commit {
+        seed: u64,
+        record_count: usize,
+        page_count: Option<usize>,
+        hot_page: Option<usize>,
+    },
+    Flush,
+    Compact,
+    Evict,
+    SetRetention(Option<u64>),
+    Sleep {
+        seconds: u64,
+    },
+    OpenWriter,
+    Move {
+        is_prefetched: bool,
+    },
+    Crash {
+        keeps_disk: bool,
+    },
+    Verify,
+}
+
+fn generate_step() -> impl Strategy<Value = Step> {
+    let page_count = prop::option::weighted(0.3, prop_oneof![0..=31usize, Just(31)]);
+    let commit =
+        (any::<u64>(), 0..24usize, page_count).prop_map(|(seed, record_count, page_count)| {
+            Step::Commit { seed, record_count, page_count, hot_page: None }
+        });
+    let hot_commit =
+        (any::<u64>(), 50..300usize, 0..3usize).prop_map(|(seed, record_count, page)| {
+            Step::Commit { seed, record_count, page_count: None, hot_page: Some(page * 9) }
+        });
+    prop_oneof![
+        30 => commit,
+        4 => hot_commit,
+        10 => Just(Step::Flush),
+        2 => Just(Step::Compact),
+        2 => Just(Step::Evict),
+        2 => prop::option::weighted(0.8, 0..6u64).prop_map(Step::SetRetention),
+        5 => (0..4u64).prop_map(|seconds| Step::Sleep { seconds }),
+        1 => Just(Step::OpenWriter),
+        2 => any::<bool>().prop_map(|is_prefetched| Step::Move { is_prefetched }),
+        2 => any::<bool>().prop_map(|keeps_disk| Step::Crash { keeps_disk }),
+        2 => Just(Step::Verify),
+    ]
+}
+
+fn generate_operation(random: &mut SmallRng, allows_image: bool) -> Operation {
+    let length = random.random_range(0..=96);
+    let mut generate_offset = |length| random.random_range(0..=PAGE_BYTES - length);
+    let (source, destination) = (generate_offset(length), generate_offset(length));
+    let offset = generate_offset(8);
+    match random.random_range(usize::from(!allows_image)..6) {
+        0 => {
+            let fill_byte = random.random();
+            let data =
+                (0..PAGE_BYTES).map(|i| if i < source { random.random() } else { fill_byte });
+            Operation::Image { data: data.collect() }
+        }
+        1 => Operation::Copy { source, destination, length },
+        2 => Operation::Add { offset, value: random.random() },
+        _ => Operation::Write {
+            offset: source,
+            data: (0..length).map(|_| random.random()).collect(),
+        },
+    }
+}
+
+fn generate_commit(database: &Database, step: &Step) -> Commit {
+    let &Step::Commit { seed, record_count, page_count, hot_page } = step else { unreachable!() };
+    let mut random = SmallRng::seed_from_u64(seed);
+    let (mut pages, last_lsn) = (list_pages(), database.history.get_last_lsn());
+    let page_count = match page_count {
+        Some(index) => pages.get(index).copied().unwrap_or(u64::MAX),
+        None if last_lsn == 0 => 28,
+        None => database.history.get_page_count(last_lsn),
+    };
+    pages.retain(|&page| page < page_count);
+    let records = (0..if pages.is_empty() { 0 } else { record_count }).map(|_| Record {
+        page: pages[hot_page.unwrap_or_else(|| random.random_range(0..1000)) % pages.len()],
+        operation: generate_operation(&mut random, hot_page.is_none()),
+    });
+    let records = records.collect();
+    Commit { lsn: last_lsn + random.random_range(1..=2), page_count, records }
+}
+
+/// Checks that the change feed names every page that differs between two retained LSNs.
+async fn verify_changes(database: &Database) {
+    let history = &database.history;
+    for lsn in (0..=history.get_last_lsn()).rev().step_by(5) {
+        let changes = database.attachment.read_changes(Lsn(lsn), 1000, Duration::ZERO, true);
+        let changes = changes.await.unwrap();
+        assert_eq!(changes.lsn.0, history.get_last_lsn());
+        let Some(changed_pages) = changes.pages else { continue };
+        for page in list_pages().into_iter().filter(|&page| page < changes.min_page_count) {
+            let read_page = |lsn| history.read_page(page, lsn).unwrap_or(vec![0; PAGE_BYTES]);
+            assert!(read_page(lsn) == read_page(changes.lsn.0) || changed_pages.contains(&page));
+        }
+    }
+}
+
+async fn run_history(config: StorageConfig, steps: Vec<Step>) {
+    let mut cluster = Cluster::new(config);
+    let mut owner = cluster.start_server("a", MemoryDisk::new()).await;
+    let mut other = cluster.start_server("b", MemoryDisk::new()).await;
+    let mut database = cluster.create_database(&owner).await;
+    // For each commit, when it was submitted; and the shortest retention there has been.
+    let (mut submissions, mut min_retention_s) = (Vec::new(), None);
+    for (step_index, step) in steps.iter().enumerate() {
+        match *step {
+            Step::Commit { .. } => {
+                let commit = generate_commit(&database, step);
+                submissions.push((commit.lsn, Instant::now()));
+                database.commit(commit).await;
+            }
+            Step::Flush => database.attachment.flush().await.unwrap(),
+            Step::Compact => database.attachment.compact().await.unwrap(),
+            Step::Evict => database.attachment.evict().await.unwrap(),
+            Step::SetRetention(retention_s) => {
+                min_retention_s = min_retention_s.into_iter().chain(retention_s).min();
+                database.attachment.set_retention(retention_s).await.unwrap();
+            }
+            Step::Sleep { seconds } => sleep(Duration::from_secs(seconds)).await,
+            Step::OpenWriter => {
+                let token = WriterToken(100 + step_index as u128);
+                database.epoch = database.attachment.open_writer(token).await.unwrap().0;
+            }
+            Step::Move { is_prefetched } => {
+                if is_prefetched {
+                    let hot_set = database.attachment.prepare_move().await.unwrap();
+                    other.engine.prefetch(database.id, hot_set).await.unwrap();
+                }
+                database.move_between(&owner, &other).await;
+                std::mem::swap(&mut owner, &mut other);
+            }
+            Step::Crash { keeps_disk } => {
+                owner = cluster.crash_and_restart(&owner, keeps_disk).await;
+                database.attach(&owner).await;
+            }
+            Step::Verify => database.verify(&list_pages()).await,
+        }
+        let oldest_lsn = database.attachment.describe().status.oldest_lsn;
+        if let Some((_, submission_time)) = submissions.iter().find(|(lsn, _)| *lsn == oldest_lsn.0)
+        {
+            assert!(submission_time.elapsed() >= Duration::from_secs(min_retention_s.unwrap()));
+        } else {
+            assert_eq!(oldest_lsn, Lsn::ZERO);
+        }
+    }
+    database.verify(&list_pages()).await;
+    verify_changes(&database).await;
+
+    // With all history expired, one image of the written pages is all that stays.
+    database.attachment.set_retention(Some(0)).await.unwrap();
+    sleep(Duration::from_secs(600)).await;
+    database.attachment.compact().await.unwrap();
+    let diagnostics = database.attachment.describe();
+    assert!(diagnostics.layers.iter().all(|layer| layer.kind == "image"), "{diagnostics:#?}");
+    let mut keys = cluster.store.list_keys(&format!("databases/{}/layers/", database.id));
+    keys.retain(|key| !key.ends_with(".list"));
+    assert_eq!(keys.len(), diagnostics.layer_count, "{keys:#?}");
+    owner = cluster.crash_and_restart(&owner, false).await;
+    database.attach(&owner).await;
+    database.verify(&list_pages()).await;
+}
+
+proptest! {
+    #[test]
+    fn random_histories_match_the_reference(
+        steps in prop::collection::vec(generate_step(), 1..120),
+        target_layer_bytes in prop::sample::select(vec![2048, 4096, 16_384, 1 << 20]),
+        shared_memory_bytes in prop::sample::select(vec![0, 8 << 20]),
+        is_compression_enabled: bool,
+    ) {
+        let mut config = StorageConfig { shared_memory_bytes, is_compression_enabled, ..create_small_config() };
+        config.compaction.target_layer_bytes = target_layer_bytes;
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(run_history(config, steps));
+    }
+}

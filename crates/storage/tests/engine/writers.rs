@@ -1,0 +1,78 @@
+//! Writer epochs, resends and invalid commits.
+
+use pagestore_platform::MemoryDisk;
+use pagestore_types::{ApiError, ErrorCode, Lsn, WriterEpoch, WriterToken};
+
+use crate::support::{Cluster, Database, create_additions, create_small_config, encode_commit};
+
+async fn submit(
+    database: &Database,
+    epoch: u64,
+    previous_lsn: u64,
+    lsn: u64,
+) -> Result<Lsn, ApiError> {
+    let commit = encode_commit(previous_lsn, &create_additions(lsn, 1, [0]));
+    database.attachment.submit_commit(WriterEpoch(epoch), commit)?.await
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_exact_resend_succeeds_and_it_applies_nothing() {
+    let mut cluster = Cluster::new(create_small_config());
+    let mut server = cluster.start_server("a", MemoryDisk::new()).await;
+    let mut database = cluster.create_database(&server).await;
+    for lsn in [10, 20, 30] {
+        database.commit(create_additions(lsn, 1, [0])).await;
+    }
+    for _ in 0..2 {
+        assert_eq!(submit(&database, 1, 10, 20).await, Ok(Lsn(30)));
+        assert_eq!(submit(&database, 1, 0, 10).await, Ok(Lsn(30)));
+        for (previous_lsn, lsn) in [(10, 30), (10, 15), (15, 20), (20, 40), (31, 40)] {
+            let error = submit(&database, 1, previous_lsn, lsn).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::LsnConflict, "{previous_lsn} to {lsn}");
+        }
+        database.verify(&[0]).await;
+        server = cluster.crash_and_restart(&server, false).await;
+        database.attach(&server).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fenced_writer_is_told_its_final_lsn_after_a_crash() {
+    let mut cluster = Cluster::new(create_small_config());
+    let server = cluster.start_server("a", MemoryDisk::new()).await;
+    let mut database = cluster.create_database(&server).await;
+    database.commit_additions(1).await;
+    assert_eq!(database.attachment.open_writer(WriterToken(2)).await, Ok((WriterEpoch(2), Lsn(1))));
+    database.epoch = WriterEpoch(2);
+    database.commit_additions(1).await;
+    let server = cluster.crash_and_restart(&server, false).await;
+    database.attach(&server).await;
+
+    let error = submit(&database, 1, 1, 2).await.unwrap_err();
+    assert_eq!((error.code, error.final_lsn), (ErrorCode::WriterFenced, Some(Lsn(1))));
+    // The commit to LSN 1 is stored, but it is not one of epoch 2.
+    assert_eq!(submit(&database, 2, 0, 1).await.unwrap_err().code, ErrorCode::LsnConflict);
+    assert_eq!(submit(&database, 3, 2, 3).await.unwrap_err().code, ErrorCode::InvalidArgument);
+    assert_eq!(database.attachment.open_writer(WriterToken(2)).await, Ok((WriterEpoch(2), Lsn(2))));
+    let error = database.attachment.open_writer(WriterToken(1)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::WriterFenced);
+    database.verify(&[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_invalid_commit_changes_nothing() {
+    let mut cluster = Cluster::new(create_small_config());
+    let server = cluster.start_server("a", MemoryDisk::new()).await;
+    let mut database = cluster.create_database(&server).await;
+    database.commit_additions(2).await;
+    for commit in [
+        create_additions(2, 2, [0, 2]),
+        create_additions(1, 2, [0]),
+        create_additions(1 << 63, 2, [0]),
+    ] {
+        let error = database.attachment.submit_commit(database.epoch, encode_commit(1, &commit));
+        assert_eq!(error.unwrap_err().code, ErrorCode::InvalidArgument);
+    }
+    database.commit_additions(2).await;
+    database.verify(&[0, 1, 2]).await;
+}
