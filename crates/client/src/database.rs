@@ -212,7 +212,11 @@ impl Database {
         let request_timeout = self.0.config.request_timeout;
         let create_request = |retry: &Retry| {
             let timeout_ms = get_remaining_ms(retry, timeout);
-            self.create_server_request(ServerRequest::ReadChanges { after_lsn, timeout_ms })
+            self.create_server_request(ServerRequest::ReadChanges {
+                after_lsn,
+                timeout_ms,
+                may_lag: false,
+            })
         };
         let mut retry = Retry::new(timeout.saturating_add(request_timeout), request_timeout);
         self.0.route.call(&mut retry, timeout, create_request).await?.decode_json()

@@ -2,7 +2,8 @@
 
 use axum::Router;
 use pagestore_bucket::{Bucket, verify_cluster};
-use pagestore_node::{ProcessSignals, raise_descriptor_limit};
+use pagestore_node::ProcessSignals;
+use pagestore_platform::raise_descriptor_limit;
 use tokio::{net::lookup_host, runtime};
 
 use crate::{ControllerError, ControllerOptions, ControllerServices, RouterContext, start};
@@ -17,7 +18,7 @@ pub fn run(
 ) -> Result<(), ControllerError> {
     let ControllerOptions { config, security, bucket } = options;
     let authenticator = security.load_authenticator()?;
-    raise_descriptor_limit();
+    raise_descriptor_limit()?;
     let thread_count = std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT);
     let runtime =
         runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;

@@ -8,5 +8,5 @@ mod security;
 
 pub use acceptor::{Acceptor, AuthenticatedConnection, close_with_error};
 pub use http::create_monitoring_router;
-pub use process::{ProcessSignals, raise_descriptor_limit};
+pub use process::ProcessSignals;
 pub use security::SecurityConfig;

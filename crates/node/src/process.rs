@@ -1,8 +1,7 @@
-//! Signals and resource limits of the operating system process.
+//! The signals that end a node.
 
 use std::io;
 
-use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// Receives SIGTERM and SIGINT.
@@ -28,14 +27,4 @@ impl ProcessSignals {
             _ = self.interrupt.recv() => {}
         }
     }
-}
-
-/// Raises the soft limit on open descriptors to the hard limit, and returns the limit in effect.
-pub fn raise_descriptor_limit() -> u64 {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, limit) {
-        tracing::warn!(%error, "cannot raise RLIMIT_NOFILE");
-    }
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

@@ -15,10 +15,12 @@ use std::{
 
 use pagestore_types::DatabaseId;
 use parking_lot::{Condvar, Mutex};
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 /// What a caller does when it reaches an armed failpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum FailpointAction {
     /// Awaits the release. The caller can be cancelled.
     Pause,

@@ -51,6 +51,13 @@ pub struct Frame {
     pub payload: Bytes,
 }
 
+impl Frame {
+    /// Returns whether this is a `CommitPart`, the one request that gets no response of its own.
+    pub fn is_commit_part(&self) -> bool {
+        self.kind == kind::COMMIT_PART
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct FrameHeader {
     pub payload_bytes: usize,

@@ -51,6 +51,11 @@ impl FrameReader {
         self.received_bytes
     }
 
+    /// Returns the number of received bytes that have not been returned as a frame.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     /// Returns whether received bytes are waiting to be returned as a frame.
     pub fn has_buffered_bytes(&self) -> bool {
         !self.buffer.is_empty()

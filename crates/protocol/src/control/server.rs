@@ -1,5 +1,6 @@
 //! Control messages that a page server handles. The frame carries the database id.
 
+use pagestore_platform::FailpointAction;
 use pagestore_types::{DatabaseId, Lsn, ServerAddress, VersionQuery};
 use serde::{Deserialize, Serialize};
 
@@ -41,13 +42,70 @@ pub enum ServerRequest {
     ReadChanges {
         after_lsn: Lsn,
         timeout_ms: u32,
+        /// Skips the object store request that confirms that the server still owns the database.
+        /// The result may then lack acknowledged commits.
+        #[serde(default)]
+        may_lag: bool,
     },
+    /// Keeps `lsn` readable for `duration_s`, across moves and restarts. A later message with the
+    /// same `hold_id` replaces the hold, so a `duration_s` of 0 ends it.
+    HoldVersion {
+        hold_id: u64,
+        lsn: Lsn,
+        duration_s: u64,
+    },
+    /// Requires a server with `enable_failpoints`. Result: how often the failpoint was reached.
+    Failpoint(FailpointRequest),
+}
+
+/// Controls the failpoint `name` for the frame's database, or for [`Self::ANY_DATABASE`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailpointRequest {
+    pub name: String,
+    pub command: FailpointCommand,
+}
+
+impl FailpointRequest {
+    pub const ANY_DATABASE: DatabaseId = DatabaseId(0);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailpointCommand {
+    Arm {
+        action: FailpointAction,
+    },
+    /// Waits up to `timeout_ms` for the failpoint to be reached.
+    Wait {
+        timeout_ms: u32,
+    },
+    Release,
 }
 
 impl ServerRequest {
+    /// Returns the `type` of the message.
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Attach => "attach",
+            Self::Prefetch { .. } => "prefetch",
+            Self::PrepareMove => "prepare_move",
+            Self::Release { .. } => "release",
+            Self::Delete => "delete",
+            Self::Flush => "flush",
+            Self::Compact => "compact",
+            Self::Evict => "evict",
+            Self::SetRetention { .. } => "set_retention",
+            Self::FindVersion { .. } => "find_version",
+            Self::Describe => "describe",
+            Self::ReadChanges { .. } => "read_changes",
+            Self::HoldVersion { .. } => "hold_version",
+            Self::Failpoint(_) => "failpoint",
+        }
+    }
+
     pub fn get_required_permission(&self, database_id: DatabaseId) -> Permission {
         match self {
-            Self::FindVersion { .. } | Self::ReadChanges { .. } => {
+            Self::FindVersion { .. } | Self::ReadChanges { .. } | Self::HoldVersion { .. } => {
                 Permission::Database(database_id, Access::Read)
             }
             _ => Permission::Admin,
