@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use pagestore_client::{Client, ClientConfig};
-use pagestore_local_cluster::ClusterDescription;
+use pagestore_local_cluster::{ClusterDescription, Role};
 use pagestore_protocol::Secret;
 
 pub const DEFAULT_DATA_DIRECTORY: &str = "pagestore-data";
@@ -19,6 +19,9 @@ pub struct ConnectionOptions {
     /// The admin token or a database token
     #[arg(long, global = true, env = "PAGESTORE_TOKEN", hide_env_values = true)]
     token: Option<Secret>,
+    /// The PEM file with the certificate authority of a cluster that uses TLS
+    #[arg(long, global = true, env = "PAGESTORE_CA_FILE", value_name = "FILE")]
+    ca_file: Option<PathBuf>,
     /// Take the URL and the token from the `pagestore dev` cluster in DIR [default without a
     /// token: pagestore-data]
     #[arg(long, global = true, value_name = "DIR")]
@@ -31,30 +34,43 @@ pub struct ConnectionOptions {
 
 impl ConnectionOptions {
     pub async fn connect(&self) -> Result<Client> {
-        let (url, token) = self.resolve_credentials()?;
-        let config =
-            ClientConfig { request_timeout: self.timeout, ..ClientConfig::new(&url, token) };
-        Client::connect(config).await.with_context(|| format!("cannot use the controller at {url}"))
+        let config = ClientConfig { request_timeout: self.timeout, ..self.resolve_config()? };
+        let urls = config.controller_urls.join(",");
+        Client::connect(config)
+            .await
+            .with_context(|| format!("cannot use the controller at {urls}"))
     }
 
-    fn resolve_credentials(&self) -> Result<(String, Secret)> {
-        if let Some(directory) = &self.data_dir {
-            let cluster = ClusterDescription::read(directory)?.with_context(|| {
+    fn resolve_config(&self) -> Result<ClientConfig> {
+        let cluster = match (&self.data_dir, &self.token) {
+            (Some(directory), _) => ClusterDescription::read(directory)?.with_context(|| {
                 format!("no cluster is running in {}: it has no cluster.json", directory.display())
-            })?;
-            return Ok((cluster.controller_url, cluster.admin_token.into()));
-        }
-        if let Some(token) = &self.token {
-            let default_url = || format!("http://127.0.0.1:{DEFAULT_PORT}");
-            return Ok((self.url.clone().unwrap_or_else(default_url), token.clone()));
-        }
-        // The local cluster's token is never sent to another URL.
-        let cluster = ClusterDescription::read(DEFAULT_DATA_DIRECTORY.as_ref())?
-            .filter(|cluster| self.url.as_ref().is_none_or(|url| *url == cluster.controller_url))
-            .context(
-                "no token is set; set PAGESTORE_URL and PAGESTORE_TOKEN, or start `pagestore dev` \
-                 in this directory",
-            )?;
-        Ok((cluster.controller_url, cluster.admin_token.into()))
+            })?,
+            (None, Some(token)) => {
+                let url = self.url.clone().unwrap_or(format!("http://127.0.0.1:{DEFAULT_PORT}"));
+                return create_config(&url, token.clone(), self.ca_file.clone());
+            }
+            // The local cluster's token is never sent to another URL.
+            (None, None) => ClusterDescription::read(DEFAULT_DATA_DIRECTORY.as_ref())?
+                .filter(|cluster| {
+                    self.url.as_ref().is_none_or(|url| *url == cluster.controller_url)
+                })
+                .context(
+                    "no token is set; set PAGESTORE_URL and PAGESTORE_TOKEN, or start `pagestore \
+                     dev` in this directory",
+                )?,
+        };
+        create_local_config(cluster)
     }
+}
+
+/// Returns the settings of an admin client of a local cluster.
+pub fn create_local_config(cluster: ClusterDescription) -> Result<ClientConfig> {
+    let controllers = cluster.nodes.iter().filter(|node| node.role == Role::Controller);
+    let urls: Vec<_> = controllers.map(|node| node.url.as_str()).collect();
+    create_config(&urls.join(","), cluster.admin_token.into(), cluster.ca_file)
+}
+
+fn create_config(urls: &str, token: Secret, ca_file: Option<PathBuf>) -> Result<ClientConfig> {
+    Ok(ca_file.into_iter().try_fold(ClientConfig::new(urls, token), ClientConfig::with_ca_file)?)
 }

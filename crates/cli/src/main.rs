@@ -6,6 +6,8 @@ mod connection;
 mod logging;
 mod options;
 mod output;
+#[cfg(test)]
+mod reference;
 
 use std::{io, process::ExitCode};
 

@@ -27,7 +27,8 @@ pub fn add_option_sources(command: Command) -> Command {
         .long(CONFIG_OPTION)
         .value_name("FILE")
         .value_parser(value_parser!(PathBuf))
-        .help("A TOML file with options, such as listen = \"127.0.0.1:6400\" for --listen");
+        .help_heading(None)
+        .help("A TOML file with options. The key of --log-level is log_level, and so on");
     add_secret_files(command.arg(config_option).mut_args(|option| match option.get_long() {
         Some(flag) if option.get_env().is_none() => {
             let variable = format!("PAGESTORE_{}", convert_to_key(flag).to_uppercase());

@@ -10,18 +10,21 @@ use futures::future::{join_all, try_join_all};
 use serde_json::Value;
 
 use crate::{
-    ClusterConfig, ClusterDescription, ClusterError, Node, Role, Secrets,
+    CertificateAuthority, CertificateFiles, ClusterConfig, ClusterDescription, ClusterError, Node,
+    Role, Secrets,
     files::{create_directory, ignore_not_found, lock_directory, write_json_file},
     node_options::SharedOptions,
     ports::PortReservation,
 };
 
 const HTTP_TIMEOUT: Duration = Duration::from_secs(5);
+const CERTIFICATE_VALIDITY_DAYS: u16 = 365;
 
 /// A cluster of child processes. Dropping it kills those that still run.
 pub struct LocalCluster {
     nodes: Vec<Node>,
     secrets: Secrets,
+    certificate: Option<CertificateFiles>,
     data_directory: PathBuf,
     _directory_lock: File,
 }
@@ -107,6 +110,11 @@ impl LocalCluster {
         &self.secrets.admin_token
     }
 
+    /// With TLS, returns the certificate authority that clients must trust.
+    pub fn get_ca_file(&self) -> Option<&Path> {
+        self.certificate.as_ref().map(|files| files.authority_path.as_path())
+    }
+
     pub fn get_secrets(&self) -> &Secrets {
         &self.secrets
     }
@@ -123,6 +131,7 @@ impl LocalCluster {
         ClusterDescription {
             controller_url: self.get_controller_url(),
             admin_token: self.secrets.admin_token.clone(),
+            ca_file: self.get_ca_file().map(Path::to_owned),
             nodes: self.nodes.iter().map(Node::describe).collect(),
         }
     }
@@ -133,14 +142,17 @@ impl LocalCluster {
         let mut cluster = Self {
             _directory_lock: lock_directory(&data_directory)?,
             secrets: Secrets::load_or_generate(&data_directory)?,
+            certificate: config.tls.then(|| issue_certificate(&data_directory)).transpose()?,
             nodes: Vec::new(),
             data_directory,
         };
         cluster.remove_description()?;
-        cluster.nodes = create_nodes(config, &cluster.data_directory)?;
+        let http_client = create_http_client(cluster.get_ca_file())?;
+        cluster.nodes = create_nodes(config, &cluster.data_directory, &http_client)?;
         let options = SharedOptions {
             config,
             secrets: &cluster.secrets,
+            certificate: cluster.certificate.as_ref(),
             executable: &std::path::absolute(&config.executable)
                 .map_err(ClusterError::for_file("resolve", &config.executable))?,
             config_directory: &create_directory(&cluster.data_directory.join("config"))?,
@@ -161,7 +173,34 @@ impl LocalCluster {
     }
 }
 
-fn create_nodes(config: &ClusterConfig, data_directory: &Path) -> Result<Vec<Node>, ClusterError> {
+fn issue_certificate(data_directory: &Path) -> Result<CertificateFiles, ClusterError> {
+    let authority = CertificateAuthority::load_or_generate(&data_directory.join("tls"))?;
+    let (files, hosts) = (authority.get_files("node"), ["127.0.0.1", "localhost"]);
+    authority.issue_certificate(
+        &files,
+        hosts.map(String::from).into(),
+        CERTIFICATE_VALIDITY_DAYS,
+    )?;
+    Ok(files)
+}
+
+fn create_http_client(ca_file: Option<&Path>) -> Result<reqwest::Client, ClusterError> {
+    let authorities = match ca_file {
+        Some(path) => fs::read(path).map_err(ClusterError::for_file("read", path))?,
+        None => Vec::new(),
+    };
+    let builder =
+        reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).timeout(HTTP_TIMEOUT);
+    reqwest::Certificate::from_pem_bundle(&authorities)
+        .and_then(|authorities| builder.tls_certs_only(authorities).build())
+        .map_err(ClusterError::HttpClient)
+}
+
+fn create_nodes(
+    config: &ClusterConfig,
+    data_directory: &Path,
+    http_client: &reqwest::Client,
+) -> Result<Vec<Node>, ClusterError> {
     if config.controllers.is_empty() || config.object_servers.is_empty() {
         let message = "a cluster needs at least one controller and one object server";
         return Err(ClusterError::InvalidConfig(message.to_owned()));
@@ -169,13 +208,6 @@ fn create_nodes(config: &ClusterConfig, data_directory: &Path) -> Result<Vec<Nod
     let log_directory = create_directory(&data_directory.join("logs"))?;
     let object_store_directory =
         create_directory(config.object_store_directory.as_deref().unwrap_or(data_directory))?;
-    let http_client = reqwest::Client::builder()
-        .no_proxy()
-        .tls_certs_only([])
-        .pool_max_idle_per_host(0)
-        .timeout(HTTP_TIMEOUT)
-        .build()
-        .map_err(ClusterError::HttpClient)?;
     let groups = [
         (Role::Controller, &config.controllers, data_directory),
         (Role::ObjectServer, &config.object_servers, &object_store_directory),
@@ -190,6 +222,7 @@ fn create_nodes(config: &ClusterConfig, data_directory: &Path) -> Result<Vec<Nod
             nodes.push(Node {
                 role,
                 port,
+                url_scheme: if config.tls { "https" } else { "http" },
                 data_directory: parent_directory.join(&id),
                 log_path: log_directory.join(format!("{id}.log")),
                 config: node_config.clone(),

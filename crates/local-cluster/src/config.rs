@@ -18,6 +18,8 @@ pub struct ClusterConfig {
     pub object_store_latency: Duration,
     /// Whether the controller moves databases by load.
     pub rebalance: bool,
+    /// Whether every listener uses TLS, with a certificate authority in `data_directory/tls`.
+    pub tls: bool,
     /// One entry per page server: `server-0`, `server-1` and so on.
     pub servers: Vec<NodeConfig>,
     /// One entry per controller. Those after the first start as standbys.
@@ -40,6 +42,7 @@ impl ClusterConfig {
             first_port: None,
             object_store_latency: Duration::ZERO,
             rebalance: false,
+            tls: false,
             servers: vec![NodeConfig::default(); server_count],
             controllers: vec![NodeConfig::default()],
             object_servers: vec![NodeConfig::default()],

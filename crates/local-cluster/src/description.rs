@@ -33,6 +33,9 @@ impl fmt::Display for Role {
 pub struct ClusterDescription {
     pub controller_url: String,
     pub admin_token: String,
+    /// With TLS: the certificate authority that clients must trust.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca_file: Option<PathBuf>,
     pub nodes: Vec<NodeDescription>,
 }
 

@@ -8,6 +8,7 @@
 //! | `cluster.json` | The [`ClusterDescription`], while the cluster is ready. Mode 0600. |
 //! | `secrets.json` | The [`Secrets`], generated at the first start. Mode 0600. |
 //! | `config/<id>.toml` | The secret options of a node. Mode 0600. |
+//! | `tls/` | With TLS: the certificate authority, and one certificate for all nodes. |
 //! | `logs/<id>.log` | The standard output and standard error of a node. |
 //! | `<id>/` | The data directory of a server or an object server. |
 

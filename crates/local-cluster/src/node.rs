@@ -31,6 +31,7 @@ pub struct Node {
     pub(crate) id: String,
     pub(crate) role: Role,
     pub(crate) port: PortReservation,
+    pub(crate) url_scheme: &'static str,
     pub(crate) data_directory: PathBuf,
     pub(crate) log_path: PathBuf,
     pub(crate) config: NodeConfig,
@@ -54,7 +55,7 @@ impl Node {
     }
 
     pub fn get_url(&self) -> String {
-        format!("http://{}", self.get_address())
+        format!("{}://{}", self.url_scheme, self.get_address())
     }
 
     pub fn get_data_directory(&self) -> &Path {

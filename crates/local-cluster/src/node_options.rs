@@ -2,7 +2,9 @@
 
 use std::{fmt::Display, path::Path};
 
-use crate::{ClusterConfig, ClusterError, Node, Role, Secrets, write_private_file};
+use crate::{
+    CertificateFiles, ClusterConfig, ClusterError, Node, Role, Secrets, write_private_file,
+};
 
 /// The name of the bucket on the object servers.
 pub(crate) const BUCKET_NAME: &str = "pagestore";
@@ -11,6 +13,7 @@ pub(crate) const BUCKET_NAME: &str = "pagestore";
 pub(crate) struct SharedOptions<'a> {
     pub config: &'a ClusterConfig,
     pub secrets: &'a Secrets,
+    pub certificate: Option<&'a CertificateFiles>,
     pub executable: &'a Path,
     pub config_directory: &'a Path,
     pub controller_urls: String,
@@ -33,6 +36,14 @@ impl SharedOptions<'_> {
     fn collect_options(&self, node: &Node) -> NodeOptions {
         let mut options = NodeOptions::default();
         options.add_flag("listen", node.get_address());
+        if let Some(files) = self.certificate {
+            options.add_flag("tls-cert-file", files.certificate_path.display());
+            options.add_flag("tls-key-file", files.key_path.display());
+            if node.role != Role::ObjectServer {
+                options.add_flag("tls-ca-file", files.authority_path.display());
+                options.add_flag("s3-ca-file", files.authority_path.display());
+            }
+        }
         match node.role {
             Role::ObjectServer => {
                 options.add_flag("data-dir", node.data_directory.display());
@@ -46,7 +57,6 @@ impl SharedOptions<'_> {
             Role::Server => {
                 options.add_flag("id", &node.id);
                 options.add_flag("data-dir", node.data_directory.display());
-                options.add_flag("controller", &self.controller_urls);
                 if let Some(memory_bytes) = node.config.memory_bytes {
                     options.add_flag("memory-limit", memory_bytes);
                 }
@@ -55,6 +65,7 @@ impl SharedOptions<'_> {
                 }
             }
         }
+        options.add_flag("controller", &self.controller_urls);
         options.add_flag("s3-endpoints", &self.object_server_urls);
         options.add_flag("s3-bucket", BUCKET_NAME);
         options.add_secret("s3_access_key_id", &self.secrets.access_key_id);

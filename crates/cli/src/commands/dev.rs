@@ -38,6 +38,9 @@ pub struct DevOptions {
     /// Move databases between servers by load
     #[arg(long)]
     rebalance: bool,
+    /// Use TLS on every listener, with a certificate authority in DIR/tls
+    #[arg(long)]
+    tls: bool,
     /// The memory limit of each server [default: that of `pagestore server`]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<ByteSize>,
@@ -64,6 +67,7 @@ impl DevOptions {
         Ok(ClusterConfig {
             first_port: Some(self.port).filter(|&port| port != 0),
             object_store_latency: self.object_store_latency_ms,
+            tls: self.tls,
             rebalance: self.rebalance,
             servers: vec![server_config; self.servers.into()],
             controllers: vec![NodeConfig::default(); 1 + usize::from(self.standby)],

@@ -1,9 +1,11 @@
 //! The command tree.
 
+mod controller;
 mod database;
 mod dev;
 mod diagnosis;
 mod generate;
+mod inspect;
 mod node;
 
 use std::{io, process::ExitCode};
@@ -18,7 +20,7 @@ use crate::{
     output::Output,
 };
 
-const NODE_COMMANDS: [&str; 1] = ["object-server"];
+pub const NODE_COMMANDS: [&str; 3] = ["server", "controller", "object-server"];
 
 /// A clustered page server that serves any page of a database as of any LSN
 #[derive(Parser)]
@@ -26,12 +28,16 @@ const NODE_COMMANDS: [&str; 1] = ["object-server"];
 pub enum Cli {
     /// Run an object server, a controller and page servers on this machine
     Dev(dev::DevOptions),
+    /// Run a controller, which also serves the HTTP API
+    Controller(NodeOptions<controller::ControllerArguments>),
     /// Serve a local directory over the S3 API
     ObjectServer(NodeOptions<pagestore_object_server::ObjectServerConfig>),
     /// Create, inspect, move and delete databases
     Db(ClientCommand<database::DatabaseCommand>),
     /// List, drain, activate and remove page servers
     Node(ClientCommand<node::NodeCommand>),
+    /// Verify and print a stored object: a manifest, layer, log segment or catalog
+    Inspect(inspect::InspectOptions),
     /// Create an admin token or TLS certificates
     #[command(subcommand)]
     Generate(generate::GenerateCommand),
@@ -87,6 +93,7 @@ impl Cli {
     pub fn run_command(self) -> Result<ExitCode> {
         match self {
             Self::Dev(options) => run_async(dev::run_cluster(options))?,
+            Self::Controller(options) => controller::run_controller(options.start_logging()?)?,
             Self::ObjectServer(options) => pagestore_object_server::run(options.start_logging()?)?,
             Self::Db(ClientCommand { command, output, connection }) => {
                 run_async(async { command.run(&connection.connect().await?, output).await })?;
@@ -94,6 +101,7 @@ impl Cli {
             Self::Node(ClientCommand { command, output, connection }) => {
                 run_async(async { command.run(&connection.connect().await?, output).await })?;
             }
+            Self::Inspect(options) => inspect::inspect_object(options)?,
             Self::Generate(command) => command.run()?,
             Self::Completions { shell } => {
                 let mut script = Vec::new();
