@@ -60,3 +60,45 @@ impl Routes {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Bucket, MemoryStore};
+
+    fn create_routes(stores: &[MemoryStore], main_store_count: usize) -> Routes {
+        let mut main_backends: Vec<_> = stores.iter().map(|it| it.create_backend("")).collect();
+        let log_backends = main_backends.split_off(main_store_count);
+        Routes::new(main_backends, log_backends)
+    }
+
+    #[test]
+    fn mapping_is_stable() {
+        let routes = create_routes(&vec![MemoryStore::new(); 7], 5);
+        let keys = ["a", "b", "c", "databases/0/manifest", "logs/0/header", "logs/0/1", "logs/0/2"];
+        assert_eq!(keys.map(|key| routes.find_backend_index(key)), [2, 4, 4, 0, 6, 5, 6]);
+    }
+
+    #[tokio::test]
+    async fn spreads_keys_and_merges_listings() {
+        let stores: [_; 5] = std::array::from_fn(|_| MemoryStore::new());
+        let bucket = Bucket::new(create_routes(&stores, 3));
+        let keys: Vec<_> = (["layers", "logs"].iter())
+            .flat_map(|directory| (0..600).map(move |index| format!("{directory}/{index:04}")))
+            .collect();
+        for key in &keys {
+            bucket.put(key, "x").await.unwrap();
+        }
+        for (stores, prefix) in [(&stores[..3], "layers/"), (&stores[3..], LOG_PREFIX)] {
+            for store in stores {
+                assert_eq!(store.list_keys(""), store.list_keys(prefix));
+                assert!(store.list_keys("").len().abs_diff(600 / stores.len()) < 50);
+            }
+            assert_eq!(bucket.list(prefix).await.unwrap().len(), 600);
+        }
+        assert!(bucket.list("l").await.unwrap().iter().map(|object| &object.key).eq(&keys));
+        assert_eq!(bucket.list_directories("").await.unwrap(), ["layers", "logs"]);
+        bucket.delete(&keys).await.unwrap();
+        assert!(stores.iter().all(|store| store.list_keys("").is_empty()));
+    }
+}

@@ -74,7 +74,8 @@ impl Latencies {
 
     fn print_summary(&self, name: &str, duration: Duration) {
         let histogram = self.0.lock();
-        let [p50, p99, max] = [0.5, 0.99, 1.0].map(|it| histogram.value_at_quantile(it) as f64 / 1e3);
+        let [p50, p99, max] =
+            [0.5, 0.99, 1.0].map(|it| histogram.value_at_quantile(it) as f64 / 1e3);
         let rate = histogram.len() as f64 / duration.as_secs_f64();
         if rate > 0.0 {
             println!("{name:9} {rate:6.0}/s  p50 {p50:6.2}  p99 {p99:6.2}  max {max:6.2} ms");
@@ -86,7 +87,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let options = Options::parse();
     let directory = tempfile::tempdir_in(&options.directory)?;
     let read_file = create_read_file(directory.path())?;
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let config = ObjectServerConfig {
         latency_ms: options.latency_ms,
         bulk_io_depth: options.bulk_io_depth,
@@ -139,7 +141,8 @@ impl Load<'_> {
                 latencies.record_since(start_time);
                 if index % TRIM_BATCH_SIZE == 0 {
                     let end = index.saturating_sub(retained_segments);
-                    let keys: Vec<_> = (end.saturating_sub(TRIM_BATCH_SIZE)..end).map(format_key).collect();
+                    let keys: Vec<_> =
+                        (end.saturating_sub(TRIM_BATCH_SIZE)..end).map(format_key).collect();
                     bucket.delete(&keys).await.expect("the trim must succeed");
                 }
             }
@@ -151,7 +154,10 @@ impl Load<'_> {
             let (bucket, latencies) = (self.bucket.clone(), latencies.clone());
             let content = self.content.clone();
             async move {
-                bucket.put(&format!("layers/{index}"), content).await.expect("the PUT must succeed");
+                bucket
+                    .put(&format!("layers/{index}"), content)
+                    .await
+                    .expect("the PUT must succeed");
                 latencies.record_since(start_time);
             }
         });
@@ -168,7 +174,8 @@ impl Load<'_> {
                 for counter in (0u64..).take_while(|_| Instant::now() < end_time) {
                     let Ok(WriteOutcome::Written(version)) = outcome else { panic!("{outcome:?}") };
                     let start_time = Instant::now();
-                    outcome = bucket.replace(&key, &version, format!("{counter:500}").into_bytes()).await;
+                    outcome =
+                        bucket.replace(&key, &version, format!("{counter:500}").into_bytes()).await;
                     latencies.record_since(start_time);
                 }
             };

@@ -149,3 +149,46 @@ fn get_header<'a>(request: &'a Parts, name: &str) -> &'a str {
 fn compute_hex_digest(data: &[u8]) -> String {
     hex::encode(digest::digest(&digest::SHA256, data))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use hyper::{Method, Request};
+
+    use super::*;
+
+    fn verify_modified_request(modify: fn(&mut Parts), delay: Duration) -> Result<(), S3Error> {
+        let credentials =
+            Credentials { access_key_id: "key".to_owned(), secret_access_key: "secret".into() };
+        let request = Request::get("/bucket/key?a=1").header("host", "first").body(()).unwrap();
+        let (mut request, now) = (request.into_parts().0, SystemTime::now());
+        credentials.sign_request(&mut request, b"", now).unwrap();
+        modify(&mut request);
+        credentials.verify_request(&request, now + delay).map(drop)
+    }
+
+    #[test]
+    fn signature_covers_the_request() {
+        verify_modified_request(|_| {}, Duration::ZERO).unwrap();
+        let modifications: [fn(&mut Parts); 5] = [
+            |request| request.method = Method::DELETE,
+            |request| request.uri = "/bucket/other?a=1".parse().unwrap(),
+            |request| request.uri = "/bucket/key?a=2".parse().unwrap(),
+            |request| drop(request.headers.insert("host", "second".parse().unwrap())),
+            |request| {
+                drop(request.headers.insert(DIGEST_HEADER, "UNSIGNED-PAYLOAD".parse().unwrap()))
+            },
+        ];
+        for modify in modifications {
+            let result = verify_modified_request(modify, Duration::ZERO);
+            assert!(matches!(result, Err(S3Error::SignatureDoesNotMatch)));
+        }
+    }
+
+    #[test]
+    fn signature_expires() {
+        let result = verify_modified_request(|_| {}, Duration::from_secs(16 * 60));
+        assert!(matches!(result, Err(S3Error::RequestTimeTooSkewed)));
+    }
+}

@@ -16,6 +16,8 @@ mod header;
 mod index;
 mod pool;
 mod recovery;
+#[cfg(test)]
+mod tests;
 mod upload;
 
 use std::{

@@ -5,6 +5,9 @@
 //! in three steps, which any number of processes may run concurrently or resume after a crash:
 //! create the first store's marker, create the others, then set `is_complete` in the first.
 
+#[cfg(test)]
+mod tests;
+
 use std::fmt;
 
 use pagestore_platform::Environment;

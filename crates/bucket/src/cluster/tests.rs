@@ -1,0 +1,124 @@
+use std::{ops::Range, sync::Arc};
+
+use async_trait::async_trait;
+use futures::future::join_all;
+
+use super::{
+    VerificationError::{
+        ConditionIgnored, InvalidMarker, MissingMarker, WrongCluster, WrongPosition,
+    },
+    *,
+};
+use crate::{
+    Interception, MemoryFaults, MemoryStore, Payload, RequestFilter, RequestKind,
+    backend::{Backend, Download, ListPage, ListRequest, Precondition, RequestError},
+    routing::Routes,
+};
+
+fn create_stores<const COUNT: usize>() -> [MemoryStore; COUNT] {
+    std::array::from_fn(|index| MemoryStore::with_seed(index as u64))
+}
+
+async fn verify_stores(main: &[&MemoryStore], log: &[&MemoryStore]) -> Result<ClusterId> {
+    let [main, log] =
+        [main, log].map(|stores| stores.iter().map(|store| store.create_backend("")).collect());
+    verify_cluster(&Bucket::new(Routes::new(main, log)), &Environment::system()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_processes_agree_on_the_cluster_id() {
+    let [first, second, log] = &create_stores();
+    for store in [first, second, log] {
+        store.set_faults(MemoryFaults {
+            latency: std::time::Duration::ZERO..=std::time::Duration::from_millis(50),
+            lost_response_probability: 0.1,
+            ..MemoryFaults::default()
+        });
+    }
+    let (main, log) = ([first, second], [log]);
+    let results = join_all((0..16).map(|_| verify_stores(&main, &log))).await;
+    let expected = verify_stores(&main, &log).await.unwrap();
+    assert!(results.into_iter().all(|result| result.unwrap() == expected));
+    assert_eq!(second.list_keys(""), [CLUSTER_KEY]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumes_an_interrupted_creation() {
+    let [first, second] = &create_stores();
+    let failure =
+        second.intercept_requests(RequestFilter::new(RequestKind::Put, ""), Interception::Fail);
+    assert!(matches!(
+        verify_stores(&[first, second], &[]).await,
+        Err(VerificationError::Bucket(_))
+    ));
+    failure.release();
+    verify_stores(&[first, second], &[]).await.unwrap();
+}
+
+#[tokio::test]
+async fn refuses_other_stores_than_those_of_the_cluster() {
+    let [first, second, empty, foreign_first, foreign_second] = &create_stores();
+    verify_stores(&[first, second], &[]).await.unwrap();
+    verify_stores(&[foreign_first, foreign_second], &[]).await.unwrap();
+
+    assert!(matches!(verify_stores(&[second, first], &[]).await, Err(WrongPosition { .. })));
+    assert!(matches!(verify_stores(&[first], &[]).await, Err(WrongPosition { .. })));
+    assert!(matches!(verify_stores(&[first], &[second]).await, Err(WrongPosition { .. })));
+    assert!(matches!(verify_stores(&[first, empty], &[]).await, Err(MissingMarker { .. })));
+    assert!(matches!(verify_stores(&[empty, second], &[]).await, Err(MissingMarker { .. })));
+    assert!(matches!(verify_stores(&[first, foreign_second], &[]).await, Err(WrongCluster { .. })));
+    assert!(empty.list_keys("").is_empty());
+
+    first.corrupt_object(CLUSTER_KEY, 12);
+    assert!(matches!(verify_stores(&[first, second], &[]).await, Err(InvalidMarker { .. })));
+}
+
+#[tokio::test]
+async fn refuses_a_store_that_ignores_a_condition() {
+    for ignored_header in ["If-None-Match", "If-Match"] {
+        let [main, log] = &create_stores();
+        let faulty = Arc::new(FaultyBackend { inner: log.create_backend(""), ignored_header });
+        let bucket = Bucket::new(Routes::new(vec![main.create_backend("")], vec![faulty]));
+        let error = verify_cluster(&bucket, &Environment::system()).await.unwrap_err();
+        assert!(matches!(error, ConditionIgnored { header, .. } if header == ignored_header));
+        // The probe that was applied has left the marker valid.
+        verify_stores(&[main], &[log]).await.unwrap();
+    }
+}
+
+struct FaultyBackend {
+    inner: Arc<dyn Backend>,
+    ignored_header: &'static str,
+}
+
+type RequestResult<T> = std::result::Result<T, RequestError>;
+
+#[async_trait]
+impl Backend for FaultyBackend {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> RequestResult<Option<Download>> {
+        self.inner.get(key, range).await
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        content: &Payload,
+        precondition: &Precondition,
+    ) -> RequestResult<ObjectVersion> {
+        let precondition = match (precondition, self.ignored_header) {
+            (Precondition::Absent, "If-None-Match") | (Precondition::Version(_), "If-Match") => {
+                &Precondition::None
+            }
+            _ => precondition,
+        };
+        self.inner.put(key, content, precondition).await
+    }
+
+    async fn delete(&self, keys: &[&str]) -> RequestResult<()> {
+        self.inner.delete(keys).await
+    }
+
+    async fn list(&self, request: ListRequest<'_>) -> RequestResult<ListPage> {
+        self.inner.list(request).await
+    }
+}

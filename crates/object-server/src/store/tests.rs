@@ -1,0 +1,165 @@
+//! Recovery from the states that a crash can leave, and the reuse of files.
+
+use std::{fs, path::PathBuf};
+
+use futures::{TryStreamExt, executor::block_on};
+use tempfile::TempDir;
+
+use super::*;
+
+const LARGE_SIZE: usize = MAX_SMALL_TRANSFER_SIZE as usize + 1;
+
+fn open_store(directory: &TempDir) -> Store {
+    Store::open(directory.path(), 1).unwrap()
+}
+
+fn put_object(store: &Store, key: &str, content: &[u8]) -> Version {
+    let mut upload = store.start_upload(content.len() as u64).unwrap();
+    block_on(upload.append_chunk(content)).unwrap();
+    let upload = block_on(upload.finish_content()).unwrap();
+    store.commit_upload(key.to_owned(), upload, Precondition::None).unwrap()
+}
+
+fn read_content(store: &Store, object: Arc<Object>) -> Vec<u8> {
+    let range = 0..object.metadata.byte_count;
+    block_on(store.read_object(object, range).try_collect::<Vec<_>>()).unwrap().concat()
+}
+
+fn get_object(store: &Store, key: &str) -> Option<Vec<u8>> {
+    store.find_object(key).map(|object| read_content(store, object))
+}
+
+fn list_nonempty_files(directory: &TempDir) -> Vec<PathBuf> {
+    (fs::read_dir(directory.path().join("objects")).unwrap())
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.metadata().unwrap().len() > 0)
+        .collect()
+}
+
+fn find_file(directory: &TempDir, key: &str) -> PathBuf {
+    let has_key = |path: &PathBuf| {
+        Header::decode(&fs::read(path).unwrap()).unwrap().is_some_and(|(actual, _)| actual == key)
+    };
+    list_nonempty_files(directory).into_iter().find(has_key).unwrap()
+}
+
+fn modify_file(path: &Path, modify: impl FnOnce(&mut Vec<u8>)) {
+    let mut content = fs::read(path).unwrap();
+    modify(&mut content);
+    fs::write(path, content).unwrap();
+}
+
+#[test]
+fn random_history_survives_restarts() {
+    let directory = TempDir::new().unwrap();
+    let mut expected: [Option<(Version, Vec<u8>)>; 6] = Default::default();
+    for _ in 0..8 {
+        let store = open_store(&directory);
+        assert_eq!(list_nonempty_files(&directory).len(), expected.iter().flatten().count());
+        for _ in 0..40 {
+            let index = rand::random_range(0..expected.len());
+            let key = format!("../{index}");
+            let version = store.find_object(&key).map(|object| object.metadata.version);
+            assert!(version.zip(get_object(&store, &key)) == expected[index]);
+            expected[index] = if rand::random_bool(0.3) {
+                store.delete_object(&key).unwrap();
+                None
+            } else {
+                let mut content = vec![0; (LARGE_SIZE * 2) >> rand::random_range(0..24)];
+                rand::fill(&mut content[..]);
+                Some((put_object(&store, &key, &content), content))
+            };
+        }
+        let stored_bytes: u64 =
+            expected.iter().flatten().map(|(_, content)| content.len() as u64).sum();
+        assert_eq!(store.get_usage().stored_bytes, stored_bytes);
+    }
+}
+
+#[test]
+fn interrupted_replacement_keeps_one_complete_version() {
+    type Damage = fn(&mut Vec<u8>);
+    let cases: [(Damage, u8); 4] = [
+        (|_| {}, 2),
+        (|file| file[BLOCK_SIZE + 5000] = 0, 1),
+        (|file| file.truncate(2 * BLOCK_SIZE), 1),
+        (|file| file[..BLOCK_SIZE].fill(0), 1),
+    ];
+    for (damage, expected_byte) in cases {
+        let directory = TempDir::new().unwrap();
+        let store = open_store(&directory);
+        put_object(&store, "key", &[1; 9000]);
+        let old_path = find_file(&directory, "key");
+        let old_file = fs::read(&old_path).unwrap();
+        put_object(&store, "key", &[2; 9000]);
+        drop(store);
+        // The crash happens before the old header is erased.
+        modify_file(&find_file(&directory, "key"), damage);
+        fs::write(old_path, old_file).unwrap();
+
+        let store = open_store(&directory);
+        assert_eq!(get_object(&store, "key"), Some(vec![expected_byte; 9000]));
+        store.delete_object("key").unwrap();
+        drop(store);
+        assert_eq!(get_object(&open_store(&directory), "key"), None);
+    }
+}
+
+#[test]
+fn damaged_content_of_an_acknowledged_object_is_not_dropped() {
+    let directory = TempDir::new().unwrap();
+    let store = open_store(&directory);
+    put_object(&store, "earlier", &[1, 1]);
+    put_object(&store, "later", &[2]);
+    drop(store);
+    modify_file(&find_file(&directory, "earlier"), |file| file[BLOCK_SIZE] = 9);
+    assert_eq!(get_object(&open_store(&directory), "earlier"), Some(vec![9, 1]));
+}
+
+#[test]
+fn refuses_a_damaged_header_or_a_newer_format() {
+    for (offset, expected) in [(0, "checksum"), (60, "checksum"), (4, "format version 3")] {
+        let directory = TempDir::new().unwrap();
+        put_object(&open_store(&directory), "key", &[1]);
+        let path = find_file(&directory, "key");
+        modify_file(&path, |file| file[offset] ^= 2);
+        let message = Store::open(directory.path(), 1).err().unwrap().to_string();
+        assert!(
+            message.contains(expected) && message.contains(path.to_str().unwrap()),
+            "{message}"
+        );
+    }
+}
+
+#[test]
+fn refuses_a_directory_that_is_in_use() {
+    let directory = TempDir::new().unwrap();
+    let _store = open_store(&directory);
+    let error = Store::open(directory.path(), 1).err().unwrap();
+    assert_eq!(error.to_string(), "another object server is using it");
+}
+
+#[test]
+fn file_is_reused_only_after_its_last_reader() {
+    let directory = TempDir::new().unwrap();
+    let store = open_store(&directory);
+    put_object(&store, "first", &[1; 9000]);
+    let (path, object) = (find_file(&directory, "first"), store.find_object("first").unwrap());
+    store.delete_object("first").unwrap();
+    put_object(&store, "second", &[2; 9000]);
+    assert_eq!(read_content(&store, object), [1; 9000]);
+    put_object(&store, "third", &[3; 8500]);
+    assert_eq!(find_file(&directory, "third"), path);
+}
+
+#[test]
+fn abandoned_upload_creates_nothing() {
+    let directory = TempDir::new().unwrap();
+    let store = open_store(&directory);
+    let mut upload = store.start_upload(LARGE_SIZE as u64).unwrap();
+    block_on(upload.append_chunk(&vec![1; LARGE_SIZE - 1])).unwrap();
+    drop(upload);
+    drop(store);
+    assert_eq!(open_store(&directory).get_usage().object_count, 0);
+    assert!(list_nonempty_files(&directory).is_empty());
+}

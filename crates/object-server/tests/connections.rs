@@ -1,0 +1,116 @@
+//! Authentication, limits and invalid requests.
+
+mod support;
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use pagestore_bucket::{Bucket, BucketConfig, BucketError, verify_cluster};
+use pagestore_object_server::{AdminClient, AdminError};
+use pagestore_platform::Environment;
+use support::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, wait_until};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+/// Returns everything that the server sends before it closes the connection.
+async fn send_raw_request(server: &TestServer, request: &str) -> String {
+    let mut stream = TcpStream::connect(server.server.get_address()).await.unwrap();
+    let mut response = String::new();
+    // A refused connection may be reset.
+    let _ = stream.write_all(request.as_bytes()).await;
+    let _ = stream.read_to_string(&mut response).await;
+    response
+}
+
+async fn send_unsigned_request(server: &TestServer, method: &str, path: &str) -> String {
+    let request = format!("{method} {path} HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n");
+    send_raw_request(server, &request).await
+}
+
+#[track_caller]
+fn assert_rejected<T: std::fmt::Debug>(result: Result<T, BucketError>, code: &str) {
+    assert!(
+        matches!(&result, Err(BucketError::Rejected { reason, .. }) if reason.contains(code)),
+        "expected {code}, got {result:?}"
+    );
+}
+
+#[tokio::test]
+async fn only_health_and_metrics_need_no_signature() {
+    let server = TestServer::start().await;
+    server.connect().put("key", "content").await.unwrap();
+    for path in ["/pagestore/key", "/pagestore?list-type=2", "/_faults", "/_statistics", "/"] {
+        for method in ["GET", "PUT", "POST", "DELETE"] {
+            let response = send_unsigned_request(&server, method, path).await;
+            assert!(response.starts_with("HTTP/1.1 403"), "{method} {path}: {response}");
+        }
+    }
+    assert!(send_unsigned_request(&server, "GET", "/health").await.starts_with("HTTP/1.1 200"));
+    let metrics = send_unsigned_request(&server, "GET", "/metrics").await;
+    assert!(metrics.contains("pagestore_object_server_stored_bytes 7\n"), "{metrics}");
+    assert!(metrics.contains("pagestore_object_server_requests_total{operation=\"put\"} 1\n"));
+}
+
+#[tokio::test]
+async fn refuses_wrong_credentials() {
+    let server = TestServer::start().await;
+    for (access_key_id, secret, code) in [
+        ("other", SECRET_ACCESS_KEY, "InvalidAccessKeyId"),
+        (ACCESS_KEY_ID, "other", "SignatureDoesNotMatch"),
+    ] {
+        let config = BucketConfig::new(server.get_url(), access_key_id, secret);
+        assert_rejected(Bucket::connect(&config).unwrap().get("key").await, code);
+        let address = server.server.get_address();
+        let admin = AdminClient::new(&Environment::system(), address, access_key_id, secret);
+        assert!(matches!(admin.get_faults().await, Err(AdminError::Rejected { status: 403, .. })));
+    }
+}
+
+#[tokio::test]
+async fn missing_bucket_is_not_a_missing_key() {
+    let server = TestServer::start().await;
+    let config = BucketConfig { s3_bucket: "other".to_owned(), ..server.get_bucket_config() };
+    assert_rejected(Bucket::connect(&config).unwrap().get("key").await, "NoSuchBucket");
+}
+
+#[tokio::test]
+async fn stores_logs_in_the_log_bucket() {
+    let server = TestServer::start_with(|config| config.buckets.push("fast".to_owned())).await;
+    let config =
+        BucketConfig { s3_log_bucket: Some("fast".to_owned()), ..server.get_bucket_config() };
+    let bucket = Bucket::connect(&config).unwrap();
+    verify_cluster(&bucket, &Environment::system()).await.unwrap();
+    bucket.put("logs/1/header", "content").await.unwrap();
+    assert_eq!(bucket.list_directories("logs/").await.unwrap(), ["1"]);
+    assert_eq!(server.connect().list("logs/").await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn refuses_oversized_keys_and_objects() {
+    let server = TestServer::start_with(|config| config.max_object_size = ByteSize(100)).await;
+    let bucket = server.connect();
+    assert_rejected(bucket.put("key", vec![0; 101]).await, "EntityTooLarge");
+    assert_rejected(bucket.put(&"k".repeat(447), "content").await, "KeyTooLong");
+    bucket.put(&"k".repeat(446), vec![0; 100]).await.unwrap();
+    assert_eq!(server.restart().await.connect().list("").await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn closes_idle_and_invalid_connections() {
+    let server = TestServer::start_with(|it| it.idle_timeout = Duration::from_millis(200)).await;
+    assert_eq!(send_raw_request(&server, "").await, "");
+    assert_eq!(send_raw_request(&server, "GET /health HT").await, "");
+    assert!(!send_raw_request(&server, "\0\0\0\0\r\n\r\n").await.contains("200 OK"));
+}
+
+#[tokio::test]
+async fn refuses_connections_above_the_limit() {
+    let server = TestServer::start_with(|config| config.max_connections = 1).await;
+    let first_connection = TcpStream::connect(server.server.get_address()).await.unwrap();
+    assert_eq!(send_unsigned_request(&server, "GET", "/health").await, "");
+    drop(first_connection);
+    wait_until(async || send_unsigned_request(&server, "GET", "/health").await.contains("200"))
+        .await;
+}
