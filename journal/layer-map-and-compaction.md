@@ -1,0 +1,58 @@
+# Layer map and compaction
+
+## Problem
+
+A read at any LSN must cost about one disk read, whether the database has ten layers or 100,000,
+while flush and compaction write at most four times what is ingested. On the reference load they
+share one disk queue with 60,000 reads/s, so every rewritten byte costs read latency.
+
+## Options for the map
+
+| Option | Lookup | Change | Verdict |
+|---|---|---|---|
+| A list of runs, merged in tiers without limit | O(log n) runs, each searched | cheap | History is rewritten once per tier. At 40 MB/s and fan-in 8, a day of log is rewritten 5 times (calculated). |
+| A persistent search tree with one version per LSN, as in Neon | O(log n) per layer visited | removing an old layer rebuilds all later versions | Garbage collection removes old layers every second. |
+| Fixed ranges of pages, each with a stack | O(log n) | O(log n) | Page numbers are 64-bit: 100,000 scattered pages would make 100,000 files. |
+| **Ranges that split as data arrives, each with a stack** | O(log n) | O(log n) | Chosen. |
+
+Partitions are only an index: a search checks each file's own rectangle. A flush that planned its
+files against boundaries which a concurrent image has since refined is therefore still right, and
+the boundaries need not be stored.
+
+## Options for compaction
+
+The textbook order is: flush to files that span all pages, merge those into partitioned files, then
+make images. That writes every byte at least twice. Here a flush writes partitioned files directly,
+unless that would make many small ones, and appended pages start new partitions. A bulk load is
+written once (`a_bulk_load_is_never_rewritten` asserts under 1.25 times). Only deltas under 4 MiB
+are merged. Larger ones get an image on top once they are twice its size.
+
+## Long chains of one page
+
+An image per partition does not help a page with 400,000 records in one delta. The writer puts a
+redundant image after every two pages' worth of a page's records, which adds at most half to that
+page's log. It needs the page's state, which the final flush may not download, so the image is
+optional. A first design carried the state along while writing. That is wrong below `oldest_lsn`,
+where garbage collection has removed the base but a straddling delta still has records, and across a
+shrink, which is recorded in another file. The writer now replays only from an image in the open
+chunk when the map shows no shrink since, and otherwise uses the read path.
+
+## Shrinks
+
+A shrink cannot be turned into per-page tombstones, because ingest never reads. It stays in the
+commit table, and the map indexes the few files that have one. The trap is garbage collection:
+dropping an expired commit table would make a dropped page reappear in a partition that has no newer
+image. A file with a shrink therefore stays until no reachable file has an older page above it.
+
+## Retention and commit time
+
+Retention promises every LSN that *was the durable LSN* within the period. A commit's time is taken
+at admission, and an outage can put minutes between the two. Each file therefore records the longest
+such delay of its commits, and expiration adds it.
+
+## One read path
+
+The search does no I/O. It returns the blocks that it lacks, and runs again when they have been
+fetched. A miss repeats a search of about a microsecond, beside a disk read of 50 or more. In return
+the cached read, the uncached read and image creation are one function, and the blocks of all layers
+are fetched concurrently.
