@@ -148,10 +148,23 @@ impl Client {
         database: impl Into<DatabaseSelector>,
     ) -> Result<(), ApiError> {
         let mut database = database.into();
-        if database.id.is_none() {
-            database.id = Some(self.get_database(database.clone()).await?.id);
-        }
         let mut retry = self.create_retry(self.0.config.request_timeout);
+        match self.get_database(database.clone()).await {
+            Ok(info) => database.id = Some(info.id),
+            // A lookup by name does not find an unfinished import, but a deletion does. Without
+            // an id, that deletion is not retried.
+            Err(error) if error.code == ErrorCode::DatabaseNotFound && database.id.is_none() => {
+                let request =
+                    Request::Controller(ControllerRequest::DeleteDatabase { database }.into());
+                return self
+                    .0
+                    .controller
+                    .try_each_controller(&request, &mut retry)
+                    .await?
+                    .decode_json();
+            }
+            Err(error) => return Err(error),
+        }
         let request = ControllerRequest::DeleteDatabase { database };
         match self.0.controller.call(request, &mut retry).await {
             // An attempt whose response was lost may have deleted it.

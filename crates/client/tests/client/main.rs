@@ -1,0 +1,6 @@
+//! The client against a scripted cluster, on a simulated network with a paused clock.
+
+mod administration;
+mod mock_cluster;
+mod routing;
+mod writing;

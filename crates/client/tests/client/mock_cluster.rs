@@ -1,0 +1,293 @@
+//! Two servers and two controllers that share one model of one database.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    future::pending,
+    sync::Arc,
+    time::Duration,
+};
+
+use pagestore_client::*;
+use pagestore_platform::{AcceptedConnection, Environment, SimulatedNetwork};
+use pagestore_protocol::{
+    Authenticator, CommitRequest, ConnectionLimits, DetectedProtocol, ReadRequest, Request,
+    Response, accept_handshake, control::ControllerRequest, detect_protocol, serve_requests,
+};
+use pagestore_types::{Generation, ServerAddress};
+use parking_lot::{Mutex, MutexGuard};
+
+pub const ADMIN_TOKEN: &str = "admin-token-for-tests";
+pub const DATABASE_ID: DatabaseId = DatabaseId(7);
+
+/// What happens to the next commit or deletion instead of the normal handling.
+pub enum Fault {
+    Refuse(ApiError),
+    /// Executes the request, then answers `unavailable`.
+    LoseResponse,
+}
+
+#[derive(Default)]
+pub struct Model {
+    pub owner: &'static str,
+    /// The owner that the controller reports.
+    pub catalog_owner: &'static str,
+    pub active_controller: &'static str,
+    /// A host that answers pings and nothing else.
+    pub stalled_host: Option<&'static str>,
+    pub sends_hints: bool,
+    /// While set, each server names the other one as the owner.
+    pub is_moving: bool,
+    pub is_deleted: bool,
+    pub faults: VecDeque<Fault>,
+    pub commits: Vec<(WriterEpoch, Commit)>,
+    /// The token and the start LSN of each epoch.
+    pub epochs: Vec<(WriterToken, Lsn)>,
+    pub request_counts: BTreeMap<&'static str, usize>,
+    pub connection_counts: BTreeMap<&'static str, usize>,
+    pub received_commit_count: usize,
+}
+
+impl Model {
+    pub fn get_durable_lsn(&self) -> Lsn {
+        self.commits.last().map_or(Lsn::ZERO, |(_, commit)| commit.lsn)
+    }
+
+    pub fn list_lsns(&self) -> Vec<u64> {
+        self.commits.iter().map(|(_, commit)| commit.lsn.0).collect()
+    }
+
+    pub fn get_request_count(&self, host: &str) -> usize {
+        self.request_counts.get(host).copied().unwrap_or(0)
+    }
+
+    pub fn start_epoch(&mut self, token: WriterToken) {
+        if self.epochs.last().is_none_or(|(last_token, _)| *last_token != token) {
+            self.epochs.push((token, self.get_durable_lsn()));
+        }
+    }
+
+    fn get_epoch(&self) -> WriterEpoch {
+        WriterEpoch(self.epochs.len() as u64)
+    }
+
+    fn handle_request(
+        &mut self,
+        host: &'static str,
+        request: Request,
+    ) -> Result<Response, ApiError> {
+        if let Request::Controller(request) = request {
+            return self.handle_controller_request(host, *request);
+        }
+        if self.is_moving || self.is_deleted || host != self.owner {
+            let other_server = if host == "server-a" { "server-b" } else { "server-a" };
+            let hint = self.sends_hints.then(|| get_server_address(other_server));
+            return Err(ApiError::unavailable("not the owner").with_owner(hint));
+        }
+        match request {
+            Request::ReadPages(read) => self.read_pages(&read),
+            Request::OpenWriter { token, .. } => {
+                self.start_epoch(token);
+                let (epoch, durable_lsn) = (self.get_epoch(), self.get_durable_lsn());
+                Ok(Response::WriterOpened(WriterState { epoch, durable_lsn }))
+            }
+            Request::Commit(request) => {
+                self.received_commit_count += 1;
+                let is_pipelined = request.is_pipelined;
+                self.apply_fault(|model| model.store_commit(request))
+                    .map_err(|error| CommitRequest::convert_refusal(is_pipelined, error))
+            }
+            Request::GetStatus { .. } => Ok(Response::encode_json(&DatabaseStatus {
+                id: DATABASE_ID,
+                generation: Generation(1),
+                page_size: PageSize::MIN,
+                page_count: 0,
+                durable_lsn: self.get_durable_lsn(),
+                oldest_lsn: Lsn::ZERO,
+                retention_s: None,
+                writer_epoch: self.get_epoch(),
+            })),
+            request => panic!("unexpected request {request:?}"),
+        }
+    }
+
+    fn apply_fault(
+        &mut self,
+        execute: impl FnOnce(&mut Self) -> Result<Response, ApiError>,
+    ) -> Result<Response, ApiError> {
+        match self.faults.pop_front() {
+            None => execute(self),
+            Some(Fault::Refuse(error)) => Err(error),
+            Some(Fault::LoseResponse) => execute(self).and(Err(ApiError::unavailable("lost"))),
+        }
+    }
+
+    fn read_pages(&self, read: &ReadRequest) -> Result<Response, ApiError> {
+        if read.lsn > self.get_durable_lsn() {
+            return Err(ApiError::lsn_not_durable(format!("timeout_ms {}", read.timeout_ms)));
+        }
+        let content = read.pages.iter().flat_map(|&page| create_page(page)).collect();
+        Ok(Response::Pages(Pages { lsn: read.lsn, page_size: PageSize::MIN, content }))
+    }
+
+    fn store_commit(&mut self, request: CommitRequest) -> Result<Response, ApiError> {
+        let CommitRequest { epoch, commit, .. } = request;
+        if let Some(&(_, final_lsn)) = self.epochs.get(epoch.0 as usize) {
+            return Err(ApiError {
+                final_lsn: Some(final_lsn),
+                ..ApiError::writer_fenced("fenced")
+            });
+        }
+        if commit.previous_lsn == self.get_durable_lsn() {
+            self.commits.push((epoch, commit));
+        } else if !self.commits.contains(&(epoch, commit)) {
+            return Err(ApiError::lsn_conflict("previous_lsn is not the end of the log"));
+        }
+        Ok(Response::Committed { durable_lsn: self.get_durable_lsn() })
+    }
+
+    fn handle_controller_request(
+        &mut self,
+        host: &str,
+        request: ControllerRequest,
+    ) -> Result<Response, ApiError> {
+        if host != self.active_controller {
+            return Err(ApiError::unavailable("standby"));
+        }
+        match request {
+            _ if self.is_deleted => Err(ApiError::database_not_found("deleted")),
+            ControllerRequest::GetDatabase { .. } => Ok(Response::encode_json(&DatabaseInfo {
+                id: DATABASE_ID,
+                name: "orders".parse()?,
+                state: DatabaseState::Active,
+                server: get_server_address(self.catalog_owner),
+                page_size: PageSize::MIN,
+                is_protected: false,
+                is_pinned: false,
+            })),
+            ControllerRequest::DeleteDatabase { database } => self.apply_fault(|model| {
+                assert_eq!(database.id, Some(DATABASE_ID));
+                model.is_deleted = true;
+                Ok(Response::encode_json(&()))
+            }),
+            request => panic!("unexpected request {request:?}"),
+        }
+    }
+}
+
+pub fn create_page(page: u64) -> Vec<u8> {
+    page.to_le_bytes().repeat(PageSize::MIN.as_usize() / 8)
+}
+
+fn get_server_address(host: &str) -> ServerAddress {
+    ServerAddress { id: host.parse().unwrap(), address: format!("{host}:1") }
+}
+
+#[derive(Clone)]
+pub struct MockCluster {
+    pub network: SimulatedNetwork,
+    pub authenticator: Authenticator,
+    model: Arc<Mutex<Model>>,
+}
+
+impl MockCluster {
+    pub async fn start(seed: u64) -> Self {
+        let model = Model {
+            owner: "server-a",
+            catalog_owner: "server-a",
+            active_controller: "controller-a",
+            sends_hints: true,
+            ..Model::default()
+        };
+        let cluster = Self {
+            network: SimulatedNetwork::new(seed),
+            authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
+            model: Arc::new(Mutex::new(model)),
+        };
+        cluster.network.set_latency_ms(1..=1);
+        for host in ["server-a", "server-b", "controller-a", "controller-b"] {
+            cluster.start_node(host).await;
+        }
+        cluster
+    }
+
+    pub fn lock_model(&self) -> MutexGuard<'_, Model> {
+        self.model.lock()
+    }
+
+    pub fn fail_over_to(&self, host: &'static str) {
+        let mut model = self.lock_model();
+        (model.owner, model.catalog_owner) = (host, host);
+    }
+
+    pub fn create_config(&self) -> ClientConfig {
+        ClientConfig {
+            environment: Environment::simulated(&self.network, "client"),
+            request_timeout: Duration::from_secs(10),
+            ..ClientConfig::new("http://controller-a:1/, controller-b:1", ADMIN_TOKEN)
+        }
+    }
+
+    pub async fn open_database(&self) -> Database {
+        self.open_database_with_config(self.create_config()).await
+    }
+
+    pub async fn open_database_with_config(&self, config: ClientConfig) -> Database {
+        let database = Client::new(config).unwrap().open_database(DATABASE_ID).await.unwrap();
+        database.connect().await.unwrap();
+        database
+    }
+
+    pub async fn start_node(&self, host: &'static str) {
+        let environment = Environment::simulated(&self.network, host);
+        let mut listener = environment.network.listen(&format!("{host}:1")).await.unwrap();
+        let cluster = self.clone();
+        tokio::spawn(async move {
+            while let Ok(connection) = listener.accept().await {
+                *cluster.lock_model().connection_counts.entry(host).or_default() += 1;
+                tokio::spawn(cluster.clone().serve_connection(
+                    host,
+                    environment.clone(),
+                    connection,
+                ));
+            }
+        });
+    }
+
+    async fn serve_connection(
+        self,
+        host: &'static str,
+        environment: Environment,
+        connection: Box<dyn AcceptedConnection>,
+    ) -> Result<(), ApiError> {
+        let stream = connection.into_stream().await.unwrap();
+        let DetectedProtocol::Binary(mut stream) = detect_protocol(stream).await? else {
+            panic!("the client sent no magic bytes");
+        };
+        let limits = ConnectionLimits { max_requests_in_flight: 64, ..ConnectionLimits::default() };
+        let principal =
+            accept_handshake(&mut *stream, &self.authenticator, &environment, limits).await?;
+        let mut parts = Vec::new();
+        serve_requests(stream, principal, &environment, limits, |mut request| {
+            let mut model = self.lock_model();
+            *model.request_counts.entry(host).or_default() += 1;
+            if let Request::Commit(request) = &mut request {
+                request.commit.batches.splice(..0, parts.drain(..));
+            }
+            let result = match request {
+                Request::CommitPart { batch, .. } => {
+                    parts.push(batch);
+                    None
+                }
+                _ if model.stalled_host == Some(host) => None,
+                request => Some(model.handle_request(host, request)),
+            };
+            async {
+                match result {
+                    Some(result) => result,
+                    None => pending().await,
+                }
+            }
+        })
+        .await
+    }
+}

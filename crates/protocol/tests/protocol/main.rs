@@ -1,0 +1,5 @@
+//! The protocol through its public interface.
+
+mod access;
+mod connection;
+mod encoding;
