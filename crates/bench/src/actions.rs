@@ -1,0 +1,350 @@
+//! Loads the initial databases and performs the actions of a workload's events.
+//!
+//! Invariants:
+//! - All methods run in one task, so selecting a database and marking it is atomic.
+//! - Actions on one server, and outages, never overlap, even if they belong to different events.
+
+use std::{
+    cell::{Cell, RefCell},
+    cmp::Reverse,
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use pagestore_client::{Client, ErrorCode};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tokio::sync::Mutex;
+
+use crate::{
+    BenchError,
+    cluster::{Cluster, NodeOperation, NodeTarget},
+    context::{RunContext, ViolationKind},
+    generator::{DatabaseActivity, GeneratorPool},
+    measurements::{ActionOutcome, ActionSample, AffectedDatabases},
+    random::{Generator, Purpose},
+    workload::{Action, Event, InitialState, Selection, format_variant},
+};
+
+const MAX_CONCURRENT_DATABASE_CALLS: usize = 256;
+
+#[derive(Clone)]
+enum SlotState {
+    Absent,
+    /// A create or a delete is in progress, or has failed.
+    Unavailable,
+    Present {
+        database: Arc<DatabaseActivity>,
+        is_moving: bool,
+    },
+}
+
+pub struct ActionRunner<'a> {
+    context: &'a RunContext,
+    cluster: &'a Cluster,
+    generator: &'a GeneratorPool,
+    client: Client,
+    slots: RefCell<Vec<SlotState>>,
+    /// Each lock is held for the length of an action on that node.
+    server_locks: Vec<Mutex<()>>,
+    object_store_lock: Mutex<()>,
+    is_server_running: Vec<Cell<bool>>,
+}
+
+impl<'a> ActionRunner<'a> {
+    pub fn new(
+        context: &'a RunContext,
+        cluster: &'a Cluster,
+        generator: &'a GeneratorPool,
+        client: Client,
+    ) -> Self {
+        Self {
+            context,
+            cluster,
+            generator,
+            client,
+            slots: vec![SlotState::Absent; context.plan.slots.len()].into(),
+            server_locks: cluster.servers.iter().map(|_| Mutex::new(())).collect(),
+            object_store_lock: Mutex::new(()),
+            is_server_running: vec![Cell::new(true); cluster.servers.len()],
+        }
+    }
+
+    /// Creates and loads the databases that start in `state`, the largest first.
+    pub async fn load_databases(&self, state: InitialState) -> Result<(), BenchError> {
+        let slots = &self.context.plan.slots;
+        let mut indexes =
+            Vec::from_iter((0..slots.len()).filter(|&i| slots[i].initial_state == state));
+        indexes.sort_by_key(|&index| Reverse(slots[index].initial_page_count));
+        stream::iter(indexes)
+            .map(|index| self.fill_slot(index))
+            .buffer_unordered(MAX_CONCURRENT_DATABASE_CALLS)
+            .try_for_each(async |_| Ok(()))
+            .await
+    }
+
+    /// Deletes the databases of this run, and no others. A failed delete leaves its database.
+    pub async fn delete_all_databases(&self) {
+        let prefix = format!("{}-", self.context.name_prefix);
+        let databases = self.client.list_all_databases(false).await.unwrap_or_default();
+        stream::iter(databases.into_iter().filter(|info| info.name.as_str().starts_with(&prefix)))
+            .for_each_concurrent(MAX_CONCURRENT_DATABASE_CALLS, async |info| {
+                if let Err(error) = self.client.delete_database(info.id).await {
+                    eprintln!("cannot delete database {}: {error}", info.name);
+                }
+            })
+            .await;
+    }
+
+    /// Performs every action of every event, and passes each result to `observe_action`.
+    pub async fn run_events(
+        &self,
+        observe_action: &impl Fn(&Event, &ActionSample),
+    ) -> Vec<ActionSample> {
+        let events = self.context.plan.workload.events.iter().enumerate();
+        let runs = events.map(|(event_index, event)| {
+            let concurrency = if event.action.is_database_action() { usize::MAX } else { 1 };
+            stream::iter(0..event.count)
+                .then(async |index| {
+                    self.context.clock.sleep_until(event.get_start(index)).await;
+                    index
+                })
+                .map(move |index| self.run_action(event_index, event, index))
+                .buffer_unordered(concurrency)
+                .inspect(|sample| observe_action(event, sample))
+                .collect::<Vec<_>>()
+        });
+        join_all(runs).await.concat()
+    }
+
+    async fn run_action(&self, event_index: usize, event: &Event, index: usize) -> ActionSample {
+        let RunContext { plan, clock, violations, .. } = self.context;
+        let seed =
+            plan.create_seed(Purpose::Actions).derive(event_index as u64).derive(index as u64);
+        let generator = &mut seed.create_generator();
+        let mut sample = ActionSample {
+            event_index,
+            target: String::new(),
+            outcome: ActionOutcome::Failed,
+            start_s: clock.get_time(),
+            end_s: 0.0,
+            action_ms: 0.0,
+            affected: AffectedDatabases::Listed(BTreeSet::new()),
+        };
+        let result = match event.action {
+            Action::Create => self.create_database(event, generator, &mut sample).await,
+            Action::Delete => self.delete_database(event, generator, &mut sample).await,
+            Action::Move => self.move_database(event, generator, &mut sample).await,
+            Action::ObjectStoreOutage => self.interrupt_object_store(event, &mut sample).await,
+            Action::Restart | Action::Kill | Action::Destroy | Action::Suspend => {
+                self.interrupt_server(event, index, &mut sample).await
+            }
+        };
+        sample.end_s = clock.get_time();
+        if event.action != Action::Restart {
+            sample.action_ms = (sample.end_s - sample.start_s) * 1e3;
+        }
+        match result {
+            Ok(outcome) => sample.outcome = outcome,
+            Err(error) => violations.record(ViolationKind::FailedAction, || {
+                let action = format_variant(event.action);
+                format!("{action} {} at {:.3} s: {error}", sample.target, sample.start_s)
+            }),
+        }
+        sample
+    }
+
+    async fn create_database(
+        &self,
+        event: &Event,
+        generator: &mut Generator,
+        sample: &mut ActionSample,
+    ) -> Result<ActionOutcome, BenchError> {
+        let is_absent = |&index: &usize| matches!(self.slots.borrow()[index], SlotState::Absent);
+        let Some(slot_index) = self.list_slots(event).filter(is_absent).choose(generator) else {
+            return Ok(ActionOutcome::Skipped);
+        };
+        sample.target = self.context.plan.format_slot(slot_index);
+        sample.affected = AffectedDatabases::Listed([self.fill_slot(slot_index).await?.id].into());
+        Ok(ActionOutcome::Completed)
+    }
+
+    async fn fill_slot(&self, slot_index: usize) -> Result<Arc<DatabaseActivity>, BenchError> {
+        let plan = &self.context.plan;
+        let slot = &plan.slots[slot_index];
+        // Round robin leaves the choice to the controller when its server is down.
+        let is_required = plan.workload.groups[slot.group_index].server_index.is_some();
+        let server = (is_required || self.is_server_running[slot.server_index].get())
+            .then(|| self.cluster.get_server_id(slot.server_index).clone());
+        self.slots.borrow_mut()[slot_index] = SlotState::Unavailable;
+        let database = self.generator.create_database(slot_index, server).await?;
+        self.slots.borrow_mut()[slot_index] =
+            SlotState::Present { database: database.clone(), is_moving: false };
+        Ok(database)
+    }
+
+    async fn delete_database(
+        &self,
+        event: &Event,
+        generator: &mut Generator,
+        sample: &mut ActionSample,
+    ) -> Result<ActionOutcome, BenchError> {
+        let Some((slot_index, database)) = self.select_database(event, generator, sample) else {
+            return Ok(ActionOutcome::Skipped);
+        };
+        self.slots.borrow_mut()[slot_index] = SlotState::Unavailable;
+        database.is_delete_started.store(true, Ordering::SeqCst);
+        self.client
+            .delete_database(database.id)
+            .await
+            .map_err(BenchError::for_request("delete"))?;
+        database.is_deleted.store(true, Ordering::SeqCst);
+        self.slots.borrow_mut()[slot_index] = SlotState::Absent;
+        Ok(ActionOutcome::Completed)
+    }
+
+    async fn move_database(
+        &self,
+        event: &Event,
+        generator: &mut Generator,
+        sample: &mut ActionSample,
+    ) -> Result<ActionOutcome, BenchError> {
+        let Some((slot_index, database)) = self.select_database(event, generator, sample) else {
+            return Ok(ActionOutcome::Skipped);
+        };
+        let set_moving = |value| {
+            // A delete and a create may have put another database in the slot.
+            if let SlotState::Present { database: current, is_moving } =
+                &mut self.slots.borrow_mut()[slot_index]
+                && current.id == database.id
+            {
+                *is_moving = value;
+            }
+        };
+        set_moving(true);
+        let result = async {
+            let source = self.client.get_database(database.id).await?.server.id;
+            let other_servers = Vec::from_iter((0..self.cluster.servers.len()).filter(|&index| {
+                self.is_server_running[index].get() && *self.cluster.get_server_id(index) != source
+            }));
+            let Some(index) =
+                event.server_index.or_else(|| other_servers.choose(generator).copied())
+            else {
+                return Ok(ActionOutcome::Skipped);
+            };
+            let destination = self.cluster.get_server_id(index).clone();
+            sample.target += &format!(" from {source} to {destination}");
+            sample.start_s = self.context.clock.get_time();
+            self.client
+                .move_database(database.id, destination)
+                .await
+                .map(|_| ActionOutcome::Completed)
+        }
+        .await;
+        set_moving(false);
+        match result {
+            Err(error)
+                if error.code == ErrorCode::DatabaseNotFound
+                    && database.is_delete_started.load(Ordering::SeqCst) =>
+            {
+                Ok(ActionOutcome::Cancelled)
+            }
+            result => result.map_err(BenchError::for_request("move")),
+        }
+    }
+
+    /// Selects the target of a delete or a move, and enters it in `sample`.
+    fn select_database(
+        &self,
+        event: &Event,
+        generator: &mut Generator,
+        sample: &mut ActionSample,
+    ) -> Option<(usize, Arc<DatabaseActivity>)> {
+        let slots = self.slots.borrow();
+        let eligible = self.list_slots(event).filter_map(|index| match &slots[index] {
+            SlotState::Present { is_moving: true, .. } if event.action == Action::Move => None,
+            SlotState::Present { database, .. } => Some((index, database)),
+            SlotState::Absent | SlotState::Unavailable => None,
+        });
+        let (slot_index, database) = match event.selection.unwrap_or_default() {
+            Selection::Uniform => eligible.choose(generator),
+            Selection::Traffic => eligible
+                .max_by_key(|(_, database)| database.latest_arrival_bits.load(Ordering::Relaxed)),
+        }?;
+        sample.target = self.context.plan.format_slot(slot_index);
+        sample.affected = AffectedDatabases::Listed([database.id].into());
+        Some((slot_index, database.clone()))
+    }
+
+    fn list_slots(&self, event: &Event) -> std::ops::Range<usize> {
+        let plan = &self.context.plan;
+        let group_index = event.group.as_ref().and_then(|name| plan.workload.find_group(name));
+        plan.groups[group_index.expect("a database action has a group")].slot_indexes.clone()
+    }
+
+    async fn interrupt_server(
+        &self,
+        event: &Event,
+        index: usize,
+        sample: &mut ActionSample,
+    ) -> Result<ActionOutcome, BenchError> {
+        let first_index = event.server_index.expect("a server action has a server_index");
+        let server_index = (first_index + index) % self.cluster.servers.len();
+        let _lock = self.server_locks[server_index].lock().await;
+        let id = self.cluster.get_server_id(server_index);
+        let databases = self.client.list_all_databases(false).await;
+        let databases = databases.map_err(BenchError::for_request("list the databases"))?;
+        let ids = databases.iter().filter(|info| info.server.id == *id).map(|info| info.id);
+        sample.affected = AffectedDatabases::Listed(ids.collect());
+
+        let (stop_operations, start_operation): (&[_], _) = match event.action {
+            Action::Restart => (&[NodeOperation::Stop], NodeOperation::Start),
+            Action::Kill => (&[NodeOperation::Kill], NodeOperation::Start),
+            Action::Destroy => (&[NodeOperation::Kill, NodeOperation::Erase], NodeOperation::Start),
+            _ => (&[NodeOperation::Suspend], NodeOperation::Resume),
+        };
+        self.is_server_running[server_index].set(false);
+        let target = NodeTarget::Server(server_index);
+        self.interrupt_node(event, target, stop_operations, start_operation, sample).await?;
+        self.is_server_running[server_index].set(true);
+        if event.action == Action::Restart {
+            self.context.check_shutdown_time(id, sample.action_ms);
+        }
+        Ok(ActionOutcome::Completed)
+    }
+
+    async fn interrupt_object_store(
+        &self,
+        event: &Event,
+        sample: &mut ActionSample,
+    ) -> Result<ActionOutcome, BenchError> {
+        let _lock = self.object_store_lock.lock().await;
+        sample.affected = AffectedDatabases::All;
+        let (suspend, resume) = ([NodeOperation::Suspend], NodeOperation::Resume);
+        self.interrupt_node(event, NodeTarget::ObjectStore, &suspend, resume, sample).await?;
+        Ok(ActionOutcome::Completed)
+    }
+
+    /// Stops a node, and starts it after `downtime_s` even if the stop has failed. It leaves the
+    /// duration of the stop in `sample.action_ms`.
+    async fn interrupt_node(
+        &self,
+        event: &Event,
+        target: NodeTarget,
+        stop_operations: &[NodeOperation],
+        start_operation: NodeOperation,
+        sample: &mut ActionSample,
+    ) -> Result<(), BenchError> {
+        let clock = &self.context.clock;
+        sample.target = self.cluster.get_target_name(target).to_owned();
+        sample.start_s = clock.get_time();
+        let stop_result = stream::iter(stop_operations)
+            .then(|&operation| self.cluster.control_node(target, operation))
+            .try_collect::<()>()
+            .await;
+        sample.action_ms = (clock.get_time() - sample.start_s) * 1e3;
+        tokio::time::sleep(Duration::from_secs_f64(event.downtime_s.unwrap_or_default())).await;
+        stop_result.and(self.cluster.control_node(target, start_operation).await)
+    }
+}

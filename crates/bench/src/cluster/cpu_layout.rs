@@ -1,0 +1,101 @@
+//! Divides the CPUs among the servers, the generator and the other nodes.
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use serde::Serialize;
+
+/// With fewer CPUs than this, reserving some would only slow everything down.
+const MIN_DIVISIBLE_CPU_COUNT: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct CpuLayout {
+    /// The CPUs of each server. They overlap if the machine has too few.
+    pub servers: Vec<Vec<usize>>,
+    pub generator: Vec<usize>,
+    /// The CPUs of the object server, the controller and the runner's monitor.
+    pub support: Vec<usize>,
+    /// Whether nothing else runs on the generator's CPUs, so that it may poll instead of sleeping.
+    pub is_generator_exclusive: bool,
+}
+
+impl CpuLayout {
+    pub fn divide(cpus: &[usize], server_count: usize, cpus_per_server: usize) -> Self {
+        let distribute = |server_cpus: &[usize]| {
+            let count = cpus_per_server.min(server_cpus.len());
+            let mut cycle = server_cpus.iter().copied().cycle();
+            (0..server_count).map(|_| cycle.by_ref().take(count).collect()).collect()
+        };
+        if cpus.len() < MIN_DIVISIBLE_CPU_COUNT {
+            return Self { servers: distribute(cpus), ..Self::share(cpus) };
+        }
+        let min_other_count = (cpus.len() / 4).max(2);
+        let (server_cpus, other_cpus) =
+            cpus.split_at((server_count * cpus_per_server).min(cpus.len() - min_other_count));
+        let (support, generator) = other_cpus.split_at((other_cpus.len() / 3).clamp(1, 8));
+        Self {
+            servers: distribute(server_cpus),
+            generator: generator.to_vec(),
+            support: support.to_vec(),
+            is_generator_exclusive: true,
+        }
+    }
+
+    /// Reserves nothing: the layout for a cluster that this run did not start.
+    pub fn share(cpus: &[usize]) -> Self {
+        let (generator, support) = (cpus.to_vec(), cpus.to_vec());
+        Self { servers: Vec::new(), generator, support, is_generator_exclusive: false }
+    }
+
+    pub fn get_generator_thread_count(&self) -> usize {
+        let cpu_count = self.generator.len();
+        if self.is_generator_exclusive { cpu_count } else { cpu_count.div_ceil(2) }
+    }
+
+    /// Returns the number of distinct CPUs that the servers have together.
+    pub fn count_server_cpus(&self) -> usize {
+        std::collections::BTreeSet::from_iter(self.servers.concat()).len()
+    }
+}
+
+/// Lists the CPUs on which the calling thread may run.
+pub fn list_allowed_cpus() -> std::io::Result<Vec<usize>> {
+    let set = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect())
+}
+
+pub fn create_cpu_set(cpus: &[usize]) -> CpuSet {
+    let mut set = CpuSet::new();
+    cpus.iter().for_each(|&cpu| set.set(cpu));
+    set
+}
+
+/// Restricts the calling thread, and the threads and processes that it starts, to `cpus`.
+pub fn pin_current_thread(cpus: &[usize]) -> std::io::Result<()> {
+    Ok(sched_setaffinity(None, &create_cpu_set(cpus))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_server_exceeds_its_limit_or_shares_a_cpu_with_the_generator() {
+        for (cpu_count, server_count, limit) in [(32, 2, 8), (32, 15, 8), (16, 2, 8), (4, 3, 8)] {
+            let layout = CpuLayout::divide(&Vec::from_iter(0..cpu_count), server_count, limit);
+            assert_eq!(layout.servers.len(), server_count);
+            assert!(layout.servers.iter().all(|cpus| (1..=limit).contains(&cpus.len())));
+            assert!(!layout.generator.is_empty() && !layout.support.is_empty());
+            let other_cpus = [layout.generator, layout.support].concat();
+            assert!(layout.servers.concat().iter().all(|cpu| !other_cpus.contains(cpu)));
+        }
+    }
+
+    #[test]
+    fn two_cpus_are_shared_and_still_limit_the_servers() {
+        let layout = CpuLayout::divide(&[4, 5], 3, 1);
+        assert_eq!(layout.servers, [[4], [5], [4]]);
+        assert_eq!(
+            (layout.is_generator_exclusive, layout.get_generator_thread_count()),
+            (false, 1)
+        );
+    }
+}

@@ -1,0 +1,170 @@
+//! A cluster that the run starts on this machine, under the workload's limits.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::ExitStatus,
+    time::Duration,
+};
+
+use pagestore_local_cluster::{
+    ClusterConfig, LocalCluster, Node, NodeConfig, PreExecHook, Role, Signal,
+};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+
+use super::{
+    NodeOperation,
+    cgroup::MemoryCgroups,
+    cpu_layout::{CpuLayout, create_cpu_set},
+};
+use crate::{BenchError, options::LaunchOptions, workload::ClusterSettings};
+
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The fields are dropped in order: the processes, then their cgroups and their directories.
+pub struct LaunchedCluster {
+    pub nodes: LocalCluster,
+    /// The error says why the memory limit is not enforced.
+    pub cgroups: std::io::Result<MemoryCgroups>,
+    _directories: [TempDir; 2],
+    log_directory: Option<PathBuf>,
+    /// The nodes that the run itself has stopped or killed.
+    stopped_ids: Mutex<BTreeSet<String>>,
+}
+
+impl LaunchedCluster {
+    /// The object server and the controller inherit the CPUs of the calling thread.
+    pub async fn start(
+        settings: &ClusterSettings,
+        options: &LaunchOptions,
+        layout: &CpuLayout,
+    ) -> Result<Self, BenchError> {
+        // /tmp is often a tmpfs, on which the servers' files would count as memory.
+        let default_parent = std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()).into();
+        let data_parent = options.data_dir.as_ref().unwrap_or(&default_parent);
+        let object_parent = options.object_store_dir.as_ref().unwrap_or(data_parent);
+        let directories = [create_directory(data_parent)?, create_directory(object_parent)?];
+        let cgroup_prefix = format!("pagestore-bench-{}", std::process::id());
+        let memory_bytes = settings.memory_mib << 20;
+        let cgroups = MemoryCgroups::create(&cgroup_prefix, settings.server_count, memory_bytes);
+
+        let executable = options.executable.clone().map_or_else(std::env::current_exe, Ok);
+        let executable = executable.map_err(BenchError::for_system("find this executable"))?;
+        let mut config = ClusterConfig::new(executable, directories[0].path(), 0);
+        config.object_store_directory = Some(directories[1].path().to_owned());
+        config.object_store_latency =
+            Duration::from_secs_f64(settings.object_store_latency_ms / 1e3);
+        config.rebalance = settings.rebalance;
+        for (index, cpus) in layout.servers.iter().enumerate() {
+            let process_list = cgroups.as_ref().ok().map(|set| set.open_process_list(index));
+            let process_list =
+                process_list.transpose().map_err(BenchError::for_system("open cgroup.procs"))?;
+            config.servers.push(NodeConfig {
+                memory_bytes: Some(memory_bytes),
+                local_disk_bytes: Some(settings.local_disk_mib << 20),
+                extra_arguments: options.server_args.clone(),
+                pre_exec_hook: Some(create_limit_hook(cpus, process_list)),
+                ..NodeConfig::default()
+            });
+        }
+        Ok(Self {
+            nodes: LocalCluster::start(config).await?,
+            cgroups,
+            _directories: directories,
+            log_directory: options.log_dir.clone(),
+            stopped_ids: Mutex::default(),
+        })
+    }
+
+    pub async fn control_node(
+        &self,
+        node: &Node,
+        operation: NodeOperation,
+    ) -> Result<(), BenchError> {
+        let mark_stopped = || self.stopped_ids.lock().insert(node.get_id().to_owned());
+        match operation {
+            NodeOperation::Stop => {
+                mark_stopped();
+                let status = node.stop().await?;
+                if status.code().is_none() {
+                    return Err(create_exit_error(node, status));
+                }
+            }
+            NodeOperation::Kill => {
+                mark_stopped();
+                node.kill().await?;
+            }
+            NodeOperation::Erase => tokio::task::block_in_place(|| node.erase_disk())?,
+            NodeOperation::Start => {
+                node.start().await?;
+                self.stopped_ids.lock().remove(node.get_id());
+            }
+            NodeOperation::Suspend => node.send_signal(Signal::STOP)?,
+            NodeOperation::Resume => node.send_signal(Signal::CONT)?,
+        }
+        Ok(())
+    }
+
+    pub async fn start_controller(&self) -> Result<(), BenchError> {
+        let controller = self.nodes.get_node(Role::Controller, 0);
+        self.control_node(controller, NodeOperation::Start).await?;
+        Ok(controller.wait_until_healthy().await?)
+    }
+
+    /// Waits until a node exits that the run has not stopped.
+    pub async fn wait_for_unexpected_exit(&self) -> BenchError {
+        loop {
+            let has_exited = |node: &&Node| {
+                !node.is_running() && !self.stopped_ids.lock().contains(node.get_id())
+            };
+            if let Some(node) = self.nodes.get_nodes().iter().find(has_exited) {
+                return create_exit_error(node, node.wait_for_exit().await);
+            }
+            tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+        }
+    }
+
+    fn copy_logs(&self, directory: &Path) -> std::io::Result<()> {
+        fs::create_dir_all(directory)?;
+        self.nodes.get_nodes().iter().try_for_each(|node| {
+            fs::copy(node.get_log_path(), directory.join(format!("{}.log", node.get_id())))
+                .map(drop)
+        })
+    }
+}
+
+impl Drop for LaunchedCluster {
+    fn drop(&mut self) {
+        if let Some(directory) = &self.log_directory
+            && let Err(error) = self.copy_logs(directory)
+        {
+            eprintln!("cannot copy the logs to {}: {error}", directory.display());
+        }
+    }
+}
+
+fn create_directory(parent: &Path) -> Result<TempDir, BenchError> {
+    fs::create_dir_all(parent)
+        .and_then(|()| TempDir::with_prefix_in("pagestore-bench-", parent))
+        .map_err(BenchError::for_system(format!("create a directory in {}", parent.display())))
+}
+
+fn create_limit_hook(cpus: &[usize], cgroup_process_list: Option<File>) -> PreExecHook {
+    let cpu_set = create_cpu_set(cpus);
+    let enter_limits = move || {
+        rustix::thread::sched_setaffinity(None, &cpu_set)?;
+        if let Some(process_list) = &cgroup_process_list {
+            rustix::io::write(process_list, b"0")?;
+        }
+        Ok(())
+    };
+    // SAFETY: the hook makes at most two system calls, on values that exist before the fork. It
+    // neither allocates nor takes a lock.
+    unsafe { PreExecHook::new(enter_limits) }
+}
+
+fn create_exit_error(node: &Node, status: ExitStatus) -> BenchError {
+    BenchError::NodeExited { id: node.get_id().to_owned(), status, log_tail: node.read_log_tail() }
+}

@@ -1,0 +1,236 @@
+//! The cluster under test: one that the run starts, or one that already exists.
+
+mod cgroup;
+pub mod cpu_layout;
+mod launched;
+pub mod usage;
+
+use std::{
+    io,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use futures::future::try_join_all;
+use pagestore_client::{ApiError, Client, ClientConfig, ServerInfo, ServerState};
+use pagestore_local_cluster::Role;
+use pagestore_types::ServerId;
+use serde::Serialize;
+
+use self::cpu_layout::CpuLayout;
+pub use self::launched::LaunchedCluster;
+use crate::{
+    BenchError, BenchOptions,
+    workload::{InitialState, Workload, format_variant},
+};
+
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A step of a server action or of an outage.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeOperation {
+    /// Sends SIGTERM and waits for the exit.
+    Stop,
+    /// Sends SIGKILL and waits for the exit.
+    Kill,
+    Erase,
+    /// Starts the process and waits until it answers.
+    Start,
+    Suspend,
+    Resume,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum NodeTarget {
+    Server(usize),
+    ObjectStore,
+}
+
+pub struct Cluster {
+    pub client_config: ClientConfig,
+    /// The id and the URL of each server, by `server_index`.
+    pub servers: Vec<(ServerId, String)>,
+    pub object_server_urls: Vec<String>,
+    pub launched: Option<LaunchedCluster>,
+    node_command: Option<PathBuf>,
+}
+
+impl Cluster {
+    /// Starts the cluster that `workload` describes, or finds the one that `options` names.
+    pub async fn acquire(
+        workload: &Workload,
+        options: &BenchOptions,
+        layout: &CpuLayout,
+    ) -> Result<Self, BenchError> {
+        if let Some(controller_url) = &options.existing.controller {
+            return Self::find_existing(workload, options, controller_url).await;
+        }
+        let launched = LaunchedCluster::start(&workload.cluster, &options.launch, layout).await?;
+        let nodes = &launched.nodes;
+        Ok(Self {
+            client_config: ClientConfig::new(&nodes.get_controller_url(), nodes.get_admin_token()),
+            servers: (nodes.list_nodes(Role::Server))
+                .map(|node| (node.get_id().parse().expect("a node id is valid"), node.get_url()))
+                .collect(),
+            object_server_urls: nodes.list_urls(Role::ObjectServer),
+            launched: Some(launched),
+            node_command: None,
+        })
+    }
+
+    async fn find_existing(
+        workload: &Workload,
+        options: &BenchOptions,
+        controller_url: &str,
+    ) -> Result<Self, BenchError> {
+        let options = &options.existing;
+        let refuse = |message: &str| BenchError::Unsupported(message.to_owned());
+        let admin_token = options.token.clone();
+        let admin_token =
+            admin_token.ok_or_else(|| refuse("--controller needs PAGESTORE_TOKEN"))?;
+        let controls_nodes = workload.events.iter().any(|event| !event.action.is_database_action())
+            || workload.groups.iter().any(|group| group.initial_state == InitialState::Cold);
+        if controls_nodes && options.node_command.is_none() {
+            return Err(refuse(
+                "the workload has server actions, outages or cold groups, so --controller needs \
+                 --node-command",
+            ));
+        }
+
+        let mut client_config = ClientConfig::new(controller_url, admin_token);
+        if let Some(ca_file) = &options.tls_ca_file {
+            client_config = client_config
+                .with_ca_file(ca_file)
+                .map_err(BenchError::for_request("use --tls-ca-file"))?;
+        }
+        let listing = async { Client::connect(client_config.clone()).await?.list_servers().await };
+        let mut servers: Vec<ServerInfo> =
+            listing.await.map_err(BenchError::for_request("list the servers"))?;
+        let server_count = workload.cluster.server_count;
+        if servers.len() < server_count {
+            let actual_count = servers.len();
+            return Err(refuse(&format!(
+                "server_count is {server_count}; the cluster has {actual_count}"
+            )));
+        }
+        servers.sort_by_key(|server| (server.id.as_str().len(), server.id.clone()));
+        Ok(Self {
+            client_config,
+            servers: (servers.into_iter().take(server_count))
+                .map(|server| (server.id, format!("http://{}", server.address)))
+                .collect(),
+            object_server_urls: options.object_servers.clone(),
+            launched: None,
+            node_command: options.node_command.clone(),
+        })
+    }
+
+    pub fn get_server_id(&self, index: usize) -> &ServerId {
+        &self.servers[index].0
+    }
+
+    pub fn get_target_name(&self, target: NodeTarget) -> &str {
+        match target {
+            NodeTarget::Server(index) => self.get_server_id(index).as_str(),
+            NodeTarget::ObjectStore => "object-store",
+        }
+    }
+
+    pub async fn control_node(
+        &self,
+        target: NodeTarget,
+        operation: NodeOperation,
+    ) -> Result<(), BenchError> {
+        if let Some(launched) = &self.launched {
+            let node = match target {
+                NodeTarget::Server(index) => launched.nodes.get_server(index),
+                NodeTarget::ObjectStore => launched.nodes.get_node(Role::ObjectServer, 0),
+            };
+            return launched.control_node(node, operation).await;
+        }
+        let program = self.node_command.as_ref().expect("find_existing requires --node-command");
+        let arguments = [&format_variant(operation), self.get_target_name(target)];
+        let status = tokio::process::Command::new(program).args(arguments).status().await;
+        let result = status.and_then(|status| match status.success() {
+            true => Ok(()),
+            false => Err(io::Error::other(status.to_string())),
+        });
+        let command_line = format!("{} {}", program.display(), arguments.join(" "));
+        result.map_err(BenchError::for_system(format!("run {command_line}")))
+    }
+
+    /// Shuts all servers down, erases their local disks and starts them.
+    pub async fn restart_with_empty_disks(&self) -> Result<Vec<(&ServerId, Duration)>, BenchError> {
+        let shutdown_times = self.stop_servers().await?;
+        if let Some(launched) = &self.launched {
+            launched.start_controller().await?;
+        }
+        try_join_all((0..self.servers.len()).map(async |index| {
+            self.control_node(NodeTarget::Server(index), NodeOperation::Erase).await?;
+            self.control_node(NodeTarget::Server(index), NodeOperation::Start).await
+        }))
+        .await?;
+        self.wait_until_settled().await?;
+        Ok(shutdown_times)
+    }
+
+    /// Stops all servers at once, and returns the time from SIGTERM to exit of each. The
+    /// controller of a started cluster stops first, so that it moves nothing.
+    pub async fn stop_servers(&self) -> Result<Vec<(&ServerId, Duration)>, BenchError> {
+        if let Some(launched) = &self.launched {
+            let controller = launched.nodes.get_node(Role::Controller, 0);
+            launched.control_node(controller, NodeOperation::Stop).await?;
+        }
+        let start_time = Instant::now();
+        try_join_all((0..self.servers.len()).map(async |index| {
+            self.control_node(NodeTarget::Server(index), NodeOperation::Stop).await?;
+            Ok((self.get_server_id(index), start_time.elapsed()))
+        }))
+        .await
+    }
+
+    /// Waits until every server is active and the controller has no operation in progress.
+    async fn wait_until_settled(&self) -> Result<(), BenchError> {
+        let polling = async {
+            let client = Client::new(self.client_config.clone())?;
+            loop {
+                let cluster = client.get_cluster().await?;
+                let is_active = |id: &ServerId| {
+                    cluster
+                        .servers
+                        .iter()
+                        .any(|server| server.id == *id && server.state == ServerState::Active)
+                };
+                if cluster.operation_count == 0 && self.servers.iter().all(|(id, _)| is_active(id))
+                {
+                    return Ok(());
+                }
+                tokio::time::sleep(SETTLE_POLL_INTERVAL).await;
+            }
+        };
+        let timeout_error =
+            ApiError::unavailable(format!("the timeout of {SETTLE_TIMEOUT:?} elapsed"));
+        let result =
+            tokio::time::timeout(SETTLE_TIMEOUT, polling).await.unwrap_or(Err(timeout_error));
+        result.map_err(BenchError::for_request("wait for the restarted servers"))
+    }
+
+    /// Waits until a node of a started cluster exits by itself.
+    pub async fn wait_for_unexpected_exit(&self) -> BenchError {
+        match &self.launched {
+            Some(launched) => launched.wait_for_unexpected_exit().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Says which limit is not enforced and why, if there is one.
+    pub fn describe_unenforced_limit(&self) -> Option<String> {
+        match self.launched.as_ref().map(|launched| &launched.cgroups) {
+            Some(Ok(_)) => None,
+            Some(Err(error)) => Some(format!("memory_mib is not enforced: {error}")),
+            None => Some("the limits of an existing cluster are not enforced".to_owned()),
+        }
+    }
+}

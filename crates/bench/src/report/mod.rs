@@ -1,0 +1,224 @@
+//! The result of a run. Its serialized form is the JSON report.
+
+pub mod statistics;
+pub mod table;
+mod thresholds;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use self::{
+    statistics::{
+        Summary, compute_partition_statistics, count_completions, list_latencies, list_pauses,
+        partition_latencies,
+    },
+    thresholds::{ThresholdResult, evaluate_threshold},
+};
+use crate::{
+    cluster::cpu_layout::CpuLayout,
+    context::{ViolationKind, ViolationSummary},
+    measurements::{ActionOutcome, ActionSample, ClusterSample, Measurements, UnsampledCounts},
+    monitor::ServerUsage,
+    plan::Plan,
+    workload::{Action, OperationKind, Partitioning, Statistic},
+};
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub workload: String,
+    pub seed: i64,
+    pub duration_s: f64,
+    /// True if there is no violation, no deviation, and every threshold holds.
+    pub passed: bool,
+    pub violations: BTreeMap<ViolationKind, ViolationSummary>,
+    #[serde(flatten)]
+    pub conditions: RunConditions,
+    pub thresholds: Vec<ThresholdResult>,
+    pub reads: OperationReport,
+    pub commits: OperationReport,
+    pub streams: Vec<OperationReport>,
+    pub events: Vec<EventReport>,
+    pub verified_page_count: usize,
+    /// The encoded size of all records sent, the initial load included.
+    pub log_bytes: u64,
+    /// The CPU time of all servers, divided by the number of reads and commits.
+    pub server_cpu_us_per_operation: Option<f64>,
+    pub timeline: Vec<TimelineEntry>,
+}
+
+/// What a report states besides the statistics of its samples.
+#[derive(Debug, Serialize)]
+pub struct RunConditions {
+    /// How the run differed from the workload file. Any entry prevents a pass.
+    pub deviations: Vec<String>,
+    /// What limits the figures without preventing a pass.
+    pub notes: Vec<String>,
+    pub cpus: CpuLayout,
+    pub generator_thread_count: usize,
+    pub initial_load_s: f64,
+    /// The delay from the intended send time to the call into the client.
+    pub send_lag_ms: Summary,
+    pub servers: Vec<ServerUsage>,
+}
+
+/// The operations of one stream, or all reads, or all commits.
+#[derive(Debug, Serialize)]
+pub struct OperationReport {
+    pub name: String,
+    pub latency_ms: Summary,
+    pub first_latency_ms: Summary,
+    pub worst_second: Option<WorstPartition<usize>>,
+    pub worst_database: Option<WorstPartition<String>>,
+    /// The pages read or the records committed, and their bytes.
+    pub item_count: u64,
+    pub byte_count: u64,
+    #[serde(flatten)]
+    pub unsampled: UnsampledCounts,
+    pub seconds: Vec<SecondReport>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct WorstPartition<Key> {
+    pub partition: Key,
+    pub p99_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct SecondReport {
+    pub completed_count: u64,
+    /// Of the operations whose intended send time is in this second.
+    pub latency_ms: Summary,
+}
+
+#[derive(Debug, Serialize)]
+pub struct EventReport {
+    pub name: String,
+    pub action: Action,
+    pub action_ms: Summary,
+    pub pause_ms: Summary,
+    pub actions: Vec<ActionSample>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct TimelineEntry {
+    pub second: usize,
+    #[serde(flatten)]
+    pub cluster: ClusterSample,
+}
+
+impl Report {
+    pub(crate) fn new(
+        plan: &Plan,
+        measurements: &Measurements,
+        violations: BTreeMap<ViolationKind, ViolationSummary>,
+        conditions: RunConditions,
+    ) -> Self {
+        let workload = &plan.workload;
+        let summarize_kind = |name, kind| {
+            summarize_operations(plan, measurements, name, |i| {
+                workload.streams[i].operation == kind
+            })
+        };
+        let reads = summarize_kind("all reads", OperationKind::Read);
+        let commits = summarize_kind("all commits", OperationKind::Commit);
+        let thresholds: Vec<_> = (workload.thresholds.iter())
+            .map(|threshold| evaluate_threshold(plan, measurements, threshold))
+            .collect();
+        let cpu_s: f64 = conditions.servers.iter().map(|server| server.cpu_s).sum();
+        let operation_count = reads.latency_ms.count + commits.latency_ms.count;
+        Self {
+            workload: workload.name.clone(),
+            seed: workload.seed,
+            duration_s: workload.duration_s,
+            passed: violations.is_empty()
+                && conditions.deviations.is_empty()
+                && thresholds.iter().all(|threshold| threshold.holds),
+            violations,
+            conditions,
+            thresholds,
+            reads,
+            commits,
+            streams: (workload.streams.iter().enumerate())
+                .map(|(index, stream)| {
+                    summarize_operations(plan, measurements, &stream.name, |i| i == index)
+                })
+                .collect(),
+            events: (0..workload.events.len())
+                .map(|i| summarize_event(plan, measurements, i))
+                .collect(),
+            verified_page_count: measurements.databases.iter().map(|d| d.verified_page_count).sum(),
+            log_bytes: measurements.databases.iter().map(|database| database.log_bytes).sum(),
+            server_cpu_us_per_operation: (cpu_s > 0.0 && operation_count > 0)
+                .then(|| cpu_s * 1e6 / operation_count as f64),
+            timeline: (measurements.cluster_samples.iter().cloned().enumerate())
+                .map(|(second, cluster)| TimelineEntry { second, cluster })
+                .collect(),
+        }
+    }
+}
+
+fn summarize_operations(
+    plan: &Plan,
+    measurements: &Measurements,
+    name: &str,
+    is_selected: impl Fn(usize) -> bool + Copy,
+) -> OperationReport {
+    let list_samples = || list_latencies(measurements, is_selected);
+    let list_streams = || measurements.list_stream_samples(is_selected).map(|(_, stream)| stream);
+    let find_worst = |partitions: &mut _| {
+        compute_partition_statistics(partitions, Statistic::P99).max_by(|a, b| a.1.total_cmp(&b.1))
+    };
+    let worst_database =
+        find_worst(&mut partition_latencies(list_samples(), Partitioning::Database));
+    let mut seconds = partition_latencies(list_samples(), Partitioning::Second);
+    let completed_counts =
+        count_completions(list_samples(), plan.workload.duration_s.ceil() as usize);
+    let mut unsampled = UnsampledCounts::default();
+    for (_, &counts) in
+        measurements.unsampled_counts.iter().enumerate().filter(|(i, _)| is_selected(*i))
+    {
+        unsampled += counts;
+    }
+    OperationReport {
+        name: name.to_owned(),
+        latency_ms: Summary::compute(&mut Vec::from_iter(
+            list_samples().map(|(_, s)| s.latency_ms),
+        )),
+        first_latency_ms: Summary::compute(&mut Vec::from_iter(
+            list_streams().filter_map(|stream| Some(stream.first_sample?.latency_ms)),
+        )),
+        worst_second: find_worst(&mut seconds)
+            .map(|(partition, p99_ms)| WorstPartition { partition, p99_ms }),
+        worst_database: worst_database.map(|(index, p99_ms)| WorstPartition {
+            partition: plan.format_slot(measurements.databases[index].slot_index),
+            p99_ms,
+        }),
+        item_count: list_streams().map(|stream| stream.item_count).sum(),
+        byte_count: list_streams().map(|stream| stream.byte_count).sum(),
+        unsampled,
+        seconds: (completed_counts.into_iter().enumerate())
+            .map(|(second, completed_count)| SecondReport {
+                completed_count,
+                latency_ms: Summary::compute(&mut seconds.remove(&second).unwrap_or_default()),
+            })
+            .collect(),
+    }
+}
+
+fn summarize_event(plan: &Plan, measurements: &Measurements, event_index: usize) -> EventReport {
+    let event = &plan.workload.events[event_index];
+    let actions = measurements.actions.iter().filter(|action| action.event_index == event_index);
+    let completed = actions.clone().filter(|action| action.outcome == ActionOutcome::Completed);
+    EventReport {
+        name: event.name.clone(),
+        action: event.action,
+        action_ms: Summary::compute(&mut Vec::from_iter(
+            completed.clone().map(|a| a.action_ms as f32),
+        )),
+        pause_ms: Summary::compute(&mut Vec::from_iter(
+            completed.flat_map(|a| list_pauses(measurements, a)),
+        )),
+        actions: actions.cloned().collect(),
+    }
+}

@@ -1,0 +1,229 @@
+//! The phases of one run: start, initial load, streams and events, verification, shutdown.
+
+use std::{sync::Arc, time::Instant};
+
+use pagestore_client::Client;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    BenchError, BenchOptions, Report, Workload,
+    actions::ActionRunner,
+    cluster::{
+        Cluster,
+        cpu_layout::{CpuLayout, list_allowed_cpus, pin_current_thread},
+    },
+    context::{Clock, RunContext, Violations},
+    generator::{GeneratorPool, get_quantile_ms},
+    measurements::{ActionOutcome, ActionSample, Measurements, convert_to_mib},
+    monitor::Monitor,
+    plan::Plan,
+    report::{RunConditions, statistics::Summary},
+    workload::{Event, InitialState, PAGE_BYTES, format_variant},
+};
+
+/// Runs a workload and blocks until it ends, or until `stop` is cancelled. Progress goes to
+/// standard error. The `workload`, `roofline` and `report` options are not used.
+pub fn run_workload(
+    workload: Workload,
+    options: &BenchOptions,
+    stop: &CancellationToken,
+) -> Result<Report, BenchError> {
+    // Each connection needs a descriptor, and the usual soft limit is 1,024. The nodes inherit it.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+
+    let cpus = list_allowed_cpus().map_err(BenchError::for_system("list the CPUs"))?;
+    let layout = match options.existing.controller {
+        Some(_) => CpuLayout::share(&cpus),
+        None => CpuLayout::divide(&cpus, workload.cluster.server_count, workload.cluster.cpu_count),
+    };
+    // A thread of its own leaves the caller's CPU affinity and runtime alone.
+    let run_on_support_cpus = || {
+        pin_current_thread(&layout.support)
+            .map_err(BenchError::for_system("set the CPU affinity"))?;
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        let runtime = runtime.map_err(BenchError::for_system("start a runtime"))?;
+        runtime.block_on(run_on_cluster(workload, options, &layout, stop))
+    };
+    std::thread::scope(|scope| scope.spawn(run_on_support_cpus).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+async fn run_on_cluster(
+    mut workload: Workload,
+    options: &BenchOptions,
+    layout: &CpuLayout,
+    stop: &CancellationToken,
+) -> Result<Report, BenchError> {
+    let mut deviations = apply_overrides(&mut workload, options);
+    let acquisition = stop.run_until_cancelled(Cluster::acquire(&workload, options, layout));
+    let cluster = acquisition.await.ok_or(BenchError::Interrupted)??;
+    deviations.extend(cluster.describe_unenforced_limit());
+
+    let context = Arc::new(RunContext {
+        plan: Arc::new(Plan::new(workload)),
+        client_config: cluster.client_config.clone(),
+        clock: Clock::default(),
+        violations: Violations::default(),
+        name_prefix: format!("bench-{:012x}", rand::random::<u64>() >> 16),
+    });
+    let thread_count =
+        options.generator_threads.map_or(layout.get_generator_thread_count(), usize::from);
+    let generator = GeneratorPool::start(&context, layout, thread_count)?;
+    let client = Client::connect(context.create_client_config()).await;
+    let client = client.map_err(BenchError::for_request("reach the controller"))?;
+    let actions = ActionRunner::new(&context, &cluster, &generator, client);
+    let mut monitor = Monitor::new(&context, &cluster)?;
+
+    let phases =
+        Phases { context: &context, cluster: &cluster, generator: &generator, actions: &actions };
+    let result = tokio::select! {
+        biased;
+        () = stop.cancelled() => Err(BenchError::Interrupted),
+        error = cluster.wait_for_unexpected_exit() => Err(error),
+        result = phases.run_all(&mut monitor, options.narrate) => result,
+    };
+    // A demonstration that is stopped with its cluster must not wait for that cluster.
+    if cluster.launched.is_none() && !stop.is_cancelled() {
+        actions.delete_all_databases().await;
+    }
+    let (initial_load_s, measurements) = result?;
+    monitor.read_cgroups();
+
+    let lag = &monitor.totals.send_lag;
+    let [p50, p99, p999, max] =
+        [0.5, 0.99, 0.999, 1.0].map(|quantile| Some(get_quantile_ms(lag, quantile)));
+    let conditions = RunConditions {
+        deviations,
+        notes: list_notes(&context.plan.workload, layout),
+        cpus: layout.clone(),
+        generator_thread_count: thread_count,
+        initial_load_s,
+        send_lag_ms: Summary {
+            count: lag.len() as usize,
+            mean: Some(lag.mean() / 1e6),
+            p50,
+            p99,
+            p999,
+            max,
+        },
+        servers: monitor.server_usage,
+    };
+    Ok(Report::new(&context.plan, &measurements, context.violations.get_summaries(), conditions))
+}
+
+struct Phases<'a> {
+    context: &'a RunContext,
+    cluster: &'a Cluster,
+    generator: &'a GeneratorPool,
+    actions: &'a ActionRunner<'a>,
+}
+
+impl Phases<'_> {
+    /// Returns the duration of the initial load and the samples.
+    async fn run_all(
+        &self,
+        monitor: &mut Monitor<'_>,
+        narrate: bool,
+    ) -> Result<(f64, Measurements), BenchError> {
+        let load_start = Instant::now();
+        tokio::select! {
+            result = self.load_initial_databases() => result?,
+            never = monitor.watch_local_disks() => match never {},
+        }
+        let initial_load_s = load_start.elapsed().as_secs_f64();
+        let duration_s = self.context.plan.workload.duration_s;
+        eprintln!("loaded in {initial_load_s:.1} s; running for {duration_s} s");
+
+        monitor.take_baseline().await;
+        self.context.clock.start();
+        let observe_action = |event: &Event, sample: &ActionSample| {
+            if narrate {
+                narrate_action(event, sample);
+            }
+        };
+        let (stream_result, actions, ()) = tokio::join!(
+            self.generator.run_streams(),
+            self.actions.run_events(&observe_action),
+            monitor.observe_run(self.generator),
+        );
+        stream_result?;
+        monitor.totals.add(&self.generator.take_statistics());
+
+        eprintln!("comparing the sampled pages with the reference replay");
+        let measurements = self.generator.finish().await?;
+        if self.cluster.launched.is_some() {
+            let shutdown_times = self.cluster.stop_servers().await?;
+            for (usage, (_, time)) in monitor.server_usage.iter_mut().zip(shutdown_times) {
+                let shutdown_ms = *usage.shutdown_ms.insert(time.as_secs_f64() * 1e3);
+                self.context.check_shutdown_time(&usage.id, shutdown_ms);
+            }
+        }
+        let cluster_samples = std::mem::take(&mut monitor.samples);
+        Ok((initial_load_s, Measurements { actions, cluster_samples, ..measurements }))
+    }
+
+    async fn load_initial_databases(&self) -> Result<(), BenchError> {
+        let plan = &self.context.plan;
+        for (state, label) in [(InitialState::Cold, "cold "), (InitialState::Warm, "")] {
+            let slots = plan.slots.iter().filter(|slot| slot.initial_state == state);
+            let page_counts = Vec::from_iter(slots.map(|slot| u64::from(slot.initial_page_count)));
+            if page_counts.is_empty() {
+                continue;
+            }
+            let size_mib = convert_to_mib(page_counts.iter().sum::<u64>() * PAGE_BYTES as u64);
+            let (name, count) = (&plan.workload.name, page_counts.len());
+            eprintln!("{name}: loading {count} {label}databases, {size_mib:.0} MiB");
+            self.actions.load_databases(state).await?;
+            if state == InitialState::Cold {
+                eprintln!("restarting the servers with empty disks");
+                for (id, time) in self.cluster.restart_with_empty_disks().await? {
+                    self.context.check_shutdown_time(id, time.as_secs_f64() * 1e3);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns a description of each override that prevents a pass.
+fn apply_overrides(workload: &mut Workload, options: &BenchOptions) -> Vec<String> {
+    let mut deviations = Vec::new();
+    workload.seed = options.seed.unwrap_or(workload.seed);
+    if let Some(scale) = options.rate_scale.filter(|&scale| scale != 1.0) {
+        workload.streams.iter_mut().for_each(|stream| stream.rate_per_s *= scale);
+        deviations.push(format!("the rates are scaled by {scale}"));
+    }
+    if let Some(duration_s) = options.duration_s.filter(|&value| value != workload.duration_s) {
+        deviations.push(format!("duration_s is {duration_s} instead of {}", workload.duration_s));
+        workload.set_duration(duration_s);
+    }
+    deviations
+}
+
+fn list_notes(workload: &Workload, layout: &CpuLayout) -> Vec<String> {
+    let mut notes = Vec::new();
+    let actual_count = layout.count_server_cpus();
+    let allowed_count = workload.cluster.server_count * workload.cluster.cpu_count;
+    if (1..allowed_count).contains(&actual_count) {
+        notes.push(format!(
+            "the servers share {actual_count} CPUs; the workload allows {allowed_count}"
+        ));
+    }
+    if !layout.is_generator_exclusive {
+        notes.push("the generator has no CPUs of its own".to_owned());
+    }
+    notes
+}
+
+fn narrate_action(event: &Event, sample: &ActionSample) {
+    let outcome = match sample.outcome {
+        ActionOutcome::Completed => format!("took {:.0} ms", sample.action_ms),
+        ActionOutcome::Skipped => "was skipped: nothing is eligible".to_owned(),
+        ActionOutcome::Cancelled => "was cancelled by a delete".to_owned(),
+        ActionOutcome::Failed => "failed".to_owned(),
+    };
+    eprintln!("        {} {} {outcome}", format_variant(event.action), sample.target);
+}
