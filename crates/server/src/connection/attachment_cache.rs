@@ -1,0 +1,41 @@
+//! The attachments that one connection has used, so that a request does not touch the engine's
+//! shared registry or a shared reference count.
+
+use std::{collections::hash_map::Entry, sync::Arc};
+
+use pagestore_storage::{Attachment, StorageEngine};
+use pagestore_types::DatabaseId;
+use rustc_hash::FxHashMap;
+
+const MAX_ENTRY_COUNT: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct AttachmentCache {
+    entries: FxHashMap<DatabaseId, Arc<Attachment>>,
+}
+
+impl AttachmentCache {
+    /// Returns the attachment of `database_id` if it is active.
+    #[inline]
+    pub fn get_active(
+        &mut self,
+        engine: &StorageEngine,
+        database_id: DatabaseId,
+    ) -> Option<&Arc<Attachment>> {
+        if self.entries.len() > MAX_ENTRY_COUNT {
+            self.entries.clear();
+        }
+        match self.entries.entry(database_id) {
+            Entry::Occupied(entry) if entry.get().is_active() => Some(entry.into_mut()),
+            entry => {
+                let attachment = engine.get_attachment(database_id).filter(|it| it.is_active())?;
+                Some(entry.insert_entry(attachment).into_mut())
+            }
+        }
+    }
+
+    /// Drops the references that would keep stopped attachments in memory.
+    pub fn remove_inactive(&mut self) {
+        self.entries.retain(|_, attachment| attachment.is_active());
+    }
+}

@@ -1,0 +1,116 @@
+//! Collects the `CommitPart` frames of a large commit.
+//!
+//! A part has no response, so its refusal is kept and answers the `Commit` frame that ends the
+//! sequence. The parts of a refused commit are dropped as they arrive.
+
+use pagestore_protocol::{CommitRequest, RequestId};
+use pagestore_storage::MemoryReservation;
+use pagestore_types::{ApiError, DatabaseId, RecordBatch};
+
+use crate::state::ServerState;
+
+/// The least that a part is charged against the memory budget, which bounds the number of parts.
+const MIN_PART_BYTES: usize = 4096;
+
+/// The commit that one connection is receiving.
+#[derive(Default)]
+pub(super) struct CommitAssembler {
+    current: Option<(RequestId, Result<Box<Parts>, ApiError>)>,
+}
+
+struct Parts {
+    database_id: DatabaseId,
+    batches: Vec<RecordBatch>,
+    byte_count: usize,
+    reservations: Vec<MemoryReservation>,
+}
+
+impl CommitAssembler {
+    pub fn is_assembling(&self) -> bool {
+        self.current.is_some()
+    }
+
+    /// Adds a part. After an error the caller must call [`Self::refuse`].
+    pub fn add_part(
+        &mut self,
+        server: &ServerState,
+        request_id: RequestId,
+        database_id: DatabaseId,
+        batch: RecordBatch,
+    ) -> Result<(), ApiError> {
+        let mut parts = self.take_parts(request_id, database_id)?.unwrap_or_else(|| {
+            Box::new(Parts { database_id, batches: vec![], byte_count: 0, reservations: vec![] })
+        });
+        parts.byte_count += batch.0.len();
+        check_commit_size(server, parts.byte_count)?;
+        let reserved_bytes = batch.0.len().max(MIN_PART_BYTES) as u64;
+        parts.reservations.push(server.engine.reserve_memory(reserved_bytes)?);
+        parts.batches.push(batch);
+        self.current = Some((request_id, Ok(parts)));
+        Ok(())
+    }
+
+    /// Makes `error` the response to the commit `request_id`, unless it has one already.
+    pub fn refuse(&mut self, request_id: RequestId, error: ApiError) {
+        if !matches!(self.current, Some((id, Err(_))) if id == request_id) {
+            self.current = Some((request_id, Err(error)));
+        }
+    }
+
+    /// Drops the parts of the commit `request_id`, which has been answered.
+    pub fn discard(&mut self, request_id: RequestId) {
+        self.current.take_if(|(id, _)| *id == request_id);
+    }
+
+    /// Prepends the received parts to `request`, and returns the reservations that cover them.
+    pub fn complete_commit(
+        &mut self,
+        server: &ServerState,
+        request_id: RequestId,
+        request: &mut CommitRequest,
+    ) -> Result<Vec<MemoryReservation>, ApiError> {
+        let (batches, reservations) = match self.take_parts(request_id, request.database_id)? {
+            Some(parts) => (parts.batches, parts.reservations),
+            None => (Vec::new(), Vec::new()),
+        };
+        if batches.len() != request.part_count as usize {
+            return Err(ApiError::invalid_argument(format!(
+                "part_count is {}, but {} contiguous parts preceded the commit",
+                request.part_count,
+                batches.len()
+            )));
+        }
+        request.commit.batches.splice(..0, batches);
+        check_commit_size(server, request.commit.get_byte_count())?;
+        Ok(reservations)
+    }
+
+    /// Takes the parts of the commit `request_id`. The parts of any other commit are dropped, so
+    /// that commit fails its check of `part_count`.
+    fn take_parts(
+        &mut self,
+        request_id: RequestId,
+        database_id: DatabaseId,
+    ) -> Result<Option<Box<Parts>>, ApiError> {
+        let current = self.current.take().filter(|(id, _)| *id == request_id);
+        match current.map(|(_, parts)| parts).transpose()? {
+            Some(parts) if parts.database_id != database_id => {
+                Err(ApiError::invalid_argument(format!(
+                    "database_id {database_id} differs from {} in the commit's earlier parts",
+                    parts.database_id
+                )))
+            }
+            parts => Ok(parts),
+        }
+    }
+}
+
+fn check_commit_size(server: &ServerState, byte_count: usize) -> Result<(), ApiError> {
+    let limit = server.limits.max_commit_bytes;
+    if byte_count <= limit {
+        return Ok(());
+    }
+    Err(ApiError::too_large(format!(
+        "the commit has at least {byte_count} record bytes; max_commit_bytes is {limit}"
+    )))
+}

@@ -1,0 +1,294 @@
+//! Serves one authenticated connection in one task.
+//!
+//! The task runs in *turns*. A turn reads a batch of requests, answers those that need no waiting,
+//! polls the futures of the others, and sends all responses in one vectored write. A cached read
+//! therefore costs one read and one write system call, and no timer, spawn or lock.
+//!
+//! Invariants:
+//! - A turn does about [`QUANTUM_BYTES`] of work. The task then yields until the reactor has polled
+//!   its sockets and served the other connections.
+//! - Every turn polls `pending`, even if the client does not read. Storage operations thus finish
+//!   and release their gate guards, and only plain bytes wait for the socket.
+//! - While a quantum of output is unsent, no request is read and no fetch starts.
+//! - Input stops for no other reason, so a paused database delays no ping and no other database.
+//! - Requests in flight and their record bytes stay within [`ConnectionLimits`].
+//!
+//! [`ConnectionLimits`]: pagestore_protocol::ConnectionLimits
+
+mod attachment_cache;
+mod commit_assembly;
+mod reads;
+mod timeouts;
+mod writes;
+
+use std::{
+    future::poll_fn,
+    ops::ControlFlow,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use pagestore_node::{AuthenticatedConnection, close_with_error};
+use pagestore_platform::Stream;
+use pagestore_protocol::{
+    Frame, FrameReader, FrameWriter, MAX_REQUEST_FRAME_BYTES, Principal, Request, RequestId,
+    Response,
+};
+use pagestore_types::{ApiError, DatabaseId};
+use tokio::{task::yield_now, time::Instant};
+
+use self::{
+    attachment_cache::AttachmentCache,
+    commit_assembly::CommitAssembler,
+    reads::{ReadEvent, ReadState},
+    timeouts::ActivityMonitor,
+    writes::{WriteEvent, WriteState},
+};
+use crate::{
+    buffer_budget::BufferAccount,
+    control::start_control_request,
+    metrics::ReactorMetrics,
+    state::{ATTACH_TIMEOUT, ServerState},
+};
+
+/// The work of one turn, in bytes of requests and pages. See `journal/network-runtime.md`.
+const QUANTUM_BYTES: usize = 256 << 10;
+/// The fixed cost of a request, in the unit of [`QUANTUM_BYTES`].
+const REQUEST_COST_BYTES: usize = 1024;
+
+/// The result of a future in [`Connection::pending`].
+enum Event {
+    Read(ReadEvent),
+    Write(WriteEvent),
+    Response(RequestId, Result<Response, ApiError>),
+}
+
+struct Connection {
+    server: Arc<ServerState>,
+    metrics: Arc<ReactorMetrics>,
+    principal: Principal,
+    stream: Box<dyn Stream>,
+    input: FrameReader,
+    output: FrameWriter,
+    /// The requests that are waiting for storage, an attach, an LSN or another runtime.
+    pending: FuturesUnordered<BoxFuture<'static, Event>>,
+    attachments: AttachmentCache,
+    reads: ReadState,
+    writes: WriteState,
+    assembler: CommitAssembler,
+    activity: ActivityMonitor,
+    buffer_account: BufferAccount,
+    turn_start: Instant,
+    turn_cost_bytes: usize,
+}
+
+/// Serves `connection` until the client closes it, it fails or it times out.
+pub(crate) async fn serve_connection(
+    server: Arc<ServerState>,
+    connection: AuthenticatedConnection,
+) {
+    let mut connection = Connection::new(server, connection);
+    let metrics = connection.metrics.clone();
+    let _open_connection = metrics.count_connection();
+    loop {
+        match poll_fn(|context| connection.poll_turn(context)).await {
+            Ok(ControlFlow::Continue(())) => yield_now().await,
+            Ok(ControlFlow::Break(())) => return,
+            Err(error) => {
+                tracing::debug!(%error, principal = %connection.principal, "closing a connection");
+                return Box::pin(connection.close(error)).await;
+            }
+        }
+    }
+}
+
+impl Connection {
+    fn new(server: Arc<ServerState>, connection: AuthenticatedConnection) -> Self {
+        Self {
+            metrics: server.request_metrics.get_reactor(connection.runtime_index),
+            principal: connection.principal,
+            stream: connection.stream,
+            input: FrameReader::new(MAX_REQUEST_FRAME_BYTES),
+            output: FrameWriter::new(),
+            pending: FuturesUnordered::new(),
+            attachments: AttachmentCache::default(),
+            reads: ReadState::default(),
+            writes: WriteState::default(),
+            assembler: CommitAssembler::default(),
+            activity: ActivityMonitor::new(server.settings.idle_timeout),
+            buffer_account: BufferAccount::new(server.buffer_budget.clone()),
+            turn_start: Instant::now(),
+            turn_cost_bytes: 0,
+            server,
+        }
+    }
+
+    /// Abandons the requests in flight at once, and returns the future that reports `error`.
+    fn close(self, error: ApiError) -> impl Future<Output = ()> {
+        let Self { stream, output, .. } = self;
+        async move { close_with_error(stream, output, &error).await }
+    }
+
+    /// Runs one turn. `Continue` means that work remains, and `Break` that the client has closed.
+    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<Result<ControlFlow<()>, ApiError>> {
+        self.turn_start = Instant::now();
+        self.turn_cost_bytes = 0;
+        // Earlier requests go first, so that a stream of new ones cannot starve them.
+        self.start_fetches();
+        let input_state = self.poll_input(context)?;
+        self.poll_pending(context);
+        let output_state = self.poll_output(context)?;
+        self.record_cached_reads();
+        self.buffer_account.set_usage(self.get_retained_bytes());
+        self.poll_timeouts(context)?;
+        ready!(output_state);
+        match input_state {
+            Poll::Pending if self.can_start_fetch() => Poll::Ready(Ok(ControlFlow::Continue(()))),
+            input_state => input_state.map(Ok),
+        }
+    }
+
+    fn has_quantum_left(&self) -> bool {
+        self.turn_cost_bytes < QUANTUM_BYTES && self.output.get_queued_bytes() < QUANTUM_BYTES
+    }
+
+    fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<ControlFlow<()>, ApiError>> {
+        while self.has_quantum_left() {
+            let Some(frame) = ready!(self.input.poll_frame(context, &mut *self.stream))? else {
+                return Poll::Ready(Ok(ControlFlow::Break(())));
+            };
+            self.turn_cost_bytes += REQUEST_COST_BYTES + frame.payload.len();
+            self.activity.record_progress(self.turn_start);
+            self.handle_frame(&frame);
+        }
+        Poll::Ready(Ok(ControlFlow::Continue(())))
+    }
+
+    fn poll_pending(&mut self, context: &mut Context<'_>) {
+        while !self.pending.is_empty()
+            && let Poll::Ready(Some(event)) = self.pending.poll_next_unpin(context)
+        {
+            self.activity.record_progress(self.turn_start);
+            match event {
+                Event::Read(event) => self.handle_read_event(event),
+                Event::Write(event) => self.handle_write_event(event),
+                Event::Response(request_id, result) => self.send_result(request_id, &result),
+            }
+        }
+    }
+
+    fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ApiError>> {
+        let queued_bytes = self.output.get_queued_bytes();
+        let state = self.output.poll_flush(context, &mut *self.stream);
+        if self.output.get_queued_bytes() < queued_bytes {
+            self.activity.record_progress(self.turn_start);
+        }
+        state
+    }
+
+    fn handle_frame(&mut self, frame: &Frame) {
+        let result = Request::decode(frame).and_then(|request| {
+            self.principal
+                .authorize(request.get_required_permission(), &self.server.environment)?;
+            self.dispatch_request(frame.request_id, request)
+        });
+        match result {
+            Ok(()) => {}
+            Err(error) if frame.is_commit_part() => self.assembler.refuse(frame.request_id, error),
+            Err(error) => {
+                self.assembler.discard(frame.request_id);
+                self.send_error(frame.request_id, &error);
+            }
+        }
+    }
+
+    fn dispatch_request(
+        &mut self,
+        request_id: RequestId,
+        request: Request,
+    ) -> Result<(), ApiError> {
+        if !matches!(request, Request::Ping) {
+            self.check_request_count()?;
+        }
+        match request {
+            Request::Ping => self.output.push_response(request_id, &Response::Pong),
+            Request::ReadPages(read) => self.start_read(request_id, read)?,
+            Request::CommitPart { database_id, batch } => {
+                self.assembler.add_part(&self.server, request_id, database_id, batch)?;
+            }
+            Request::Commit(commit) => self.start_commit(request_id, commit)?,
+            Request::OpenWriter { database_id, token } => {
+                self.start_open_writer(request_id, database_id, token);
+            }
+            Request::GetStatus { database_id } => {
+                self.respond_later(request_id, get_status(self.server.clone(), database_id));
+            }
+            Request::Server { database_id, request } => {
+                let response = start_control_request(&self.server, database_id, *request)?;
+                self.respond_later(request_id, response);
+            }
+            Request::Controller(_) => {
+                return Err(ApiError::invalid_argument(format!(
+                    "the request is for a controller, but this is page server {}",
+                    self.server.settings.id
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn count_requests_in_flight(&self) -> usize {
+        self.pending.len() + self.reads.count_queued_reads() + self.writes.count_queued_writes()
+    }
+
+    fn check_request_count(&self) -> Result<(), ApiError> {
+        let limit = self.server.limits.max_requests_in_flight;
+        if self.count_requests_in_flight() < limit {
+            return Ok(());
+        }
+        Err(ApiError::throttled(format!(
+            "the connection has reached max_requests_in_flight {limit}"
+        )))
+    }
+
+    /// Returns the memory that only this connection accounts for.
+    fn get_retained_bytes(&self) -> usize {
+        self.input.get_buffered_bytes()
+            + self.output.get_queued_bytes()
+            + self.reads.get_fetch_bytes()
+            + self.writes.get_unadmitted_bytes()
+    }
+
+    fn respond_later(
+        &mut self,
+        request_id: RequestId,
+        response: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
+    ) {
+        self.pending.push(response.map(move |result| Event::Response(request_id, result)).boxed());
+    }
+
+    fn send_result(&mut self, request_id: RequestId, result: &Result<Response, ApiError>) {
+        match result {
+            Ok(response) => self.output.push_response(request_id, response),
+            Err(error) => self.send_error(request_id, error),
+        }
+    }
+
+    fn send_error(&mut self, request_id: RequestId, error: &ApiError) {
+        self.metrics.count_error(error.code);
+        self.output.push_error(request_id, error);
+    }
+}
+
+async fn get_status(
+    server: Arc<ServerState>,
+    database_id: DatabaseId,
+) -> Result<Response, ApiError> {
+    let attachment = server.wait_for_attachment(database_id, ATTACH_TIMEOUT).await?;
+    Ok(Response::encode_json(&attachment.get_status().await?))
+}
+
+fn create_buffer_memory_error() -> ApiError {
+    ApiError::throttled("the server's memory for connection buffers is exhausted")
+}

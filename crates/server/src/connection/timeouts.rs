@@ -1,0 +1,67 @@
+//! Closes idle and stalled connections, with one periodic timer per connection.
+
+use std::{pin::Pin, task::Context, time::Duration};
+
+use pagestore_types::ApiError;
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::Connection;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a client may leave a frame or commit incomplete, or a response unread.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same, for a connection that retains buffer memory while the server has none left.
+const STALL_TIMEOUT_UNDER_PRESSURE: Duration = Duration::from_secs(2);
+
+pub(super) struct ActivityMonitor {
+    timer: Pin<Box<Sleep>>,
+    check_interval: Duration,
+    /// When a frame last arrived, a request completed or the socket accepted output.
+    last_progress: Instant,
+}
+
+impl ActivityMonitor {
+    pub fn new(idle_timeout: Duration) -> Self {
+        let check_interval = CHECK_INTERVAL.min(idle_timeout);
+        let timer = Box::pin(sleep(check_interval));
+        Self { timer, check_interval, last_progress: Instant::now() }
+    }
+
+    #[inline]
+    pub fn record_progress(&mut self, now: Instant) {
+        self.last_progress = now;
+    }
+}
+
+impl Connection {
+    /// Fails if the connection has timed out. Otherwise the task is woken for the next check.
+    pub(super) fn poll_timeouts(&mut self, context: &mut Context<'_>) -> Result<(), ApiError> {
+        while self.activity.timer.as_mut().poll(context).is_ready() {
+            self.attachments.remove_inactive();
+            self.check_progress()?;
+            self.activity.timer.as_mut().reset(Instant::now() + self.activity.check_interval);
+        }
+        Ok(())
+    }
+
+    fn check_progress(&self) -> Result<(), ApiError> {
+        let stall_timeout = if self.buffer_account.allows_usage(self.get_retained_bytes()) {
+            STALL_TIMEOUT
+        } else {
+            STALL_TIMEOUT_UNDER_PRESSURE
+        };
+        let (limit, condition) = if !self.output.is_empty() {
+            (stall_timeout, "did not read its responses")
+        } else if self.input.has_buffered_bytes() || self.assembler.is_assembling() {
+            (stall_timeout, "did not complete its request")
+        } else if self.count_requests_in_flight() == 0 {
+            (self.server.settings.idle_timeout, "was idle")
+        } else {
+            return Ok(());
+        };
+        if self.activity.last_progress.elapsed() < limit {
+            return Ok(());
+        }
+        Err(ApiError::unavailable(format!("the client {condition} for {limit:?}")))
+    }
+}

@@ -1,0 +1,269 @@
+//! The path of `Commit` and `OpenWriter` requests.
+//!
+//! Invariants:
+//! - The writes of one database reach the engine in the order of their arrival.
+//! - A database has an entry in `queues` exactly while `pending` holds the admission of one of its
+//!   writes. The entry holds the writes behind that one. Nothing else waits for it.
+//! - The `lsn_conflict` of a pipelined commit becomes retryable, because its predecessor may have
+//!   been refused with a retryable error.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use futures::{FutureExt, future::BoxFuture};
+use pagestore_protocol::{CommitRequest, RequestId, Response, WriterState};
+use pagestore_storage::{Attachment, CommitTicket, MemoryReservation};
+use pagestore_types::{ApiError, Commit, DatabaseId, Lsn, WriterEpoch, WriterToken};
+use rustc_hash::FxHashMap;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Connection, Event, create_buffer_memory_error};
+use crate::state::{ATTACH_TIMEOUT, ServerState};
+
+/// A larger commit is validated on the foreground runtime, so that it does not stall a reactor.
+const MAX_INLINE_COMMIT_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub(super) struct WriteState {
+    queues: FxHashMap<DatabaseId, VecDeque<Write>>,
+    queued_write_count: usize,
+    /// The record bytes of the commits without a response.
+    record_bytes: usize,
+    /// The part of `record_bytes` that the engine does not account for yet.
+    unadmitted_bytes: usize,
+}
+
+impl WriteState {
+    pub fn count_queued_writes(&self) -> usize {
+        self.queued_write_count
+    }
+
+    pub fn get_unadmitted_bytes(&self) -> usize {
+        self.unadmitted_bytes
+    }
+}
+
+struct Write {
+    header: WriteHeader,
+    operation: WriteOperation,
+}
+
+/// What the response to a write needs after its operation has been consumed.
+#[derive(Clone, Copy)]
+pub(super) struct WriteHeader {
+    request_id: RequestId,
+    database_id: DatabaseId,
+    arrival_time: Instant,
+    is_pipelined: bool,
+    record_bytes: usize,
+    /// The part of `record_bytes` that no memory reservation covers.
+    unreserved_bytes: usize,
+}
+
+enum WriteOperation {
+    Commit { epoch: WriterEpoch, commit: Commit, reservations: Vec<MemoryReservation> },
+    OpenWriter(WriterToken),
+}
+
+/// How an admission that had to wait has ended.
+pub(super) enum Admission {
+    Submitted(Result<CommitTicket, ApiError>),
+    WriterOpened(Result<WriterState, ApiError>),
+    /// The writes in the queue get the same error, rather than each attempting an attach.
+    AttachFailed(ApiError),
+}
+
+pub(super) enum WriteEvent {
+    Admitted(WriteHeader, Admission),
+    Durable(WriteHeader, Result<Lsn, ApiError>),
+}
+
+impl Connection {
+    pub(super) fn start_commit(
+        &mut self,
+        request_id: RequestId,
+        mut request: CommitRequest,
+    ) -> Result<(), ApiError> {
+        let unreserved_bytes = request.commit.get_byte_count();
+        let reservations =
+            self.assembler.complete_commit(&self.server, request_id, &mut request)?;
+        let CommitRequest { database_id, epoch, is_pipelined, commit, .. } = request;
+        let record_bytes = commit.get_byte_count();
+        self.check_credit(record_bytes)?;
+        if self.writes.queues.contains_key(&database_id)
+            && !self.buffer_account.allows_usage(self.writes.unadmitted_bytes + unreserved_bytes)
+        {
+            return Err(create_buffer_memory_error());
+        }
+        let header = WriteHeader {
+            is_pipelined,
+            record_bytes,
+            unreserved_bytes,
+            ..self.create_write_header(request_id, database_id)
+        };
+        self.start_write(header, WriteOperation::Commit { epoch, commit, reservations });
+        Ok(())
+    }
+
+    pub(super) fn start_open_writer(
+        &mut self,
+        request_id: RequestId,
+        database_id: DatabaseId,
+        token: WriterToken,
+    ) {
+        let header = self.create_write_header(request_id, database_id);
+        self.start_write(header, WriteOperation::OpenWriter(token));
+    }
+
+    fn create_write_header(&self, request_id: RequestId, database_id: DatabaseId) -> WriteHeader {
+        WriteHeader {
+            request_id,
+            database_id,
+            arrival_time: self.turn_start,
+            is_pipelined: false,
+            record_bytes: 0,
+            unreserved_bytes: 0,
+        }
+    }
+
+    fn check_credit(&self, record_bytes: usize) -> Result<(), ApiError> {
+        let (used_bytes, limit) =
+            (self.writes.record_bytes, self.server.limits.max_bytes_in_flight);
+        if used_bytes == 0 || used_bytes + record_bytes <= limit {
+            return Ok(());
+        }
+        Err(ApiError::throttled(format!(
+            "{used_bytes} record bytes in flight plus {record_bytes} exceed max_bytes_in_flight \
+             {limit}"
+        )))
+    }
+
+    fn start_write(&mut self, header: WriteHeader, operation: WriteOperation) {
+        self.writes.record_bytes += header.record_bytes;
+        self.writes.unadmitted_bytes += header.unreserved_bytes;
+        let write = Write { header, operation };
+        if let Some(queue) = self.writes.queues.get_mut(&header.database_id) {
+            queue.push_back(write);
+            self.writes.queued_write_count += 1;
+        } else if let Some(admission) = self.admit_write(write) {
+            self.pending.push(admission);
+            self.writes.queues.insert(header.database_id, VecDeque::new());
+        }
+    }
+
+    /// Submits `write` to the engine, or returns the future that does so after waiting.
+    fn admit_write(&mut self, write: Write) -> Option<BoxFuture<'static, Event>> {
+        let Write { header, operation } = write;
+        let attachment = self.attachments.get_active(&self.server.engine, header.database_id);
+        match (attachment, operation) {
+            (Some(attachment), WriteOperation::Commit { epoch, commit, .. })
+                if header.record_bytes <= MAX_INLINE_COMMIT_BYTES
+                    && attachment.has_ingest_capacity() =>
+            {
+                let result = attachment.submit_commit(epoch, commit);
+                self.finish_admission(header, Admission::Submitted(result));
+                None
+            }
+            (attachment, operation) => {
+                let admission =
+                    wait_for_admission(self.server.clone(), attachment.cloned(), header, operation);
+                Some(
+                    admission.map(move |it| Event::Write(WriteEvent::Admitted(header, it))).boxed(),
+                )
+            }
+        }
+    }
+
+    pub(super) fn handle_write_event(&mut self, event: WriteEvent) {
+        match event {
+            WriteEvent::Admitted(header, admission) => self.resume_writes(header, admission),
+            WriteEvent::Durable(header, Ok(durable_lsn)) => {
+                self.metrics.commit_latency.record(header.arrival_time.elapsed(), 1);
+                self.finish_write(header, Ok(Response::Committed { durable_lsn }));
+            }
+            WriteEvent::Durable(header, Err(error)) => self.finish_write(header, Err(error)),
+        }
+    }
+
+    /// Finishes the admission that paused a database, and admits the writes behind it.
+    fn resume_writes(&mut self, header: WriteHeader, admission: Admission) {
+        let mut queue = self.writes.queues.remove(&header.database_id).unwrap_or_default();
+        let attach_error = match &admission {
+            Admission::AttachFailed(error) => Some(error.clone()),
+            _ => None,
+        };
+        self.finish_admission(header, admission);
+        while let Some(write) = queue.pop_front() {
+            self.writes.queued_write_count -= 1;
+            if let Some(error) = &attach_error {
+                self.finish_admission(write.header, Admission::AttachFailed(error.clone()));
+            } else if let Some(admission) = self.admit_write(write) {
+                self.pending.push(admission);
+                self.writes.queues.insert(header.database_id, queue);
+                return;
+            }
+        }
+    }
+
+    fn finish_admission(&mut self, header: WriteHeader, admission: Admission) {
+        self.writes.unadmitted_bytes -= header.unreserved_bytes;
+        match admission {
+            Admission::Submitted(Ok(ticket)) => {
+                let event = ticket.map(move |result| WriteEvent::Durable(header, result));
+                self.pending.push(event.map(Event::Write).boxed());
+            }
+            Admission::Submitted(Err(error)) | Admission::AttachFailed(error) => {
+                self.finish_write(header, Err(error));
+            }
+            Admission::WriterOpened(result) => {
+                self.finish_write(header, result.map(Response::WriterOpened));
+            }
+        }
+    }
+
+    fn finish_write(&mut self, header: WriteHeader, result: Result<Response, ApiError>) {
+        self.writes.record_bytes -= header.record_bytes;
+        let result =
+            result.map_err(|error| CommitRequest::convert_refusal(header.is_pipelined, error));
+        self.send_result(header.request_id, &result);
+    }
+}
+
+async fn wait_for_admission(
+    server: Arc<ServerState>,
+    attachment: Option<Arc<Attachment>>,
+    header: WriteHeader,
+    operation: WriteOperation,
+) -> Admission {
+    let attachment = match attachment {
+        Some(attachment) => attachment,
+        None => match server.wait_for_attachment(header.database_id, ATTACH_TIMEOUT).await {
+            Ok(attachment) => attachment,
+            Err(error) => return Admission::AttachFailed(error),
+        },
+    };
+    match operation {
+        WriteOperation::OpenWriter(token) => {
+            let result = attachment.open_writer(token).await;
+            Admission::WriterOpened(
+                result.map(|(epoch, durable_lsn)| WriterState { epoch, durable_lsn }),
+            )
+        }
+        WriteOperation::Commit { epoch, commit, reservations } => {
+            // After the deadline the engine refuses the commit and gives the reason.
+            let deadline = header.arrival_time + server.settings.backpressure_timeout;
+            let _ = timeout_at(deadline, attachment.wait_for_ingest_capacity()).await;
+            let submit = move || {
+                // The engine charges the commit from here on.
+                drop(reservations);
+                attachment.submit_commit(epoch, commit)
+            };
+            if header.record_bytes <= MAX_INLINE_COMMIT_BYTES {
+                return Admission::Submitted(submit());
+            }
+            let task = server.foreground.spawn(async move { submit() });
+            Admission::Submitted(task.await.unwrap_or_else(|error| {
+                Err(ApiError::unavailable(format!("the admission of the commit failed: {error}")))
+            }))
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Handlers of the control messages. They run on the foreground runtime, off the reactors.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::Either};
+use pagestore_protocol::{Permission, Response, control::ServerRequest};
+use pagestore_storage::AttachMode;
+use pagestore_types::{ApiError, DatabaseId};
+use serde::Serialize;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::state::{ATTACH_TIMEOUT, ServerState};
+
+/// The most administrative operations that a server runs at once.
+pub(crate) const MAX_CONTROL_OPERATIONS: usize = 8192;
+/// A change set with more pages than this has no page list.
+const MAX_CHANGED_PAGES: usize = 16_384;
+
+/// Starts `request` and returns its response.
+///
+/// An administrative operation runs to its end even if the returned future is dropped, so a lost
+/// connection cannot interrupt it. A query is cancelled with the future.
+pub(crate) fn start_control_request(
+    server: &Arc<ServerState>,
+    database_id: DatabaseId,
+    request: ServerRequest,
+) -> Result<impl Future<Output = Result<Response, ApiError>> + use<>, ApiError> {
+    let is_administrative = request.get_required_permission(database_id) == Permission::Admin;
+    let operation = request.get_name();
+    let response = execute_request(server.clone(), database_id, request);
+    let task = if is_administrative {
+        let permit = server.control_permits.clone().try_acquire_owned().map_err(|_| {
+            ApiError::throttled(format!("{MAX_CONTROL_OPERATIONS} control operations are running"))
+        })?;
+        Either::Left(server.foreground.spawn(async move {
+            let start_time = Instant::now();
+            let result = response.await;
+            let error = result.as_ref().err().map(tracing::field::display);
+            let elapsed_ms = start_time.elapsed().as_millis() as u64;
+            tracing::info!(target: "audit", operation, %database_id, elapsed_ms, error);
+            drop(permit);
+            result
+        }))
+    } else {
+        Either::Right(AbortOnDropHandle::new(server.foreground.spawn(response)))
+    };
+    Ok(task.map(move |result| {
+        result.unwrap_or_else(|error| Err(ApiError::unavailable(format!("{operation}: {error}"))))
+    }))
+}
+
+async fn execute_request(
+    server: Arc<ServerState>,
+    database_id: DatabaseId,
+    request: ServerRequest,
+) -> Result<Response, ApiError> {
+    let engine = &server.engine;
+    let get_attachment = || server.wait_for_attachment(database_id, ATTACH_TIMEOUT);
+    match request {
+        ServerRequest::Attach => {
+            encode_result(engine.attach(database_id, AttachMode::Ordered).await.map(drop))
+        }
+        ServerRequest::Prefetch { hot_set } => {
+            let hot_set = serde_json::from_value(hot_set).map_err(|error| {
+                ApiError::invalid_argument(format!(
+                    "hot_set is invalid: {:.300}",
+                    error.to_string()
+                ))
+            })?;
+            encode_result(engine.prefetch(database_id, hot_set).await)
+        }
+        ServerRequest::Release { successor } => {
+            encode_result(engine.release(database_id, successor).await)
+        }
+        ServerRequest::Delete => encode_result(engine.delete(database_id).await),
+        ServerRequest::PrepareMove => encode_result(get_attachment().await?.prepare_move().await),
+        ServerRequest::Flush => encode_result(get_attachment().await?.flush().await),
+        ServerRequest::Compact => encode_result(get_attachment().await?.compact().await),
+        ServerRequest::Evict => encode_result(get_attachment().await?.evict().await),
+        ServerRequest::SetRetention { retention_s } => {
+            encode_result(get_attachment().await?.set_retention(retention_s).await)
+        }
+        ServerRequest::FindVersion { query } => {
+            encode_result(get_attachment().await?.find_version(query).await)
+        }
+        ServerRequest::ReadChanges { after_lsn, timeout_ms, may_lag } => {
+            let (attachment, timeout) =
+                (get_attachment().await?, Duration::from_millis(timeout_ms.into()));
+            encode_result(
+                attachment.read_changes(after_lsn, MAX_CHANGED_PAGES, timeout, !may_lag).await,
+            )
+        }
+        ServerRequest::HoldVersion { hold_id, lsn, duration_s } => {
+            let duration = Duration::from_secs(duration_s);
+            encode_result(get_attachment().await?.hold_version(hold_id, lsn, duration).await)
+        }
+        ServerRequest::Describe => {
+            // An attachment that is stuck in its shutdown can be described, but not attached.
+            let attachment = match engine.get_attachment(database_id) {
+                Some(attachment) => attachment,
+                None => get_attachment().await?,
+            };
+            Ok(Response::encode_json(&attachment.describe()))
+        }
+        ServerRequest::Failpoint(request) => {
+            encode_result(server.failpoint_control.execute_request(database_id, request).await)
+        }
+    }
+}
+
+fn encode_result(result: Result<impl Serialize, ApiError>) -> Result<Response, ApiError> {
+    result.map(|value| Response::encode_json(&value))
+}

@@ -1,0 +1,21 @@
+//! The page server: the network front end and the process around the storage engine.
+//!
+//! [`Server::start`] runs a server on injected services, for tests and the simulation. [`run`]
+//! supplies the real ones and handles signals.
+
+mod buffer_budget;
+mod connection;
+mod control;
+mod error;
+mod failpoint_control;
+mod membership;
+mod metrics;
+mod process;
+mod server;
+mod settings;
+mod state;
+
+pub use error::ServerError;
+pub use process::{ServerConfig, run};
+pub use server::Server;
+pub use settings::{ServerServices, ServerSettings, StorageResources};

@@ -1,0 +1,132 @@
+//! Turns the load counters of the attachments into the rates that heartbeats carry.
+
+use std::{cmp::Reverse, sync::Arc, time::Duration};
+
+use pagestore_protocol::control::{Heartbeat, LoadRates, ServerLoad};
+use pagestore_types::{DatabaseId, DatabaseLoad};
+use rustc_hash::FxHashMap;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::{metrics::LatencySnapshot, state::ServerState};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct LoadReport {
+    pub load: ServerLoad,
+    pub busiest_databases: Vec<(DatabaseId, LoadRates)>,
+}
+
+/// The counters at one instant.
+struct LoadSample {
+    time: Instant,
+    databases: FxHashMap<DatabaseId, DatabaseLoad>,
+    read_latency: LatencySnapshot,
+    commit_latency: LatencySnapshot,
+}
+
+/// Publishes a report at once and then every [`SAMPLE_INTERVAL`]. It never returns.
+pub(crate) async fn sample_load(server: Arc<ServerState>, reports: watch::Sender<LoadReport>) {
+    let mut previous = take_sample(&server);
+    loop {
+        let current = take_sample(&server);
+        reports.send_replace(create_report(&server, &previous, &current));
+        previous = current;
+        sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+fn take_sample(server: &ServerState) -> LoadSample {
+    let attachments = server.engine.list_attachments();
+    let metrics = &server.request_metrics;
+    let read_latencies = [
+        metrics.sum_latencies(|reactor| &reactor.cached_read_latency),
+        metrics.sum_latencies(|reactor| &reactor.uncached_read_latency),
+    ];
+    LoadSample {
+        time: Instant::now(),
+        databases: attachments.iter().map(|it| (it.get_id(), it.get_load())).collect(),
+        read_latency: read_latencies.into_iter().sum(),
+        commit_latency: metrics.sum_latencies(|reactor| &reactor.commit_latency),
+    }
+}
+
+fn create_report(server: &ServerState, previous: &LoadSample, current: &LoadSample) -> LoadReport {
+    let elapsed = current.time - previous.time;
+    let rates: Vec<_> = (current.databases.iter())
+        .map(|(id, load)| {
+            let previous_load = previous.databases.get(id).copied().unwrap_or_default();
+            (*id, compute_rates(previous_load, *load, elapsed))
+        })
+        .collect();
+    let sum_rates = |select: fn(&LoadRates) -> u64| rates.iter().map(|(_, it)| select(it)).sum();
+    let statistics = server.engine.get_statistics();
+    let config = &server.settings.storage;
+    let read_latency = current.read_latency.subtract_snapshot(&previous.read_latency);
+    let commit_latency = current.commit_latency.subtract_snapshot(&previous.commit_latency);
+    let load = ServerLoad {
+        total: LoadRates {
+            reads_per_s: sum_rates(|rates| rates.reads_per_s),
+            ingested_bytes_per_s: sum_rates(|rates| rates.ingested_bytes_per_s),
+            stored_bytes: sum_rates(|rates| rates.stored_bytes),
+        },
+        attached_database_count: rates.len(),
+        memory_bytes: statistics.unflushed_bytes + statistics.cache_bytes,
+        memory_limit_bytes: config.shared_memory_bytes,
+        local_disk_bytes: statistics.local_disk_bytes,
+        local_disk_limit_bytes: config.local_disk_bytes,
+        read_p99_us: read_latency.estimate_p99_us(),
+        commit_p99_us: commit_latency.estimate_p99_us(),
+    };
+    LoadReport { load, busiest_databases: select_busiest(rates, Heartbeat::MAX_DATABASE_COUNT) }
+}
+
+/// A counter that went down belongs to a new attachment; its rate is 0 for this interval.
+fn compute_rates(previous: DatabaseLoad, current: DatabaseLoad, elapsed: Duration) -> LoadRates {
+    let elapsed_s = elapsed.max(SAMPLE_INTERVAL).as_secs_f64();
+    let compute_rate = |from: u64, to: u64| (to.saturating_sub(from) as f64 / elapsed_s) as u64;
+    LoadRates {
+        reads_per_s: compute_rate(previous.read_count, current.read_count),
+        ingested_bytes_per_s: compute_rate(previous.ingested_bytes, current.ingested_bytes),
+        stored_bytes: current.stored_bytes,
+    }
+}
+
+/// Selects a third of `max_count` databases by each of reads, ingest and stored bytes.
+fn select_busiest(
+    mut rates: Vec<(DatabaseId, LoadRates)>,
+    max_count: usize,
+) -> Vec<(DatabaseId, LoadRates)> {
+    let criteria: [fn(&LoadRates) -> u64; 3] =
+        [|rates| rates.reads_per_s, |rates| rates.ingested_bytes_per_s, |rates| rates.stored_bytes];
+    let count_per_criterion = max_count / criteria.len();
+    if rates.len() > max_count {
+        for (index, select) in criteria.into_iter().enumerate() {
+            let candidates = &mut rates[index * count_per_criterion..];
+            candidates
+                .select_nth_unstable_by_key(count_per_criterion, |(_, it)| Reverse(select(it)));
+        }
+        rates.truncate(count_per_criterion * criteria.len());
+    }
+    rates
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn selects_the_leader_of_each_criterion_once() {
+        let rates = [(1, 1, 1), (9, 9, 0), (2, 2, 2), (0, 8, 0), (0, 0, 7)]
+            .into_iter()
+            .zip(0..)
+            .map(|((reads_per_s, ingested_bytes_per_s, stored_bytes), id)| {
+                (DatabaseId(id), LoadRates { reads_per_s, ingested_bytes_per_s, stored_bytes })
+            });
+        let selected = select_busiest(rates.collect(), 3);
+        assert_eq!(selected.iter().map(|(id, _)| id.0).collect::<Vec<_>>(), [1, 3, 4]);
+    }
+}

@@ -1,0 +1,155 @@
+//! Encodes the current values of all metrics in the OpenMetrics text format.
+
+use std::{fmt, sync::Arc};
+
+use pagestore_bucket::{Bucket, RequestStatistics};
+use pagestore_commit_log::{CommitLog, LogStatistics};
+use pagestore_types::ErrorCode;
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, NoLabelSet, text},
+    metrics::MetricType,
+    registry::Registry,
+};
+
+use super::{LatencySnapshot, RequestMetrics};
+use crate::state::ServerState;
+
+#[derive(Clone)]
+pub(crate) struct MetricSources {
+    pub server: Arc<ServerState>,
+    pub log: CommitLog,
+    /// Each connection pool to object storage, with its name.
+    pub buckets: [(&'static str, Bucket); 2],
+}
+
+pub(crate) fn encode_metrics(sources: &MetricSources) -> String {
+    let mut registry = Registry::with_prefix("pagestore_server");
+    registry.register_collector(Box::new(sources.clone()));
+    let mut output = String::new();
+    text::encode(&mut output, &registry).expect("writing to a String cannot fail");
+    output
+}
+
+impl fmt::Debug for MetricSources {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("MetricSources").finish_non_exhaustive()
+    }
+}
+
+impl Collector for MetricSources {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let encoder = &mut encoder;
+        encode_request_metrics(encoder, &self.server.request_metrics)?;
+        let help = "Memory in connection buffers, above each connection's free allowance.";
+        let buffer_bytes = self.server.buffer_budget.get_used_bytes() as u64;
+        encode_gauge(encoder, "connection_buffer_bytes", help, buffer_bytes)?;
+        let statistics = self.server.engine.get_statistics();
+        for (name, help, value) in statistics.list_counters() {
+            encode_counter(encoder, name, help, value)?;
+        }
+        for (name, help, value) in statistics.list_gauges() {
+            encode_gauge(encoder, name, help, value)?;
+        }
+        encode_log_metrics(encoder, self.log.get_statistics())?;
+        encode_bucket_metrics(encoder, &self.buckets)
+    }
+}
+
+fn encode_request_metrics(
+    encoder: &mut DescriptorEncoder<'_>,
+    metrics: &RequestMetrics,
+) -> fmt::Result {
+    let help = "Time in the server per successful request, socket queues excluded.";
+    let mut metric =
+        encoder.encode_descriptor("request_duration_seconds", help, None, MetricType::Histogram)?;
+    let latencies: [(&str, LatencySnapshot); 3] = [
+        ("cached_read", metrics.sum_latencies(|reactor| &reactor.cached_read_latency)),
+        ("uncached_read", metrics.sum_latencies(|reactor| &reactor.uncached_read_latency)),
+        ("commit", metrics.sum_latencies(|reactor| &reactor.commit_latency)),
+    ];
+    for (kind, latency) in latencies {
+        metric.encode_family(&[("kind", kind)])?.encode_histogram::<NoLabelSet>(
+            latency.get_sum_seconds(),
+            latency.count_samples(),
+            &latency.list_buckets(),
+            None,
+        )?;
+    }
+    let help = "Requests that were refused or failed.";
+    let mut metric =
+        encoder.encode_descriptor("request_errors", help, None, MetricType::Counter)?;
+    for &code in ErrorCode::ALL {
+        let count = metrics.sum_counters(|reactor| &reactor.error_counts[code as usize]);
+        let labels = [("code", code.as_str())];
+        metric.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&count, None)?;
+    }
+    let connection_count = metrics.sum_counters(|reactor| &reactor.connection_count);
+    encode_gauge(encoder, "connections", "Authenticated connections.", connection_count)
+}
+
+fn encode_log_metrics(encoder: &mut DescriptorEncoder<'_>, log: LogStatistics) -> fmt::Result {
+    let counters = [
+        ("log_segments", "Group commits written.", log.segment_count),
+        ("log_segment_bytes", "Bytes written in segments.", log.segment_bytes),
+        ("log_bulk_packs", "Objects of bulk data written.", log.bulk_pack_count),
+        ("log_bulk_pack_bytes", "Bytes written as bulk data.", log.bulk_pack_bytes),
+        ("log_hedged_requests", "Slow writes that were sent again.", log.hedged_request_count),
+        ("log_checkpoints", "Checkpoints written.", log.checkpoint_count),
+        ("log_rewritten_bytes", "Bytes copied by checkpoints and merges.", log.rewritten_bytes),
+    ];
+    for (name, help, value) in counters {
+        encode_counter(encoder, name, help, value)?;
+    }
+    encode_gauge(encoder, "log_backlog_bytes", "Bytes not yet durable.", log.backlog_bytes)?;
+    let help = "Segments that a recovery would read.";
+    encode_gauge(encoder, "log_untrimmed_segments", help, log.untrimmed_segment_count)
+}
+
+fn encode_bucket_metrics(
+    encoder: &mut DescriptorEncoder<'_>,
+    buckets: &[(&str, Bucket)],
+) -> fmt::Result {
+    let mut encode_family = |name, help, select: fn(RequestStatistics) -> f64| {
+        let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+        for (pool, bucket) in buckets {
+            for (kind, statistics) in bucket.get_statistics().list_by_kind() {
+                let labels = [("pool", *pool), ("operation", kind.as_str())];
+                let mut series = metric.encode_family(&labels)?;
+                series.encode_counter::<NoLabelSet, _, u64>(&select(statistics), None)?;
+            }
+        }
+        Ok(())
+    };
+    encode_family("object_store_requests", "Requests, retries included.", |totals| {
+        totals.request_count as f64
+    })?;
+    encode_family("object_store_failures", "Requests that failed or timed out.", |totals| {
+        totals.failure_count as f64
+    })?;
+    encode_family("object_store_bytes", "Object bytes transferred.", |totals| {
+        totals.byte_count as f64
+    })?;
+    encode_family("object_store_duration_seconds", "Time spent in requests.", |totals| {
+        totals.duration_us as f64 / 1e6
+    })
+}
+
+fn encode_counter(
+    encoder: &mut DescriptorEncoder<'_>,
+    name: &str,
+    help: &str,
+    value: u64,
+) -> fmt::Result {
+    let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+    metric.encode_counter::<NoLabelSet, _, u64>(&value, None)
+}
+
+fn encode_gauge(
+    encoder: &mut DescriptorEncoder<'_>,
+    name: &str,
+    help: &str,
+    value: u64,
+) -> fmt::Result {
+    encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+}

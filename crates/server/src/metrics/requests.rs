@@ -1,0 +1,70 @@
+//! Request counters. Each reactor has its own, so recording shares no cache line.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use pagestore_types::ErrorCode;
+
+use super::{LatencyHistogram, LatencySnapshot};
+
+/// Latencies run from the turn that read a request to the turn that sent its response.
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct ReactorMetrics {
+    /// Reads that were answered from memory without waiting.
+    pub cached_read_latency: LatencyHistogram,
+    /// Reads that waited for an attach, an LSN, the disk or object storage.
+    pub uncached_read_latency: LatencyHistogram,
+    pub commit_latency: LatencyHistogram,
+    pub connection_count: AtomicU64,
+    /// Indexed by `ErrorCode as usize`.
+    pub error_counts: [AtomicU64; ErrorCode::ALL.len()],
+}
+
+impl ReactorMetrics {
+    pub fn count_error(&self, code: ErrorCode) {
+        self.error_counts[code as usize].fetch_add(1, Relaxed);
+    }
+
+    /// Counts one open connection until the result is dropped.
+    pub fn count_connection(&self) -> OpenConnection<'_> {
+        self.connection_count.fetch_add(1, Relaxed);
+        OpenConnection(self)
+    }
+}
+
+pub(crate) struct OpenConnection<'a>(&'a ReactorMetrics);
+
+impl Drop for OpenConnection<'_> {
+    fn drop(&mut self) {
+        self.0.connection_count.fetch_sub(1, Relaxed);
+    }
+}
+
+/// The counters of all reactors.
+pub(crate) struct RequestMetrics {
+    reactors: Vec<Arc<ReactorMetrics>>,
+}
+
+impl RequestMetrics {
+    pub fn new(reactor_count: usize) -> Self {
+        Self { reactors: (0..reactor_count).map(|_| Arc::default()).collect() }
+    }
+
+    pub fn get_reactor(&self, reactor_index: usize) -> Arc<ReactorMetrics> {
+        self.reactors[reactor_index].clone()
+    }
+
+    pub fn sum_counters(&self, select: impl Fn(&ReactorMetrics) -> &AtomicU64) -> u64 {
+        self.reactors.iter().map(|reactor| select(reactor).load(Relaxed)).sum()
+    }
+
+    pub fn sum_latencies(
+        &self,
+        select: impl Fn(&ReactorMetrics) -> &LatencyHistogram,
+    ) -> LatencySnapshot {
+        self.reactors.iter().map(|reactor| select(reactor).create_snapshot()).sum()
+    }
+}

@@ -1,0 +1,172 @@
+//! The options of `pagestore server`, and their validation.
+
+use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
+
+use bytesize::ByteSize;
+use pagestore_bucket::BucketConfig;
+use pagestore_node::SecurityConfig;
+use pagestore_platform::{DiskOptions, Network, RuntimeConfig};
+use pagestore_protocol::parse_node_url;
+use pagestore_types::ServerId;
+
+use super::{
+    resources::{get_available_disk_bytes, get_available_memory},
+    tuning::StorageTuning,
+};
+use crate::{
+    ServerError, ServerSettings,
+    settings::{DEFAULT_MAX_CONNECTIONS, MAX_DRAIN_TIMEOUT},
+};
+
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ServerConfig {
+    /// The name of this server. It must be unique in the cluster and the same after a restart.
+    #[arg(long)]
+    pub id: ServerId,
+
+    /// The address for clients, /health and /metrics.
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6410")]
+    pub listen: String,
+
+    /// The address at which clients and controllers reach this server [default: the listen
+    /// address].
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise_address: Option<String>,
+
+    /// The directory of the local cache. Its loss loses no data.
+    #[arg(long, value_name = "DIRECTORY")]
+    pub data_dir: PathBuf,
+
+    /// The URLs of the controllers, separated by commas.
+    #[arg(long, value_name = "URL", value_delimiter = ',', required = true)]
+    pub controller: Vec<String>,
+
+    /// The memory of the whole process, such as 16GiB [default: the cgroup limit, or half of
+    /// physical memory].
+    #[arg(long, value_name = "SIZE")]
+    pub memory_limit: Option<ByteSize>,
+
+    /// The disk space of the local cache [default: half of the available space].
+    #[arg(long, value_name = "SIZE")]
+    pub local_disk_limit: Option<ByteSize>,
+
+    /// The number of network threads [default: the number of usable CPUs].
+    #[arg(long, value_name = "COUNT")]
+    pub reactor_count: Option<NonZeroUsize>,
+
+    /// The most open connections. It is reduced to fit the limit on file descriptors.
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_CONNECTIONS)]
+    pub max_connections: usize,
+
+    /// Close a connection that has had no request for this long.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "10m")]
+    pub idle_timeout: Duration,
+
+    /// On SIGTERM, how long to wait for databases to move to other servers. At most 6s.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "6s")]
+    pub drain_timeout: Duration,
+
+    /// Use the kernel page cache for the local cache, instead of direct I/O.
+    #[arg(long)]
+    pub buffered_io: bool,
+
+    /// Let an administrator suspend or fail internal operations. For tests only.
+    #[arg(long)]
+    pub enable_failpoints: bool,
+
+    #[command(flatten)]
+    pub bucket: BucketConfig,
+
+    #[command(flatten)]
+    pub security: SecurityConfig,
+
+    #[command(flatten)]
+    pub tuning: StorageTuning,
+}
+
+impl ServerConfig {
+    pub(super) fn create_runtime_config(&self) -> RuntimeConfig {
+        let defaults = RuntimeConfig::default();
+        let reactor_count = self.reactor_count.map_or(defaults.reactor_count, NonZeroUsize::get);
+        RuntimeConfig { reactor_count, ..defaults }
+    }
+
+    pub(super) fn create_disk_options(&self) -> DiskOptions {
+        DiskOptions { direct_io: !self.buffered_io, ..DiskOptions::default() }
+    }
+
+    /// Validates the options and fills in the defaults. `data_dir` must exist.
+    pub(super) fn resolve_settings(
+        &self,
+        network: &dyn Network,
+        descriptor_limit: u64,
+    ) -> Result<ServerSettings, ServerError> {
+        if self.drain_timeout > MAX_DRAIN_TIMEOUT {
+            return Err(ServerError::InvalidConfig(format!(
+                "drain_timeout {:?} is above the limit {MAX_DRAIN_TIMEOUT:?}",
+                self.drain_timeout
+            )));
+        }
+        if self.idle_timeout < Duration::from_secs(1) || self.max_connections == 0 {
+            return Err(ServerError::InvalidConfig(format!(
+                "idle_timeout {:?} must be at least 1s, and max_connections {} at least 1",
+                self.idle_timeout, self.max_connections
+            )));
+        }
+        let parse_url = |option: &str, url: &str| {
+            parse_node_url(url, network)
+                .map_err(|error| ServerError::InvalidConfig(format!("{option}: {}", error.message)))
+        };
+        let (memory_bytes, disk_bytes) = (self.resolve_memory_limit()?, self.resolve_disk_limit()?);
+        let mut settings = ServerSettings {
+            advertise_address: (self.advertise_address.as_deref())
+                .map(|address| parse_url("advertise_address", address))
+                .transpose()?,
+            controller_addresses: (self.controller.iter())
+                .map(|url| parse_url("controller", url))
+                .collect::<Result<_, _>>()?,
+            idle_timeout: self.idle_timeout,
+            drain_timeout: self.drain_timeout,
+            enable_failpoints: self.enable_failpoints,
+            ..ServerSettings::new(self.id.clone(), memory_bytes, disk_bytes)
+        };
+        self.tuning.apply_overrides(&mut settings.storage)?;
+        // An eighth of the descriptors is for layer files, and an eighth for object storage.
+        let descriptor_share = usize::try_from(descriptor_limit / 8).unwrap_or(usize::MAX);
+        settings.max_connections = self.max_connections.min(descriptor_share.saturating_mul(6));
+        settings.storage.max_open_file_count =
+            settings.storage.max_open_file_count.min(descriptor_share);
+        tracing::info!(
+            memory_limit = %ByteSize(memory_bytes),
+            local_disk_limit = %ByteSize(disk_bytes),
+            max_connections = settings.max_connections,
+            "resource limits"
+        );
+        Ok(settings)
+    }
+
+    fn resolve_memory_limit(&self) -> Result<u64, ServerError> {
+        let memory = get_available_memory();
+        let available = ByteSize(memory.cgroup_bytes.unwrap_or(memory.physical_bytes));
+        let default_bytes = memory.cgroup_bytes.unwrap_or(memory.physical_bytes / 2);
+        let limit = self.memory_limit.unwrap_or(ByteSize(default_bytes));
+        if (MIN_MEMORY_LIMIT..=available).contains(&limit) {
+            return Ok(limit.0);
+        }
+        Err(ServerError::InvalidConfig(format!(
+            "memory_limit {limit} must be from {MIN_MEMORY_LIMIT} to the {available} that this \
+             process may use"
+        )))
+    }
+
+    fn resolve_disk_limit(&self) -> Result<u64, ServerError> {
+        match self.local_disk_limit {
+            Some(limit) => Ok(limit.0),
+            None => get_available_disk_bytes(&self.data_dir)
+                .map(|available_bytes| available_bytes / 2)
+                .map_err(|cause| ServerError::DataDirectory { path: self.data_dir.clone(), cause }),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Runs a server as an operating system process, with real threads, sockets, disk and signals.
+//!
+//! The main thread runs only the accept loop, the heartbeats and the signal handling. Load on the
+//! other threads cannot delay them, and a stuck thread cannot prevent the exit.
+
+mod config;
+mod resources;
+mod tuning;
+
+use std::{
+    env, os::unix::process::CommandExt, path::Path, process::Command, sync::Arc, time::Duration,
+};
+
+use pagestore_bucket::Bucket;
+use pagestore_node::ProcessSignals;
+use pagestore_platform::{Listener, Network, Runtimes, SystemDisk, raise_descriptor_limit};
+use pagestore_types::ApiError;
+use tokio::{net::lookup_host, runtime::Builder};
+
+pub use self::config::ServerConfig;
+use crate::{Server, ServerError, ServerServices, StorageResources, server::SHUTDOWN_TIMEOUT};
+
+const _: () = assert!(SHUTDOWN_TIMEOUT.as_secs() < 29, "SIGTERM must end the process within 30 s");
+
+enum StopReason {
+    Signal,
+    Fenced,
+}
+
+/// Runs a server until SIGTERM or SIGINT. Call it outside any runtime, and exit when it returns.
+///
+/// A fenced server replaces its process image with a new server, which has a new commit log, so
+/// that no attachment outlives its log.
+pub fn run(config: ServerConfig) -> Result<(), ServerError> {
+    // An upgrade can replace the file later, after which the kernel reports it as deleted.
+    let executable = env::current_exe().map_err(ServerError::wrap_system("find the executable"))?;
+    let main_runtime = Builder::new_current_thread().enable_all().build();
+    let main_runtime = main_runtime.map_err(ServerError::wrap_system("start the main runtime"))?;
+    let runtimes = Runtimes::start(config.create_runtime_config())
+        .map_err(ServerError::wrap_system("start the worker threads"))?;
+    let result = match main_runtime.block_on(serve_until_stopped(&config, &runtimes)) {
+        Ok(StopReason::Signal) => Ok(()),
+        Ok(StopReason::Fenced) => Err(replace_process(&executable)),
+        Err(error) => Err(error),
+    };
+    // Neither call waits for a thread, which may be stuck.
+    runtimes.shut_down(Duration::ZERO);
+    main_runtime.shutdown_background();
+    result
+}
+
+async fn serve_until_stopped(
+    config: &ServerConfig,
+    runtimes: &Runtimes,
+) -> Result<StopReason, ServerError> {
+    let mut signals =
+        ProcessSignals::install().map_err(ServerError::wrap_system("install signal handlers"))?;
+    let server = tokio::select! {
+        biased;
+        () = signals.wait_for_termination() => return Ok(StopReason::Signal),
+        server = start_server(config, runtimes) => server?,
+    };
+    tokio::select! {
+        biased;
+        () = signals.wait_for_termination() => {
+            tracing::info!("shutting down");
+            server.shut_down().await;
+            Ok(StopReason::Signal)
+        }
+        () = server.wait_until_fenced() => {
+            tracing::warn!(log_id = %server.get_log_id(), "the commit log is sealed; restarting");
+            Ok(StopReason::Fenced)
+        }
+    }
+}
+
+async fn start_server(config: &ServerConfig, runtimes: &Runtimes) -> Result<Server, ServerError> {
+    let authenticator = config.security.load_authenticator().map_err(wrap_config_error)?;
+    let environment = config.security.create_environment().map_err(wrap_config_error)?;
+    let descriptor_limit =
+        raise_descriptor_limit().map_err(ServerError::wrap_system("raise RLIMIT_NOFILE"))?;
+    let disk = SystemDisk::open(&config.data_dir, config.create_disk_options())
+        .map_err(|cause| ServerError::DataDirectory { path: config.data_dir.clone(), cause })?;
+    tracing::info!(options = ?disk.get_options(), "opened the local cache");
+    let settings = config.resolve_settings(&*environment.network, descriptor_limit)?;
+    let listener = open_listener(config, &*environment.network).await?;
+    let services = ServerServices {
+        environment,
+        authenticator,
+        listener,
+        reactors: runtimes.get_reactors().to_vec(),
+        storage: StorageResources {
+            bucket: Bucket::connect(&config.bucket)?,
+            background_bucket: Bucket::connect(&config.bucket)?,
+            disk: Arc::new(disk),
+            foreground: runtimes.get_foreground().clone(),
+            background: runtimes.get_background().clone(),
+        },
+    };
+    Server::start(settings, services).await
+}
+
+/// Validates the listen address before binding it.
+async fn open_listener(
+    config: &ServerConfig,
+    network: &dyn Network,
+) -> Result<Box<dyn Listener>, ServerError> {
+    let wrap_error = |cause| ServerError::Listen { address: config.listen.clone(), cause };
+    for address in lookup_host(&config.listen).await.map_err(wrap_error)? {
+        config.security.check_listen_address(address).map_err(wrap_config_error)?;
+        if address.ip().is_unspecified() && config.advertise_address.is_none() {
+            return Err(ServerError::InvalidConfig(format!(
+                "clients cannot connect to the wildcard address {address}; set advertise_address"
+            )));
+        }
+    }
+    network.listen(&config.listen).await.map_err(wrap_error)
+}
+
+fn wrap_config_error(error: ApiError) -> ServerError {
+    ServerError::InvalidConfig(error.message)
+}
+
+/// Executes this program again with the same arguments and process id. Returns only on failure.
+fn replace_process(executable: &Path) -> ServerError {
+    let cause = Command::new(executable).args(env::args_os().skip(1)).exec();
+    ServerError::System { operation: "restart the fenced server", cause }
+}

@@ -1,0 +1,79 @@
+//! The default memory and disk limits, derived from the machine and the process's cgroups.
+
+use std::{fs, io, path::Path};
+
+pub(super) struct AvailableMemory {
+    pub physical_bytes: u64,
+    /// The lowest cgroup limit on this process, if it is below `physical_bytes`.
+    pub cgroup_bytes: Option<u64>,
+}
+
+pub(super) fn get_available_memory() -> AvailableMemory {
+    let information = rustix::system::sysinfo();
+    let physical_bytes = information.totalram * u64::from(information.mem_unit);
+    let membership = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let cgroup_bytes = find_cgroup_memory_limit(Path::new("/sys/fs/cgroup"), &membership);
+    AvailableMemory { physical_bytes, cgroup_bytes: cgroup_bytes.filter(|&it| it < physical_bytes) }
+}
+
+/// Returns the lowest memory limit of the cgroups in `membership` (the content of
+/// `/proc/self/cgroup`) and of their ancestors, in version 1 or 2.
+fn find_cgroup_memory_limit(mount_point: &Path, membership: &str) -> Option<u64> {
+    let hierarchies = membership.lines().filter_map(|line| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+        match controllers {
+            "" => Some((mount_point.to_owned(), path, "memory.max")),
+            "memory" => Some((mount_point.join("memory"), path, "memory.limit_in_bytes")),
+            _ => None,
+        }
+    });
+    let limit_files = hierarchies.flat_map(|(root, path, file_name)| {
+        Path::new(path).ancestors().map(move |cgroup| root.join(cgroup).join(file_name))
+    });
+    limit_files.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok()).min()
+}
+
+/// Returns the free space of the file system plus the size of the files in `directory`. The sum
+/// does not shrink when a server restarts with a full cache.
+pub(super) fn get_available_disk_bytes(directory: &Path) -> io::Result<u64> {
+    let statistics = rustix::fs::statvfs(directory)?;
+    Ok(statistics.f_bavail * statistics.f_frsize + sum_file_bytes(directory)?)
+}
+
+fn sum_file_bytes(directory: &Path) -> io::Result<u64> {
+    let sizes = fs::read_dir(directory)?.map(|entry| {
+        let entry = entry?;
+        let metadata = entry.metadata()?;
+        // An unreadable directory, such as `lost+found`, is not part of the cache.
+        Ok(if metadata.is_dir() {
+            sum_file_bytes(&entry.path()).unwrap_or(0)
+        } else {
+            metadata.len()
+        })
+    });
+    sizes.sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lowest_limit_of_any_ancestor_applies() {
+        let root = tempfile::tempdir().unwrap();
+        let files = [
+            ("a/memory.max", "2000\n"),
+            ("a/b/memory.max", "max\n"),
+            ("a/b/c/memory.max", "3000\n"),
+            ("memory/d/memory.limit_in_bytes", "1000\n"),
+        ];
+        for (name, content) in files {
+            let path = root.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, content).unwrap();
+        }
+        assert_eq!(find_cgroup_memory_limit(root.path(), "0::/a/b/c\n"), Some(2000));
+        assert_eq!(find_cgroup_memory_limit(root.path(), "5:cpu:/a\n4:memory:/d\n"), Some(1000));
+        assert_eq!(find_cgroup_memory_limit(root.path(), "0::/\n"), None);
+    }
+}

@@ -1,0 +1,214 @@
+//! Starts and stops the parts of one server.
+
+use std::{sync::Arc, time::Duration};
+
+use pagestore_bucket::{Bucket, BucketError, VerificationError, verify_cluster};
+use pagestore_commit_log::{BackgroundServices, CommitLog, LogRecovery};
+use pagestore_node::{Acceptor, create_monitoring_router};
+use pagestore_platform::{Backoff, Environment};
+use pagestore_protocol::ConnectionLimits;
+use pagestore_storage::{StorageEngine, StorageServices};
+use pagestore_types::{LogId, ServerAddress};
+use tokio::{
+    sync::{Semaphore, watch},
+    task::JoinSet,
+    time::timeout,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    ServerError, ServerServices, ServerSettings, StorageResources,
+    buffer_budget::BufferBudget,
+    connection::serve_connection,
+    control::MAX_CONTROL_OPERATIONS,
+    failpoint_control::FailpointControl,
+    membership::{ControllerLink, LoadReport, Membership, sample_load},
+    metrics::{MetricSources, RequestMetrics, encode_metrics},
+    settings::MAX_DRAIN_TIMEOUT,
+    state::ServerState,
+};
+
+/// The engine bounds its own shutdown at 20 s. This applies if its threads are stuck.
+const ENGINE_SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(20_500);
+const LOG_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest time that [`Server::shut_down`] takes.
+pub(crate) const SHUTDOWN_TIMEOUT: Duration =
+    MAX_DRAIN_TIMEOUT.saturating_add(ENGINE_SHUTDOWN_TIMEOUT).saturating_add(LOG_CLOSE_TIMEOUT);
+
+/// A running page server. Dropping it closes its listener and connections and stops heartbeats.
+pub struct Server {
+    address: ServerAddress,
+    state: Arc<ServerState>,
+    log: CommitLog,
+    membership: Arc<Membership>,
+    _tasks: JoinSet<()>,
+}
+
+impl Server {
+    /// Verifies the object store, creates a commit log and starts to serve. It waits for as long
+    /// as the object store is unreachable.
+    ///
+    /// The accept loop and the heartbeats run on the calling runtime, which should have no other
+    /// load.
+    pub async fn start(
+        settings: ServerSettings,
+        services: ServerServices,
+    ) -> Result<Self, ServerError> {
+        let ServerServices { environment, authenticator, listener, reactors, storage } = services;
+        let advertised = settings.advertise_address.clone();
+        let address = ServerAddress {
+            id: settings.id.clone(),
+            address: advertised.unwrap_or_else(|| listener.get_local_address()),
+        };
+        let buckets = [
+            ("foreground", storage.bucket.clone()),
+            ("background", storage.background_bucket.clone()),
+        ];
+        let foreground = storage.foreground.clone();
+        let start = start_storage(settings.clone(), address.clone(), environment.clone(), storage);
+        let (log, engine) = AbortOnDropHandle::new(foreground.spawn(start))
+            .await
+            .map_err(|error| ServerError::wrap_system("start storage")(error.into()))??;
+
+        let token = authenticator.get_admin_token().clone();
+        let link =
+            ControllerLink::new(environment.clone(), token, settings.controller_addresses.clone());
+        let membership = Arc::new(Membership::new(address.clone(), log.clone(), link));
+        let failpoints = settings.enable_failpoints.then(|| environment.failpoints.clone());
+        let state = Arc::new(ServerState {
+            limits: ConnectionLimits {
+                max_commit_bytes: settings.storage.max_commit_bytes as usize,
+                ..ConnectionLimits::default()
+            },
+            buffer_budget: Arc::new(BufferBudget::new(settings.buffer_memory_bytes)),
+            control_permits: Arc::new(Semaphore::new(MAX_CONTROL_OPERATIONS)),
+            failpoint_control: FailpointControl::new(failpoints),
+            request_metrics: RequestMetrics::new(reactors.len()),
+            settings,
+            environment,
+            engine,
+            foreground,
+        });
+
+        let mut tasks = JoinSet::new();
+        if membership.has_controllers() {
+            let (report_sender, reports) = watch::channel(LoadReport::default());
+            tasks.spawn_on(sample_load(state.clone(), report_sender), &state.foreground);
+            tasks.spawn(membership.clone().send_heartbeats(reports));
+        }
+        let (health, sources) = (
+            membership.clone(),
+            MetricSources { server: state.clone(), log: log.clone(), buckets },
+        );
+        let acceptor = Acceptor {
+            environment: state.environment.clone(),
+            authenticator,
+            limits: state.limits,
+            max_connections: state.settings.max_connections,
+            runtimes: reactors,
+            router: create_monitoring_router(
+                move || health.check_health(),
+                move || encode_metrics(&sources),
+            ),
+        };
+        let server = state.clone();
+        tasks.spawn(acceptor.run(listener, |connection| serve_connection(server, connection)));
+        tracing::info!(id = %address.id, address = address.address, log_id = %log.get_id(), "serving");
+        Ok(Self { address, state, log, membership, _tasks: tasks })
+    }
+
+    pub fn get_address(&self) -> &ServerAddress {
+        &self.address
+    }
+
+    pub fn get_log_id(&self) -> LogId {
+        self.log.get_id()
+    }
+
+    pub fn get_engine(&self) -> &Arc<StorageEngine> {
+        &self.state.engine
+    }
+
+    /// Waits until another process has sealed this server's log. The server can then acknowledge
+    /// nothing, and the caller must replace it with a new one.
+    pub async fn wait_until_fenced(&self) {
+        self.membership.wait_until_fenced().await;
+    }
+
+    /// Moves databases away for a bounded time, releases the rest and seals the log, within 29 s.
+    /// Connections stay open until the end, so requests get retryable refusals.
+    pub async fn shut_down(self) {
+        self.membership.drain(self.state.settings.drain_timeout.min(MAX_DRAIN_TIMEOUT)).await;
+        let (engine, log) = (self.state.engine.clone(), self.log.clone());
+        let release_databases = async move { engine.shut_down().await };
+        self.run_shutdown_step("release databases", ENGINE_SHUTDOWN_TIMEOUT, release_databases)
+            .await;
+        let close_log = async move {
+            if let Err(error) = log.close().await {
+                tracing::warn!(%error, "left the commit log for another process to seal");
+            }
+        };
+        self.run_shutdown_step("seal the commit log", LOG_CLOSE_TIMEOUT, close_log).await;
+    }
+
+    /// The timer is on the calling runtime, so it fires even if the foreground threads are stuck.
+    async fn run_shutdown_step(
+        &self,
+        step: &str,
+        step_timeout: Duration,
+        future: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let task = AbortOnDropHandle::new(self.state.foreground.spawn(future));
+        if !matches!(timeout(step_timeout, task).await, Ok(Ok(()))) {
+            tracing::error!(step, ?step_timeout, "a shutdown step did not finish");
+        }
+    }
+}
+
+/// Runs on the foreground runtime, where the commit log spawns its tasks.
+async fn start_storage(
+    settings: ServerSettings,
+    server: ServerAddress,
+    environment: Environment,
+    resources: StorageResources,
+) -> Result<(CommitLog, Arc<StorageEngine>), ServerError> {
+    let StorageResources { bucket, background_bucket, disk, foreground, background } = resources;
+    wait_for_object_store(&bucket, &environment).await?;
+    let log = CommitLog::create_with_background(
+        bucket.clone(),
+        environment.clone(),
+        settings.id,
+        settings.log,
+        BackgroundServices { runtime: background.clone(), bucket: background_bucket.clone() },
+    )
+    .await?;
+    let services = StorageServices {
+        recovery: LogRecovery::new(bucket.clone(), environment.clone()),
+        log: log.clone(),
+        environment,
+        server,
+        bucket,
+        background_bucket,
+        disk,
+        foreground,
+        background,
+    };
+    let engine = StorageEngine::start(settings.storage, services).await;
+    Ok((log, engine.map_err(ServerError::Engine)?))
+}
+
+async fn wait_for_object_store(
+    bucket: &Bucket,
+    environment: &Environment,
+) -> Result<(), VerificationError> {
+    let mut backoff = Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(1));
+    loop {
+        match verify_cluster(bucket, environment).await {
+            Err(VerificationError::Bucket(error @ BucketError::Unavailable { .. })) => {
+                tracing::warn!(%error, "waiting for the object store");
+                backoff.sleep().await;
+            }
+            result => return result.map(drop),
+        }
+    }
+}

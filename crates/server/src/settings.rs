@@ -1,0 +1,83 @@
+//! The inputs of [`Server::start`](crate::Server::start).
+
+use std::{sync::Arc, time::Duration};
+
+use pagestore_bucket::Bucket;
+use pagestore_commit_log::LogConfig;
+use pagestore_platform::{Disk, Environment, Listener};
+use pagestore_protocol::Authenticator;
+use pagestore_storage::StorageConfig;
+use pagestore_types::ServerId;
+use tokio::runtime::Handle;
+
+pub(crate) const DEFAULT_MAX_CONNECTIONS: usize = 32_768;
+pub(crate) const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// With the timeouts of the later shutdown steps, this sums to less than 30 s.
+pub(crate) const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
+/// Connection buffers may use this fraction of the memory limit.
+const BUFFER_MEMORY_DIVISOR: u64 = 16;
+
+/// The resolved settings of a server.
+#[derive(Clone, Debug)]
+pub struct ServerSettings {
+    pub id: ServerId,
+    /// The `host:port` that clients are told. The default is the address of the listener.
+    pub advertise_address: Option<String>,
+    /// The `host:port` of each controller. Without any, the server does not register.
+    pub controller_addresses: Vec<String>,
+    pub max_connections: usize,
+    /// A connection without requests is closed after this time.
+    pub idle_timeout: Duration,
+    /// The longest time that the commits of a database are paused before they are refused.
+    pub backpressure_timeout: Duration,
+    /// The longest time that a shutdown waits for the controller to move databases away.
+    pub drain_timeout: Duration,
+    /// The memory for unsent responses and unadmitted commits, over all connections.
+    pub buffer_memory_bytes: usize,
+    /// Whether an administrator may arm failpoints through control messages.
+    pub enable_failpoints: bool,
+    pub storage: StorageConfig,
+    pub log: LogConfig,
+}
+
+impl ServerSettings {
+    /// Returns the default settings for the given resource limits.
+    pub fn new(id: ServerId, memory_bytes: u64, local_disk_bytes: u64) -> Self {
+        Self {
+            id,
+            advertise_address: None,
+            controller_addresses: Vec::new(),
+            max_connections: DEFAULT_MAX_CONNECTIONS,
+            idle_timeout: DEFAULT_IDLE_TIMEOUT,
+            backpressure_timeout: Duration::from_secs(2),
+            drain_timeout: MAX_DRAIN_TIMEOUT,
+            buffer_memory_bytes: (memory_bytes / BUFFER_MEMORY_DIVISOR) as usize,
+            enable_failpoints: false,
+            storage: StorageConfig::new(memory_bytes, local_disk_bytes),
+            log: LogConfig::default(),
+        }
+    }
+}
+
+/// Everything through which a server reaches the outside. Tests pass one runtime for all handles.
+pub struct ServerServices {
+    pub environment: Environment,
+    pub authenticator: Authenticator,
+    pub listener: Box<dyn Listener>,
+    /// The runtimes that serve connections. Must not be empty.
+    pub reactors: Vec<Handle>,
+    pub storage: StorageResources,
+}
+
+/// What the commit log and the storage engine run on.
+pub struct StorageResources {
+    /// For the commit log, manifests and the reads that clients wait for.
+    pub bucket: Bucket,
+    /// A separate connection pool for uploads and downloads of whole layers.
+    pub background_bucket: Bucket,
+    pub disk: Arc<dyn Disk>,
+    /// The runtime for the commit log, ingest, attach, shutdown and control messages.
+    pub foreground: Handle,
+    /// The runtime for flush, compaction and downloads.
+    pub background: Handle,
+}

@@ -1,0 +1,47 @@
+//! The state that the connections and tasks of one server share.
+
+use std::{sync::Arc, time::Duration};
+
+use pagestore_platform::Environment;
+use pagestore_protocol::ConnectionLimits;
+use pagestore_storage::{AttachMode, Attachment, StorageEngine};
+use pagestore_types::{ApiError, DatabaseId};
+use tokio::{runtime::Handle, sync::Semaphore, time::timeout};
+
+use crate::{
+    ServerSettings, buffer_budget::BufferBudget, failpoint_control::FailpointControl,
+    metrics::RequestMetrics,
+};
+
+/// How long a request without a timeout of its own waits for its database to attach.
+pub(crate) const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct ServerState {
+    pub settings: ServerSettings,
+    pub limits: ConnectionLimits,
+    pub environment: Environment,
+    pub engine: Arc<StorageEngine>,
+    pub foreground: Handle,
+    pub buffer_budget: Arc<BufferBudget>,
+    /// Bounds the administrative operations, which outlive their connections.
+    pub control_permits: Arc<Semaphore>,
+    pub failpoint_control: FailpointControl,
+    pub request_metrics: RequestMetrics,
+}
+
+impl ServerState {
+    /// Returns the attachment of a database, attaching it if its manifest names this server. The
+    /// attach continues after `attach_timeout`.
+    pub async fn wait_for_attachment(
+        &self,
+        database_id: DatabaseId,
+        attach_timeout: Duration,
+    ) -> Result<Arc<Attachment>, ApiError> {
+        let attach = self.engine.attach(database_id, AttachMode::OnDemand);
+        timeout(attach_timeout, attach).await.unwrap_or_else(|_| {
+            Err(ApiError::unavailable(format!(
+                "database {database_id} is still attaching after {attach_timeout:?}"
+            )))
+        })
+    }
+}
