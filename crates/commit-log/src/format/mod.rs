@@ -6,6 +6,8 @@ mod fragment;
 mod header;
 mod keys;
 mod run;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use container::{Container, ContainerBuilder, ContainerKind};
 pub use describe::{ObjectDescription, describe_object, is_log_object};

@@ -1,0 +1,101 @@
+//! F34: damage to a durable object is reported. Only what never became durable is discarded.
+
+use std::time::Duration;
+
+use pagestore_commit_log::{LogError, LogPayload, describe_object, is_log_object};
+use pagestore_types::{ApiError, ErrorCode};
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+#[track_caller]
+fn assert_corrupt(result: Result<Vec<LogPayload>, LogError>, expected_key: &str) {
+    let error = result.unwrap_err();
+    assert!(matches!(&error, LogError::Corrupt { key, .. } if key == expected_key), "{error}");
+    assert_eq!(ApiError::from(error).code, ErrorCode::DataCorrupt);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_corrupt_byte_of_a_segment_is_reported() {
+    let fixture = Fixture::new().await;
+    fixture.write_commits(FIRST, 1..=3).await;
+    fixture.recover(FIRST, 0).await.unwrap();
+    let key = fixture.get_segment_key(1);
+    let original = fixture.store.get_object(&key).unwrap();
+    for offset in 0..original.len() {
+        fixture.store.set_object(&key, original.clone());
+        fixture.store.corrupt_object(&key, offset);
+        assert_corrupt(fixture.recover(FIRST, 0).await, &key);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn truncated_lost_or_misplaced_segment_is_reported() {
+    for damage in ["truncated", "empty", "lost", "misplaced"] {
+        let fixture = Fixture::new().await;
+        fixture.write_commits(FIRST, 1..=3).await;
+        let (store, key) = (&fixture.store, fixture.get_segment_key(1));
+        let content = store.get_object(&key).unwrap();
+        match damage {
+            "truncated" => store.set_object(&key, content.slice(..content.len() - 1)),
+            "empty" => store.set_object(&key, content.slice(..0)),
+            "lost" => store.remove_object(&key),
+            _ => store.set_object(&key, store.get_object(&fixture.get_segment_key(0)).unwrap()),
+        }
+        assert_corrupt(fixture.recover(FIRST, 0).await, &key);
+        assert!(fixture.append(FIRST, create_small_commit(4)).await.is_err(), "{damage}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_run_affects_one_database_and_does_not_stop_merges() {
+    let fixture = Fixture::new().await;
+    fixture.write_commits(FIRST, 1..=1).await;
+    fixture.write_commits(SECOND, 1..=1).await;
+    advance_until_idle().await;
+    let key = fixture.list_keys(".pack").remove(0);
+    fixture.store.corrupt_object(&key, fixture.store.get_object(&key).unwrap().len() - 1);
+    for lsn in 2..=40 {
+        fixture.write_commits(FIRST, lsn..=lsn).await;
+        sleep(Duration::from_secs(10)).await;
+    }
+    assert!(fixture.list_keys(".pack").len() < 10);
+    assert_corrupt(fixture.log.read_own_entries(SECOND, GENERATION).await, &key);
+    assert_corrupt(fixture.recover(SECOND, 0).await, &key);
+    assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=40));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_pack_or_checkpoint_is_reported() {
+    for extension in [".pack", ".checkpoint"] {
+        let fixture = Fixture::new().await;
+        fixture.write_commits(FIRST, 1..=3).await;
+        advance_until_idle().await;
+        let key = fixture.list_keys(extension).remove(0);
+        fixture.store.remove_object(&key);
+        assert_corrupt(fixture.recover(FIRST, 0).await, &key);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_object_can_be_described() {
+    let fixture = Fixture::new().await;
+    fixture.write_commits(FIRST, 1..=1).await;
+    advance_until_idle().await;
+    fixture.append(FIRST, LogPayload::WriterEpoch(create_epoch_start(1))).await.unwrap();
+    fixture.recover(FIRST, 0).await.unwrap();
+    let describe = |key: &String| {
+        let content = fixture.store.get_object(key).unwrap();
+        assert!(is_log_object(&content));
+        serde_json::to_value(describe_object(&content).unwrap()).unwrap()
+    };
+    let descriptions: Vec<_> = fixture.list_keys("").iter().map(describe).collect();
+    let [pack, checkpoint, segment, seal, header] = descriptions.as_slice() else {
+        panic!("unexpected objects: {descriptions:?}");
+    };
+    assert_eq!(pack["runs"][0]["fragments"][0]["batch"]["commit"]["lsn"], 1);
+    assert_eq!(checkpoint["runs"][0]["location"]["pack"]["sequence"], 0);
+    assert_eq!(segment["runs"][0]["fragments"][0]["writer_epoch"]["epoch"], 1);
+    assert_eq!(seal["kind"]["seal"]["position"], 2);
+    assert_eq!(header["state"]["sealed"]["end"], 2);
+}

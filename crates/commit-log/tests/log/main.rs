@@ -1,0 +1,8 @@
+//! Tests of the commit log over an in-memory store, with a paused clock.
+
+mod checkpoints;
+mod corruption;
+mod durability;
+mod fixture;
+mod randomized;
+mod sealing;
