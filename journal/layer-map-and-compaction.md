@@ -32,9 +32,9 @@ are merged. Larger ones get an image on top once they are twice its size.
 An image per partition does not help a page with 400,000 records in one delta. The writer puts a
 redundant image after every two pages' worth of a page's records, which adds at most half to that
 page's log. It needs the page's state, which the final flush may not download, so the image is
-optional. A first design carried the state along while writing. That is wrong below `oldest_lsn`,
+optional. The obvious design carries the state along while writing. That is wrong below `oldest_lsn`,
 where garbage collection has removed the base but a straddling delta still has records, and across a
-shrink, which is recorded in another file. The writer now replays only from an image in the open
+shrink, which is recorded in another file. The writer replays only from an image in the open
 chunk when the map shows no shrink since, and otherwise uses the read path.
 
 ## Shrinks

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use pagestore_manifest::{LayerCatalog, LayerId, read_manifest};
+use pagestore_manifest::{LayerCatalog, LayerId, ManifestError, read_manifest};
 use pagestore_types::DatabaseId;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -51,7 +51,11 @@ pub(crate) async fn prefetch_layers(
     let bucket = resources.get_bucket(Priority::Background);
     let Some(stored) = read_manifest(bucket, database_id).await? else { return Ok(()) };
     let manifest = stored.manifest;
-    let catalog = LayerCatalog::load(bucket, &manifest).await?;
+    let catalog = match LayerCatalog::load(bucket, &manifest).await {
+        // The source has replaced a list meanwhile. The newest layers are in the manifest itself.
+        Err(ManifestError::MissingLayerList { .. }) => LayerCatalog::default(),
+        outcome => outcome?,
+    };
     // Generation 0 never owns a manifest, so a layer that the source has compacted away meanwhile
     // is not reported as corruption.
     let store = LayerStore::new(
