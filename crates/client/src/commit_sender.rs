@@ -11,7 +11,7 @@ use std::{collections::VecDeque, future::poll_fn, sync::Arc};
 use pagestore_protocol::{
     CommitRequest, Connection, PendingResponse, Request, Response, WriterState,
 };
-use pagestore_types::{ApiError, ErrorCode, Lsn, WriterEpoch};
+use pagestore_types::{ApiError, Commit, ErrorCode, Lsn, WriterEpoch};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -30,9 +30,16 @@ const PROBE_WINDOW_BYTES: usize = 256 << 10;
 
 struct SentCommit {
     lsn: Lsn,
+    record_bytes: usize,
     is_pipelined: bool,
     send_time: Instant,
     response: PendingResponse,
+}
+
+#[derive(Default)]
+struct Pipeline {
+    commits: VecDeque<SentCommit>,
+    record_bytes: usize,
 }
 
 pub(crate) struct CommitSender {
@@ -135,26 +142,26 @@ impl CommitSender {
         retry: &mut Retry,
     ) -> Result<(), ApiError> {
         let route = self.database.get_route();
-        let mut sent_commits = VecDeque::new();
-        let mut window_bytes =
-            if retry.failure_count > 0 { PROBE_WINDOW_BYTES } else { usize::MAX };
+        let mut pipeline = Pipeline::default();
         loop {
-            self.fill_pipeline(connection, &mut sent_commits, &mut window_bytes);
-            let Some(SentCommit { lsn, is_pipelined, send_time, response }) =
-                sent_commits.front_mut()
-            else {
+            self.fill_pipeline(connection, &mut pipeline, retry.failure_count > 0);
+            let Some(oldest) = pipeline.commits.front_mut() else {
                 return Ok(());
             };
             let check_overdue =
-                |connection: &Connection| route.check_overdue_request(connection, *send_time);
+                |connection: &Connection| route.check_overdue_request(connection, oldest.send_time);
+            let response =
+                poll_fn(|context| oldest.response.poll_with_check(context, check_overdue));
             let result = tokio::select! {
                 biased;
-                result = poll_fn(|context| response.poll_with_check(context, check_overdue)) => result,
+                result = response => result,
                 () = self.submission_signal.notified() => continue,
             };
-            match result.map_err(|error| CommitRequest::convert_refusal(*is_pipelined, error))? {
-                Response::Committed { durable_lsn } if durable_lsn >= *lsn => {
-                    self.update_queue(|queue| queue.acknowledge_through(*lsn));
+            match result
+                .map_err(|error| CommitRequest::convert_refusal(oldest.is_pipelined, error))?
+            {
+                Response::Committed { durable_lsn } if durable_lsn >= oldest.lsn => {
+                    self.update_queue(|queue| queue.acknowledge_through(oldest.lsn));
                 }
                 _ => {
                     return Err(Response::create_kind_error(
@@ -162,8 +169,8 @@ impl CommitSender {
                     ));
                 }
             }
-            sent_commits.pop_front();
-            window_bytes = usize::MAX;
+            pipeline.record_bytes -= oldest.record_bytes;
+            pipeline.commits.pop_front();
             route.record_success();
             if retry.failure_count > 0 {
                 *retry = Retry::new(MAX_TIMEOUT, MAX_TIMEOUT);
@@ -171,19 +178,26 @@ impl CommitSender {
         }
     }
 
-    fn fill_pipeline(
-        &self,
-        connection: &Connection,
-        sent_commits: &mut VecDeque<SentCommit>,
-        window_bytes: &mut usize,
-    ) {
-        let max_commit_count = connection.get_limits().max_requests_in_flight.div_ceil(2).max(1);
-        while *window_bytes > 0 && sent_commits.len() < max_commit_count {
-            let Some(commit) = self.queue.lock().get_commit(sent_commits.len()).cloned() else {
+    /// One writer takes only a part of the connection's credit, so that its backlog does not delay
+    /// the other databases on the connection.
+    fn fill_pipeline(&self, connection: &Connection, pipeline: &mut Pipeline, is_probing: bool) {
+        let limits = connection.get_limits();
+        let max_commit_count = limits.max_requests_in_flight / 2;
+        let max_bytes =
+            if is_probing { PROBE_WINDOW_BYTES } else { limits.max_bytes_in_flight / 4 * 3 };
+        loop {
+            let index = pipeline.commits.len();
+            let has_credit = |commit: &&Commit| {
+                index == 0
+                    || (index < max_commit_count
+                        && pipeline.record_bytes + commit.get_byte_count() <= max_bytes)
+            };
+            let Some(commit) = self.queue.lock().get_commit(index).filter(has_credit).cloned()
+            else {
                 return;
             };
-            *window_bytes = window_bytes.saturating_sub(commit.get_byte_count());
-            let (lsn, is_pipelined) = (commit.lsn, !sent_commits.is_empty());
+            let (lsn, record_bytes, is_pipelined) =
+                (commit.lsn, commit.get_byte_count(), index > 0);
             let request = Request::Commit(CommitRequest {
                 database_id: self.database.get_id(),
                 epoch: self.epoch,
@@ -193,7 +207,14 @@ impl CommitSender {
             });
             let send_time = Instant::now();
             let response = connection.send(&request, send_time + MAX_TIMEOUT);
-            sent_commits.push_back(SentCommit { lsn, is_pipelined, send_time, response });
+            pipeline.record_bytes += record_bytes;
+            pipeline.commits.push_back(SentCommit {
+                lsn,
+                record_bytes,
+                is_pipelined,
+                send_time,
+                response,
+            });
         }
     }
 

@@ -29,6 +29,8 @@ use crate::{
 
 /// How many requests of one long `read_pages` call are in flight.
 const MAX_CONCURRENT_READS: usize = 8;
+/// A server reduces a longer wait to this, so the read is repeated.
+const MAX_SERVER_WAIT: Duration = Duration::from_secs(300);
 
 /// Optional parameters of a read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -167,7 +169,16 @@ impl Database {
             })
         };
         let mut retry = Retry::new(timeout, request_timeout);
-        match self.0.route.call(&mut retry, Duration::ZERO, create_request).await? {
+        let response = loop {
+            match self.0.route.call(&mut retry, Duration::ZERO, create_request).await {
+                Err(error)
+                    if error.code == ErrorCode::LsnNotDurable
+                        && (MAX_SERVER_WAIT..lsn_timeout).contains(&retry.start_time.elapsed()) => {
+                }
+                result => break result?,
+            }
+        };
+        match response {
             Response::Pages(response)
                 if response.content.len() == pages.len() * self.get_page_size().as_usize() =>
             {
@@ -202,11 +213,31 @@ impl Database {
         self.call_server(ServerRequest::FindVersion { query }, self.0.config.request_timeout).await
     }
 
-    /// Returns what changed after `after_lsn`. It waits up to `timeout` for a later commit.
+    /// Returns what changed after `after_lsn`, including every commit that was acknowledged before
+    /// the call. It waits up to `timeout` for a later commit.
     pub async fn read_changes(
         &self,
         after_lsn: Lsn,
         timeout: Duration,
+    ) -> Result<ChangeSet, ApiError> {
+        self.request_changes(after_lsn, timeout, false).await
+    }
+
+    /// Like [`Self::read_changes`], but it costs the server no object store request. A former
+    /// owner that has not noticed its fence may omit recent commits.
+    pub async fn read_lagging_changes(
+        &self,
+        after_lsn: Lsn,
+        timeout: Duration,
+    ) -> Result<ChangeSet, ApiError> {
+        self.request_changes(after_lsn, timeout, true).await
+    }
+
+    async fn request_changes(
+        &self,
+        after_lsn: Lsn,
+        timeout: Duration,
+        may_lag: bool,
     ) -> Result<ChangeSet, ApiError> {
         let timeout = timeout.min(MAX_TIMEOUT);
         let request_timeout = self.0.config.request_timeout;
@@ -215,11 +246,23 @@ impl Database {
             self.create_server_request(ServerRequest::ReadChanges {
                 after_lsn,
                 timeout_ms,
-                may_lag: false,
+                may_lag,
             })
         };
         let mut retry = Retry::new(timeout.saturating_add(request_timeout), request_timeout);
         self.0.route.call(&mut retry, timeout, create_request).await?.decode_json()
+    }
+
+    /// Keeps `lsn` readable for `duration`, whatever the retention. A later call with the same
+    /// `hold_id` replaces the hold, so a zero `duration` ends it.
+    pub async fn hold_version(
+        &self,
+        hold_id: u64,
+        lsn: Lsn,
+        duration: Duration,
+    ) -> Result<(), ApiError> {
+        let request = ServerRequest::HoldVersion { hold_id, lsn, duration_s: duration.as_secs() };
+        self.call_server(request, self.0.config.request_timeout).await
     }
 
     /// Starts a new writer epoch, which fences every earlier writer.

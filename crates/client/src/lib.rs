@@ -1,21 +1,7 @@
 //! The Rust client of pagestore.
 //!
 //! ```no_run
-//! use pagestore_client::{Client, ClientConfig, CreateOptions, Lsn, Operation, RecordBatchBuilder};
-//!
-//! # async fn run_example() -> Result<(), pagestore_client::ApiError> {
-//! let client = Client::connect(ClientConfig::new("http://127.0.0.1:6400", "TOKEN")).await?;
-//! let info = client.create_database("orders".parse()?, CreateOptions::default()).await?;
-//! let database = client.open_database(info.id).await?;
-//!
-//! let writer = database.open_writer().await?;
-//! let mut records = RecordBatchBuilder::default();
-//! records.push(0, Operation::Write { offset: 0, data: b"hello" });
-//! let lsn = writer.submit(writer.get_submitted_lsn().next(), 1, records.finish())?.await?;
-//!
-//! assert!(database.read_page(0, lsn).await?.starts_with(b"hello"));
-//! # Ok(())
-//! # }
+#![doc = include_str!("../examples/quickstart.rs")]
 //! ```
 //!
 //! Every call retries through moves, restarts and failovers. A call returns a retryable error only

@@ -105,15 +105,17 @@ fn list_requests() -> Vec<(Request, Option<Access>)> {
     let create_message = |message_type: &str| {
         json!({
             "type": message_type, "hot_set": null, "query": {"lsn": 1}, "after_lsn": 1,
+            "hold_id": 1, "lsn": 1, "duration_s": 1, "command": "release",
             "timeout_ms": 1, "name": "a", "options": {}, "database": {"id": ID}, "server": "a",
             "update": {}, "access": "read", "ttl_s": 1, "is_paused": true, "log_id": LogId(1),
         })
     };
     let server_types = "attach prefetch prepare_move release delete flush compact evict \
-                        set_retention describe find_version read_changes";
+                        set_retention describe find_version read_changes hold_version failpoint";
     for message_type in server_types.split(' ') {
         let request = from_value(create_message(message_type)).unwrap();
-        let access = read.filter(|_| matches!(message_type, "find_version" | "read_changes"));
+        let access = read
+            .filter(|_| matches!(message_type, "find_version" | "read_changes" | "hold_version"));
         requests.push((Request::Server { database_id, request }, access));
     }
     let controller_types = "create_database get_database list_databases move_database \
