@@ -36,6 +36,11 @@ pub fn print_line(text: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
 }
 
+/// Prints a line that is not worth a failure if standard output is closed.
+pub fn print_progress(text: &str) {
+    drop(print_line(text));
+}
+
 /// Formats rows as left-aligned columns.
 pub fn format_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
     let rows: Vec<_> = rows.into_iter().collect();

@@ -110,6 +110,13 @@ impl Node {
             file.map_err(ClusterError::for_file("open", &self.log_path))
         };
         let mut command = Command::new(&self.command[0]);
+        // Inherited options could point the node at another cluster's storage or credentials.
+        for (name, _) in std::env::vars_os() {
+            let text = name.to_string_lossy();
+            if text.starts_with("PAGESTORE_") && !text.starts_with("PAGESTORE_LOG_") {
+                command.env_remove(&name);
+            }
+        }
         command.args(&self.command[1..]).envs(self.config.environment_variables.iter().cloned());
         command.stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?);
         let result = Process::spawn(command, self.config.pre_exec_hook.clone());

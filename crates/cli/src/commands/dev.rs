@@ -4,13 +4,14 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join, stream::FuturesUnordered};
 use pagestore_local_cluster::{ClusterConfig, LocalCluster, NodeConfig};
 use pagestore_node::ProcessSignals;
 
+use super::demo::{EXAMPLE_DATABASE, run_demo};
 use crate::{
     connection::{DEFAULT_DATA_DIRECTORY, DEFAULT_PORT},
-    output::format_table,
+    output::{format_table, print_progress},
 };
 
 #[derive(clap::Args)]
@@ -85,26 +86,24 @@ pub async fn run_cluster(options: DevOptions) -> Result<()> {
     };
     print_progress(&format_overview(&cluster));
 
-    let supervise_cluster = async {
-        let demo = async {
-            if options.demo {
-                run_demo(&cluster).await;
+    let mut demo_result = Ok(());
+    let introduce_cluster = async {
+        if options.demo {
+            demo_result = run_demo(&cluster).await.context("the demo failed");
+            if let Err(error) = &demo_result {
+                print_progress(&format!("error: {error:#}\n"));
             }
-            print_progress(&format_usage(&cluster, &options));
-        };
-        tokio::join!(demo, report_exits(&cluster));
-        std::future::pending().await
+        }
+        print_progress(&format_usage(&cluster, &options));
+        std::future::pending::<()>().await;
     };
     tokio::select! {
-        () = supervise_cluster => {}
+        _ = join(introduce_cluster, report_exits(&cluster)) => {}
         () = stop_signals.wait_for_termination() => {}
     }
     print_progress("Stopping the cluster.");
-    Ok(cluster.stop().await?)
-}
-
-async fn run_demo(cluster: &LocalCluster) {
-    let _ = cluster;
+    cluster.stop().await?;
+    demo_result
 }
 
 async fn report_exits(cluster: &LocalCluster) {
@@ -117,11 +116,6 @@ async fn report_exits(cluster: &LocalCluster) {
             node.get_log_path().display()
         ));
     }
-}
-
-/// A closed standard output must not stop the cluster.
-fn print_progress(text: &str) {
-    drop(crate::output::print_line(text));
 }
 
 fn format_overview(cluster: &LocalCluster) -> String {
@@ -140,13 +134,17 @@ fn format_usage(cluster: &LocalCluster, options: &DevOptions) -> String {
         directory if directory == DEFAULT_DATA_DIRECTORY => String::new(),
         directory => format!(" --data-dir {}", shlex::try_quote(&directory).unwrap_or_default()),
     };
+    let example = match options.demo {
+        true => format!("db read {EXAMPLE_DATABASE} 0 --lsn 2"),
+        false => "db create example".to_owned(),
+    };
     let url = cluster.get_controller_url();
     format!(
         "The cluster is running. Ctrl-C stops it and keeps the data.\n  \
          Status page   {url}/status\n  \
          HTTP API      {url}/openapi.json\n  \
          Admin token   admin_token in {}\n  \
-         Try           {program} db create example{directory_flag}",
+         Try           {program} {example}{directory_flag}",
         cluster.get_description_path().display()
     )
 }

@@ -2,6 +2,7 @@
 
 mod controller;
 mod database;
+mod demo;
 mod dev;
 mod diagnosis;
 mod generate;
@@ -28,6 +29,8 @@ pub const NODE_COMMANDS: [&str; 3] = ["server", "controller", "object-server"];
 pub enum Cli {
     /// Run an object server, a controller and page servers on this machine
     Dev(dev::DevOptions),
+    /// Run a page server
+    Server(NodeOptions<pagestore_server::ServerConfig>),
     /// Run a controller, which also serves the HTTP API
     Controller(NodeOptions<controller::ControllerArguments>),
     /// Serve a local directory over the S3 API
@@ -36,6 +39,8 @@ pub enum Cli {
     Db(ClientCommand<database::DatabaseCommand>),
     /// List, drain, activate and remove page servers
     Node(ClientCommand<node::NodeCommand>),
+    /// Run a workload, verify its results and check its thresholds
+    Bench(pagestore_bench::BenchOptions),
     /// Verify and print a stored object: a manifest, layer, log segment or catalog
     Inspect(inspect::InspectOptions),
     /// Create an admin token or TLS certificates
@@ -93,6 +98,7 @@ impl Cli {
     pub fn run_command(self) -> Result<ExitCode> {
         match self {
             Self::Dev(options) => run_async(dev::run_cluster(options))?,
+            Self::Server(options) => pagestore_server::run(options.start_logging()?)?,
             Self::Controller(options) => controller::run_controller(options.start_logging()?)?,
             Self::ObjectServer(options) => pagestore_object_server::run(options.start_logging()?)?,
             Self::Db(ClientCommand { command, output, connection }) => {
@@ -100,6 +106,10 @@ impl Cli {
             }
             Self::Node(ClientCommand { command, output, connection }) => {
                 run_async(async { command.run(&connection.connect().await?, output).await })?;
+            }
+            Self::Bench(options) => {
+                let has_passed = pagestore_bench::run(&options)?;
+                return Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE });
             }
             Self::Inspect(options) => inspect::inspect_object(options)?,
             Self::Generate(command) => command.run()?,

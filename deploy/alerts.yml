@@ -1,0 +1,94 @@
+# Example Prometheus alert rules. They assume that every node's /metrics is scraped by a job
+# named pagestore. Adjust the latency thresholds to your object store.
+
+groups:
+  - name: pagestore
+    rules:
+      - alert: PagestoreCorruptObject
+        expr: increase(pagestore_server_corrupt_objects_total[10m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A layer object is corrupt or missing. The log of {{ $labels.instance }} names it.
+
+      - alert: PagestoreNoActiveController
+        expr: absent(pagestore_controller_is_active == 1)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No controller is active, so there is no failover and new clients cannot connect.
+
+      - alert: PagestoreCommitsStalled
+        expr: pagestore_server_log_backlog_bytes > 0 and rate(pagestore_server_log_segments_total[1m]) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Commits on {{ $labels.instance }} are not becoming durable. Check the object store.
+
+      - alert: PagestoreObjectServerDiskErrors
+        expr: increase(pagestore_object_server_storage_errors_total[5m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: Disk operations fail on the object server {{ $labels.instance }}.
+
+      - alert: PagestoreNodeDown
+        expr: up{job="pagestore"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: PagestoreRepeatedFailovers
+        expr: increase(pagestore_controller_failovers_total[30m]) > 2
+        labels: { severity: ticket }
+        annotations:
+          summary: Servers keep missing heartbeats. Check the network and for CPU starvation.
+
+      - alert: PagestoreOperationStuck
+        expr: pagestore_controller_oldest_operation_age_seconds > 120
+        labels: { severity: ticket }
+        annotations:
+          summary: A create, move or delete is not finishing. The status page shows its last error.
+
+      - alert: PagestoreStuckShutdown
+        expr: increase(pagestore_server_stuck_shutdowns_total[30m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A shutdown on {{ $labels.instance }} left a stuck task behind. The log names it.
+
+      - alert: PagestoreBackgroundErrors
+        expr: rate(pagestore_server_background_errors_total[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Flush or compaction keeps failing on {{ $labels.instance }}. See `pagestore db show`.
+
+      - alert: PagestoreLocalDiskErrors
+        expr: increase(pagestore_server_local_file_errors_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: The cache disk of {{ $labels.instance }} is full or failing. No data is at risk.
+
+      - alert: PagestoreCommitsThrottled
+        expr: rate(pagestore_server_throttled_commits_total[5m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: Ingest on {{ $labels.instance }} is faster than flush or compaction.
+
+      - alert: PagestoreSlowReads
+        expr: >
+          histogram_quantile(0.99, sum by (instance, le)
+            (rate(pagestore_server_request_duration_seconds_bucket{kind=~".*_read"}[5m]))) > 0.005
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Read p99 on {{ $labels.instance }} is above 5 ms.
+
+      - alert: PagestoreSlowCommits
+        expr: >
+          histogram_quantile(0.99, sum by (instance, le)
+            (rate(pagestore_server_request_duration_seconds_bucket{kind="commit"}[5m]))) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Commit p99 on {{ $labels.instance }} is above 100 ms.
