@@ -18,7 +18,7 @@ mod statistics;
 
 pub use backend::RequestKind;
 pub use bucket::Bucket;
-pub use cluster::{CLUSTER_KEY, StorePosition, VerificationError, verify_cluster};
+pub use cluster::{CLUSTER_KEY, ClusterMarker, StorePosition, VerificationError, verify_cluster};
 pub use config::{BucketConfig, ConfigError, Secret};
 pub use error::{BucketError, Result};
 pub use memory::{

@@ -24,6 +24,10 @@ use pagestore_platform::Environment;
 use parking_lot::Mutex;
 use tokio::{runtime::Runtime, task::JoinSet};
 
+/// The allocator of the `pagestore` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const LAYER_SIZE: usize = 32 << 20;
 const READ_FILE_SIZE: usize = 256 << 20;
 const READ_SIZE: usize = 8192;
@@ -85,6 +89,7 @@ impl Latencies {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let options = Options::parse();
+    pagestore_platform::raise_descriptor_limit()?;
     let directory = tempfile::tempdir_in(&options.directory)?;
     let read_file = create_read_file(directory.path())?;
     let runtime =

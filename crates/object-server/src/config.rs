@@ -3,6 +3,7 @@ use std::{path::PathBuf, time::Duration};
 use bytesize::ByteSize;
 use clap::{Args, Command, FromArgMatches};
 use pagestore_bucket::Secret;
+use pagestore_tls::TlsConfig;
 
 use crate::FaultRule;
 
@@ -42,7 +43,7 @@ pub struct ObjectServerConfig {
     #[arg(value_parser = humantime::parse_duration)]
     pub idle_timeout: Duration,
 
-    /// How many 256 KiB reads and writes of large objects may be in flight. Raise it on a disk with
+    /// How many 512 KiB reads and writes of large objects may be in flight. Raise it on a disk with
     /// several queues or a high latency, at the cost of the latency of small objects
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
@@ -60,6 +61,9 @@ pub struct ObjectServerConfig {
     /// truncated-body with a probability, such as `slow-down=0.01`
     #[arg(long, value_name = "ACTION=PROBABILITY", value_delimiter = ',')]
     pub faults: Vec<FaultRule>,
+
+    #[command(flatten)]
+    pub tls: TlsConfig,
 }
 
 impl ObjectServerConfig {

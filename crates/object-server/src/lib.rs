@@ -24,3 +24,4 @@ pub use request_log::RequestLogEntry;
 pub use run::run;
 pub use s3::OperationKind;
 pub use server::{ObjectServer, StartError};
+pub use store::{StoredObjectFile, list_stored_objects};

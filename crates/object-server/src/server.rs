@@ -10,6 +10,7 @@ use std::{io, num::NonZero, path::PathBuf, pin::pin, sync::Arc, thread, time::Du
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use pagestore_platform::{AcceptedConnection, Environment, Listener};
+use pagestore_types::ApiError;
 use tokio::{sync::Semaphore, task::JoinHandle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -25,12 +26,14 @@ const MAX_SOCKET_BUFFER_SIZE: usize = 256 << 10;
 pub enum StartError {
     #[error("{0}")]
     InvalidConfig(String),
+    #[error("{}", .0.message)]
+    Tls(#[from] ApiError),
     #[error("cannot open {}: {source}", path.display())]
     Open { path: PathBuf, source: io::Error },
     #[error("cannot listen on {address}: {source}")]
     Listen { address: String, source: io::Error },
-    #[error("cannot create the runtime: {0}")]
-    Runtime(io::Error),
+    #[error("cannot set up the process: {0}")]
+    Process(io::Error),
 }
 
 /// A running object server. Dropping it starts a shutdown without waiting for it.
@@ -42,14 +45,19 @@ pub struct ObjectServer {
 
 impl ObjectServer {
     /// Recovers the data directory, which blocks, then accepts connections on the current runtime.
+    /// `config.tls` is applied on top of the network of `environment`.
     pub async fn start(
         config: ObjectServerConfig,
         environment: &Environment,
     ) -> Result<Self, StartError> {
+        let environment = config.tls.secure_environment(environment.clone())?;
         let service = Arc::new(Service::open(&config)?);
         let listener = (environment.network.listen(&config.listen).await)
             .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
         let address = listener.get_local_address();
+        if let Ok(socket_address) = address.parse() {
+            config.tls.check_listen_address(socket_address)?;
+        }
         let shutdown = CancellationToken::new();
         let context = ConnectionContext {
             service,

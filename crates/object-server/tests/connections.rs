@@ -5,10 +5,10 @@ mod support;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestore_bucket::{Bucket, BucketConfig, BucketError, verify_cluster};
+use pagestore_bucket::{Bucket, BucketConfig, BucketError, RetryPolicy, verify_cluster};
 use pagestore_object_server::{AdminClient, AdminError};
 use pagestore_platform::Environment;
-use support::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, wait_until};
+use support::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, generate_content, wait_until};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -113,4 +113,33 @@ async fn refuses_connections_above_the_limit() {
     drop(first_connection);
     wait_until(async || send_unsigned_request(&server, "GET", "/health").await.contains("200"))
         .await;
+}
+
+#[tokio::test]
+async fn serves_tls_to_a_client_that_trusts_the_certificate() {
+    let server = TestServer::start_with(|config| {
+        let certified_key = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        let (cert_file, key_file) = (config.data_dir.join("cert"), config.data_dir.join("key"));
+        std::fs::write(&cert_file, certified_key.cert.pem()).unwrap();
+        std::fs::write(&key_file, certified_key.signing_key.serialize_pem()).unwrap();
+        (config.tls.tls_cert_file, config.tls.tls_key_file) = (Some(cert_file), Some(key_file));
+    })
+    .await;
+    let mut config = BucketConfig {
+        s3_endpoints: vec![format!("https://{}", server.server.get_address())],
+        s3_ca_file: server.config.tls.tls_cert_file.clone(),
+        ..server.get_bucket_config()
+    };
+    let (bucket, content) = (Bucket::connect(&config).unwrap(), generate_content(3 << 20));
+    bucket.put("key", content.clone()).await.unwrap();
+    assert!(bucket.get("key").await.unwrap().unwrap().content == content);
+
+    let other_certificate = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let ca_file = config.s3_ca_file.insert(server.directory.path().join("other"));
+    std::fs::write(ca_file, other_certificate.cert.pem()).unwrap();
+    let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
+    let error =
+        Bucket::connect(&config).unwrap().with_retry_policy(policy).get("key").await.unwrap_err();
+    assert!(error.to_string().contains("certificate"), "{error}");
+    assert!(!send_unsigned_request(&server, "GET", "/health").await.contains("200 OK"));
 }

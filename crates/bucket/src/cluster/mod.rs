@@ -37,8 +37,9 @@ impl fmt::Display for StorePosition {
     }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct ClusterMarker {
+/// The content of [`CLUSTER_KEY`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClusterMarker {
     cluster_id: ClusterId,
     position: StorePosition,
     /// In the first store: all markers have been created, so a missing one means lost data.

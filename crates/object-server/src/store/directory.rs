@@ -9,6 +9,7 @@ use std::{
 
 use rustix::fs::{AtFlags, Mode, OFlags};
 
+pub(super) const OBJECTS_DIRECTORY: &str = "objects";
 const FILE_MODE: Mode = Mode::RUSR.union(Mode::WUSR);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,7 +32,7 @@ pub(super) struct Directory {
 impl Directory {
     /// Creates `root` if necessary and locks it against other processes.
     pub fn open(root: &Path) -> io::Result<Self> {
-        let path = std::path::absolute(root)?.join("objects");
+        let path = std::path::absolute(root)?.join(OBJECTS_DIRECTORY);
         let created_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
         // At least `root` is synced, because an earlier process may have crashed at this point.

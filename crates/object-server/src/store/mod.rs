@@ -14,8 +14,10 @@ mod buffer;
 mod directory;
 mod header;
 mod index;
+mod inspection;
 mod pool;
 mod recovery;
+mod scheduler;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -33,23 +35,19 @@ use bytes::Bytes;
 use futures::{Stream, stream};
 use pagestore_types::compute_checksum;
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use tokio::sync::Semaphore;
 
+pub use self::inspection::{StoredObjectFile, list_stored_objects};
 use self::{
-    buffer::BLOCK_SIZE,
+    buffer::{BLOCK_SIZE, BufferPool},
     directory::Directory,
     header::Header,
     index::{Index, ListPage},
     pool::{FileLease, FilePool},
+    scheduler::{BULK_PIECE_SIZE, DiskScheduler, MAX_SMALL_TRANSFER_SIZE},
     upload::{CompleteUpload, Upload},
 };
 pub(crate) use self::{header::MAX_KEY_LENGTH, index::ListQuery};
 
-/// A read or write up to this size is one disk request and never waits for other objects.
-const MAX_SMALL_TRANSFER_SIZE: u64 = 2 << 20;
-/// Larger transfers are split into pieces of this size, which bounds how long a small request
-/// waits behind them in the queue of the disk.
-const BULK_PIECE_SIZE: usize = 256 << 10;
 /// Objects up to this size, such as log headers and most manifests, are also kept in memory.
 const MAX_CACHED_OBJECT_SIZE: u64 = 1 << 10;
 const KEY_LOCK_COUNT: usize = 4096;
@@ -121,8 +119,9 @@ pub(crate) struct Store {
     index: RwLock<Index>,
     key_locks: Box<[Mutex<()>]>,
     sequences: Mutex<Sequences>,
-    bulk_permits: Arc<Semaphore>,
-    pool: FilePool,
+    scheduler: Arc<DiskScheduler>,
+    buffers: BufferPool,
+    files: FilePool,
     fatal_error: OnceLock<String>,
 }
 
@@ -130,11 +129,11 @@ impl Store {
     pub fn open(path: &Path, bulk_io_depth: usize) -> io::Result<Self> {
         let directory = Directory::open(path)?;
         let recovered = recovery::recover_directory(&directory)?;
-        let pool = FilePool::start(directory, recovered.next_file_id)?;
+        let files = FilePool::start(directory, recovered.next_file_id)?;
         let mut index = Index::default();
         for (key, file) in recovered.objects {
             let metadata = file.header.metadata;
-            let file = pool.lease_existing_file(file.id, file.capacity);
+            let file = files.lease_existing_file(file.id, file.capacity);
             index.insert_object(key, Arc::new(Object { metadata, file, cached_content: None }));
         }
         Ok(Self {
@@ -144,8 +143,9 @@ impl Store {
                 next: recovered.next_sequence,
                 pending: BTreeSet::new(),
             }),
-            bulk_permits: Arc::new(Semaphore::new(bulk_io_depth)),
-            pool,
+            scheduler: Arc::new(DiskScheduler::new(bulk_io_depth)),
+            buffers: BufferPool::default(),
+            files,
             fatal_error: OnceLock::new(),
         })
     }
@@ -158,7 +158,7 @@ impl Store {
 
     pub fn get_usage(&self) -> StoreUsage {
         let (object_count, stored_bytes) = self.index.read().get_totals();
-        StoreUsage { object_count, stored_bytes, spare_bytes: self.pool.get_spare_bytes() }
+        StoreUsage { object_count, stored_bytes, spare_bytes: self.files.get_spare_bytes() }
     }
 
     pub fn find_object(&self, key: &str) -> Option<Arc<Object>> {
@@ -176,8 +176,8 @@ impl Store {
         range: Range<u64>,
     ) -> impl Stream<Item = io::Result<Bytes>> + use<> {
         let is_bulk = range.end - range.start > MAX_SMALL_TRANSFER_SIZE;
-        let state = (object, self.bulk_permits.clone(), range.start);
-        stream::try_unfold(state, move |(object, bulk_permits, start)| async move {
+        let state = (object, self.scheduler.clone(), range.start);
+        stream::try_unfold(state, move |(object, scheduler, start)| async move {
             if start == range.end {
                 return Ok(None);
             }
@@ -187,22 +187,23 @@ impl Store {
                 content.slice(start as usize..end as usize)
             } else {
                 let file = object.file.open_file()?;
-                let _permit = if is_bulk { Some(bulk_permits.acquire().await) } else { None };
-                buffer::read_range(&file, BLOCK_SIZE as u64 + start, (end - start) as usize)?
+                let (offset, length) = (BLOCK_SIZE as u64 + start, (end - start) as usize);
+                let read_piece = || buffer::read_range(&file, offset, length);
+                if is_bulk { scheduler.run_bulk_piece(read_piece).await? } else { read_piece()? }
             };
-            Ok(Some((piece, (object, bulk_permits, end))))
+            Ok(Some((piece, (object, scheduler, end))))
         })
     }
 
     pub fn start_upload(&self, byte_count: u64) -> io::Result<Upload<'_>> {
-        Upload::start(&self.pool, &self.bulk_permits, byte_count)
+        Upload::start(self, byte_count)
     }
 
     /// Checks `precondition` and stores the object, atomically and durably.
     pub fn commit_upload(
         &self,
         key: String,
-        mut upload: CompleteUpload,
+        mut upload: CompleteUpload<'_>,
         precondition: Precondition,
     ) -> Result<Version, CommitError> {
         let _key_guard = self.lock_key(&key)?;
@@ -219,7 +220,7 @@ impl Store {
         let (sequence, lowest_pending_sequence) = self.allocate_sequence();
         let content_checksum = upload.get_content_checksum();
         let header = Header { metadata, sequence, lowest_pending_sequence, content_checksum };
-        let result = upload.write_header(&header, &key);
+        let result = self.scheduler.run_small_write(|| upload.write_header(&header, &key));
         if result.is_err() {
             self.disable_writes_on_error(upload.remove_file())?;
         }

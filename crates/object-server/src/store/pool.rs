@@ -25,7 +25,7 @@ use super::{
 };
 
 /// Empty files are created in batches of this size, when fewer than a batch remain.
-const EMPTY_FILE_BATCH_SIZE: usize = 32;
+const EMPTY_FILE_BATCH_SIZE: usize = 64;
 /// Spare files are removed above this total size, or when they have been unused for the lifetime.
 const MAX_SPARE_BYTES: u64 = 1 << 30;
 const SPARE_FILE_LIFETIME: Duration = Duration::from_secs(10);

@@ -9,10 +9,10 @@ use std::{collections::BTreeMap, io, panic::resume_unwind, thread};
 use pagestore_types::compute_checksum;
 
 use super::{
-    MAX_SMALL_TRANSFER_SIZE,
     buffer::{BLOCK_SIZE, read_range},
     directory::{Directory, FileId},
     header::Header,
+    scheduler::MAX_SMALL_TRANSFER_SIZE,
     upload::compute_file_size,
 };
 

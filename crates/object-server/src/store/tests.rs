@@ -37,10 +37,12 @@ fn list_nonempty_files(directory: &TempDir) -> Vec<PathBuf> {
 }
 
 fn find_file(directory: &TempDir, key: &str) -> PathBuf {
-    let has_key = |path: &PathBuf| {
-        Header::decode(&fs::read(path).unwrap()).unwrap().is_some_and(|(actual, _)| actual == key)
-    };
-    list_nonempty_files(directory).into_iter().find(has_key).unwrap()
+    list_stored_objects(directory.path())
+        .unwrap()
+        .into_iter()
+        .find(|it| it.key == key)
+        .unwrap()
+        .path
 }
 
 fn modify_file(path: &Path, modify: impl FnOnce(&mut Vec<u8>)) {

@@ -7,13 +7,17 @@ use std::{fs::File, io};
 
 use bytes::Bytes;
 use pagestore_types::compute_checksum;
-use tokio::sync::Semaphore;
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    io::Errno,
+};
 
 use super::{
-    BULK_PIECE_SIZE, MAX_CACHED_OBJECT_SIZE, MAX_SMALL_TRANSFER_SIZE, Metadata, Object,
-    buffer::{AlignedBuffer, BLOCK_SIZE},
+    MAX_CACHED_OBJECT_SIZE, Metadata, Object, Store,
+    buffer::{BLOCK_SIZE, PooledBuffer},
     header::Header,
-    pool::{FileLease, FilePool},
+    pool::FileLease,
+    scheduler::{BULK_PIECE_SIZE, DiskScheduler, MAX_SMALL_TRANSFER_SIZE},
 };
 
 /// Returns the length of the file of an object with `byte_count` bytes.
@@ -26,20 +30,19 @@ pub(crate) struct Upload<'a> {
     file: File,
     byte_count: u64,
     /// The header block, followed by the content of a small object.
-    first_blocks: AlignedBuffer,
+    first_blocks: PooledBuffer<'a>,
     bulk_writer: Option<BulkWriter<'a>>,
 }
 
 struct BulkWriter<'a> {
-    permits: &'a Semaphore,
-    piece: AlignedBuffer,
+    scheduler: &'a DiskScheduler,
+    piece: PooledBuffer<'a>,
     piece_offset: u64,
 }
 
 impl BulkWriter<'_> {
     async fn write_piece(&mut self, file: &File) -> io::Result<()> {
-        let _permit = self.permits.acquire().await;
-        self.piece.write_blocks(file, self.piece_offset)?;
+        self.scheduler.run_bulk_piece(|| self.piece.write_blocks(file, self.piece_offset)).await?;
         self.piece_offset += BULK_PIECE_SIZE as u64;
         self.piece.set_length(0);
         Ok(())
@@ -47,21 +50,24 @@ impl BulkWriter<'_> {
 }
 
 impl<'a> Upload<'a> {
-    pub(super) fn start(
-        pool: &FilePool,
-        permits: &'a Semaphore,
-        byte_count: u64,
-    ) -> io::Result<Self> {
+    pub(super) fn start(store: &'a Store, byte_count: u64) -> io::Result<Self> {
         let file_size = compute_file_size(byte_count);
-        let lease = pool.lease_spare_file(file_size)?;
+        let lease = store.files.lease_spare_file(file_size)?;
         let file = lease.open_file()?;
         let bulk_writer = (byte_count > MAX_SMALL_TRANSFER_SIZE).then(|| BulkWriter {
-            permits,
-            piece: AlignedBuffer::with_capacity(BULK_PIECE_SIZE),
+            scheduler: &store.scheduler,
+            piece: store.buffers.take_buffer(BULK_PIECE_SIZE),
             piece_offset: BLOCK_SIZE as u64,
         });
+        if bulk_writer.is_some() {
+            // Otherwise each piece would allocate blocks and extend the file.
+            match fallocate(&file, FallocateFlags::empty(), 0, file_size) {
+                Ok(()) | Err(Errno::OPNOTSUPP) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
         let buffered_size = if bulk_writer.is_some() { BLOCK_SIZE } else { file_size as usize };
-        let mut first_blocks = AlignedBuffer::with_capacity(buffered_size);
+        let mut first_blocks = store.buffers.take_buffer(buffered_size);
         first_blocks.set_length(BLOCK_SIZE);
         Ok(Self { lease, file, byte_count, first_blocks, bulk_writer })
     }
@@ -84,7 +90,7 @@ impl<'a> Upload<'a> {
     }
 
     /// Does the work that needs no lock on the key.
-    pub async fn finish_content(self) -> io::Result<CompleteUpload> {
+    pub async fn finish_content(self) -> io::Result<CompleteUpload<'a>> {
         let Self { lease, file, byte_count, first_blocks, bulk_writer } = self;
         if let Some(mut writer) = bulk_writer {
             writer.write_piece(&file).await?;
@@ -96,15 +102,15 @@ impl<'a> Upload<'a> {
 }
 
 /// An upload that lacks only its header.
-pub(crate) struct CompleteUpload {
+pub(crate) struct CompleteUpload<'a> {
     lease: FileLease,
     file: File,
     byte_count: u64,
-    first_blocks: AlignedBuffer,
+    first_blocks: PooledBuffer<'a>,
     content_checksum: u32,
 }
 
-impl CompleteUpload {
+impl CompleteUpload<'_> {
     pub(super) fn get_byte_count(&self) -> u64 {
         self.byte_count
     }
