@@ -18,17 +18,24 @@ mod plan;
 mod random;
 mod records;
 mod report;
+mod roofline;
 mod runner;
 mod sender_log;
 mod verification;
 mod workload;
 
-use std::{fs, io, path::Path};
+use std::{
+    fmt::Display,
+    fs,
+    io::{self, Write},
+    path::Path,
+};
 
 pub use error::BenchError;
 pub use options::{BenchOptions, ExistingClusterOptions, LaunchOptions};
 pub use report::Report;
 pub use runner::run_workload;
+use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 pub use tokio_util::sync::CancellationToken;
 pub use workload::{Workload, WorkloadError};
@@ -38,13 +45,15 @@ pub fn run(options: &BenchOptions) -> Result<bool, BenchError> {
     let stop = CancellationToken::new();
     let _signal_runtime =
         cancel_on_signal(stop.clone()).map_err(BenchError::for_system("handle signals"))?;
-    let path = options.workload.as_deref().expect("clap requires a workload");
-    let workload = read_workload(path)?;
+    let workload = options.workload.as_deref().map(read_workload).transpose()?;
     let report_file = options.report.as_deref().map(create_report_file).transpose()?;
-    let report = run_workload(workload, options, &stop)?;
-    print!("\n{report}");
-    report_file.map_or(Ok(()), |file| write_report(file, &report))?;
-    Ok(report.passed)
+    if let Some(workload) = workload {
+        let report = run_workload(workload, options, &stop)?;
+        return publish_report(&report, report_file).map(|()| report.passed);
+    }
+    let names = options.roofline.as_deref().unwrap_or_default();
+    let report = roofline::run_roofline(names, options, &stop)?;
+    publish_report(&report, report_file).map(|()| report.passed)
 }
 
 fn read_workload(path: &Path) -> Result<Workload, BenchError> {
@@ -59,9 +68,13 @@ fn create_report_file(path: &Path) -> Result<fs::File, BenchError> {
     fs::File::create(path).map_err(BenchError::for_system(format!("create {}", path.display())))
 }
 
-fn write_report(mut file: fs::File, report: &impl serde::Serialize) -> Result<(), BenchError> {
+fn publish_report(
+    report: &(impl Display + Serialize),
+    file: Option<fs::File>,
+) -> Result<(), BenchError> {
     let json = serde_json::to_string_pretty(report).expect("a report is serializable") + "\n";
-    io::Write::write_all(&mut file, json.as_bytes())
+    (file.map_or(Ok(()), |mut file| file.write_all(json.as_bytes())))
+        .and_then(|()| write!(io::stdout(), "\n{report}"))
         .map_err(BenchError::for_system("write the report"))
 }
 

@@ -70,6 +70,14 @@ pub struct LaunchOptions {
     pub executable: Option<PathBuf>,
 }
 
+impl LaunchOptions {
+    /// The default is not /tmp, which is often a tmpfs, where files count as memory.
+    pub(crate) fn get_data_directory(&self) -> PathBuf {
+        let get_default = || std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()).into();
+        self.data_dir.clone().unwrap_or_else(get_default)
+    }
+}
+
 /// How to reach a cluster that is already running.
 #[derive(Clone, Default, clap::Args)]
 #[command(next_help_heading = "Existing cluster")]

@@ -29,10 +29,7 @@ pub fn run_workload(
     options: &BenchOptions,
     stop: &CancellationToken,
 ) -> Result<Report, BenchError> {
-    // Each connection needs a descriptor, and the usual soft limit is 1,024. The nodes inherit it.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-
+    raise_descriptor_limit();
     let cpus = list_allowed_cpus().map_err(BenchError::for_system("list the CPUs"))?;
     let layout = match options.existing.controller {
         Some(_) => CpuLayout::share(&cpus),
@@ -49,6 +46,12 @@ pub fn run_workload(
     };
     std::thread::scope(|scope| scope.spawn(run_on_support_cpus).join())
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Each connection needs a descriptor, and the usual soft limit is 1,024. The nodes inherit it.
+pub fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 async fn run_on_cluster(

@@ -41,9 +41,7 @@ impl LaunchedCluster {
         options: &LaunchOptions,
         layout: &CpuLayout,
     ) -> Result<Self, BenchError> {
-        // /tmp is often a tmpfs, on which the servers' files would count as memory.
-        let default_parent = std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()).into();
-        let data_parent = options.data_dir.as_ref().unwrap_or(&default_parent);
+        let data_parent = &options.get_data_directory();
         let object_parent = options.object_store_dir.as_ref().unwrap_or(data_parent);
         let directories = [create_directory(data_parent)?, create_directory(object_parent)?];
         let cgroup_prefix = format!("pagestore-bench-{}", std::process::id());
