@@ -1,0 +1,123 @@
+//! Drain, planned restart, refill and removal.
+
+use std::time::Duration;
+
+use pagestore_protocol::control::{ControllerRequest, CreateOptions, ServerState};
+use pagestore_types::ErrorCode;
+use tokio::time::{Instant, sleep};
+
+use crate::{databases::MOVE_FAILPOINTS, harness::*};
+
+#[tokio::test(start_paused = true)]
+async fn a_drained_server_stays_empty_until_it_is_activated() {
+    let mut cluster = Cluster::start(3).await;
+    let mut counters = cluster.create_counters(10, 0).await;
+    cluster.client.drain_server(get_server_id(0)).await.unwrap();
+    assert_eq!(cluster.list_database_counts().await, [0, 5, 5]);
+    let refused_move = cluster.client.move_database(counters[0].id, get_server_id(0)).await;
+    assert_eq!(get_error_code(refused_move), Some(ErrorCode::InvalidArgument));
+
+    cluster.terminate_server(0).await;
+    cluster.start_server(0);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.get_server(0).await.state, ServerState::Drained);
+    let created = cluster.client.create_database(parse_name("new"), CreateOptions::default()).await;
+    assert_ne!(created.unwrap().server.id, get_server_id(0));
+
+    // A requested move is a new placement, so this database does not return.
+    cluster.client.move_database(counters[0].id, get_server_id(2)).await.unwrap();
+    cluster.client.activate_server(get_server_id(0)).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.list_database_counts().await[0], 9);
+    verify_all(&mut counters).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_resumes_after_a_crash_at_every_step() {
+    for step in MOVE_FAILPOINTS {
+        let mut cluster = Cluster::start(2).await;
+        let mut counters = cluster.create_counters(100, 0).await;
+        let failpoint = cluster.pause_at(step, None);
+        let request = ControllerRequest::DrainServer { server: get_server_id(0) };
+        cluster.run_until_failpoint(request, &failpoint).await;
+        cluster.restart_controller().await;
+        cluster.wait_for_state(0, ServerState::Drained).await;
+        assert_eq!(cluster.list_database_counts().await, [0, 100], "{step}");
+        verify_all(&mut counters).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_stuck_move_does_not_delay_a_drain_of_the_rest() {
+    let cluster = Cluster::start(2).await;
+    let counters = cluster.create_counters(200, 0).await;
+    let failpoint = cluster.pause_at("move.before_release", Some(counters[0].id));
+    let request = ControllerRequest::DrainServer { server: get_server_id(0) };
+    cluster.run_until_failpoint(request, &failpoint).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(cluster.list_database_counts().await, [1, 199]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_with_2000_databases_stops_within_5_seconds() {
+    let mut cluster = Cluster::start(3).await;
+    let mut counters = cluster.create_counters(2000, 0).await;
+    let start_time = Instant::now();
+    let pause = measure_pause(&mut counters[..100], cluster.terminate_server(0)).await;
+    assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
+    assert!(pause < Duration::from_millis(500), "{pause:?}");
+    assert_eq!(cluster.list_database_counts().await[0], 0);
+    verify_all(&mut counters).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rolling_restart_restores_the_layout() {
+    let mut cluster = Cluster::start(3).await;
+    let mut counters = Vec::new();
+    for (index, count) in [5, 10, 15].into_iter().enumerate() {
+        counters.extend(cluster.create_counters(count, index).await);
+    }
+    let pause = measure_pause(&mut counters, async {
+        for index in 0..3 {
+            cluster.terminate_server(index).await;
+            cluster.start_server(index);
+            cluster.wait_for_state(index, ServerState::Active).await;
+        }
+        wait_until(async || cluster.list_database_counts().await == [5, 10, 15]).await;
+    })
+    .await;
+    assert!(pause < Duration::from_millis(500), "{pause:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_is_stopped_and_started_keeps_its_layout() {
+    let mut cluster = Cluster::start(2).await;
+    let mut counters = cluster.create_counters(4, 0).await;
+    counters.extend(cluster.create_counters(2, 1).await);
+    let start_time = Instant::now();
+    futures::join!(cluster.terminate_server(0), cluster.terminate_server(1));
+    assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
+    sleep(Duration::from_secs(10)).await;
+    cluster.start_server(1);
+    sleep(Duration::from_secs(1)).await;
+    cluster.start_server(0);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(cluster.list_database_counts().await, [4, 2]);
+    verify_all(&mut counters).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_empty_server_that_is_down_can_be_removed() {
+    let mut cluster = Cluster::start(2).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let refusal = Some(ErrorCode::InvalidArgument);
+    assert_eq!(get_error_code(cluster.client.remove_server(get_server_id(0)).await), refusal);
+    cluster.client.drain_server(get_server_id(0)).await.unwrap();
+    assert_eq!(get_error_code(cluster.client.remove_server(get_server_id(0)).await), refusal);
+    assert_eq!(get_error_code(cluster.client.drain_server(get_server_id(1)).await), refusal);
+    cluster.terminate_server(0).await;
+    cluster.wait_for_state(0, ServerState::Down).await;
+    cluster.client.remove_server(get_server_id(0)).await.unwrap();
+    assert_eq!(cluster.list_database_counts().await, [1]);
+    counter.verify().await;
+}

@@ -1,0 +1,402 @@
+//! A cluster in one runtime, and databases that know what they must contain.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use axum::Router;
+use futures::future::join_all;
+use pagestore_bucket::{Bucket, MemoryFaults, MemoryStore};
+use pagestore_client::{Client, ClientConfig, Database};
+use pagestore_controller::{Controller, ControllerConfig, ControllerServices};
+use pagestore_manifest::{Manifest, Ownership, read_manifest};
+use pagestore_platform::{
+    Environment, FailpointAction, FailpointHandle, MemoryDisk, SimulatedNetwork,
+};
+use pagestore_protocol::{
+    Authenticator, Connection,
+    control::{ControllerRequest, CreateOptions, ServerInfo, ServerRequest, ServerState},
+};
+use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
+use pagestore_types::{
+    ApiError, Commit, DatabaseId, DatabaseName, ErrorCode, LogId, Lsn, Operation, PageSize,
+    RecordBatchBuilder, ServerId, WriterEpoch, WriterToken,
+};
+use serde::de::DeserializeOwned;
+use tokio::{
+    runtime::Handle,
+    sync::watch,
+    time::{sleep, timeout},
+};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+pub const CONTROLLER: &str = "controller-0";
+pub const STANDBY: &str = "controller-1";
+pub const STORE_LATENCY: Duration = Duration::from_millis(5);
+const ADMIN_TOKEN: &str = "admin-token-for-tests";
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub fn get_server_id(index: usize) -> ServerId {
+    format!("server-{index}").parse().unwrap()
+}
+
+pub fn parse_name(name: &str) -> DatabaseName {
+    name.parse().unwrap()
+}
+
+pub fn get_error_code<T>(result: Result<T, ApiError>) -> Option<ErrorCode> {
+    result.err().map(|error| error.code)
+}
+
+#[track_caller]
+pub fn wait_until(mut condition: impl AsyncFnMut() -> bool) -> impl Future<Output = ()> {
+    let caller = std::panic::Location::caller();
+    async move {
+        let poll = async {
+            while !condition().await {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let result = timeout(WAIT_TIMEOUT, poll).await;
+        assert!(result.is_ok(), "the condition at {caller} is false after {WAIT_TIMEOUT:?}");
+    }
+}
+
+struct ServerProcess {
+    terminate: CancellationToken,
+    /// Each restart connects to the store under a new name.
+    store_client: watch::Receiver<String>,
+    task: AbortOnDropHandle<()>,
+}
+
+pub struct Cluster {
+    pub network: SimulatedNetwork,
+    pub store: MemoryStore,
+    pub bucket: Bucket,
+    pub client: Client,
+    pub is_rebalance_enabled: bool,
+    controllers: BTreeMap<&'static str, (Controller, Environment)>,
+    servers: BTreeMap<usize, ServerProcess>,
+}
+
+impl Cluster {
+    pub fn new() -> Self {
+        let network = SimulatedNetwork::new(1);
+        let store = MemoryStore::new();
+        store.set_faults(MemoryFaults::with_latency(STORE_LATENCY));
+        Self {
+            client: create_client(&network, ADMIN_TOKEN),
+            bucket: store.connect(),
+            network,
+            store,
+            is_rebalance_enabled: false,
+            controllers: BTreeMap::new(),
+            servers: BTreeMap::new(),
+        }
+    }
+
+    pub async fn start(server_count: usize) -> Self {
+        Self::new().start_nodes(server_count).await
+    }
+
+    /// Returns once the controller's grace period after its start has passed.
+    pub async fn start_nodes(mut self, server_count: usize) -> Self {
+        self.start_controller(CONTROLLER).await;
+        (0..server_count).for_each(|index| self.start_server(index));
+        sleep(Duration::from_secs(5)).await;
+        self
+    }
+
+    pub async fn start_controller(&mut self, host: &'static str) {
+        let environment = Environment::simulated(&self.network, host);
+        let config = ControllerConfig {
+            rebalance: self.is_rebalance_enabled,
+            ..ControllerConfig::new(format!("{host}:1"))
+        };
+        let services = ControllerServices {
+            environment: environment.clone(),
+            bucket: self.store.connect_as(host),
+            authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
+        };
+        let controller = pagestore_controller::start(config, services, |_| Router::new()).await;
+        self.controllers.insert(host, (controller.unwrap(), environment));
+    }
+
+    pub fn get_controller(&self, host: &str) -> &Controller {
+        &self.controllers[host].0
+    }
+
+    pub fn crash_controller(&mut self, host: &str) {
+        self.controllers.remove(host);
+        self.network.crash_host(host);
+    }
+
+    pub async fn restart_controller(&mut self) {
+        self.crash_controller(CONTROLLER);
+        self.start_controller(CONTROLLER).await;
+    }
+
+    pub async fn terminate_controller(&mut self, host: &str) {
+        self.controllers.remove(host).unwrap().0.run_until(async {}).await.unwrap();
+    }
+
+    pub fn pause_at(&self, failpoint: &str, database_id: Option<DatabaseId>) -> FailpointHandle {
+        self.controllers[CONTROLLER].1.failpoints.arm(
+            failpoint,
+            database_id,
+            FailpointAction::Pause,
+        )
+    }
+
+    /// Starts a server with an empty disk. Like a real one, it restarts itself when it is fenced.
+    pub fn start_server(&mut self, index: usize) {
+        let terminate = CancellationToken::new();
+        let (sender, store_client) = watch::channel(String::new());
+        let process =
+            run_server(self.network.clone(), self.store.clone(), index, terminate.clone(), sender);
+        let task = AbortOnDropHandle::new(tokio::spawn(process));
+        self.servers.insert(index, ServerProcess { terminate, store_client, task });
+    }
+
+    pub fn set_store_disconnected(&self, index: usize, is_disconnected: bool) {
+        self.store.set_disconnected(&self.servers[&index].store_client.borrow(), is_disconnected);
+    }
+
+    pub async fn kill_server(&mut self, index: usize) {
+        let task = self.servers.remove(&index).unwrap().task;
+        task.abort();
+        assert!(task.await.unwrap_err().is_cancelled());
+    }
+
+    /// Sends the equivalent of SIGTERM at once. The future completes when the server has exited.
+    pub fn terminate_server(&mut self, index: usize) -> impl Future<Output = ()> + use<> {
+        let process = self.servers.remove(&index).unwrap();
+        process.terminate.cancel();
+        async { process.task.await.unwrap() }
+    }
+
+    pub async fn connect(&self, host: &str) -> Result<Connection, ApiError> {
+        let environment = Environment::simulated(&self.network, "client");
+        Connection::connect(&environment, &format!("{host}:1"), &ADMIN_TOKEN.into()).await
+    }
+
+    /// Sends one request, without the retries of a client.
+    pub async fn call_controller<T: DeserializeOwned>(
+        &self,
+        host: &str,
+        request: ControllerRequest,
+    ) -> Result<T, ApiError> {
+        self.connect(host).await?.call_controller(request, WAIT_TIMEOUT).await
+    }
+
+    /// Sends a request and abandons it once the controller has reached `failpoint`.
+    pub async fn run_until_failpoint(
+        &self,
+        request: ControllerRequest,
+        failpoint: &FailpointHandle,
+    ) {
+        tokio::select! {
+            biased;
+            () = failpoint.wait_until_reached() => {}
+            result = self.call_controller::<serde_json::Value>(CONTROLLER, request) => {
+                panic!("the request returned {result:?} before the failpoint")
+            }
+        }
+    }
+
+    pub async fn call_server(
+        &self,
+        index: usize,
+        database_id: DatabaseId,
+        request: ServerRequest,
+    ) -> Result<(), ApiError> {
+        let connection = self.connect(get_server_id(index).as_str()).await?;
+        connection.call_server(database_id, request, WAIT_TIMEOUT).await
+    }
+
+    pub async fn get_server(&self, index: usize) -> ServerInfo {
+        let servers = self.client.list_servers().await.unwrap();
+        servers.into_iter().find(|server| server.id == get_server_id(index)).unwrap()
+    }
+
+    pub async fn wait_for_state(&self, index: usize, state: ServerState) {
+        wait_until(async || self.get_server(index).await.state == state).await;
+    }
+
+    pub async fn list_database_counts(&self) -> Vec<usize> {
+        let servers = self.client.list_servers().await.unwrap();
+        servers.iter().map(|server| server.database_count).collect()
+    }
+
+    /// Returns each server's state and log. The log changes if the server is failed over.
+    pub async fn list_processes(&self) -> Vec<(ServerState, LogId)> {
+        let servers = self.client.list_servers().await.unwrap();
+        servers.iter().map(|server| (server.state, server.log_id)).collect()
+    }
+
+    /// Waits until no operation, purge or log recovery is left.
+    pub async fn wait_until_settled(&self) {
+        wait_until(async || {
+            let cluster = self.client.get_cluster().await.unwrap();
+            cluster.operation_count + cluster.pending_purge_count + cluster.retired_log_count == 0
+        })
+        .await;
+    }
+
+    pub async fn get_manifest(&self, id: DatabaseId) -> Manifest {
+        read_manifest(&self.bucket, id).await.unwrap().unwrap().manifest
+    }
+
+    /// Checks that the catalog and the manifest both name the server.
+    pub async fn assert_served_by(&self, database: &Counter, index: usize) {
+        let route = self.client.get_database(database.id).await.unwrap().server;
+        assert_eq!(route.id, get_server_id(index));
+        assert_eq!(self.get_manifest(database.id).await.ownership.get_server(), Some(&route));
+    }
+
+    /// Checks that only the tombstone is left, and that no server attaches the database.
+    pub async fn assert_deleted(&self, id: DatabaseId) {
+        assert_eq!(self.get_manifest(id).await.ownership, Ownership::Deleted);
+        assert_eq!(self.store.list_keys(&format!("databases/{id}/")).len(), 1);
+        let not_found = Some(ErrorCode::DatabaseNotFound);
+        assert_eq!(get_error_code(self.client.get_database(id).await), not_found);
+        for &index in self.servers.keys() {
+            let result = self.call_server(index, id, ServerRequest::Attach).await;
+            assert_eq!(get_error_code(result), not_found);
+        }
+    }
+
+    /// Creates a database on a server, with one commit that is only in the commit log.
+    pub async fn create_counter(&self, name: &str, server_index: usize) -> Counter {
+        let options = CreateOptions {
+            page_size: Some(PageSize::MIN),
+            server: Some(get_server_id(server_index)),
+            ..CreateOptions::default()
+        };
+        let id = self.client.create_database(parse_name(name), options).await.unwrap().id;
+        let database = self.client.open_database(id).await.unwrap();
+        let epoch = database.open_epoch(WriterToken(1)).await.unwrap().epoch;
+        let mut counter = Counter { id, database, epoch, value: 0 };
+        counter.increment().await.unwrap();
+        counter
+    }
+
+    pub async fn create_counters(&self, count: usize, server_index: usize) -> Vec<Counter> {
+        let create = async |index| {
+            self.create_counter(&format!("counter-{server_index}-{index}"), server_index).await
+        };
+        join_all((0..count).map(create)).await
+    }
+}
+
+pub fn create_client(network: &SimulatedNetwork, token: &str) -> Client {
+    let environment = Environment::simulated(network, "client");
+    let urls = format!("{CONTROLLER}:1,{STANDBY}:1");
+    Client::new(ClientConfig { environment, ..ClientConfig::new(&urls, token) }).unwrap()
+}
+
+/// Cuts the leftover tasks of a server off from the network and the store when it is dropped.
+struct ProcessGuard<'a> {
+    network: &'a SimulatedNetwork,
+    store: &'a MemoryStore,
+    host: &'a str,
+    store_client: String,
+}
+
+impl Drop for ProcessGuard<'_> {
+    fn drop(&mut self) {
+        self.network.crash_host(self.host);
+        self.store.set_disconnected(&self.store_client, true);
+    }
+}
+
+async fn run_server(
+    network: SimulatedNetwork,
+    store: MemoryStore,
+    index: usize,
+    terminate: CancellationToken,
+    store_client_sender: watch::Sender<String>,
+) {
+    let id = get_server_id(index);
+    let host = id.as_str();
+    while !terminate.is_cancelled() {
+        let environment = Environment::simulated(&network, host);
+        let store_client = format!("{host}/{}", environment.generate_u64());
+        store_client_sender.send_replace(store_client.clone());
+        let bucket = store.connect_as(&store_client);
+        let _guard = ProcessGuard { network: &network, store: &store, host, store_client };
+        let settings = ServerSettings {
+            controller_addresses: vec![format!("{CONTROLLER}:1"), format!("{STANDBY}:1")],
+            ..ServerSettings::new(id.clone(), 256 << 20, 1 << 30)
+        };
+        let services = ServerServices {
+            listener: environment.network.listen(&format!("{host}:1")).await.unwrap(),
+            environment,
+            authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
+            reactors: vec![Handle::current()],
+            storage: StorageResources {
+                background_bucket: bucket.clone(),
+                bucket,
+                disk: Arc::new(MemoryDisk::new()),
+                foreground: Handle::current(),
+                background: Handle::current(),
+            },
+        };
+        let server = Server::start(settings, services).await.unwrap();
+        if terminate.run_until_cancelled(server.wait_until_fenced()).await.is_none() {
+            server.shut_down().await;
+        }
+    }
+}
+
+/// A database whose commit at LSN `n` adds 1 to an integer, so a lost or doubled commit shows.
+pub struct Counter {
+    pub id: DatabaseId,
+    pub database: Database,
+    epoch: WriterEpoch,
+    value: u64,
+}
+
+impl Counter {
+    pub async fn increment(&mut self) -> Result<(), ApiError> {
+        let mut records = RecordBatchBuilder::default();
+        records.push(0, Operation::Add { offset: 0, value: 1 });
+        let (previous_lsn, lsn) = (Lsn(self.value), Lsn(self.value + 1));
+        let commit = Commit { previous_lsn, lsn, page_count: 1, batches: records.finish() };
+        self.database.commit(self.epoch, commit).await?;
+        self.value += 1;
+        Ok(())
+    }
+
+    /// Checks that the database accepts a commit and holds every earlier one.
+    pub async fn verify(&mut self) {
+        self.increment().await.unwrap();
+        let page = self.database.read_page(0, Lsn(self.value)).await.unwrap();
+        assert_eq!(page[..8], self.value.to_le_bytes());
+    }
+
+    /// Commits and verifies until `stop` is cancelled. Returns the longest time that one took.
+    pub async fn verify_until(&mut self, stop: &CancellationToken) -> Duration {
+        let mut max_latency = Duration::ZERO;
+        while !stop.is_cancelled() {
+            let start_time = tokio::time::Instant::now();
+            self.verify().await;
+            max_latency = max_latency.max(start_time.elapsed());
+            sleep(Duration::from_millis(50)).await;
+        }
+        max_latency
+    }
+}
+
+pub async fn verify_all(counters: &mut [Counter]) {
+    join_all(counters.iter_mut().map(Counter::verify)).await;
+}
+
+/// Runs `action` while every counter is in use. Returns the longest pause of any counter.
+pub async fn measure_pause(counters: &mut [Counter], action: impl Future<Output = ()>) -> Duration {
+    let stop = CancellationToken::new();
+    let load = join_all(counters.iter_mut().map(|counter| counter.verify_until(&stop)));
+    let action = async {
+        action.await;
+        stop.cancel();
+    };
+    futures::join!(load, action).0.into_iter().max().unwrap()
+}

@@ -1,0 +1,141 @@
+//! Operations that overlap with each other, with failures, and with late requests.
+
+use futures::join;
+use pagestore_protocol::control::{ControllerRequest, DatabaseInfo, ServerRequest, ServerState};
+use pagestore_types::{ErrorCode, ServerAddress};
+
+use crate::{
+    databases::{MOVE_FAILPOINTS, request_move},
+    harness::*,
+};
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_cancels_a_move_at_every_step() {
+    for step in MOVE_FAILPOINTS {
+        let cluster = Cluster::start(2).await;
+        let counter = cluster.create_counter("orders", 0).await;
+        let failpoint = cluster.pause_at(step, None);
+        let delete = async {
+            failpoint.wait_until_reached().await;
+            cluster.client.delete_database(counter.id).await.unwrap();
+        };
+        let (result, ()) =
+            join!(cluster.client.move_database(counter.id, get_server_id(1)), delete);
+        assert_eq!(get_error_code(result), Some(ErrorCode::DatabaseNotFound), "{step}");
+        cluster.wait_until_settled().await;
+        cluster.assert_deleted(counter.id).await;
+    }
+}
+
+/// F27.
+#[tokio::test(start_paused = true)]
+async fn a_move_and_a_second_delete_end_in_not_found_during_a_delete() {
+    let cluster = Cluster::start(2).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let failpoint = cluster.pause_at("delete.before_tombstone", None);
+    let delete = ControllerRequest::DeleteDatabase { database: id.into() };
+    cluster.run_until_failpoint(delete.clone(), &failpoint).await;
+    let release = async {
+        tokio::time::sleep(20 * STORE_LATENCY).await;
+        failpoint.release();
+    };
+    let (moved, deleted, ()) = join!(
+        cluster.client.move_database(id, get_server_id(1)),
+        cluster.call_controller::<()>(CONTROLLER, delete.clone()),
+        release
+    );
+    assert_eq!(get_error_code(moved), Some(ErrorCode::DatabaseNotFound));
+    assert_eq!(deleted, Ok(()));
+    let repeated = cluster.call_controller::<()>(CONTROLLER, delete).await;
+    assert_eq!(get_error_code(repeated), Some(ErrorCode::DatabaseNotFound));
+    cluster.wait_until_settled().await;
+    cluster.assert_deleted(id).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_moves_run_one_after_another() {
+    let cluster = Cluster::start(3).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let move_to =
+        |index| cluster.call_controller::<DatabaseInfo>(CONTROLLER, request_move(&counter, index));
+    let (first, second) = join!(move_to(1), move_to(2));
+    assert_eq!(first.unwrap().server.id, get_server_id(1));
+    assert_eq!(second.unwrap().server.id, get_server_id(2));
+    counter.verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_survives_the_death_of_either_server_at_every_step() {
+    for (step, dead_index) in MOVE_FAILPOINTS.into_iter().flat_map(|step| [(step, 0), (step, 1)]) {
+        let mut cluster = Cluster::start(2).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        let failpoint = cluster.pause_at(step, None);
+        cluster.run_until_failpoint(request_move(&counter, 1), &failpoint).await;
+        counter.verify().await;
+        cluster.kill_server(dead_index).await;
+        failpoint.release();
+        counter.verify().await;
+        cluster.wait_for_state(dead_index, ServerState::Down).await;
+        cluster.wait_until_settled().await;
+        cluster.assert_served_by(&counter, 1 - dead_index).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_of_the_destination_takes_the_database_off_it() {
+    for step in MOVE_FAILPOINTS {
+        let cluster = Cluster::start(2).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        let failpoint = cluster.pause_at(step, None);
+        cluster.run_until_failpoint(request_move(&counter, 1), &failpoint).await;
+        let release = async {
+            cluster.wait_for_state(1, ServerState::Draining).await;
+            failpoint.release();
+        };
+        let (drained, ()) = join!(cluster.client.drain_server(get_server_id(1)), release);
+        assert_eq!(drained.unwrap().state, ServerState::Drained);
+        cluster.assert_served_by(&counter, 0).await;
+        counter.verify().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_seals_the_log_of_an_unreachable_owner() {
+    let cluster = Cluster::start(2).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    cluster.network.partition_hosts("server-0", CONTROLLER);
+    cluster.client.delete_database(counter.id).await.unwrap();
+    // The client can still reach the former owner.
+    assert_eq!(get_error_code(counter.increment().await), Some(ErrorCode::DatabaseNotFound));
+    cluster.wait_until_settled().await;
+    cluster.assert_deleted(counter.id).await;
+}
+
+/// F30.
+#[tokio::test(start_paused = true)]
+async fn a_late_attach_does_not_take_the_database_from_its_owner() {
+    let cluster = Cluster::start(3).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    for index in [1, 2] {
+        cluster.client.move_database(counter.id, get_server_id(index)).await.unwrap();
+        counter.verify().await;
+    }
+    let generation = cluster.get_manifest(counter.id).await.generation;
+    let result = cluster.call_server(0, counter.id, ServerRequest::Attach).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+    assert_eq!(cluster.get_manifest(counter.id).await.generation, generation);
+    counter.verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_route_is_repaired_after_a_late_release() {
+    let absent_server = ServerAddress { id: get_server_id(9), address: "server-9:1".into() };
+    for successor in [None, Some(absent_server)] {
+        let cluster = Cluster::start(2).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        cluster.call_server(0, counter.id, ServerRequest::Release { successor }).await.unwrap();
+        counter.verify().await;
+        cluster.wait_until_settled().await;
+        cluster.assert_served_by(&counter, 0).await;
+    }
+}

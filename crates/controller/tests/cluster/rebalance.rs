@@ -1,0 +1,54 @@
+//! Rebalancing by the load that real servers report.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagestore_protocol::control::{DatabaseUpdate, RebalanceState};
+use pagestore_types::Lsn;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+/// Reads about 600 pages per second from each database.
+async fn read_for(counters: &[Counter], duration: Duration) {
+    let end_time = Instant::now() + duration;
+    let read = async |counter: &Counter| {
+        while Instant::now() < end_time {
+            counter.database.read_pages(&[0; 60], Lsn(1)).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    join_all(counters.iter().map(read)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_moves_by_default() {
+    let cluster = Cluster::start(2).await;
+    let counters = cluster.create_counters(4, 0).await;
+    read_for(&counters, Duration::from_secs(20)).await;
+    assert_eq!(cluster.list_database_counts().await, [4, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn load_evens_out_except_while_paused_and_for_pinned_databases() {
+    let mut cluster = Cluster::new();
+    cluster.is_rebalance_enabled = true;
+    let cluster = cluster.start_nodes(2).await;
+    let counters = cluster.create_counters(4, 0).await;
+    for counter in &counters[..2] {
+        let pin = DatabaseUpdate { is_pinned: Some(true), ..DatabaseUpdate::default() };
+        cluster.client.update_database(counter.id, pin).await.unwrap();
+    }
+    let paused = cluster.client.set_rebalance_paused(true).await.unwrap();
+    assert_eq!(paused.rebalance_state, RebalanceState::Paused);
+    read_for(&counters, Duration::from_secs(20)).await;
+    assert_eq!(cluster.list_database_counts().await, [4, 0]);
+
+    cluster.client.set_rebalance_paused(false).await.unwrap();
+    read_for(&counters, Duration::from_secs(60)).await;
+    for (counter, server_index) in counters.iter().zip([0, 0, 1, 1]) {
+        cluster.assert_served_by(counter, server_index).await;
+    }
+    let metrics = cluster.get_controller(CONTROLLER).encode_metrics();
+    assert!(metrics.contains(r#"operation_duration_seconds_count{kind="rebalance"} 2"#));
+}
