@@ -5,7 +5,7 @@ use pagestore_bench::{BenchOptions, ExistingClusterOptions, Workload, run_worklo
 use pagestore_client::{
     Client, CreateOptions, DatabaseName, Lsn, Operation, PageSize, RecordBatchBuilder,
 };
-use pagestore_local_cluster::LocalCluster;
+use pagestore_local_cluster::{LocalCluster, Role};
 use tokio_util::sync::CancellationToken;
 
 use crate::{connection::create_local_config, output::print_progress};
@@ -14,7 +14,8 @@ pub const EXAMPLE_DATABASE: &str = "demo";
 
 /// Dropping the future stops the workload.
 pub async fn run_demo(cluster: &LocalCluster) -> Result<()> {
-    let workload: Workload = include_str!("demo.toml").parse()?;
+    let mut workload: Workload = include_str!("demo.toml").parse()?;
+    workload.cluster.server_count = cluster.list_nodes(Role::Server).count();
     print_progress(
         "Demo: for 10 s, 40 databases take commits and serve reads at current and past LSNs,\n\
          while they are moved, deleted and created. Every page is compared with a reference replay.\n",
@@ -22,6 +23,7 @@ pub async fn run_demo(cluster: &LocalCluster) -> Result<()> {
     let existing = ExistingClusterOptions {
         controller: Some(cluster.get_controller_url()),
         token: Some(cluster.get_admin_token().to_owned()),
+        tls_ca_file: cluster.get_ca_file().map(Into::into),
         ..ExistingClusterOptions::default()
     };
     let options = BenchOptions {

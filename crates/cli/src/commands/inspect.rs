@@ -1,14 +1,20 @@
 //! `pagestore inspect`: prints a stored object without a running cluster.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs::{self, File},
+    io::{self, Read, Seek, SeekFrom},
+    path::PathBuf,
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use pagestore_bucket::ClusterMarker;
 use pagestore_manifest::{LayerList, Manifest};
+use pagestore_object_server::{StoredObjectFile, list_stored_objects};
 use pagestore_types::envelope::{FormatError, StoredFormat};
 use serde::Serialize;
 
-use crate::output::print_line;
+use crate::output::{format_bytes, format_table, print_line};
 
 #[derive(clap::Args)]
 pub struct InspectOptions {
@@ -22,10 +28,31 @@ pub struct InspectOptions {
 
 pub fn inspect_object(options: InspectOptions) -> Result<()> {
     let name = options.name.unwrap_or_default();
-    let content = fs::read(&name).with_context(|| format!("cannot read {name}"))?;
-    let description =
-        describe_object(&content.into()).with_context(|| format!("cannot decode {name}"))?;
-    print_line(description)
+    let content = match &options.object_dir {
+        None => fs::read(&name),
+        Some(directory) => {
+            let mut objects = list_stored_objects(directory)
+                .with_context(|| format!("cannot read --object-dir {}", directory.display()))?;
+            objects.retain(|object| object.key.starts_with(&name));
+            ensure!(!objects.is_empty(), "no key in {} starts with {name:?}", directory.display());
+            let Some(object) = objects.iter().find(|object| object.key == name) else {
+                let rows =
+                    objects.into_iter().map(|object| [object.key, format_bytes(object.byte_count)]);
+                return print_line(format_table(rows));
+            };
+            read_object(object)
+        }
+    };
+    let content = content.with_context(|| format!("cannot read {name}"))?.into();
+    print_line(describe_object(&content).with_context(|| format!("cannot decode {name}"))?)
+}
+
+fn read_object(object: &StoredObjectFile) -> io::Result<Vec<u8>> {
+    let mut file = File::open(&object.path)?;
+    file.seek(SeekFrom::Start(object.content_offset))?;
+    let mut content = Vec::new();
+    file.take(object.byte_count).read_to_end(&mut content)?;
+    Ok(content)
 }
 
 fn describe_object(content: &Bytes) -> Result<String> {
@@ -38,6 +65,7 @@ fn describe_object(content: &Bytes) -> Result<String> {
     match content.first_chunk() {
         Some(&Manifest::MAGIC) => convert_to_json(Manifest::decode(content)),
         Some(&LayerList::MAGIC) => convert_to_json(LayerList::decode(content)),
+        Some(&ClusterMarker::MAGIC) => convert_to_json(ClusterMarker::decode(content)),
         // A layer has its magic at the end.
         _ => convert_to_json(pagestore_layers::describe_layer_file(content))
             .context("it has the magic of no other format, and is not a valid layer"),

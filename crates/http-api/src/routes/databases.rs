@@ -88,15 +88,18 @@ async fn confirm_settings(
     options: &CreateOptions,
 ) -> Result<DatabaseDetails, ApiError> {
     let details = DatabaseDetails::fetch(&client.open_database(selector).await?).await?;
-    let page_size = u64::from(options.page_size.unwrap_or_default());
-    if (page_size, options.retention_s) == (details.summary.page_size, details.retention_s) {
+    if options.page_size.is_none_or(|page_size| u64::from(page_size) == details.summary.page_size)
+        && (options.retention_s.is_none() || options.retention_s == details.retention_s)
+        && (!options.is_protected || details.summary.is_protected)
+    {
         return Ok(details);
     }
     Err(ApiError::already_exists(format!(
-        "database {} exists with page_size {} and retention_s {}",
+        "database {} exists with page_size {}, retention_s {} and is_protected {}",
         details.summary.name,
         details.summary.page_size,
-        serde_json::Value::from(details.retention_s)
+        serde_json::Value::from(details.retention_s),
+        details.summary.is_protected
     )))
 }
 

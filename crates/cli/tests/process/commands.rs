@@ -1,0 +1,174 @@
+//! `pagestore db` and `pagestore node`.
+
+use std::{fs::File, io::Write};
+
+use pagestore_local_cluster::Role;
+use pagestore_types::ErrorCode;
+use rustix::pty::{self, OpenptFlags};
+use serde_json::{Value, json};
+
+use crate::support::{
+    TestCluster, create_command, create_counter_page, encode_base64, expect_failure, expect_success,
+};
+
+#[tokio::test]
+async fn database_commands_agree_with_the_http_api() {
+    let cluster = TestCluster::start(2).await;
+    let created = cluster
+        .run_json_command("db create b --page-size 4096 --retention 2h --server server-1")
+        .await;
+    assert_eq!(created, cluster.get("/v1/databases/b").await);
+    assert_eq!([&created["page_size"], &created["retention_s"]], [4096, 7200]);
+    let updated = cluster.run_json_command("db update b --retention unlimited --pinned").await;
+    assert_eq!((&updated["retention_s"], &updated["is_pinned"]), (&Value::Null, &json!(true)));
+
+    cluster.create_database("a", "server-0").await;
+    for lsn in 1..=2 {
+        cluster.increment_counter("a", lsn).await;
+    }
+    assert_eq!(cluster.run_json_command("db list").await, cluster.get("/v1/databases").await);
+    assert_eq!(cluster.run_command("db list").await.lines().count(), 3);
+    assert!(cluster.run_command("db move a server-1").await.contains("is on server-1"));
+    assert_eq!(cluster.run_json_command("db move a --server server-0").await["server"], "server-0");
+    for action in ["flush", "compact", "evict"] {
+        cluster.run_command(&format!("db {action} a")).await;
+    }
+    let shown = cluster.run_json_command("db show a").await;
+    assert_eq!([&shown["durable_lsn"], &shown["diagnostics"]["flushed_lsn"]], [2, 2]);
+    let explanation = cluster.run_command("db show a").await;
+    for label in ["commit lag", "flush lag", "layers", "stored", "gate holders", "last error"] {
+        assert!(explanation.contains(label), "{explanation}");
+    }
+
+    let version = cluster.run_json_command("db version a --lsn 1").await;
+    let time_flag = format!("--time {}", version["time"].as_str().unwrap());
+    for (flags, expected_value) in [("", 2), ("--lsn 1", 1), (&time_flag, 1)] {
+        let output =
+            expect_success(&mut cluster.create_command(&format!("db read a 0 {flags}"))).await;
+        assert_eq!(output.stdout, create_counter_page(expected_value), "{flags}");
+    }
+    assert_eq!(
+        cluster.run_json_command("db read a 0").await["data"],
+        encode_base64(&create_counter_page(2))
+    );
+
+    cluster.run_command("db delete a").await;
+    let message = expect_failure(&mut cluster.create_command("db show a --json"), "").await;
+    assert_eq!(
+        serde_json::from_str::<Value>(&message).unwrap()["error"]["code"],
+        "database_not_found"
+    );
+}
+
+#[tokio::test]
+async fn node_commands_drain_and_activate_a_server() {
+    let cluster = TestCluster::start(2).await;
+    cluster.create_database("a", "server-0").await;
+    assert!(cluster.run_command("node drain server-0").await.contains("server-0 is drained"));
+    assert_eq!(cluster.run_json_command("node list").await["servers"][1]["database_count"], 1);
+    assert_eq!(cluster.run_json_command("node activate server-0").await["state"], "active");
+    assert_eq!(cluster.run_command("node list").await.matches(" active ").count(), 2);
+    expect_failure(&mut cluster.create_command("node remove server-1"), "server-1").await;
+}
+
+#[tokio::test]
+async fn protected_database_is_not_deleted() {
+    let cluster = TestCluster::start(1).await;
+    cluster.run_command("db create a --protected").await;
+    expect_failure(&mut cluster.create_command("db delete a --yes"), "deletion protection").await;
+    cluster
+        .send("DELETE /v1/databases/a", &Value::Null)
+        .await
+        .expect_error(ErrorCode::PermissionDenied);
+    cluster.run_command("db update a --protected false").await;
+    cluster.run_command("db delete a").await;
+}
+
+/// Runs a command whose standard input is a terminal on which `answer` has been typed.
+async fn run_on_terminal(cluster: &TestCluster, arguments: &str, answer: &str) -> bool {
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let mut keyboard = File::from(pty::openpt(flags).unwrap());
+    pty::unlockpt(&keyboard).unwrap();
+    let terminal = pty::ioctl_tiocgptpeer(&keyboard, flags).unwrap();
+    writeln!(keyboard, "{answer}").unwrap();
+    cluster.create_command(arguments).stdin(terminal).output().await.unwrap().status.success()
+}
+
+#[tokio::test]
+async fn terminal_user_confirms_a_delete_and_a_shorter_retention() {
+    let cluster = TestCluster::start(1).await;
+    cluster.run_command("db create a --retention 100").await;
+    for (arguments, answer, expected_retention_s) in [
+        ("db update a --retention 50", "no", 100),
+        ("db update a --retention 200", "no", 200),
+        ("db update a --retention 50", "a", 50),
+        ("db update a --retention 40 --yes", "no", 40),
+        ("db delete a", "yes", 40),
+    ] {
+        run_on_terminal(&cluster, arguments, answer).await;
+        assert_eq!(
+            cluster.get("/v1/databases/a").await["retention_s"],
+            expected_retention_s,
+            "{arguments}"
+        );
+    }
+    assert!(run_on_terminal(&cluster, "db delete a", "a").await);
+    assert_eq!(cluster.get("/v1/databases").await["databases"], json!([]));
+}
+
+#[tokio::test]
+async fn inspect_prints_every_stored_object_and_refuses_a_corrupt_one() {
+    let cluster = TestCluster::start(1).await;
+    cluster.create_database("a", "server-0").await;
+    cluster.increment_counter("a", 1).await;
+    cluster.run_command("db flush a").await;
+    let create_inspect_command = |key: &str| {
+        let mut command = create_command(&format!("inspect {key} --object-dir"));
+        command.arg(cluster.get_object_directory());
+        command
+    };
+    // With the writers killed, the log keeps its segments and no object changes.
+    let writers = [Role::Controller, Role::Server].map(|role| cluster.processes.get_node(role, 0));
+    for node in writers {
+        node.kill().await.unwrap();
+    }
+    let listing =
+        String::from_utf8(expect_success(&mut create_inspect_command("")).await.stdout).unwrap();
+    for kind in ["cluster", "catalog/", "/header", ".segment", "/manifest", ".delta"] {
+        let line = listing.lines().find(|line| line.contains(kind)).expect(kind);
+        let key = line.split(' ').next().unwrap();
+        let output = expect_success(&mut create_inspect_command(key)).await;
+        assert!(serde_json::from_slice::<Value>(&output.stdout).unwrap().is_object(), "{key}");
+    }
+    let key = cluster.corrupt_layer_object().await;
+    expect_failure(&mut create_inspect_command(&key), "checksum").await;
+    expect_failure(&mut create_command("inspect Cargo.toml"), "cannot decode Cargo.toml").await;
+}
+
+#[tokio::test]
+async fn completions_cover_generated_options() {
+    let script = expect_success(&mut create_command("completions bash")).await.stdout;
+    assert!(String::from_utf8(script).unwrap().contains("--s3-secret-access-key-file"));
+}
+
+#[tokio::test]
+async fn ci_workload_passes() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_command("bench --report report.json --data-dir .");
+    command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/ci.toml"));
+    let output = command.current_dir(&directory).output().await.unwrap();
+    println!(
+        "{}{}",
+        String::from_utf8_lossy(&output.stdout),
+        String::from_utf8_lossy(&output.stderr)
+    );
+    let report = std::fs::read(directory.path().join("report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    assert_eq!(report["violations"], json!({}));
+    assert!(report["verified_page_count"].as_u64().unwrap() > 0);
+    assert!(
+        report["thresholds"].as_array().unwrap().iter().all(|threshold| threshold["holds"] == true)
+    );
+    // Without the right to create cgroups the limits are not enforced, which is not a pass.
+    assert_eq!(output.status.success(), report["deviations"] == json!([]));
+}

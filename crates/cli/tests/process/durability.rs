@@ -1,0 +1,115 @@
+//! Acknowledged commits survive the end of any process.
+
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, future::join_all, stream};
+use pagestore_local_cluster::Role;
+use serde_json::{Value, json};
+
+use crate::support::{TestCluster, wait_until};
+
+/// The time within which a server promises to exit after SIGTERM.
+const SHUTDOWN_LIMIT: Duration = Duration::from_secs(30);
+
+#[tokio::test]
+async fn sigkill_and_an_empty_disk_lose_no_acknowledged_commit() {
+    let cluster = TestCluster::start(1).await;
+    let names = ["a", "b", "c", "d"];
+    for name in names {
+        cluster.create_database(name, "server-0").await;
+    }
+    let (commit_count, is_finished) = (Cell::new(0), Cell::new(false));
+    // A commit that was acknowledged and then lost makes the next one fail with `lsn_conflict`.
+    let writers = join_all(names.map(async |name| {
+        let mut lsn = 0;
+        while !is_finished.get() {
+            lsn += 1;
+            cluster.increment_counter(name, lsn).await;
+            commit_count.update(|count| count + 1);
+        }
+        lsn
+    }));
+    let crashes = async {
+        let server = cluster.processes.get_server(0);
+        for name in &names[..3] {
+            let target_count = commit_count.get() + 40;
+            wait_until("commits flow", async || (commit_count.get() >= target_count).then_some(()))
+                .await;
+            // Some history is in layer files and the rest only in the commit log.
+            cluster.call(&format!("POST /v1/databases/{name}/flush"), Value::Null).await;
+            server.kill().await.unwrap();
+            server.erase_disk().unwrap();
+            server.start().await.unwrap();
+        }
+        is_finished.set(true);
+    };
+    let (final_lsns, ()) = tokio::join!(writers, crashes);
+
+    for (name, final_lsn) in names.into_iter().zip(final_lsns) {
+        assert_eq!(cluster.get(&format!("/v1/databases/{name}")).await["durable_lsn"], final_lsn);
+        for lsn in 1..=final_lsn {
+            cluster.assert_counter(name, lsn).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn sigkill_of_every_node_loses_no_commit_and_revives_no_database() {
+    let cluster = TestCluster::start(2).await;
+    for (name, server) in [("moved", "server-0"), ("deleted", "server-1")] {
+        cluster.create_database(name, server).await;
+        cluster.increment_counter(name, 1).await;
+    }
+    cluster.call("POST /v1/databases/moved/move", json!({"server": "server-1"})).await;
+    cluster.increment_counter("moved", 2).await;
+    cluster.call("DELETE /v1/databases/deleted", Value::Null).await;
+    for node in cluster.processes.get_nodes() {
+        node.kill().await.unwrap();
+    }
+    for role in [Role::ObjectServer, Role::Controller, Role::Server] {
+        for node in cluster.processes.list_nodes(role) {
+            node.start().await.unwrap();
+        }
+    }
+    cluster.increment_counter("moved", 3).await;
+    cluster.assert_counter("moved", 3).await;
+    assert_eq!(cluster.get("/v1/databases").await["databases"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn databases_of_a_killed_server_fail_over() {
+    let cluster = TestCluster::start(2).await;
+    cluster.create_database("a", "server-0").await;
+    cluster.increment_counter("a", 1).await;
+    cluster.processes.get_server(0).kill().await.unwrap();
+    cluster.increment_counter("a", 2).await;
+    cluster.assert_counter("a", 2).await;
+    assert_eq!(cluster.get("/v1/databases/a").await["server"], "server-1");
+    cluster.call("DELETE /v1/servers/server-0", Value::Null).await;
+    assert_eq!(cluster.get("/v1/servers").await["servers"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn server_with_2000_dirty_databases_exits_within_the_limit_and_loses_nothing() {
+    let cluster = TestCluster::start(1).await;
+    let list_names = || stream::iter(0..2000).map(|index| format!("database-{index}"));
+    let make_dirty = async |name: String| {
+        cluster.create_database(&name, "server-0").await;
+        cluster.increment_counter(&name, 1).await;
+        cluster.increment_counter(&name, 2).await;
+    };
+    list_names().for_each_concurrent(100, &make_dirty).await;
+
+    let server = cluster.processes.get_server(0);
+    let start_time = Instant::now();
+    assert!(server.stop().await.unwrap().success());
+    assert!(start_time.elapsed() < SHUTDOWN_LIMIT, "{:?}", start_time.elapsed());
+
+    server.erase_disk().unwrap();
+    server.start().await.unwrap();
+    let verify_database = async |name: String| cluster.assert_counter(&name, 2).await;
+    list_names().for_each_concurrent(100, &verify_database).await;
+}
