@@ -16,6 +16,8 @@ use tokio::{
 /// About a tenth of the CPU share of a reactor, so that flushes still advance on a saturated core.
 const BACKGROUND_NICE_VALUE: i32 = 10;
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
+/// A table of this length occupies 512 KiB of kernel memory.
+const DESCRIPTOR_TABLE_LENGTH: u64 = 65_536;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RuntimeConfig {
@@ -121,8 +123,14 @@ fn lower_thread_priority() {
 }
 
 /// Raises the soft limit on open file descriptors to the hard limit, and returns it.
+///
+/// It also grows the kernel's descriptor table in one step. In a multi-threaded process each later
+/// growth would block `open` and `accept` for an RCU grace period, tens of milliseconds.
 pub fn raise_descriptor_limit() -> io::Result<u64> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    Ok(maximum.unwrap_or(u64::MAX))
+    let limit = maximum.unwrap_or(u64::MAX);
+    let highest_descriptor = limit.min(DESCRIPTOR_TABLE_LENGTH) as i32 - 1;
+    drop(rustix::io::fcntl_dupfd_cloexec(std::fs::File::open("/")?, highest_descriptor)?);
+    Ok(limit)
 }

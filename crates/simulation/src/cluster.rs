@@ -1,0 +1,271 @@
+//! The simulated machines, each with a supervisor that restarts its process.
+//!
+//! All processes share one runtime, so the tasks of a killed process cannot be found and dropped.
+//! They are cut off instead: from the network and the object store forever, and from the disk,
+//! because the next process gets a copy of it.
+
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+
+use axum::Router;
+use pagestore_bucket::Bucket;
+use pagestore_controller::{ControllerConfig, ControllerServices};
+use pagestore_platform::{Environment, MemoryDisk};
+use pagestore_protocol::Authenticator;
+use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
+use pagestore_storage::StorageEngine;
+use pagestore_types::ServerId;
+use tokio::{
+    runtime::Handle,
+    sync::watch,
+    task::spawn_local,
+    time::{sleep, timeout},
+};
+
+use crate::{context::Context, monitor::SHUTDOWN_TIMEOUT};
+
+pub const ADMIN_TOKEN: &str = "the-admin-token-of-the-simulated-cluster";
+const PORT: u16 = 6400;
+/// The delay before a process that has ended by itself starts again.
+const RESTART_DELAY: Duration = Duration::from_millis(50);
+
+pub fn get_server_id(index: usize) -> ServerId {
+    format!("server-{index}").parse().expect("the id is valid")
+}
+
+pub fn list_controller_addresses(context: &Context) -> Vec<String> {
+    let indexes = 0..context.scenario.controller_count;
+    indexes.map(|index| format!("controller-{index}:{PORT}")).collect()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StopMode {
+    Kill,
+    Terminate,
+}
+
+/// What the next process finds on the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskOutcome {
+    Intact,
+    Empty,
+    /// The disk as it was at an earlier restart.
+    Old,
+    /// Some files are truncated.
+    Torn,
+}
+
+impl DiskOutcome {
+    pub const ALL: &[Self] = &[Self::Intact, Self::Empty, Self::Old, Self::Torn];
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct StopRequest {
+    pub mode: StopMode,
+    pub disk: DiskOutcome,
+    pub downtime: Duration,
+}
+
+/// One run of a server or controller, from its start to its exit.
+pub struct Process {
+    /// `<host>#<restart count>`, which is also its client name in the object store.
+    pub name: String,
+    pub environment: Environment,
+    pub disk: MemoryDisk,
+    /// Present while a server is running.
+    pub engine: RefCell<Option<Arc<StorageEngine>>>,
+    stop_request: watch::Sender<Option<StopRequest>>,
+}
+
+impl Process {
+    fn new(context: &Context, host: &str, restart_count: usize, disk: MemoryDisk) -> Rc<Self> {
+        disk.set_latency(context.scenario.disk_latency);
+        disk.start_operation_log();
+        Rc::new(Self {
+            name: format!("{host}#{restart_count}"),
+            environment: Environment::simulated(&context.network, host),
+            disk,
+            engine: RefCell::default(),
+            stop_request: watch::Sender::default(),
+        })
+    }
+
+    async fn wait_for_stop(&self, mode: StopMode) {
+        let is_requested =
+            |request: &Option<StopRequest>| request.is_some_and(|request| request.mode == mode);
+        // The wait cannot fail, because `self` owns the sender.
+        let _ = self.stop_request.subscribe().wait_for(is_requested).await;
+    }
+
+    /// Adds the engine's counters to the report, which shows what the run has exercised.
+    pub fn record_engine_counters(&self, context: &Context) {
+        for (name, _, count) in
+            self.engine.take().iter().flat_map(|engine| engine.get_statistics().list_counters())
+        {
+            context.recorder.add_to_count(name, count);
+        }
+    }
+}
+
+pub struct Host {
+    pub name: String,
+    /// `None` for a controller.
+    server_id: Option<ServerId>,
+    process: RefCell<Rc<Process>>,
+}
+
+impl Host {
+    /// Returns the running process, or the last one while the host is down.
+    pub fn get_process(&self) -> Rc<Process> {
+        self.process.borrow().clone()
+    }
+
+    pub fn request_stop(&self, request: StopRequest) {
+        self.get_process().stop_request.send_replace(Some(request));
+    }
+}
+
+pub struct Cluster {
+    pub servers: Vec<Rc<Host>>,
+    pub controllers: Vec<Rc<Host>>,
+}
+
+impl Cluster {
+    pub fn start(context: &Rc<Context>) -> Rc<Self> {
+        let start_host = |name: String, server_id| {
+            let process = RefCell::new(Process::new(context, &name, 0, MemoryDisk::new()));
+            let host = Rc::new(Host { name, server_id, process });
+            spawn_local(supervise_host(context.clone(), host.clone()));
+            host
+        };
+        let server_ids = (0..context.scenario.server_count).map(get_server_id);
+        Rc::new(Self {
+            servers: server_ids.map(|id| start_host(id.to_string(), Some(id))).collect(),
+            controllers: (0..context.scenario.controller_count)
+                .map(|index| start_host(format!("controller-{index}"), None))
+                .collect(),
+        })
+    }
+
+    pub fn iterate_hosts(&self) -> impl Iterator<Item = &Rc<Host>> {
+        self.servers.iter().chain(&self.controllers)
+    }
+}
+
+async fn supervise_host(context: Rc<Context>, host: Rc<Host>) {
+    let mut old_disks = vec![MemoryDisk::new()];
+    for restart_count in 1.. {
+        let process = host.get_process();
+        let (bucket, address) =
+            (context.store.connect_as(&process.name), format!("{}:{PORT}", host.name));
+        let mut execution = Box::pin(async {
+            match &host.server_id {
+                Some(id) => run_server(&context, &process, id, &address, bucket).await,
+                None => run_controller(&context, &process, &address, bucket).await,
+            }
+        });
+        let result = tokio::select! {
+            biased;
+            () = process.wait_for_stop(StopMode::Kill) => Ok("process killed"),
+            result = &mut execution => result,
+        };
+        // Destructors must have no effect, so they run after the process is cut off.
+        context.network.crash_host(&host.name);
+        context.store.set_disconnected(&process.name, true);
+        old_disks.push(process.disk.create_snapshot());
+        drop(execution);
+        process.record_engine_counters(&context);
+        match result {
+            Ok(kind) => context.recorder.record_event(kind, format_args!("{}", process.name)),
+            Err(error) => context
+                .recorder
+                .record_event("process failed", format_args!("{}: {error}", process.name)),
+        }
+
+        let request = *process.stop_request.borrow();
+        sleep(request.map_or(RESTART_DELAY, |request| request.downtime)).await;
+        let disk = recover_disk(
+            &context,
+            &old_disks,
+            request.map_or(DiskOutcome::Intact, |request| request.disk),
+        );
+        host.process.replace(Process::new(&context, &host.name, restart_count, disk));
+    }
+}
+
+/// `old_disks` ends with the disk as the last process left it.
+fn recover_disk(context: &Context, old_disks: &[MemoryDisk], outcome: DiskOutcome) -> MemoryDisk {
+    let disk = match outcome {
+        DiskOutcome::Empty => MemoryDisk::new(),
+        DiskOutcome::Old => context.random.choose_one(old_disks).create_snapshot(),
+        DiskOutcome::Intact | DiskOutcome::Torn => old_disks[old_disks.len() - 1].create_snapshot(),
+    };
+    for (path, byte_count) in disk.list_files() {
+        if outcome == DiskOutcome::Torn && context.random.generate_bool(0.5) {
+            let byte_count = context.random.generate_in_range(0..=byte_count as usize);
+            disk.truncate_file(&path, byte_count).expect("the file is listed");
+        }
+    }
+    disk
+}
+
+/// The event with which a process has ended.
+type ExitResult = Result<&'static str, Box<dyn std::error::Error>>;
+
+async fn run_server(
+    context: &Context,
+    process: &Process,
+    id: &ServerId,
+    address: &str,
+    bucket: Bucket,
+) -> ExitResult {
+    let settings = ServerSettings {
+        id: id.clone(),
+        controller_addresses: list_controller_addresses(context),
+        ..context.scenario.server_settings.clone()
+    };
+    let services = ServerServices {
+        environment: process.environment.clone(),
+        authenticator: Authenticator::parse(ADMIN_TOKEN)?,
+        listener: process.environment.network.listen(address).await?,
+        reactors: vec![Handle::current()],
+        storage: StorageResources {
+            background_bucket: bucket.clone(),
+            bucket,
+            disk: Arc::new(process.disk.clone()),
+            foreground: Handle::current(),
+            background: Handle::current(),
+        },
+    };
+    let server = Server::start(settings, services).await?;
+    process.engine.replace(Some(server.get_engine().clone()));
+    tokio::select! {
+        biased;
+        () = server.wait_until_fenced() => return Ok("server fenced"),
+        () = process.wait_for_stop(StopMode::Terminate) => {}
+    }
+    let result = timeout(SHUTDOWN_TIMEOUT, server.shut_down()).await;
+    let violation =
+        |_| format!("P4: the process has not exited {SHUTDOWN_TIMEOUT:?} after SIGTERM");
+    context.recorder.check_result(&process.name, result.map_err(violation));
+    Ok("process terminated")
+}
+
+async fn run_controller(
+    context: &Context,
+    process: &Process,
+    address: &str,
+    bucket: Bucket,
+) -> ExitResult {
+    let config = ControllerConfig {
+        rebalance: context.scenario.has_rebalancing,
+        ..ControllerConfig::new(address)
+    };
+    let services = ControllerServices {
+        environment: process.environment.clone(),
+        bucket,
+        authenticator: Authenticator::parse(ADMIN_TOKEN)?,
+    };
+    let controller = pagestore_controller::start(config, services, |_| Router::new()).await?;
+    controller.run_until(process.wait_for_stop(StopMode::Terminate)).await?;
+    Ok("process terminated")
+}

@@ -1,0 +1,72 @@
+//! Random commits, in the types of the reference replay and of the product.
+
+use pagestore_reference as reference;
+use pagestore_types::{Operation, RecordBatch, RecordBatchBuilder};
+
+use crate::context::Context;
+
+/// Returns a commit that follows `previous_lsn`, at which the database has `page_count` pages.
+pub fn generate_commit(context: &Context, previous_lsn: u64, page_count: u64) -> reference::Commit {
+    let Context { random, scenario, .. } = context;
+    let page_count = match random.generate_in_range(0..20) {
+        0 => random.generate_in_range(0..=page_count),
+        1..=3 => random.generate_in_range(page_count..=scenario.max_page_count),
+        _ => page_count.max(1),
+    };
+    let record_count = if page_count == 0 { 0 } else { random.choose_one(&[0, 1, 1, 2, 3, 5, 20]) };
+    let records = (0..record_count).map(|_| reference::Record {
+        page: random.generate_in_range(0..page_count),
+        operation: generate_operation(context),
+    });
+    let records = records.collect();
+    reference::Commit { lsn: previous_lsn + random.generate_in_range(1..=3), page_count, records }
+}
+
+/// Favors `Add` and `Copy`: they are not idempotent, so a doubled or missing record shows.
+fn generate_operation(Context { random, scenario, .. }: &Context) -> reference::Operation {
+    let page_size = scenario.page_size.as_usize();
+    let length = random.generate_in_range(8..=page_size / 4);
+    let generate_offset = || random.generate_in_range(0..=page_size - length);
+    match random.generate_in_range(0..10) {
+        0 => reference::Operation::Image { data: random.generate_bytes(page_size) },
+        1..=3 => reference::Operation::Write {
+            offset: generate_offset(),
+            data: random.generate_bytes(length),
+        },
+        4..=5 => reference::Operation::Copy {
+            source: generate_offset(),
+            destination: generate_offset(),
+            length,
+        },
+        _ => reference::Operation::Add { offset: generate_offset(), value: random.generate_u64() },
+    }
+}
+
+/// Encodes `records` in batches of at most `batch_length` records.
+pub fn encode_records(records: &[reference::Record], batch_length: usize) -> Vec<RecordBatch> {
+    let encode_batch = |records: &[reference::Record]| {
+        let mut builder = RecordBatchBuilder::default();
+        records
+            .iter()
+            .for_each(|record| builder.push(record.page, convert_operation(&record.operation)));
+        builder.finish()
+    };
+    records.chunks(batch_length).flat_map(encode_batch).collect()
+}
+
+fn convert_operation(operation: &reference::Operation) -> Operation<'_> {
+    match *operation {
+        reference::Operation::Image { ref data } => Operation::Image { data },
+        reference::Operation::Write { offset, ref data } => {
+            Operation::Write { offset: offset as u32, data }
+        }
+        reference::Operation::Copy { source, destination, length } => Operation::Copy {
+            source: source as u32,
+            destination: destination as u32,
+            length: length as u32,
+        },
+        reference::Operation::Add { offset, value } => {
+            Operation::Add { offset: offset as u32, value }
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! What all tasks of one simulation share.
+
+use std::rc::Rc;
+
+use pagestore_bucket::MemoryStore;
+use pagestore_platform::SimulatedNetwork;
+
+use crate::{random::Random, report::Recorder, scenario::Scenario};
+
+pub struct Context {
+    pub random: Random,
+    pub scenario: Scenario,
+    pub recorder: Recorder,
+    pub network: SimulatedNetwork,
+    pub store: MemoryStore,
+}
+
+impl Context {
+    pub fn new(seed: u64) -> Rc<Self> {
+        let random = Random::new(seed);
+        let scenario = Scenario::generate(&random);
+        tracing::debug!(target: "simulation", "{scenario:#?}");
+        let network = SimulatedNetwork::new(random.generate_u64());
+        network.set_latency_ms(0..=scenario.max_network_latency_ms);
+        network.set_buffer_bytes(scenario.stream_buffer_bytes);
+        let store = MemoryStore::with_seed(random.generate_u64());
+        store.set_faults(scenario.store_faults.clone());
+        Rc::new(Self { random, scenario, recorder: Recorder::new(), network, store })
+    }
+}

@@ -1,0 +1,244 @@
+//! Random faults. Each lasts a bounded time and then repairs itself; they overlap freely.
+
+use std::{rc::Rc, time::Duration};
+
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_platform::FailpointAction;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    cluster::{Cluster, DiskOutcome, StopMode, StopRequest},
+    context::Context,
+    scenario::create_store_faults,
+    workload::CLIENT_HOSTS,
+};
+
+/// Below the delay of the controller's last search for the objects of a deleted database.
+const MAX_DURATION_MS: u32 = 20_000;
+
+const FAILPOINT_NAMES: &[&str] = &[
+    "attach.before_manifest",
+    "compaction.before_manifest",
+    "compaction.before_upload",
+    "download.before_request",
+    "eviction.after_selection",
+    "flush.before_manifest",
+    "flush.before_upload",
+    "garbage_collection.before_manifest",
+    "ingest.before_apply",
+    "local_file.before_unlink",
+    "log.checkpoint.before_delete",
+    "log.checkpoint.before_store",
+    "log.seal.before_create",
+    "log.seal.before_end",
+    "manifest.before_publish",
+    "read.after_map_load",
+    "shutdown.before_final_flush",
+    "shutdown.before_release",
+    "shutdown.before_tombstone",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// SIGKILL, and a restart with the same, an empty, an old or a damaged disk.
+    Kill,
+    /// A kill whose connections the peers do not see close.
+    PowerLoss,
+    /// SIGTERM and a restart.
+    Termination,
+    /// No network progress, and object store requests that land when the pause ends.
+    Pause,
+    Isolation,
+    /// One link in one or both directions.
+    Partition,
+    /// A server keeps its clients and the store, but loses the controllers.
+    ControllerPartition,
+    ConnectionReset,
+    ClockJump,
+    StoreOutage,
+    StoreDisconnection,
+    /// High latency, errors, conflicts, lost responses and late writes.
+    StoreErrors,
+    /// Stalls or fails one process's requests for one kind of object.
+    StoreInterception,
+    DiskFull,
+    DiskErrors,
+    DiskBitFlips,
+    /// Suspends the tasks that reach some failpoints.
+    StuckTasks,
+}
+
+impl Fault {
+    pub const ALL: &[Self] = &[
+        Self::Kill,
+        Self::PowerLoss,
+        Self::Termination,
+        Self::Pause,
+        Self::Isolation,
+        Self::Partition,
+        Self::ControllerPartition,
+        Self::ConnectionReset,
+        Self::ClockJump,
+        Self::StoreOutage,
+        Self::StoreDisconnection,
+        Self::StoreErrors,
+        Self::StoreInterception,
+        Self::DiskFull,
+        Self::DiskErrors,
+        Self::DiskBitFlips,
+        Self::StuckTasks,
+    ];
+}
+
+/// Injects faults until `end_time`, and returns when the last one has been repaired.
+pub async fn inject_faults(context: &Rc<Context>, cluster: &Rc<Cluster>, end_time: Instant) {
+    let (random, scenario) = (&context.random, &context.scenario);
+    let mut tasks = JoinSet::new();
+    while !scenario.faults.is_empty() {
+        random.sleep_for(100..=scenario.max_fault_interval_ms).await;
+        if Instant::now() >= end_time {
+            break;
+        }
+        let (context, cluster) = (context.clone(), cluster.clone());
+        let fault = random.choose_one(&scenario.faults);
+        tasks.spawn_local(async move { inject_fault(&context, &cluster, fault).await });
+    }
+    while tasks.join_next().await.is_some() {}
+}
+
+async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
+    let Context { random, network, store, recorder, scenario } = context;
+    let host = random.choose_one(if random.generate_bool(0.75) {
+        &cluster.servers
+    } else {
+        &cluster.controllers
+    });
+    let (name, process) = (host.name.as_str(), host.get_process());
+    let duration = random.generate_duration(20..=MAX_DURATION_MS);
+    recorder.record_event("fault", format_args!("{fault:?} of {} for {duration:?}", process.name));
+    let stop_process = |mode| {
+        let disk = random.choose_one(DiskOutcome::ALL);
+        host.request_stop(StopRequest { mode, disk, downtime: duration });
+    };
+    match fault {
+        Fault::Kill => {
+            stop_process(StopMode::Kill);
+            sleep(duration).await;
+        }
+        Fault::Termination => {
+            stop_process(StopMode::Terminate);
+            sleep(duration).await;
+        }
+        Fault::PowerLoss => {
+            network.isolate_host(name);
+            stop_process(StopMode::Kill);
+            sleep(duration).await;
+            network.heal_host(name);
+        }
+        Fault::Pause => {
+            let filter = RequestFilter::default().with_client(&process.name);
+            let _stall = store.intercept_requests(filter, Interception::StallThenApply);
+            network.set_paused(name, true);
+            sleep(duration).await;
+            network.set_paused(name, false);
+        }
+        Fault::Isolation => {
+            network.isolate_host(name);
+            sleep(duration).await;
+            network.heal_host(name);
+        }
+        Fault::Partition => {
+            let peers = cluster.iterate_hosts().map(|host| host.name.as_str()).chain(CLIENT_HOSTS);
+            let peer = random.choose_one(&peers.collect::<Vec<_>>());
+            match random.generate_in_range(0..3) {
+                0 => network.block_link(name, peer),
+                1 => network.block_link(peer, name),
+                _ => network.partition_hosts(name, peer),
+            }
+            sleep(duration).await;
+            network.heal_host(name);
+        }
+        Fault::ControllerPartition => {
+            cluster.controllers.iter().for_each(|peer| network.partition_hosts(name, &peer.name));
+            sleep(duration).await;
+            network.heal_host(name);
+        }
+        Fault::ConnectionReset => network.reset_connections(name),
+        Fault::ClockJump => {
+            network.shift_wall_clock(name, random.generate_in_range(-60_000..60_000))
+        }
+        Fault::StoreOutage => {
+            store.set_outage(true);
+            sleep(duration).await;
+            store.set_outage(false);
+        }
+        Fault::StoreDisconnection => {
+            let filter = RequestFilter::default().with_client(&process.name);
+            let _stall = store.intercept_requests(filter, Interception::Stall);
+            sleep(duration).await;
+        }
+        Fault::StoreErrors => {
+            let max_latency = random.generate_duration(2..=1000);
+            store.set_faults(create_store_faults(max_latency, random.choose_one(&[0.05, 0.2])));
+            sleep(duration).await;
+            store.set_faults(scenario.store_faults.clone());
+        }
+        Fault::StoreInterception => intercept_requests(context, &process.name, duration).await,
+        Fault::DiskFull => {
+            process.disk.set_capacity(Some(process.disk.get_used_bytes()));
+            sleep(duration).await;
+            process.disk.set_capacity(None);
+        }
+        Fault::DiskErrors => {
+            process.disk.set_failing(true);
+            sleep(duration).await;
+            process.disk.set_failing(false);
+        }
+        Fault::DiskBitFlips => {
+            for (path, _) in process.disk.list_files() {
+                // An empty file has no bit to flip.
+                let _ = process.disk.flip_bit(&path, random.generate_u64());
+            }
+        }
+        Fault::StuckTasks => {
+            let failpoints = &process.environment.failpoints;
+            let names = [(); 3].map(|()| random.choose_one(FAILPOINT_NAMES));
+            recorder.record_event("failpoints armed", format_args!("{names:?}"));
+            let handles = names.map(|name| failpoints.arm(name, None, FailpointAction::Pause));
+            sleep(duration).await;
+            let hit_count = handles.iter().map(|handle| handle.get_hit_count()).sum();
+            recorder.add_to_count("task suspended", hit_count);
+        }
+    }
+}
+
+async fn intercept_requests(context: &Context, process_name: &str, duration: Duration) {
+    let random = &context.random;
+    let kind = random.choose_one(&[
+        RequestKind::Put,
+        RequestKind::Put,
+        RequestKind::Get,
+        RequestKind::Delete,
+    ]);
+    let filter = RequestFilter::new(
+        kind,
+        random.choose_one(&["/manifest", "/layers/", "logs/", "/header", ""]),
+    )
+    .with_client(process_name)
+    .with_max_match_count(random.choose_one(&[1, 3, usize::MAX]));
+    let interception = random.choose_one(&[
+        Interception::StallThenApply,
+        Interception::StallThenApply,
+        Interception::StallResponse,
+        Interception::Fail,
+        Interception::LoseResponse,
+    ]);
+    context
+        .recorder
+        .record_event("requests intercepted", format_args!("{interception:?} {filter:?}"));
+    let _interception = context.store.intercept_requests(filter, interception);
+    sleep(duration).await;
+}

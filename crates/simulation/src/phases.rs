@@ -1,0 +1,135 @@
+//! The course of one run: load under faults, then the checks that need a healthy cluster.
+
+use std::{rc::Rc, time::Duration};
+
+use futures::future::try_join_all;
+use pagestore_manifest::get_layer_prefix;
+use pagestore_protocol::control::ServerState;
+use tokio::{
+    task::spawn_local,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use crate::{
+    cluster::{Cluster, DiskOutcome, StopMode, StopRequest},
+    context::Context,
+    faults::inject_faults,
+    model::Existence,
+    monitor::monitor_cluster,
+    report::{Violation, ensure},
+    workload::{TrackedDatabase, Workload, commit_once, create_client, verify_history},
+};
+
+/// How long a cluster without faults may take for each check.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+const VERIFIED_VERSION_COUNT: usize = 12;
+
+pub async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
+    let (cluster, workload) = (Cluster::start(context), Workload::new(context.clone()));
+    spawn_local(monitor_cluster(context.clone(), cluster.clone()));
+    let clients = workload.start_clients();
+    let end_time = Instant::now() + context.scenario.duration;
+    let stop_clients = async {
+        sleep_until(end_time).await;
+        drop(clients);
+    };
+    tokio::join!(biased; inject_faults(context, &cluster, end_time), stop_clients);
+
+    run_check(context, "servers rejoin", activate_servers(context)).await?;
+    run_check(context, "deletions finish", workload.delete_databases(false)).await?;
+    let mut databases = workload.list_databases();
+    databases.retain(|database| database.get_knowledge().existence == Existence::Live);
+    run_check(context, "commits resume", check_each(&databases, commit_once)).await?;
+
+    if context.random.generate_bool(0.5) {
+        let (mode, disk, downtime) = (StopMode::Kill, DiskOutcome::Empty, Duration::ZERO);
+        cluster
+            .iterate_hosts()
+            .for_each(|host| host.request_stop(StopRequest { mode, disk, downtime }));
+    }
+    run_check(context, "catalog is exact", check_catalog(context, &workload)).await?;
+    let verify =
+        async |database: &TrackedDatabase| verify_history(database, VERIFIED_VERSION_COUNT).await;
+    run_check(context, "history is readable", check_each(&databases, verify)).await?;
+
+    if context.random.generate_bool(0.2) {
+        run_check(context, "deletions finish", workload.delete_databases(true)).await?;
+        run_check(context, "objects are reclaimed", wait_for_purge(context, &workload)).await?;
+    }
+    cluster.servers.iter().for_each(|host| host.get_process().record_engine_counters(context));
+    Ok(())
+}
+
+async fn run_check(
+    context: &Context,
+    name: &str,
+    check: impl Future<Output = Result<(), Violation>>,
+) -> Result<(), Violation> {
+    context.recorder.record_event("final check", format_args!("{name}"));
+    let result = timeout(RECOVERY_TIMEOUT, check).await;
+    let result = result.unwrap_or_else(|_| Err(format!("timeout after {RECOVERY_TIMEOUT:?}")));
+    result.map_err(|violation| format!("{name}: {violation}"))
+}
+
+async fn check_each(
+    databases: &[Rc<TrackedDatabase>],
+    check: impl AsyncFn(&TrackedDatabase) -> Result<(), Violation>,
+) -> Result<(), Violation> {
+    let checks = databases.iter().map(async |database| {
+        check(database).await.map_err(|violation| format!("{database}: {violation}"))
+    });
+    try_join_all(checks).await.map(drop)
+}
+
+/// Ends the drains, and waits until every server is active.
+async fn activate_servers(context: &Context) -> Result<(), Violation> {
+    let client = create_client(context);
+    loop {
+        let mut servers = client.list_servers().await.unwrap_or_default();
+        let is_complete = servers.len() == context.scenario.server_count;
+        servers.retain(|server| server.state != ServerState::Active);
+        if is_complete && servers.is_empty() {
+            return Ok(());
+        }
+        for server in servers {
+            context
+                .recorder
+                .record_event("server inactive", format_args!("{} {:?}", server.id, server.state));
+            if matches!(server.state, ServerState::Draining | ServerState::Drained) {
+                // The next round retries.
+                let _ = client.activate_server(server.id).await;
+            }
+        }
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
+/// Checks that no acknowledged creation or deletion has been undone.
+async fn check_catalog(context: &Context, workload: &Workload) -> Result<(), Violation> {
+    let client = create_client(context);
+    let listed = loop {
+        match client.list_all_databases(true).await {
+            Ok(listed) => break listed,
+            Err(error) => ensure!(error.is_retryable(), "P4: list failed: {error}"),
+        }
+    };
+    for database in workload.list_databases() {
+        let is_listed = listed.iter().any(|info| info.id == database.info.id);
+        let existence = database.get_knowledge().existence;
+        ensure!(
+            is_listed == (existence == Existence::Live),
+            "{database} is {existence:?}, but is_listed is {is_listed}"
+        );
+    }
+    Ok(())
+}
+
+async fn wait_for_purge(context: &Context, workload: &Workload) -> Result<(), Violation> {
+    for database in workload.list_databases() {
+        while let Some(key) = context.store.list_keys(&get_layer_prefix(database.info.id)).first() {
+            context.recorder.record_event("object awaited", format_args!("{key}"));
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+    Ok(())
+}

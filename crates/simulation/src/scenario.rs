@@ -1,0 +1,119 @@
+//! The parameters of one run.
+//!
+//! Each run enables a random subset of the faults and operations. With all of them in every run,
+//! the destructive ones would keep the cluster from reaching the states that the others need.
+
+use std::time::Duration;
+
+use pagestore_bucket::MemoryFaults;
+use pagestore_server::ServerSettings;
+use pagestore_types::PageSize;
+
+use crate::{faults::Fault, random::Random, workload::Operation};
+
+const KIB: u64 = 1024;
+
+#[derive(Debug)]
+pub struct Scenario {
+    pub server_count: usize,
+    pub controller_count: usize,
+    pub database_count: usize,
+    pub writer_count: usize,
+    pub page_size: PageSize,
+    pub max_page_count: u64,
+    /// How long the workload and the faults run.
+    pub duration: Duration,
+    pub request_timeout: Duration,
+    pub max_commit_interval_ms: u32,
+    pub max_operation_interval_ms: u32,
+    pub max_fault_interval_ms: u32,
+    pub operations: Vec<Operation>,
+    pub faults: Vec<Fault>,
+    pub max_network_latency_ms: u64,
+    pub stream_buffer_bytes: usize,
+    pub disk_latency: Duration,
+    /// The faults of the object store outside any [`Fault::StoreErrors`].
+    pub store_faults: MemoryFaults,
+    pub has_rebalancing: bool,
+    /// Shared by all servers, apart from `id` and `controller_addresses`.
+    pub server_settings: ServerSettings,
+}
+
+impl Scenario {
+    pub fn generate(random: &Random) -> Self {
+        let max_store_latency = Duration::from_millis(random.choose_one(&[1, 5, 5, 40]));
+        let error_probability = random.choose_one(&[0.0, 0.0, 0.002, 0.02]);
+        Self {
+            server_count: random.choose_one(&[1, 2, 2, 3, 3, 3]),
+            controller_count: random.generate_in_range(1..=2),
+            database_count: random.generate_in_range(1..=3),
+            writer_count: random.generate_in_range(1..=2),
+            page_size: PageSize::try_from(random.choose_one(&[512, 512, 512, 2048]))
+                .expect("the options are valid page sizes"),
+            max_page_count: random.choose_one(&[2, 8, 40]),
+            duration: random.generate_duration(3000..=30_000),
+            request_timeout: random.generate_duration(1000..=30_000),
+            max_commit_interval_ms: random.choose_one(&[300, 1000, 4000]),
+            max_operation_interval_ms: random.choose_one(&[500, 3000]),
+            max_fault_interval_ms: random.choose_one(&[2000, 8000]),
+            operations: choose_subset(random, Operation::ALL, 0.65),
+            faults: choose_subset(random, Fault::ALL, random.choose_one(&[0.15, 0.4, 0.8])),
+            max_network_latency_ms: random.choose_one(&[1, 2, 20]),
+            stream_buffer_bytes: random.choose_one(&[4096, 256 * 1024]),
+            disk_latency: Duration::from_millis(random.choose_one(&[0, 1, 10])),
+            store_faults: create_store_faults(max_store_latency, error_probability),
+            has_rebalancing: random.generate_bool(0.3),
+            server_settings: generate_server_settings(random),
+        }
+    }
+}
+
+/// Returns faults in which each kind of failure has `probability`.
+pub fn create_store_faults(max_latency: Duration, probability: f64) -> MemoryFaults {
+    MemoryFaults {
+        latency: Duration::ZERO..=max_latency,
+        error_probability: probability,
+        conflict_probability: probability,
+        lost_response_probability: probability,
+        late_write_probability: probability,
+        late_write_delay: Duration::ZERO..=(max_latency * 200).min(Duration::from_secs(10)),
+    }
+}
+
+fn choose_subset<T: Copy>(random: &Random, options: &[T], probability: f64) -> Vec<T> {
+    options.iter().copied().filter(|_| random.generate_bool(probability)).collect()
+}
+
+/// Makes the limits so small that a few hundred commits reach every maintenance path.
+fn generate_server_settings(random: &Random) -> ServerSettings {
+    let id = "template".parse().expect("the id is valid");
+    let local_disk_bytes = random.choose_one(&[32 * KIB, 256 * KIB, 64 * KIB * KIB]);
+    let mut settings = ServerSettings::new(id, 16 * KIB * KIB, local_disk_bytes);
+
+    let storage = &mut settings.storage;
+    storage.compaction.target_layer_bytes = random.choose_one(&[2 * KIB, 8 * KIB, 64 * KIB]);
+    storage.compaction.merge_run_count = random.generate_in_range(2..=4);
+    storage.compaction.image_run_count = random.generate_in_range(2..=8);
+    storage.max_unflushed_bytes = random.choose_one(&[128 * KIB, 1024 * KIB]);
+    storage.max_open_layer_bytes = random.choose_one(&[8 * KIB, 64 * KIB]);
+    storage.shared_memory_bytes = storage.max_unflushed_bytes + random.choose_one(&[0, 4096 * KIB]);
+    storage.max_unflushed_age = random.generate_duration(500..=120_000);
+    storage.max_open_file_count = random.choose_one(&[2, 64]);
+    storage.is_compression_enabled = random.generate_bool(0.3);
+    storage.is_page_cache_enabled = random.generate_bool(0.5);
+    storage.layer_list_length = random.choose_one(&[3, 16, 256]);
+    storage.orphan_sweep_delay = random.generate_duration(100..=15_000);
+
+    let log = &mut settings.log;
+    log.segment_policy.target_bytes = random.choose_one(&[512, 1 << 20]);
+    log.segment_policy.max_in_flight_count = random.choose_one(&[2, 32]);
+    log.bulk_policy.target_bytes = random.choose_one(&[2048, 4 << 20]);
+    log.max_inline_backlog_bytes = random.choose_one(&[512, 64 << 10]);
+    log.max_inline_commit_bytes = random.choose_one(&[1024, 512 << 10]);
+    log.checkpoint_interval = random.generate_duration(100..=5000);
+    log.checkpoint_segment_count = random.choose_one(&[3, 16, 512]);
+    log.rewritten_pack_bytes = random.choose_one(&[2048, 4 << 20]);
+    log.min_merge_width = random.generate_in_range(2..=4);
+    log.bulk_grace_period = random.generate_duration(100..=10_000);
+    settings
+}

@@ -1,0 +1,171 @@
+//! The clients: writers, a reader and an operator per database, each with its own connections.
+
+mod operator;
+mod reader;
+mod writer;
+
+use std::{
+    cell::{RefCell, RefMut},
+    fmt,
+    rc::Rc,
+};
+
+use pagestore_client::{Client, ClientConfig, Database};
+use pagestore_platform::Environment;
+use pagestore_protocol::control::{CreateOptions, DatabaseInfo};
+use pagestore_types::{ApiError, DatabaseName};
+use tokio::task::JoinSet;
+
+pub use self::{operator::Operation, reader::verify_history, writer::commit_once};
+use crate::{
+    cluster::{ADMIN_TOKEN, list_controller_addresses},
+    context::Context,
+    model::{DatabaseModel, Existence, Knowledge},
+    report::{Violation, ensure},
+};
+
+/// Clients run on two hosts, so that a partition can give them different views of the cluster.
+pub const CLIENT_HOSTS: [&str; 2] = ["client-0", "client-1"];
+
+/// A database that has been created, and what its clients know about it.
+pub struct TrackedDatabase {
+    pub context: Rc<Context>,
+    pub info: DatabaseInfo,
+    model: RefCell<DatabaseModel>,
+}
+
+impl TrackedDatabase {
+    fn get_model(&self) -> RefMut<'_, DatabaseModel> {
+        self.model.borrow_mut()
+    }
+
+    pub fn get_knowledge(&self) -> Knowledge {
+        self.get_model().knowledge
+    }
+
+    /// Opens the database through a new client, whose route may be out of date.
+    pub fn open_handle(&self) -> Database {
+        create_client(&self.context).open_database_from_info(self.info.clone())
+    }
+
+    fn record_event(&self, kind: &'static str, details: fmt::Arguments<'_>) {
+        self.context.recorder.record_event(kind, format_args!("{self} {details}"));
+    }
+
+    /// Checks an error that has no explanation particular to `request`.
+    fn check_error(&self, request: &str, error: &ApiError) -> Result<(), Violation> {
+        self.record_event("request refused", format_args!("{request}: {error}"));
+        self.get_model().check_error(error).map_err(|violation| format!("{request}: {violation}"))
+    }
+}
+
+impl fmt::Display for TrackedDatabase {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} ({})", self.info.name, self.info.id)
+    }
+}
+
+pub struct Workload {
+    context: Rc<Context>,
+    databases: RefCell<Vec<Rc<TrackedDatabase>>>,
+}
+
+impl Workload {
+    pub fn new(context: Rc<Context>) -> Rc<Self> {
+        Rc::new(Self { context, databases: RefCell::default() })
+    }
+
+    /// Returns every database that has been created, the deleted ones included.
+    pub fn list_databases(&self) -> Vec<Rc<TrackedDatabase>> {
+        self.databases.borrow().clone()
+    }
+
+    /// Starts the clients. Dropping the result stops them, whatever requests they have in flight.
+    pub fn start_clients(self: &Rc<Self>) -> JoinSet<()> {
+        let mut tasks = JoinSet::new();
+        for index in 0..self.context.scenario.database_count {
+            let name: DatabaseName =
+                format!("database-{index}").parse().expect("the name is valid");
+            let workload = self.clone();
+            tasks.spawn_local(async move {
+                let result = workload.use_name(&name).await;
+                workload.context.recorder.check_result(name, result);
+            });
+        }
+        tasks
+    }
+
+    /// Creates the database `name`, and again whenever its operator has deleted it.
+    async fn use_name(&self, name: &DatabaseName) -> Result<(), Violation> {
+        let (client, mut tasks) = (create_client(&self.context), JoinSet::new());
+        loop {
+            let database = self.create_database(&client, name).await?;
+            for _ in 0..self.context.scenario.writer_count {
+                spawn_client(&mut tasks, &database, writer::run_writer);
+            }
+            spawn_client(&mut tasks, &database, reader::run_reader);
+            spawn_client(&mut tasks, &database, operator::run_background_operator);
+            operator::run_operator(&database, &client).await?;
+        }
+    }
+
+    async fn create_database(
+        &self,
+        client: &Client,
+        name: &DatabaseName,
+    ) -> Result<Rc<TrackedDatabase>, Violation> {
+        let page_size = self.context.scenario.page_size;
+        let options = CreateOptions { page_size: Some(page_size), ..CreateOptions::default() };
+        let info = loop {
+            match client.create_database(name.clone(), options.clone()).await {
+                Ok(info) => break info,
+                Err(error) => ensure!(error.is_retryable(), "P4: create failed: {error}"),
+            }
+        };
+        let mut databases = self.databases.borrow_mut();
+        let is_new = databases.iter().all(|database| database.info.id != info.id);
+        ensure!(is_new, "I9: create returned the deleted database {}", info.id);
+        let model = RefCell::new(DatabaseModel::new(page_size.as_usize()));
+        let database = Rc::new(TrackedDatabase { context: self.context.clone(), info, model });
+        database.record_event("database created", format_args!("on {}", database.info.server.id));
+        databases.push(database.clone());
+        Ok(database)
+    }
+
+    /// Deletes the databases whose deletion was interrupted, or all of them.
+    pub async fn delete_databases(&self, includes_live: bool) -> Result<(), Violation> {
+        let client = create_client(&self.context);
+        for database in self.list_databases() {
+            let existence = database.get_knowledge().existence;
+            if existence == Existence::DeletionRequested
+                || (existence == Existence::Live && includes_live)
+            {
+                operator::delete_database(&database, &client).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn spawn_client(
+    tasks: &mut JoinSet<()>,
+    database: &Rc<TrackedDatabase>,
+    run_client: impl AsyncFnOnce(&TrackedDatabase) -> Result<(), Violation> + 'static,
+) {
+    let database = database.clone();
+    tasks.spawn_local(async move {
+        let result = run_client(&database).await;
+        database.context.recorder.check_result(&database, result);
+    });
+}
+
+pub fn create_client(context: &Context) -> Client {
+    let host = context.random.choose_one(&CLIENT_HOSTS);
+    let config = ClientConfig {
+        request_timeout: context.scenario.request_timeout,
+        operation_timeout: context.scenario.request_timeout,
+        environment: Environment::simulated(&context.network, host),
+        ..ClientConfig::new(&list_controller_addresses(context).join(","), ADMIN_TOKEN)
+    };
+    Client::new(config).expect("the controller addresses are valid")
+}

@@ -1,0 +1,126 @@
+//! Administrative requests. Two operators per database make them overlap.
+
+use std::time::Duration;
+
+use pagestore_client::{Client, Database};
+use pagestore_types::{ApiError, ErrorCode};
+
+use super::{TrackedDatabase, create_client};
+use crate::{cluster::get_server_id, faults::Fault, model::Existence, report::Violation};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    Move,
+    Flush,
+    Compact,
+    Evict,
+    SetRetention,
+    Drain,
+    Delete,
+}
+
+impl Operation {
+    pub const ALL: &[Self] = &[
+        Self::Move,
+        Self::Move,
+        Self::Flush,
+        Self::Compact,
+        Self::Evict,
+        Self::SetRetention,
+        Self::Drain,
+        Self::Delete,
+    ];
+}
+
+/// Runs random operations, and returns when it has deleted the database.
+pub async fn run_operator(database: &TrackedDatabase, client: &Client) -> Result<(), Violation> {
+    let handle = database.open_handle();
+    loop {
+        let operation = wait_for_operation(database).await;
+        if operation == Operation::Delete && database.context.random.generate_bool(0.15) {
+            return delete_database(database, client).await;
+        }
+        run_operation(database, client, &handle, operation).await?;
+    }
+}
+
+/// Runs random operations other than deletion, until the database is deleted.
+pub async fn run_background_operator(database: &TrackedDatabase) -> Result<(), Violation> {
+    let (client, handle) = (create_client(&database.context), database.open_handle());
+    while database.get_knowledge().existence != Existence::Deleted {
+        run_operation(database, &client, &handle, wait_for_operation(database).await).await?;
+    }
+    Ok(())
+}
+
+async fn wait_for_operation(database: &TrackedDatabase) -> Operation {
+    let (random, scenario) = (&database.context.random, &database.context.scenario);
+    if scenario.operations.is_empty() {
+        return std::future::pending().await;
+    }
+    random.sleep_for(50..=scenario.max_operation_interval_ms).await;
+    random.choose_one(&scenario.operations)
+}
+
+async fn run_operation(
+    database: &TrackedDatabase,
+    client: &Client,
+    handle: &Database,
+    operation: Operation,
+) -> Result<(), Violation> {
+    let (random, scenario) = (&database.context.random, &database.context.scenario);
+    let server = get_server_id(random.generate_in_range(0..scenario.server_count));
+    let (kind, result) = match operation {
+        Operation::Move => {
+            ("move", client.move_database(database.info.id, server.clone()).await.map(drop))
+        }
+        Operation::Flush => ("requested flush", handle.flush().await),
+        Operation::Compact => ("requested compaction", handle.compact().await),
+        Operation::Evict => ("requested eviction", handle.evict().await),
+        Operation::SetRetention => ("retention change", set_retention(database, handle).await),
+        Operation::Drain if random.generate_bool(0.25) => {
+            ("drain", client.drain_server(server.clone()).await.map(drop))
+        }
+        Operation::Drain => ("activation", client.activate_server(server.clone()).await.map(drop)),
+        Operation::Delete => return Ok(()),
+    };
+    match result {
+        Ok(()) => database.record_event(kind, format_args!("{server}")),
+        // The server has not registered yet, is drained, or is the last one.
+        Err(error)
+            if error.code == ErrorCode::InvalidArgument
+                && matches!(operation, Operation::Move | Operation::Drain) => {}
+        Err(error) => database.check_error(kind, &error)?,
+    }
+    Ok(())
+}
+
+async fn set_retention(database: &TrackedDatabase, handle: &Database) -> Result<(), ApiError> {
+    let retention_s = database.context.random.choose_one(&[None, Some(1), Some(2), Some(5)]);
+    if let Some(retention_s) = retention_s {
+        // Retention is measured on the wall clock, so a jump can shorten it by any amount.
+        let has_clock_jumps = database.context.scenario.faults.contains(&Fault::ClockJump);
+        let retention = Duration::from_secs(if has_clock_jumps { 0 } else { retention_s });
+        let min_retention = &mut database.get_model().min_retention;
+        *min_retention = Some(min_retention.unwrap_or(retention).min(retention));
+    }
+    handle.set_retention(retention_s).await
+}
+
+/// Retries until the deletion is acknowledged.
+pub async fn delete_database(database: &TrackedDatabase, client: &Client) -> Result<(), Violation> {
+    let mut is_retry = database.get_knowledge().existence != Existence::Live;
+    database.get_model().knowledge.existence = Existence::DeletionRequested;
+    database.record_event("deletion requested", format_args!(""));
+    loop {
+        match client.delete_database(database.info.id).await {
+            Ok(()) => break,
+            Err(error) if error.code == ErrorCode::DatabaseNotFound && is_retry => break,
+            Err(error) if error.is_retryable() => is_retry = true,
+            Err(error) => return Err(format!("P4: delete failed: {error}")),
+        }
+    }
+    database.get_model().knowledge.existence = Existence::Deleted;
+    database.record_event("database deleted", format_args!(""));
+    Ok(())
+}

@@ -1,0 +1,178 @@
+//! A compute node that reads pages, versions, changes and the status.
+
+use std::time::Duration;
+
+use pagestore_client::{Database, ReadOptions};
+use pagestore_types::{ErrorCode, Lsn, VersionQuery};
+
+use super::TrackedDatabase;
+use crate::{
+    model::Existence,
+    report::{Violation, ensure},
+};
+
+/// Reads until a request that started after the deletion of the database has ended.
+pub async fn run_reader(database: &TrackedDatabase) -> Result<(), Violation> {
+    let (random, reader) = (&database.context.random, Reader::new(database));
+    let mut is_deleted = false;
+    while !is_deleted {
+        random.sleep_for(1..=500).await;
+        let knowledge = database.get_knowledge();
+        is_deleted = knowledge.existence == Existence::Deleted;
+        let past_lsn = random.generate_in_range(0..=knowledge.durable_lsn);
+        let future_lsn = knowledge.durable_lsn + random.generate_in_range(1..=4);
+        match random.generate_in_range(0..20) {
+            0..=2 => reader.read_status().await?,
+            3 => reader.find_version(past_lsn).await?,
+            4 => reader.read_changes(past_lsn).await?,
+            5 => reader.read_with_hint(future_lsn, knowledge.durable_lsn).await?,
+            6..=7 => reader.read_random_pages(future_lsn).await?,
+            8..=12 => reader.read_random_pages(knowledge.durable_lsn).await?,
+            _ => reader.read_random_pages(past_lsn).await?,
+        };
+    }
+    Ok(())
+}
+
+/// Reads every page at the durable LSN and at up to `max_version_count` others, with retries.
+pub async fn verify_history(
+    database: &TrackedDatabase,
+    max_version_count: usize,
+) -> Result<(), Violation> {
+    let reader = Reader::new(database);
+    while !reader.read_status().await? {}
+    let knowledge = database.get_knowledge();
+    let retained_lsns = knowledge.oldest_lsn..=knowledge.durable_lsn;
+    let step = retained_lsns.clone().count().div_ceil(max_version_count).max(1);
+    for lsn in retained_lsns.rev().step_by(step).chain([knowledge.oldest_lsn]) {
+        let pages = Vec::from_iter(0..database.get_model().history.get_page_count(lsn).max(1));
+        while !reader.read_pages(&pages, lsn).await? {}
+    }
+    Ok(())
+}
+
+/// Each method checks its reply, and returns `false` if that was a retryable refusal.
+struct Reader<'a> {
+    database: &'a TrackedDatabase,
+    handle: Database,
+}
+
+impl<'a> Reader<'a> {
+    fn new(database: &'a TrackedDatabase) -> Self {
+        Self { database, handle: database.open_handle() }
+    }
+
+    async fn read_status(&self) -> Result<bool, Violation> {
+        let (database, before) = (self.database, self.database.get_knowledge());
+        match self.handle.get_status().await {
+            Ok(status) => {
+                database.record_event("status read", format_args!("at {}", status.durable_lsn));
+                database.get_model().check_status(before, &status).map(|()| true)
+            }
+            Err(error) => database.check_error("get_status", &error).map(|()| false),
+        }
+    }
+
+    async fn read_random_pages(&self, lsn: u64) -> Result<bool, Violation> {
+        let random = &self.database.context.random;
+        let page_count = self.database.get_model().history.get_page_count(lsn);
+        let page_limit = if random.generate_bool(0.1) { page_count + 2 } else { page_count.max(1) };
+        let generate_page = |_| random.generate_in_range(0..page_limit);
+        let pages: Vec<_> = (0..random.choose_one(&[1, 1, 4])).map(generate_page).collect();
+        self.read_pages(&pages, lsn).await
+    }
+
+    async fn read_pages(&self, pages: &[u64], lsn: u64) -> Result<bool, Violation> {
+        let database = self.database;
+        let lsn_timeout = Some(database.context.random.generate_duration(1..=1000));
+        let options = ReadOptions { lsn_timeout, ..ReadOptions::default() };
+        match self.handle.read_pages_with_options(pages, Lsn(lsn), options).await {
+            Ok(reply) => {
+                database.record_event("read verified", format_args!("{pages:?} at {lsn}"));
+                for (page, content) in pages.iter().zip(reply.iter()) {
+                    database.get_model().check_page(*page, lsn, Some(content))?;
+                }
+            }
+            Err(error) if error.code == ErrorCode::PageOutOfRange => {
+                let last_page = pages.iter().copied().max().unwrap_or_default();
+                database.record_event("read out of range", format_args!("{last_page} at {lsn}"));
+                database.get_model().check_page(last_page, lsn, None)?;
+            }
+            Err(error) if error.code == ErrorCode::LsnExpired => {
+                database.record_event("read expired", format_args!("at {lsn}"));
+                database.get_model().check_expiration(lsn)?;
+            }
+            Err(error) => return database.check_error("read_pages", &error).map(|()| false),
+        }
+        Ok(true)
+    }
+
+    /// The server chooses the LSN, so the check is of the page at the LSN that it reports.
+    async fn read_with_hint(&self, lsn: u64, hint_lsn: u64) -> Result<bool, Violation> {
+        let database = self.database;
+        let options = ReadOptions { not_modified_since: Some(Lsn(hint_lsn)), lsn_timeout: None };
+        let result = self.handle.read_pages_with_options(&[0], Lsn(lsn), options).await;
+        match result {
+            Ok(reply) => {
+                let used_lsn = reply.lsn.0;
+                ensure!(
+                    (hint_lsn..=lsn).contains(&used_lsn),
+                    "P2: a read at {lsn} with hint {hint_lsn} was answered at {used_lsn}"
+                );
+                database.get_model().check_page(0, used_lsn, Some(&reply.content))?;
+            }
+            Err(error) if error.code == ErrorCode::PageOutOfRange => {
+                let model = database.get_model();
+                let is_empty = |lsn| model.history.get_page_count(lsn) == 0;
+                ensure!((hint_lsn..=lsn).any(is_empty), "P2: page 0 exists, but: {error}");
+            }
+            Err(error) if error.code == ErrorCode::LsnExpired => {
+                database.get_model().check_expiration(hint_lsn)?;
+            }
+            Err(error) => return database.check_error("read_pages", &error).map(|()| false),
+        }
+        Ok(true)
+    }
+
+    async fn find_version(&self, lsn: u64) -> Result<bool, Violation> {
+        let database = self.database;
+        match self.handle.find_version(VersionQuery::Lsn(Lsn(lsn))).await {
+            Ok(found) => {
+                let model = database.get_model();
+                let mut commit_lsns = model.history.get_commits().iter().map(|commit| commit.lsn);
+                let expected = commit_lsns.rfind(|commit_lsn| *commit_lsn <= lsn).unwrap_or(0);
+                ensure!(
+                    found.lsn.0 == expected,
+                    "the version at {lsn} is {found:?}, not {expected}"
+                );
+                model.check_page_count(expected, found.page_count)?;
+            }
+            Err(error) if error.code == ErrorCode::LsnExpired => {
+                database.get_model().check_expiration(lsn)?;
+            }
+            Err(error) => return database.check_error("find_version", &error).map(|()| false),
+        }
+        Ok(true)
+    }
+
+    async fn read_changes(&self, start_lsn: u64) -> Result<bool, Violation> {
+        let database = self.database;
+        let changes = match self.handle.read_changes(Lsn(start_lsn), Duration::ZERO).await {
+            Ok(changes) => changes,
+            Err(error) => return database.check_error("read_changes", &error).map(|()| false),
+        };
+        let model = database.get_model();
+        model.check_page_count(changes.lsn.0, changes.page_count)?;
+        let Some(pages) = &changes.pages else { return Ok(true) };
+        for page in (0..changes.min_page_count).filter(|page| !pages.contains(page)) {
+            let [old, new] =
+                [start_lsn, changes.lsn.0].map(|lsn| model.history.read_page(page, lsn));
+            let is_new_zero_page = old.is_none() && new.iter().flatten().all(|byte| *byte == 0);
+            ensure!(
+                old == new || is_new_zero_page,
+                "{changes:?} after {start_lsn} omits page {page}"
+            );
+        }
+        Ok(true)
+    }
+}

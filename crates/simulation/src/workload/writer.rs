@@ -1,0 +1,98 @@
+//! A log sender. With two per database, each keeps fencing the other.
+
+use pagestore_client::{Database, Writer};
+use pagestore_types::{ErrorCode, Lsn};
+
+use super::TrackedDatabase;
+use crate::{
+    commits::{encode_records, generate_commit},
+    model::Existence,
+    report::Violation,
+};
+
+/// Commits until an epoch that started after the deletion of the database has failed.
+pub async fn run_writer(database: &TrackedDatabase) -> Result<(), Violation> {
+    let (context, handle) = (&database.context, database.open_handle());
+    let mut is_deleted = false;
+    while !is_deleted {
+        is_deleted = database.get_knowledge().existence == Existence::Deleted;
+        if let Some(mut session) = Session::open(database, &handle).await? {
+            while session.commit_pipeline(context.random.choose_one(&[1, 1, 2, 6])).await? {
+                context.random.sleep_for(1..=context.scenario.max_commit_interval_ms).await;
+            }
+        }
+        context.random.sleep_for(10..=10_000).await;
+    }
+    Ok(())
+}
+
+/// Retries until one commit has been acknowledged.
+pub async fn commit_once(database: &TrackedDatabase) -> Result<(), Violation> {
+    let handle = database.open_handle();
+    loop {
+        if let Some(mut session) = Session::open(database, &handle).await?
+            && session.commit_pipeline(1).await?
+        {
+            return Ok(());
+        }
+    }
+}
+
+/// One writer epoch.
+struct Session<'a> {
+    database: &'a TrackedDatabase,
+    writer: Writer,
+    page_count: u64,
+}
+
+impl<'a> Session<'a> {
+    async fn open(
+        database: &'a TrackedDatabase,
+        handle: &Database,
+    ) -> Result<Option<Self>, Violation> {
+        let before = database.get_knowledge();
+        let writer = match handle.open_writer().await {
+            Ok(writer) => writer,
+            // The epoch was replaced before a retry of the request arrived.
+            Err(error) if error.code == ErrorCode::WriterFenced => return Ok(None),
+            Err(error) => return database.check_error("open_writer", &error).map(|()| None),
+        };
+        let (epoch, start_lsn) = (writer.get_epoch(), writer.get_durable_lsn().0);
+        database.record_event("epoch opened", format_args!("epoch {epoch} at {start_lsn}"));
+        let mut model = database.get_model();
+        model.check_opened_epoch(before, epoch, start_lsn)?;
+        Ok(Some(Self { database, writer, page_count: model.history.get_page_count(start_lsn) }))
+    }
+
+    /// Submits `commit_count` commits at once and waits for them. Returns whether all succeeded.
+    async fn commit_pipeline(&mut self, commit_count: usize) -> Result<bool, Violation> {
+        let (database, epoch) = (self.database, self.writer.get_epoch());
+        let (context, before) = (&database.context, database.get_knowledge());
+        let mut acknowledgements = Vec::new();
+        for _ in 0..commit_count {
+            let commit =
+                generate_commit(context, self.writer.get_submitted_lsn().0, self.page_count);
+            let batches = encode_records(&commit.records, context.random.choose_one(&[2, 100]));
+            self.page_count = commit.page_count;
+            match self.writer.submit(Lsn(commit.lsn), commit.page_count, batches) {
+                Ok(acknowledgement) => acknowledgements.push((commit.lsn, acknowledgement)),
+                Err(error) => {
+                    let result = database.get_model().check_commit_error(epoch, commit.lsn, &error);
+                    return result.map(|()| false);
+                }
+            }
+            database.get_model().record_submission(epoch, commit);
+        }
+        for (lsn, acknowledgement) in acknowledgements {
+            if let Err(error) = acknowledgement.await {
+                database
+                    .record_event("commit refused", format_args!("epoch {epoch} {lsn}: {error}"));
+                database.get_model().check_commit_error(epoch, lsn, &error)?;
+                return Ok(false);
+            }
+            database.record_event("commit acknowledged", format_args!("epoch {epoch} {lsn}"));
+            database.get_model().check_acknowledgement(before, epoch, lsn)?;
+        }
+        Ok(true)
+    }
+}
