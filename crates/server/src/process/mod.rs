@@ -34,11 +34,14 @@ enum StopReason {
 pub fn run(config: ServerConfig) -> Result<(), ServerError> {
     // An upgrade can replace the file later, after which the kernel reports it as deleted.
     let executable = env::current_exe().map_err(ServerError::wrap_system("find the executable"))?;
+    let descriptor_limit =
+        raise_descriptor_limit().map_err(ServerError::wrap_system("raise RLIMIT_NOFILE"))?;
     let main_runtime = Builder::new_current_thread().enable_all().build();
     let main_runtime = main_runtime.map_err(ServerError::wrap_system("start the main runtime"))?;
     let runtimes = Runtimes::start(config.create_runtime_config())
         .map_err(ServerError::wrap_system("start the worker threads"))?;
-    let result = match main_runtime.block_on(serve_until_stopped(&config, &runtimes)) {
+    let start = start_server(&config, &runtimes, descriptor_limit);
+    let result = match main_runtime.block_on(serve_until_stopped(start)) {
         Ok(StopReason::Signal) => Ok(()),
         Ok(StopReason::Fenced) => Err(replace_process(&executable)),
         Err(error) => Err(error),
@@ -50,15 +53,14 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
 }
 
 async fn serve_until_stopped(
-    config: &ServerConfig,
-    runtimes: &Runtimes,
+    start: impl Future<Output = Result<Server, ServerError>>,
 ) -> Result<StopReason, ServerError> {
     let mut signals =
         ProcessSignals::install().map_err(ServerError::wrap_system("install signal handlers"))?;
     let server = tokio::select! {
         biased;
         () = signals.wait_for_termination() => return Ok(StopReason::Signal),
-        server = start_server(config, runtimes) => server?,
+        server = start => server?,
     };
     tokio::select! {
         biased;
@@ -74,11 +76,13 @@ async fn serve_until_stopped(
     }
 }
 
-async fn start_server(config: &ServerConfig, runtimes: &Runtimes) -> Result<Server, ServerError> {
+async fn start_server(
+    config: &ServerConfig,
+    runtimes: &Runtimes,
+    descriptor_limit: u64,
+) -> Result<Server, ServerError> {
     let authenticator = config.security.load_authenticator().map_err(wrap_config_error)?;
     let environment = config.security.create_environment().map_err(wrap_config_error)?;
-    let descriptor_limit =
-        raise_descriptor_limit().map_err(ServerError::wrap_system("raise RLIMIT_NOFILE"))?;
     let disk = SystemDisk::open(&config.data_dir, config.create_disk_options())
         .map_err(|cause| ServerError::DataDirectory { path: config.data_dir.clone(), cause })?;
     tracing::info!(options = ?disk.get_options(), "opened the local cache");

@@ -1,0 +1,79 @@
+use std::time::Duration;
+
+use pagestore_protocol::{ConnectionLimits, Request, RequestId};
+use pagestore_types::ErrorCode::{self, Throttled, Unavailable};
+use tokio::{io::AsyncReadExt, time::sleep};
+
+use crate::support::*;
+
+#[tokio::test]
+async fn excess_connections_are_told_the_limit() {
+    let node = TestServer::start(|settings| settings.max_connections = 1).await;
+    let client = node.connect().await;
+    let error = node.connect_with_token(ADMIN_TOKEN).await.err().unwrap();
+    assert_error(Err(error), Throttled, "max_connections 1");
+    assert!(node.get_http("/health").await.starts_with("HTTP/1.1 429"));
+    drop(client);
+    while let Err(error) = node.connect_with_token(ADMIN_TOKEN).await {
+        assert_eq!(error.code, ErrorCode::Throttled);
+    }
+}
+
+#[tokio::test]
+async fn requests_beyond_the_credit_window_are_throttled() {
+    let node = TestServer::start(|_| {}).await;
+    let id = node.create_database(1).await;
+    let mut client = node.connect().await;
+    let limit = ConnectionLimits::default().max_requests_in_flight;
+    client.send_all((0..limit).map(|_| create_read(id, 2, [0]))).await;
+    assert_error(client.call(create_read(id, 1, [0])).await, Throttled, "max_requests_in_flight");
+    client.call(Request::Ping).await.unwrap();
+
+    let mut client = node.connect().await;
+    let _failpoint = node.pause_at("ingest.before_apply", id);
+    client.send(create_commit(id, 2, 4000)).await;
+    assert_error(client.call(create_commit(id, 3, 200)).await, Throttled, "max_bytes_in_flight");
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_idle_and_stalled_connections_are_closed() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let id = node.create_database(1).await;
+    assert_eq!(node.open_stream().await.read(&mut [0]).await.unwrap(), 0);
+
+    let mut client = node.connect().await;
+    assert_error(client.receive(RequestId::CONNECTION).await, Unavailable, "idle for 600s");
+
+    let mut client = node.connect().await;
+    client.send_bytes(&encode_header(100, 3, RequestId(1))).await;
+    assert_error(client.receive(RequestId::CONNECTION).await, Unavailable, "did not complete");
+
+    let mut client = node.connect().await;
+    client.send_all((0..10).map(|_| create_read(id, 1, [0; 128]))).await;
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(node.get_metric("connections").await, 1);
+    sleep(Duration::from_secs(40)).await;
+    assert_eq!(node.get_metric("connections").await, 0);
+    assert_eq!(node.get_metric("connection_buffer_bytes").await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_request_keeps_a_connection_open() {
+    let node = TestServer::start_simulated(|it| it.idle_timeout = Duration::from_secs(1)).await;
+    let id = node.create_database(1).await;
+    let outcome = node.connect().await.call(create_read(id, 2, [0])).await;
+    assert_error(outcome, ErrorCode::LsnNotDurable, "lsn 2");
+}
+
+#[tokio::test(start_paused = true)]
+async fn exhausted_buffer_memory_refuses_large_reads_until_the_stalled_client_is_closed() {
+    let node = TestServer::start_simulated(|settings| settings.buffer_memory_bytes = 1).await;
+    let id = node.create_database(1).await;
+    let (mut stalled_client, mut client) = (node.connect().await, node.connect().await);
+    stalled_client.send_all((0..10).map(|_| create_read(id, 1, [0; 128]))).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_error(client.call(create_read(id, 1, [0; 128])).await, Throttled, "connection buffers");
+    assert_pages(client.call(create_read(id, 1, [0])).await, 1, [0]);
+    sleep(Duration::from_secs(10)).await;
+    assert_pages(client.call(create_read(id, 1, [0; 128])).await, 1, [0; 128]);
+}

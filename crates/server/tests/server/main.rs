@@ -1,0 +1,11 @@
+//! Tests of a whole server through its listening port. Tests of timeouts use the simulated network
+//! and a paused clock; all others use TCP on loopback.
+
+mod authorization;
+mod bad_input;
+mod commits;
+mod limits;
+mod membership;
+mod reads;
+mod shutdown;
+mod support;

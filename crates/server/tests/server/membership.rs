@@ -1,0 +1,126 @@
+use std::time::Duration;
+
+use axum::Router;
+use pagestore_bucket::MemoryStore;
+use pagestore_controller::{Controller, ControllerConfig, ControllerServices};
+use pagestore_platform::{Environment, SimulatedNetwork};
+use pagestore_protocol::{
+    Request,
+    control::{ControllerRequest, CreateOptions, DatabaseInfo, ServerInfo},
+};
+use pagestore_types::DatabaseId;
+use serde::de::DeserializeOwned;
+use tokio::time::{sleep, timeout};
+
+use crate::support::*;
+
+struct Cluster {
+    network: SimulatedNetwork,
+    store: MemoryStore,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        Self { network: SimulatedNetwork::new(0), store: MemoryStore::new() }
+    }
+
+    async fn start_controller(&self) -> Controller {
+        let services = ControllerServices {
+            environment: Environment::simulated(&self.network, "controller"),
+            bucket: self.store.connect(),
+            authenticator: create_authenticator(),
+        };
+        let config = ControllerConfig::new("controller:1");
+        let controller =
+            pagestore_controller::start(config, services, |_| Router::new()).await.unwrap();
+        controller.wait_until_active().await;
+        controller
+    }
+
+    /// Starts a server whose first controller address has no listener.
+    async fn start_server(&self, id: &str) -> TestServer {
+        let environment = Environment::simulated(&self.network, id);
+        TestServer::start_in(environment, &format!("{id}:1"), self.store.clone(), |settings| {
+            settings.controller_addresses = ["controller:2", "controller:1"].map(Into::into).into();
+        })
+        .await
+    }
+
+    async fn call_controller<T: DeserializeOwned>(&self, request: ControllerRequest) -> T {
+        let environment = Environment::simulated(&self.network, "client");
+        let stream = environment.network.connect("controller:1").await.unwrap();
+        let mut client = TestClient::connect(stream, ADMIN_TOKEN).await.unwrap();
+        client.call(Request::Controller(Box::new(request))).await.unwrap().decode_json().unwrap()
+    }
+
+    async fn create_database(&self, node: &TestServer) -> DatabaseId {
+        let server = Some(node.server.get_address().id.clone());
+        let options = CreateOptions { server, ..CreateOptions::default() };
+        let request = ControllerRequest::CreateDatabase { name: "a".parse().unwrap(), options };
+        let id = self.call_controller::<DatabaseInfo>(request).await.id;
+        let mut client = node.connect().await;
+        client.call(create_open_writer(id)).await.unwrap();
+        client.call(create_commit(id, 1, 1)).await.unwrap();
+        id
+    }
+}
+
+async fn wait_until_healthy(node: &TestServer) {
+    while !node.get_http("/health").await.starts_with("HTTP/1.1 200") {
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_registers_reports_load_and_serves_without_a_controller() {
+    let cluster = Cluster::new();
+    let node = cluster.start_server("server-0").await;
+    assert!(node.get_http("/health").await.starts_with("HTTP/1.1 503"));
+    let controller = cluster.start_controller().await;
+    wait_until_healthy(&node).await;
+    let id = cluster.create_database(&node).await;
+    let mut client = node.connect().await;
+    for _ in 0..30 {
+        client.call(create_read(id, 1, [0])).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+    let servers: Vec<ServerInfo> = cluster.call_controller(ControllerRequest::ListServers).await;
+    assert_eq!(servers[0].load.attached_database_count, 1);
+    assert!((8..=11).contains(&servers[0].load.total.reads_per_s), "{:?}", servers[0].load);
+
+    drop(controller);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(client.call(create_commit(id, 2, 1)).await, create_acknowledgement(2));
+    assert!(node.get_http("/health").await.starts_with("HTTP/1.1 200"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn shutdown_moves_databases_to_another_server() {
+    let cluster = Cluster::new();
+    let _controller = cluster.start_controller().await;
+    let (first, second) =
+        (cluster.start_server("server-0").await, cluster.start_server("server-1").await);
+    wait_until_healthy(&first).await;
+    wait_until_healthy(&second).await;
+    let id = cluster.create_database(&first).await;
+    first.server.shut_down().await;
+    assert!(second.server.get_engine().get_attachment(id).is_some());
+    assert_pages(second.connect().await.call(create_read(id, 1, [0])).await, 1, [0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_server_learns_from_a_heartbeat_that_it_is_fenced() {
+    let cluster = Cluster::new();
+    let _controller = cluster.start_controller().await;
+    let mut nodes = Vec::new();
+    for id in ["server-0", "server-1", "server-2"] {
+        nodes.push(cluster.start_server(id).await);
+        wait_until_healthy(nodes.last().unwrap()).await;
+    }
+    cluster.create_database(&nodes[0]).await;
+    sleep(Duration::from_secs(30)).await;
+    cluster.network.partition_hosts("server-0", "controller");
+    assert!(timeout(Duration::from_secs(30), nodes[0].server.wait_until_fenced()).await.is_err());
+    cluster.network.heal_all();
+    timeout(Duration::from_secs(10), nodes[0].server.wait_until_fenced()).await.unwrap();
+}
