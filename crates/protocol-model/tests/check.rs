@@ -1,0 +1,103 @@
+//! Exhaustive checks with small bounds. Each scenario must pass as it is, and fail with each of its
+//! mutations. `examples/check_model.rs` takes larger bounds.
+
+use pagestore_protocol_model::{Bounds, Mutation, Mutation::*, ProtocolModel};
+
+const THREAD_COUNT: usize = 2;
+
+fn check_scenario(bounds: Bounds, mutations: &[Mutation]) {
+    let report = ProtocolModel { bounds, mutation: None }.check(THREAD_COUNT);
+    println!("{} states", report.unique_state_count);
+    assert_eq!(report.counterexample, None);
+    assert_eq!(report.unreached_situations, [""; 0]);
+    for &mutation in mutations {
+        let report = ProtocolModel { bounds, mutation: Some(mutation) }.check(THREAD_COUNT);
+        let (property, actions) =
+            report.counterexample.unwrap_or_else(|| panic!("{mutation:?} was not detected"));
+        println!("{mutation:?} violates \"{property}\" in {} steps", actions.len());
+    }
+}
+
+fn get_base_bounds() -> Bounds {
+    Bounds { process_count: 2, inline_commit_count: 2, attach_count: 1, ..Bounds::default() }
+}
+
+#[test]
+fn seal_races_the_owner_and_its_trim() {
+    let bounds = Bounds {
+        checkpoint_count: 1,
+        sealed_trim_count: 1,
+        late_segment_count: 1,
+        seal_ahead_count: 1,
+        ..get_base_bounds()
+    };
+    check_scenario(
+        bounds,
+        &[
+            AcknowledgeOutOfOrder,
+            KeepAttachmentAfterFence,
+            SealWithoutFreezingTrim,
+            EndAtAnySeal,
+            DeleteFinalSeal,
+            SkipConfirmation,
+            AttachWithoutSeal,
+            PublishUnstoredCheckpoint,
+            DeleteBeforeTrim,
+        ],
+    );
+}
+
+#[test]
+fn two_processes_compete_to_attach() {
+    let bounds =
+        Bounds { process_count: 3, attach_count: 2, sealed_trim_count: 1, ..get_base_bounds() };
+    check_scenario(bounds, &[AttachWithoutSeal]);
+}
+
+#[test]
+fn packs_are_checkpointed_and_merged() {
+    let bounds = Bounds {
+        inline_commit_count: 1,
+        bulk_commit_count: 1,
+        checkpoint_count: 2,
+        merge_count: 1,
+        flush_count: 1,
+        ..get_base_bounds()
+    };
+    check_scenario(bounds, &[ReferToUnstoredPack, DeletePendingPack, DeleteMergeSources]);
+}
+
+#[test]
+fn writer_epochs_survive_trim_and_attach() {
+    let bounds = Bounds {
+        inline_commit_count: 1,
+        epoch_count: 1,
+        flush_count: 1,
+        checkpoint_count: 1,
+        sealed_trim_count: 1,
+        ..get_base_bounds()
+    };
+    check_scenario(bounds, &[CoverEpochByLsn, IgnoreEpochsInReplay]);
+}
+
+#[test]
+fn flush_and_release_race_late_writes_and_attach() {
+    let bounds =
+        Bounds { flush_count: 1, release_count: 1, manifest_timeout_count: 1, ..get_base_bounds() };
+    check_scenario(
+        bounds,
+        &[
+            FlushAfterLosingOwnership,
+            AddLayerTwice,
+            DeleteLayerAfterTimeout,
+            AcknowledgeDisownedCommit,
+        ],
+    );
+}
+
+#[test]
+fn delete_races_attach() {
+    let bounds =
+        Bounds { process_count: 3, inline_commit_count: 1, delete_count: 1, ..get_base_bounds() };
+    check_scenario(bounds, &[AttachDeletedDatabase, DeleteWithoutRestart]);
+}
