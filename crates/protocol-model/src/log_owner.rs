@@ -1,6 +1,6 @@
 //! The owner of a log: the writer, the checkpointer and the merger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, btree_map::Entry::Vacant};
 
 use crate::{
     Mutation, ProtocolModel,
@@ -184,11 +184,11 @@ impl ProtocolModel {
                 if write.step == WriteStep::StorePack && !is_pack_skipped {
                     log.packs.extend(write.run.pack);
                     write.step = WriteStep::StoreSegment;
-                } else if !log.slots.contains_key(&position) {
+                } else if let Vacant(slot) = log.slots.entry(position) {
                     if std::mem::replace(&mut write.step, WriteStep::Done) == WriteStep::Done {
                         consume_bound(&mut remaining.late_segment_count)?;
                     }
-                    log.slots.insert(position, Slot::Segment(write.run));
+                    slot.insert(Slot::Segment(write.run));
                 }
             }
             LogAction::CompleteSegment => self.complete_segment(state, index)?,
