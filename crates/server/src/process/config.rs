@@ -10,7 +10,7 @@ use pagestore_protocol::parse_node_url;
 use pagestore_types::ServerId;
 
 use super::{
-    resources::{get_available_disk_bytes, get_available_memory},
+    resources::{get_available_disk_bytes, get_available_memory, get_default_memory_limit},
     tuning::StorageTuning,
 };
 use crate::{
@@ -150,8 +150,7 @@ impl ServerConfig {
     fn resolve_memory_limit(&self) -> Result<u64, ServerError> {
         let memory = get_available_memory();
         let available = ByteSize(memory.cgroup_bytes.unwrap_or(memory.physical_bytes));
-        let default_bytes = memory.cgroup_bytes.unwrap_or(memory.physical_bytes / 2);
-        let limit = self.memory_limit.unwrap_or(ByteSize(default_bytes));
+        let limit = self.memory_limit.unwrap_or_else(|| ByteSize(get_default_memory_limit()));
         if (MIN_MEMORY_LIMIT..=available).contains(&limit) {
             return Ok(limit.0);
         }

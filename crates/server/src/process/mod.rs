@@ -17,7 +17,7 @@ use pagestore_platform::{Listener, Network, Runtimes, SystemDisk, raise_descript
 use pagestore_types::ApiError;
 use tokio::{net::lookup_host, runtime::Builder};
 
-pub use self::config::ServerConfig;
+pub use self::{config::ServerConfig, resources::get_default_memory_limit};
 use crate::{Server, ServerError, ServerServices, StorageResources, server::SHUTDOWN_TIMEOUT};
 
 const _: () = assert!(SHUTDOWN_TIMEOUT.as_secs() < 29, "SIGTERM must end the process within 30 s");

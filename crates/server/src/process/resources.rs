@@ -8,6 +8,13 @@ pub(super) struct AvailableMemory {
     pub cgroup_bytes: Option<u64>,
 }
 
+/// Returns the memory limit of a server that is given none: the limit of its cgroup, or else half
+/// of physical memory.
+pub fn get_default_memory_limit() -> u64 {
+    let memory = get_available_memory();
+    memory.cgroup_bytes.unwrap_or(memory.physical_bytes / 2)
+}
+
 pub(super) fn get_available_memory() -> AvailableMemory {
     let information = rustix::system::sysinfo();
     let physical_bytes = information.totalram * u64::from(information.mem_unit);
