@@ -65,7 +65,7 @@ pub(super) async fn read_page(caller: Caller, mut parameters: Parameters) -> Htt
         ("lsn" = Option<u64>, Query),
         ("time" = Option<String>, Query, format = DateTime),
     ),
-    responses((status = OK, body = Version))
+    responses((status = OK, description = "The commit", body = Version))
 )]
 pub(super) async fn find_version(
     caller: Caller,
@@ -101,7 +101,8 @@ pub(super) struct OpenedWriter {
 /// Starts a new writer epoch, which fences every earlier writer.
 #[utoipa::path(
     post, path = "/v1/databases/{name}/writers", params(DatabaseParameters),
-    request_body = Option<WriterRequest>, responses((status = OK, body = OpenedWriter))
+    request_body = Option<WriterRequest>,
+    responses((status = OK, description = "The new epoch", body = OpenedWriter))
 )]
 pub(super) async fn open_writer(
     caller: Caller,
@@ -127,7 +128,8 @@ pub(super) struct Acknowledgement {
 /// Appends an atomic commit. It answers once the commit is durable; a retry applies nothing.
 #[utoipa::path(
     post, path = "/v1/databases/{name}/commits", params(DatabaseParameters),
-    request_body = CommitRequest, responses((status = OK, body = Acknowledgement))
+    request_body = CommitRequest,
+    responses((status = OK, description = "The commit is durable", body = Acknowledgement))
 )]
 pub(super) async fn append_commit(
     caller: Caller,

@@ -28,7 +28,7 @@ use crate::{
         ("cursor" = Option<String>, Query, description = "`next_cursor` of the previous page"),
         ("limit" = Option<usize>, Query, description = "The most databases to return"),
     ),
-    responses((status = OK, body = DatabaseListing))
+    responses((status = OK, description = "One page of the catalog", body = DatabaseListing))
 )]
 pub(super) async fn list_databases(
     Caller(client): Caller,
@@ -58,7 +58,8 @@ pub(super) struct CreateRequest {
 /// Creates a database. Repeating the call returns the same database.
 #[utoipa::path(
     put, path = "/v1/databases/{name}", params(DatabaseParameters),
-    request_body = Option<CreateRequest>, responses((status = OK, body = DatabaseDetails))
+    request_body = Option<CreateRequest>,
+    responses((status = OK, description = "The database", body = DatabaseDetails))
 )]
 pub(super) async fn create_database(
     Caller(client): Caller,
@@ -106,7 +107,7 @@ async fn confirm_settings(
 /// Returns a database and its durable LSN.
 #[utoipa::path(
     get, path = "/v1/databases/{name}", params(DatabaseParameters),
-    responses((status = OK, body = DatabaseDetails))
+    responses((status = OK, description = "The database", body = DatabaseDetails))
 )]
 pub(super) async fn get_database(
     caller: Caller,
@@ -137,7 +138,8 @@ fn deserialize_present<'de, D: Deserializer<'de>>(
 /// Changes the retention, the deletion protection or the pin of a database.
 #[utoipa::path(
     patch, path = "/v1/databases/{name}", params(DatabaseParameters),
-    request_body = UpdateRequest, responses((status = OK, body = DatabaseDetails))
+    request_body = UpdateRequest,
+    responses((status = OK, description = "The database", body = DatabaseDetails))
 )]
 pub(super) async fn update_database(
     Caller(client): Caller,
@@ -157,7 +159,7 @@ pub(super) async fn update_database(
 /// Deletes a database with all its history. It answers once the deletion is durable.
 #[utoipa::path(
     delete, path = "/v1/databases/{name}", params(DatabaseParameters),
-    responses((status = OK, body = Empty))
+    responses((status = OK, description = "Done", body = Empty))
 )]
 pub(super) async fn delete_database(
     Caller(client): Caller,
@@ -177,7 +179,8 @@ pub(super) struct MoveRequest {
 /// Moves a database. It answers once the destination serves it.
 #[utoipa::path(
     post, path = "/v1/databases/{name}/move", params(DatabaseParameters),
-    request_body = MoveRequest, responses((status = OK, body = DatabaseSummary))
+    request_body = MoveRequest,
+    responses((status = OK, description = "The catalog entry", body = DatabaseSummary))
 )]
 pub(super) async fn move_database(
     Caller(client): Caller,
@@ -200,7 +203,8 @@ pub(super) struct TokenRequest {
 /// Issues an expiring token that is bound to the id of a database.
 #[utoipa::path(
     post, path = "/v1/databases/{name}/tokens", params(DatabaseParameters),
-    request_body = TokenRequest, responses((status = OK, body = Token))
+    request_body = TokenRequest,
+    responses((status = OK, description = "The token", body = Token))
 )]
 pub(super) async fn issue_token(
     Caller(client): Caller,
@@ -214,7 +218,7 @@ pub(super) async fn issue_token(
 /// Returns the owner's view of a database: lag, gate holders, last error and layer map.
 #[utoipa::path(
     get, path = "/v1/databases/{name}/diagnostics", params(DatabaseParameters),
-    responses((status = OK, body = Object))
+    responses((status = OK, description = "The diagnostics", body = Object))
 )]
 pub(super) async fn get_diagnostics(
     caller: Caller,
@@ -226,7 +230,7 @@ pub(super) async fn get_diagnostics(
 /// Writes the in-memory layers of a database to layer files.
 #[utoipa::path(
     post, path = "/v1/databases/{name}/flush", params(DatabaseParameters),
-    responses((status = OK, body = Empty))
+    responses((status = OK, description = "Done", body = Empty))
 )]
 pub(super) async fn flush_database(
     caller: Caller,
@@ -239,7 +243,7 @@ pub(super) async fn flush_database(
 /// Compacts the layer files of a database and collects expired history.
 #[utoipa::path(
     post, path = "/v1/databases/{name}/compact", params(DatabaseParameters),
-    responses((status = OK, body = Empty))
+    responses((status = OK, description = "Done", body = Empty))
 )]
 pub(super) async fn compact_database(
     caller: Caller,
@@ -252,7 +256,7 @@ pub(super) async fn compact_database(
 /// Drops the local copies of a database's layer files.
 #[utoipa::path(
     post, path = "/v1/databases/{name}/evict", params(DatabaseParameters),
-    responses((status = OK, body = Empty))
+    responses((status = OK, description = "Done", body = Empty))
 )]
 pub(super) async fn evict_database(
     caller: Caller,

@@ -15,7 +15,10 @@ use crate::{
 };
 
 /// Lists the page servers.
-#[utoipa::path(get, path = "/v1/servers", responses((status = OK, body = ServerListing)))]
+#[utoipa::path(
+    get, path = "/v1/servers",
+    responses((status = OK, description = "The servers", body = ServerListing))
+)]
 pub(super) async fn list_servers(Caller(client): Caller) -> HttpResult<Json<ServerListing>> {
     Ok(Json(client.list_servers().await?.into()))
 }
@@ -23,7 +26,7 @@ pub(super) async fn list_servers(Caller(client): Caller) -> HttpResult<Json<Serv
 /// Moves all databases off a server, and places none on it until it is activated.
 #[utoipa::path(
     post, path = "/v1/servers/{id}/drain", params(("id" = String, Path)),
-    responses((status = OK, body = Server))
+    responses((status = OK, description = "The server", body = Server))
 )]
 pub(super) async fn drain_server(
     Caller(client): Caller,
@@ -35,7 +38,7 @@ pub(super) async fn drain_server(
 /// Lets a drained server receive databases again.
 #[utoipa::path(
     post, path = "/v1/servers/{id}/activate", params(("id" = String, Path)),
-    responses((status = OK, body = Server))
+    responses((status = OK, description = "The server", body = Server))
 )]
 pub(super) async fn activate_server(
     Caller(client): Caller,
@@ -47,7 +50,7 @@ pub(super) async fn activate_server(
 /// Forgets a server that is down and has no database.
 #[utoipa::path(
     delete, path = "/v1/servers/{id}", params(("id" = String, Path)),
-    responses((status = OK, body = Empty))
+    responses((status = OK, description = "Done", body = Empty))
 )]
 pub(super) async fn remove_server(
     Caller(client): Caller,
@@ -58,7 +61,10 @@ pub(super) async fn remove_server(
 }
 
 /// Returns the servers with their load, and the operations in progress.
-#[utoipa::path(get, path = "/v1/cluster", responses((status = OK, body = Object)))]
+#[utoipa::path(
+    get, path = "/v1/cluster",
+    responses((status = OK, description = "The cluster", body = Object))
+)]
 pub(super) async fn get_cluster(Caller(client): Caller) -> HttpResult<Json<ClusterInfo>> {
     Ok(Json(client.get_cluster().await?))
 }
@@ -72,7 +78,7 @@ pub(super) struct ClusterUpdate {
 /// Pauses or resumes automatic rebalancing.
 #[utoipa::path(
     patch, path = "/v1/cluster", request_body = ClusterUpdate,
-    responses((status = OK, body = Object))
+    responses((status = OK, description = "The cluster", body = Object))
 )]
 pub(super) async fn update_cluster(
     Caller(client): Caller,

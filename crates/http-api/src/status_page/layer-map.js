@@ -44,7 +44,8 @@ export function drawLayerMap(layers, pageCount) {
     addText(x + 20, 15, "start", label);
   });
 
-  for (const layer of layers) {
+  // An image is a thin line, so it is drawn on top of the deltas.
+  for (const layer of layers.toSorted((a, b) => (a.kind === "image") - (b.kind === "image"))) {
     const [x, y] = [getX(layer.first_page), getY(layer.end_lsn)];
     const attributes = {
       class: `layer ${layer.kind} ${layer.is_local || isInMemory(layer) ? "" : "remote"}`,
