@@ -24,6 +24,9 @@ pub(crate) const PING_REQUEST_ID: RequestId = RequestId(u64::MAX);
 /// A request is overdue after this many ticks.
 const OVERDUE_TICK_COUNT: u32 = 3;
 
+/// The slots of a larger burst are freed at the next tick that finds none in use.
+const MAX_IDLE_SLOTS: usize = 16;
+
 enum Caller {
     Waiting { deadline: Instant, waker: Option<Waker> },
     Ready(Result<Response, ApiError>),
@@ -202,6 +205,10 @@ impl RequestTable {
 
     /// Fails the requests whose deadline has passed, and wakes the callers of overdue ones.
     pub fn handle_tick(&mut self, now: Instant, address: &str) {
+        if self.slots.is_empty() && self.slots.capacity() > MAX_IDLE_SLOTS {
+            self.slots = Slab::new();
+            self.blocked_queues = Default::default();
+        }
         for (_, slot) in &mut self.slots {
             slot.tick_count = slot.tick_count.saturating_add(1);
             let Caller::Waiting { deadline, waker } = &slot.caller else { continue };
