@@ -114,6 +114,10 @@ pub struct Host {
 }
 
 impl Host {
+    pub fn is_server(&self) -> bool {
+        self.server_id.is_some()
+    }
+
     /// Returns the running process, or the last one while the host is down.
     pub fn get_process(&self) -> Rc<Process> {
         self.process.borrow().clone()

@@ -2,15 +2,16 @@
 
 use std::{rc::Rc, time::Duration};
 
+use futures::future::select_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
-use pagestore_platform::FailpointAction;
+use pagestore_platform::{FailpointAction, FailpointHandle};
 use tokio::{
     task::JoinSet,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
-    cluster::{Cluster, DiskOutcome, StopMode, StopRequest},
+    cluster::{Cluster, DiskOutcome, Host, StopMode, StopRequest},
     context::Context,
     scenario::create_store_faults,
     workload::CLIENT_HOSTS,
@@ -18,8 +19,23 @@ use crate::{
 
 /// Below the delay of the controller's last search for the objects of a deleted database.
 const MAX_DURATION_MS: u32 = 20_000;
+const FAILPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 
-const FAILPOINT_NAMES: &[&str] = &[
+const CONTROLLER_FAILPOINTS: &[&str] = &[
+    "create.before_catalog",
+    "create.before_manifest",
+    "delete.before_catalog",
+    "delete.before_purge",
+    "delete.before_tombstone",
+    "log.seal.before_create",
+    "log.seal.before_end",
+    "move.before_attach",
+    "move.before_catalog",
+    "move.before_prefetch",
+    "move.before_release",
+];
+
+const SERVER_FAILPOINTS: &[&str] = &[
     "attach.before_manifest",
     "compaction.before_manifest",
     "compaction.before_upload",
@@ -69,6 +85,10 @@ pub enum Fault {
     DiskBitFlips,
     /// Suspends the tasks that reach some failpoints.
     StuckTasks,
+    /// Fails the tasks that reach some failpoints.
+    FailingTasks,
+    /// A kill between two steps of a protocol, which a random time would rarely hit.
+    KillAtFailpoint,
 }
 
 impl Fault {
@@ -89,7 +109,7 @@ impl Fault {
         Self::DiskFull,
         Self::DiskErrors,
         Self::DiskBitFlips,
-        Self::StuckTasks,
+        Self::StuckTasks, Self::FailingTasks, Self::KillAtFailpoint,
     ];
 }
 
@@ -203,16 +223,31 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
                 let _ = process.disk.flip_bit(&path, random.generate_u64());
             }
         }
-        Fault::StuckTasks => {
-            let failpoints = &process.environment.failpoints;
-            let names = [(); 3].map(|()| random.choose_one(FAILPOINT_NAMES));
-            recorder.record_event("failpoints armed", format_args!("{names:?}"));
-            let handles = names.map(|name| failpoints.arm(name, None, FailpointAction::Pause));
+        Fault::StuckTasks | Fault::FailingTasks => {
+            let is_stuck = fault == Fault::StuckTasks;
+            let action = if is_stuck { FailpointAction::Pause } else { FailpointAction::Fail };
+            let handles = arm_failpoints(context, &host, action);
             sleep(duration).await;
-            let hit_count = handles.iter().map(|handle| handle.get_hit_count()).sum();
-            recorder.add_to_count("task suspended", hit_count);
+            let hit_count = handles.iter().map(FailpointHandle::get_hit_count).sum();
+            recorder.add_to_count("failpoint reached", hit_count);
+        }
+        Fault::KillAtFailpoint => {
+            let handles = arm_failpoints(context, &host, FailpointAction::Pause);
+            let hits = handles.iter().map(|handle| Box::pin(handle.wait_until_reached()));
+            if timeout(FAILPOINT_TIMEOUT, select_all(hits)).await.is_ok() {
+                recorder.add_to_count("killed at failpoint", 1);
+                stop_process(StopMode::Kill);
+                sleep(duration).await;
+            }
         }
     }
+}
+
+fn arm_failpoints(context: &Context, host: &Host, action: FailpointAction) -> [FailpointHandle; 3] {
+    let options = if host.is_server() { SERVER_FAILPOINTS } else { CONTROLLER_FAILPOINTS };
+    let names = [(); 3].map(|()| context.random.choose_one(options));
+    context.recorder.record_event("failpoints armed", format_args!("{names:?}"));
+    names.map(|name| host.get_process().environment.failpoints.arm(name, None, action))
 }
 
 async fn intercept_requests(context: &Context, process_name: &str, duration: Duration) {

@@ -9,6 +9,7 @@ mod cluster;
 mod commits;
 mod context;
 mod faults;
+mod leaks;
 mod model;
 mod monitor;
 mod phases;

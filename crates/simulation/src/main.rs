@@ -18,6 +18,9 @@ use clap::Parser;
 use pagestore_simulation::{IS_REPRODUCIBLE, Report, run_seed};
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Simulates a pagestore cluster under faults, once per seed, and checks its promises.

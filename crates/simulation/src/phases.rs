@@ -3,7 +3,6 @@
 use std::{rc::Rc, time::Duration};
 
 use futures::future::try_join_all;
-use pagestore_manifest::get_layer_prefix;
 use pagestore_protocol::control::ServerState;
 use tokio::{
     task::spawn_local,
@@ -14,6 +13,7 @@ use crate::{
     cluster::{Cluster, DiskOutcome, StopMode, StopRequest},
     context::Context,
     faults::inject_faults,
+    leaks::wait_for_cleanup,
     model::Existence,
     monitor::monitor_cluster,
     report::{Violation, ensure},
@@ -52,9 +52,11 @@ pub async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
         async |database: &TrackedDatabase| verify_history(database, VERIFIED_VERSION_COUNT).await;
     run_check(context, "history is readable", check_each(&databases, verify)).await?;
 
-    if context.random.generate_bool(0.2) {
-        run_check(context, "deletions finish", workload.delete_databases(true)).await?;
-        run_check(context, "objects are reclaimed", wait_for_purge(context, &workload)).await?;
+    // Cleanup waits for long timers, which would dominate the running time if every run did it.
+    if context.random.generate_bool(0.25) {
+        let includes_live = context.random.generate_bool(0.3);
+        run_check(context, "deletions finish", workload.delete_databases(includes_live)).await?;
+        run_check(context, "nothing leaks", wait_for_cleanup(context, &cluster, &workload)).await?;
     }
     cluster.servers.iter().for_each(|host| host.get_process().record_engine_counters(context));
     Ok(())
@@ -120,16 +122,6 @@ async fn check_catalog(context: &Context, workload: &Workload) -> Result<(), Vio
             is_listed == (existence == Existence::Live),
             "{database} is {existence:?}, but is_listed is {is_listed}"
         );
-    }
-    Ok(())
-}
-
-async fn wait_for_purge(context: &Context, workload: &Workload) -> Result<(), Violation> {
-    for database in workload.list_databases() {
-        while let Some(key) = context.store.list_keys(&get_layer_prefix(database.info.id)).first() {
-            context.recorder.record_event("object awaited", format_args!("{key}"));
-            sleep(Duration::from_secs(1)).await;
-        }
     }
     Ok(())
 }

@@ -1,0 +1,77 @@
+//! Checks that an idle, healthy cluster gets rid of everything that it no longer needs.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use pagestore_client::Client;
+use pagestore_manifest::{LayerCatalog, ObjectName, get_layer_prefix, read_manifest};
+use pagestore_types::DatabaseId;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    cluster::Cluster,
+    context::Context,
+    model::Existence,
+    report::{Violation, ensure},
+    workload::{Workload, create_client},
+};
+
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(150);
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+pub async fn wait_for_cleanup(context: &Context, cluster: &Cluster, workload: &Workload) -> Result<(), Violation> {
+    let (client, deadline) = (create_client(context), Instant::now() + CLEANUP_TIMEOUT);
+    loop {
+        match find_leak(context, cluster, workload, &client).await {
+            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
+
+async fn find_leak(context: &Context, cluster: &Cluster, workload: &Workload, client: &Client) -> Result<(), Violation> {
+    let info = client.get_cluster().await.map_err(|error| error.to_string())?;
+    ensure!(info.operation_count == 0, "operations are unfinished: {:?}", info.operations);
+    ensure!(info.retired_log_count == 0, "{} retired logs are not trimmed", info.retired_log_count);
+
+    // An ended log keeps its header and its final seal.
+    let log_keys = context.store.list_keys("logs/");
+    let get_directory = |key: &str| key.rsplit_once('/').map(|(directory, _)| directory.to_owned());
+    for keys in log_keys.chunk_by(|left, right| get_directory(left) == get_directory(right)) {
+        let is_live = info.servers.iter().any(|server| keys[0].contains(&server.log_id.to_string()));
+        ensure!(is_live || keys.len() == 2, "an ended log has the objects {keys:?}");
+    }
+
+    let mut attached_ids = BTreeSet::new();
+    for host in &cluster.servers {
+        let Some(engine) = host.get_process().engine.borrow().clone() else { continue };
+        let attachments = engine.list_attachments();
+        let unflushed_bytes = engine.get_statistics().unflushed_bytes;
+        ensure!(
+            unflushed_bytes == 0 || !attachments.is_empty(),
+            "{} has no database, but {unflushed_bytes} unflushed bytes",
+            host.name
+        );
+        for id in attachments.iter().map(|attachment| attachment.get_id()) {
+            ensure!(attached_ids.insert(id), "two servers have attached database {id}");
+        }
+    }
+
+    for database in workload.list_databases() {
+        let (id, is_live) = (database.info.id, database.get_knowledge().existence == Existence::Live);
+        ensure!(is_live || !attached_ids.contains(&id), "the deleted {database} is attached");
+        let listed_names = list_referenced_objects(context, id).await.map_err(|error| error.to_string())?;
+        for key in context.store.list_keys(&get_layer_prefix(id)) {
+            let is_listed = ObjectName::parse(&key).is_some_and(|name| listed_names.contains(&name));
+            ensure!(is_listed, "no manifest lists {key} (is_live: {is_live})");
+        }
+    }
+    Ok(())
+}
+
+async fn list_referenced_objects(context: &Context, id: DatabaseId) -> Result<BTreeSet<ObjectName>, Box<dyn std::error::Error>> {
+    let bucket = context.store.connect_as("checker");
+    let manifest = read_manifest(&bucket, id).await?.ok_or("a manifest has been deleted")?.manifest;
+    let catalog = LayerCatalog::load(&bucket, &manifest).await?;
+    let layer_names = catalog.iter_layers(&manifest).map(|layer| layer.name);
+    Ok(layer_names.chain(manifest.layer_lists.iter().copied()).collect())
+}
