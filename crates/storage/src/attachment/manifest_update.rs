@@ -73,6 +73,7 @@ impl Attachment {
             map.set_flushed(manifest.flushed);
             map.oldest_lsn = manifest.oldest_lsn;
         });
+        let _ = store.reach_failpoint("manifest.after_publish").await;
         store.node.log.mark_covered(store.database_id, store.generation, get_coverage(manifest));
         let dropped_lists = (current.stored.manifest.layer_lists.iter())
             .filter(|name| !manifest.layer_lists.contains(name))

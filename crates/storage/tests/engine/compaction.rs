@@ -2,25 +2,17 @@
 
 use std::time::Duration;
 
-use pagestore_platform::MemoryDisk;
 use pagestore_reference::{Commit, Operation, Record};
-use pagestore_storage::StorageConfig;
+
 use pagestore_types::{ErrorCode, Lsn};
 use tokio::time::sleep;
 
-use crate::support::{Cluster, PAGE_BYTES, create_small_config};
+use crate::support::{PAGE_BYTES, create_manual_config, create_small_config, start_cluster};
 
 #[tokio::test(start_paused = true)]
 async fn reads_during_a_200_file_compaction_are_exact() {
-    let mut config = StorageConfig {
-        max_concurrent_compactions: 0,
-        shared_memory_bytes: 0,
-        ..create_small_config()
-    };
-    config.compaction.target_layer_bytes = 1 << 20;
-    let mut cluster = Cluster::new(config);
-    let server = cluster.start_server("a", MemoryDisk::new()).await;
-    let mut database = cluster.create_database(&server).await;
+    let config = create_manual_config();
+    let (_cluster, server, _, mut database) = start_cluster(config).await;
     for _ in 0..200 {
         database.commit_additions(8).await;
         database.attachment.flush().await.unwrap();
@@ -52,9 +44,7 @@ async fn reads_during_a_200_file_compaction_are_exact() {
 
 #[tokio::test(start_paused = true)]
 async fn read_depth_stays_bounded_under_continuous_flushes() {
-    let mut cluster = Cluster::new(create_small_config());
-    let server = cluster.start_server("a", MemoryDisk::new()).await;
-    let mut database = cluster.create_database(&server).await;
+    let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
     for _ in 0..300 {
         database.commit_additions(40).await;
         database.attachment.flush().await.unwrap();
@@ -67,9 +57,7 @@ async fn read_depth_stays_bounded_under_continuous_flushes() {
 async fn a_bulk_load_is_never_rewritten() {
     let mut config = create_small_config();
     config.compaction.target_layer_bytes = 64 * 1024;
-    let mut cluster = Cluster::new(config);
-    let server = cluster.start_server("a", MemoryDisk::new()).await;
-    let mut database = cluster.create_database(&server).await;
+    let (_cluster, server, _, mut database) = start_cluster(config).await;
     for lsn in 1..=200 {
         let operation = Operation::Image { data: vec![lsn as u8; PAGE_BYTES] };
         let records =
@@ -85,9 +73,7 @@ async fn a_bulk_load_is_never_rewritten() {
 
 #[tokio::test(start_paused = true)]
 async fn a_version_hold_delays_expiration() {
-    let mut cluster = Cluster::new(create_small_config());
-    let server = cluster.start_server("a", MemoryDisk::new()).await;
-    let mut database = cluster.create_database(&server).await;
+    let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
     for _ in 0..10 {
         database.commit_additions(2).await;
     }

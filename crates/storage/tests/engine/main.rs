@@ -1,6 +1,14 @@
 //! Tests of the storage engine through its public API, on simulated storage and a paused clock.
+//!
+//! A race test holds one side at a failpoint or an intercepted request and waits until it has been
+//! reached, so it cannot pass by missing the race. `docs/guarantees.md` maps failures to tests.
 
 mod compaction;
+mod compaction_races;
+mod flush_races;
+mod local_files;
+mod ownership_races;
 mod random_histories;
+mod shutdown_races;
 mod support;
 mod writers;

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use pagestore_platform::MemoryDisk;
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
 use pagestore_types::{Lsn, WriterToken};
@@ -10,7 +9,7 @@ use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::{Instant, sleep};
 
-use crate::support::{Cluster, Database, PAGE_BYTES, create_small_config};
+use crate::support::{Database, PAGE_BYTES, create_small_config, start_cluster};
 
 /// The pages that histories use: a dense range, and a few that are far apart.
 fn list_pages() -> Vec<u64> {
@@ -124,10 +123,7 @@ async fn verify_changes(database: &Database) {
 }
 
 async fn run_history(config: StorageConfig, steps: Vec<Step>) {
-    let mut cluster = Cluster::new(config);
-    let mut owner = cluster.start_server("a", MemoryDisk::new()).await;
-    let mut other = cluster.start_server("b", MemoryDisk::new()).await;
-    let mut database = cluster.create_database(&owner).await;
+    let (mut cluster, mut owner, mut other, mut database) = start_cluster(config).await;
     // For each commit, when it was submitted; and the shortest retention there has been.
     let (mut submissions, mut min_retention_s) = (Vec::new(), None);
     for (step_index, step) in steps.iter().enumerate() {
@@ -180,8 +176,7 @@ async fn run_history(config: StorageConfig, steps: Vec<Step>) {
     database.attachment.compact().await.unwrap();
     let diagnostics = database.attachment.describe();
     assert!(diagnostics.layers.iter().all(|layer| layer.kind == "image"), "{diagnostics:#?}");
-    let mut keys = cluster.store.list_keys(&format!("databases/{}/layers/", database.id));
-    keys.retain(|key| !key.ends_with(".list"));
+    let keys = cluster.list_layer_keys(&database);
     assert_eq!(keys.len(), diagnostics.layer_count, "{keys:#?}");
     owner = cluster.crash_and_restart(&owner, false).await;
     database.attach(&owner).await;

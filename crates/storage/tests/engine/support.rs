@@ -2,18 +2,29 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagestore_bucket::{MemoryFaults, MemoryStore};
+use bytes::Bytes;
+use pagestore_bucket::{
+    Interception, InterceptionHandle, MemoryFaults, MemoryStore, RequestFilter, RequestKind,
+};
 use pagestore_commit_log::{CommitLog, LogConfig, LogRecovery};
 use pagestore_layers::CompactionPolicy;
-use pagestore_manifest::{Manifest, create_manifest};
-use pagestore_platform::{Environment, MemoryDisk, SimulatedNetwork};
+use pagestore_manifest::{Manifest, create_manifest, read_manifest};
+use pagestore_platform::{
+    Environment, FailpointAction, FailpointHandle, MemoryDisk, SimulatedNetwork,
+};
 use pagestore_reference as reference;
-use pagestore_storage::{AttachMode, Attachment, StorageConfig, StorageEngine, StorageServices};
+use pagestore_storage::{
+    AttachMode, Attachment, CommitTicket, StorageConfig, StorageEngine, StorageServices,
+};
 use pagestore_types::{
     ApiError, Commit, DatabaseId, ErrorCode, Lsn, Operation, PageSize, RecordBatchBuilder,
     ServerAddress, VersionQuery, WriterEpoch, WriterToken,
 };
-use tokio::runtime::Handle;
+use tokio::{
+    runtime::Handle,
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
 
 pub const PAGE_SIZE: PageSize = PageSize::MIN;
 pub const PAGE_BYTES: usize = PAGE_SIZE.as_usize();
@@ -23,6 +34,65 @@ pub fn create_small_config() -> StorageConfig {
     let compaction =
         CompactionPolicy { target_layer_bytes: 4096, merge_run_count: 3, image_run_count: 3 };
     StorageConfig { compaction, layer_list_length: 4, ..StorageConfig::new(16 << 20, 64 << 20) }
+}
+
+/// Returns a configuration that flushes and compacts only on request, and caches nothing.
+pub fn create_manual_config() -> StorageConfig {
+    let mut config = create_small_config();
+    config.compaction.target_layer_bytes = 1 << 20;
+    config.max_unflushed_age = Duration::from_secs(1 << 20);
+    StorageConfig { max_concurrent_compactions: 0, shared_memory_bytes: 0, ..config }
+}
+
+/// Starts servers `a` and `b`, and creates a database on `a`.
+pub async fn start_cluster(config: StorageConfig) -> (Cluster, Server, Server, Database) {
+    let mut cluster = Cluster::new(config);
+    let a = cluster.start_server("a", MemoryDisk::new()).await;
+    let b = cluster.start_server("b", MemoryDisk::new()).await;
+    let database = cluster.create_database(&a).await;
+    (cluster, a, b, database)
+}
+
+/// Fails unless `operation` ends within the 30 s that a shutdown may take. Time is simulated.
+pub async fn expect_timely<T>(operation: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(30), operation).await.expect("it ends within 30 s")
+}
+
+/// Fails unless `operation` ends without waiting for any timeout. Time is simulated.
+pub async fn expect_prompt<T>(operation: impl Future<Output = T>) -> T {
+    let start_time = Instant::now();
+    let output = expect_timely(operation).await;
+    assert!(start_time.elapsed() < Duration::from_millis(500), "took {:?}", start_time.elapsed());
+    output
+}
+
+/// Lets background work and its retries run to their end.
+pub async fn wait_for_background_work() {
+    sleep(Duration::from_secs(60)).await;
+}
+
+#[track_caller]
+pub fn assert_retryable<T>(outcome: Result<T, ApiError>) {
+    assert!(outcome.err().expect("the request is refused").is_retryable());
+}
+
+impl Server {
+    pub fn arm(&self, name: &str, database: &Database, action: FailpointAction) -> FailpointHandle {
+        self.environment.failpoints.arm(name, Some(database.id), action)
+    }
+
+    pub fn pause_at(&self, name: &str, database: &Database) -> FailpointHandle {
+        self.arm(name, database, FailpointAction::Pause)
+    }
+
+    pub fn start_release(
+        &self,
+        database: &Database,
+        successor: &Server,
+    ) -> JoinHandle<Result<(), ApiError>> {
+        let (engine, id, successor) = (self.engine.clone(), database.id, successor.address.clone());
+        tokio::spawn(async move { engine.release(id, Some(successor)).await })
+    }
 }
 
 pub struct Cluster {
@@ -37,6 +107,7 @@ pub struct Server {
     pub address: ServerAddress,
     pub environment: Environment,
     pub disk: MemoryDisk,
+    pub log: CommitLog,
     /// The name of this process's object store client.
     pub client_name: String,
 }
@@ -60,10 +131,11 @@ impl Cluster {
             address.id.clone(),
             LogConfig::default(),
         );
+        let log = log.await.unwrap();
         let services = StorageServices {
             environment: environment.clone(),
             server: address.clone(),
-            log: log.await.unwrap(),
+            log: log.clone(),
             recovery: LogRecovery::new(bucket.clone(), environment.clone()),
             background_bucket: bucket.clone(),
             bucket,
@@ -72,7 +144,7 @@ impl Cluster {
             background: Handle::current(),
         };
         let engine = StorageEngine::start(self.config.clone(), services).await.unwrap();
-        Server { engine, address, environment, disk, client_name }
+        Server { engine, address, environment, disk, log, client_name }
     }
 
     /// Cuts `server` off for good, and starts its next process with a copy of its disk or none.
@@ -80,6 +152,67 @@ impl Cluster {
         self.store.set_disconnected(&server.client_name, true);
         let disk = if keeps_disk { server.disk.create_snapshot() } else { MemoryDisk::new() };
         self.start_server(server.address.id.as_str(), disk).await
+    }
+
+    /// Intercepts the requests of one process whose key contains `key`.
+    pub fn intercept(
+        &self,
+        server: &Server,
+        kind: RequestKind,
+        key: &str,
+        interception: Interception,
+    ) -> InterceptionHandle {
+        let filter = RequestFilter::new(kind, key).with_client(&server.client_name);
+        self.store.intercept_requests(filter, interception)
+    }
+
+    /// Does what the controller does when it suspects `failed`.
+    pub async fn fail_over(&self, database: &mut Database, failed: &Server, survivor: &Server) {
+        self.seal_log(failed).await;
+        database.attachment =
+            survivor.engine.attach(database.id, AttachMode::Ordered).await.unwrap();
+    }
+
+    pub async fn seal_log(&self, server: &Server) {
+        let recovery = LogRecovery::new(self.store.connect(), server.environment.clone());
+        recovery.seal(server.log.get_id()).await.unwrap();
+    }
+
+    pub async fn read_manifest(&self, database: &Database) -> Manifest {
+        read_manifest(&self.store.connect(), database.id).await.unwrap().unwrap().manifest
+    }
+
+    pub fn list_layer_keys(&self, database: &Database) -> Vec<String> {
+        let mut keys = self.store.list_keys(&format!("databases/{}/layers/", database.id));
+        keys.retain(|key| !key.ends_with(".list"));
+        keys
+    }
+
+    /// Checks `database` on a new process of its owner that has an empty disk.
+    pub async fn verify_after_crash(&mut self, owner: &Server, database: &mut Database) -> Server {
+        let server = self.crash_and_restart(owner, false).await;
+        database.attach(&server).await;
+        database.verify(&[0, 1, 2, 3]).await;
+        server
+    }
+
+    /// Fails if `server` starts an operation on the files or objects of `database` from `resume` on.
+    pub async fn expect_no_operations(
+        &self,
+        server: &Server,
+        database: &Database,
+        resume: impl FnOnce(),
+    ) {
+        self.store.take_requests();
+        server.disk.start_operation_log();
+        resume();
+        wait_for_background_work().await;
+        let id = database.id.to_string();
+        let mut requests = self.store.take_requests();
+        requests.retain(|request| {
+            *request.client_name == server.client_name && request.key.contains(&id)
+        });
+        assert_eq!((requests, server.disk.take_operations()), (vec![], vec![]));
     }
 
     /// Creates a database on `server` and opens its writer.
@@ -159,8 +292,39 @@ impl Database {
         self.commit(create_additions(lsn, page_count, 0..page_count)).await;
     }
 
+    /// Makes `count` delta files, each with an addition to pages 0 to 3.
+    pub async fn create_deltas(&mut self, count: usize) {
+        for _ in 0..count {
+            self.commit_additions(4).await;
+            self.attachment.flush().await.unwrap();
+        }
+    }
+
+    /// Submits the next commit without recording it in the history.
+    pub fn submit_next(&self) -> (reference::Commit, Result<CommitTicket, ApiError>) {
+        let last_lsn = self.history.get_last_lsn();
+        let commit = create_additions(last_lsn + 1, 4, 0..4);
+        let ticket = self.attachment.submit_commit(self.epoch, encode_commit(last_lsn, &commit));
+        (commit, ticket)
+    }
+
+    pub fn start_read(&self, page: u64, lsn: u64) -> JoinHandle<Result<Bytes, ApiError>> {
+        let attachment = self.attachment.clone();
+        tokio::spawn(async move { attachment.read_page(page, Lsn(lsn)).await })
+    }
+
+    pub fn start_flush(&self) -> JoinHandle<Result<(), ApiError>> {
+        let attachment = self.attachment.clone();
+        tokio::spawn(async move { attachment.flush().await })
+    }
+
+    pub fn start_compaction(&self) -> JoinHandle<Result<(), ApiError>> {
+        let attachment = self.attachment.clone();
+        tokio::spawn(async move { attachment.compact().await })
+    }
+
     /// Compares the outcome of a read with the reference. An expired LSN must be reported as such.
-    pub fn check_read(&self, page: u64, lsn: u64, outcome: Result<bytes::Bytes, ApiError>) {
+    pub fn check_read(&self, page: u64, lsn: u64, outcome: Result<Bytes, ApiError>) {
         let outcome = outcome.map(|content| content.to_vec()).map_err(|error| error.code);
         if outcome == Err(ErrorCode::LsnExpired) {
             assert!(Lsn(lsn) < self.attachment.describe().status.oldest_lsn);

@@ -1,9 +1,10 @@
 //! Writer epochs, resends and invalid commits.
 
-use pagestore_platform::MemoryDisk;
 use pagestore_types::{ApiError, ErrorCode, Lsn, WriterEpoch, WriterToken};
 
-use crate::support::{Cluster, Database, create_additions, create_small_config, encode_commit};
+use crate::support::{
+    Database, create_additions, create_small_config, encode_commit, start_cluster,
+};
 
 async fn submit(
     database: &Database,
@@ -17,9 +18,7 @@ async fn submit(
 
 #[tokio::test(start_paused = true)]
 async fn only_an_exact_resend_succeeds_and_it_applies_nothing() {
-    let mut cluster = Cluster::new(create_small_config());
-    let mut server = cluster.start_server("a", MemoryDisk::new()).await;
-    let mut database = cluster.create_database(&server).await;
+    let (mut cluster, mut server, _, mut database) = start_cluster(create_small_config()).await;
     for lsn in [10, 20, 30] {
         database.commit(create_additions(lsn, 1, [0])).await;
     }
@@ -38,9 +37,7 @@ async fn only_an_exact_resend_succeeds_and_it_applies_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_fenced_writer_is_told_its_final_lsn_after_a_crash() {
-    let mut cluster = Cluster::new(create_small_config());
-    let server = cluster.start_server("a", MemoryDisk::new()).await;
-    let mut database = cluster.create_database(&server).await;
+    let (mut cluster, server, _, mut database) = start_cluster(create_small_config()).await;
     database.commit_additions(1).await;
     assert_eq!(database.attachment.open_writer(WriterToken(2)).await, Ok((WriterEpoch(2), Lsn(1))));
     database.epoch = WriterEpoch(2);
@@ -61,9 +58,7 @@ async fn a_fenced_writer_is_told_its_final_lsn_after_a_crash() {
 
 #[tokio::test(start_paused = true)]
 async fn an_invalid_commit_changes_nothing() {
-    let mut cluster = Cluster::new(create_small_config());
-    let server = cluster.start_server("a", MemoryDisk::new()).await;
-    let mut database = cluster.create_database(&server).await;
+    let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
     database.commit_additions(2).await;
     for commit in [
         create_additions(2, 2, [0, 2]),

@@ -1,0 +1,148 @@
+//! Eviction races, a full or failing disk, and corrupt files and objects.
+
+use pagestore_bucket::RequestKind;
+use pagestore_storage::StorageConfig;
+use pagestore_types::{ErrorCode, Lsn};
+
+use crate::support::*;
+
+#[tokio::test(start_paused = true)]
+async fn evicting_a_replaced_layer_leaves_its_replacement() {
+    let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(3).await;
+    let pause = a.pause_at("eviction.after_selection", &database);
+    let attachment = database.attachment.clone();
+    let eviction = tokio::spawn(async move { attachment.evict().await });
+    pause.wait_until_reached().await;
+    database.attachment.compact().await.unwrap();
+    pause.release();
+    expect_prompt(eviction).await.unwrap().unwrap();
+    wait_for_background_work().await;
+    assert_eq!((a.disk.list_files().len(), cluster.list_layer_keys(&database).len()), (2, 2));
+    database.verify(&[0]).await;
+    let statistics = a.engine.get_statistics();
+    assert_eq!((statistics.remote_block_reads, statistics.local_file_errors), (0, 0));
+    expect_prompt(a.engine.delete(database.id)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_unlink_leaves_the_next_copy_of_the_layer() {
+    let (_cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(1).await;
+    for is_reattached in [false, true] {
+        let pause = a.pause_at("local_file.before_unlink", &database);
+        let attachment = database.attachment.clone();
+        tokio::spawn(async move { attachment.evict().await });
+        pause.wait_until_reached().await;
+        if is_reattached {
+            database.move_between(&a, &b).await;
+            database.move_between(&b, &a).await;
+        }
+        database.verify(&[0]).await;
+        wait_for_background_work().await;
+        pause.release();
+        wait_for_background_work().await;
+        assert_eq!(a.disk.list_files().len(), 1);
+        database.verify(&[0]).await;
+        assert_eq!(a.engine.get_statistics().local_file_errors, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_disk_limit_holds_while_reads_download_more_than_fits() {
+    let config = StorageConfig { local_disk_bytes: 64 * 1024, ..create_manual_config() };
+    let (_cluster, a, _, mut database) = start_cluster(config).await;
+    a.disk.set_capacity(Some(64 * 1024));
+    database.create_deltas(40).await;
+    database.verify(&[0]).await;
+    let statistics = a.engine.get_statistics();
+    assert!(statistics.evicted_layers > 0 && statistics.downloaded_bytes > 0, "{statistics:?}");
+    assert_eq!(statistics.local_file_errors, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_or_failing_disk_stops_no_read_flush_or_compaction() {
+    let (_cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(3).await;
+    a.disk.set_capacity(Some(a.disk.get_used_bytes()));
+    database.create_deltas(3).await;
+    database.verify(&[0]).await;
+    assert!(a.engine.get_statistics().evicted_layers > 0);
+    a.disk.set_failing(true);
+    database.create_deltas(3).await;
+    database.attachment.compact().await.unwrap();
+    database.verify(&[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_flipped_bit_or_truncation_of_a_local_file_changes_a_page() {
+    let (_cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(1).await;
+    let byte_count = database.attachment.describe().stored_bytes;
+    for offset in 0..byte_count {
+        let [(path, _)] = &a.disk.list_files()[..] else { panic!("expected one local file") };
+        match offset % 2 {
+            0 => a.disk.flip_bit(path, offset * 8 + offset % 7).unwrap(),
+            _ => a.disk.truncate_file(path, offset as usize).unwrap(),
+        }
+        database.verify(&[0, 1, 2, 3]).await;
+        database.attachment.evict().await.unwrap();
+        database.verify(&[0]).await;
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    assert!(a.engine.get_statistics().local_file_errors > byte_count * 9 / 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrupt_truncated_or_missing_object_is_an_error_and_never_a_page() {
+    let (cluster, _a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(1).await;
+    let key = cluster.list_layer_keys(&database).remove(0);
+    let content = cluster.store.get_object(&key).unwrap();
+    let damages: [&dyn Fn(); 3] = [
+        &|| cluster.store.corrupt_object(&key, 3),
+        &|| cluster.store.set_object(&key, content.slice(..content.len() / 2)),
+        &|| cluster.store.remove_object(&key),
+    ];
+    for damage in damages {
+        database.attachment.evict().await.unwrap();
+        damage();
+        let error = database.attachment.read_page(0, Lsn(1)).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::DataCorrupt, "{error}");
+        cluster.store.set_object(&key, content.clone());
+        database.verify(&[0, 1]).await;
+        wait_for_background_work().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_reuses_an_old_copy_of_the_disk_where_it_is_still_valid() {
+    let (mut cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(2).await;
+    database.attachment.compact().await.unwrap();
+    database.create_deltas(2).await;
+    let old_disk = a.disk.create_snapshot();
+    database.attachment.compact().await.unwrap();
+    a.engine.shut_down().await;
+    let restarted = cluster.start_server("a", old_disk).await;
+    database.attach(&restarted).await;
+    wait_for_background_work().await;
+    assert_eq!(restarted.disk.list_files().len(), 2, "the merged deltas are removed");
+    cluster.store.take_requests();
+    database.check_read(0, 1, database.attachment.read_page(0, Lsn(1)).await);
+    assert!(cluster.store.take_requests().iter().all(|request| request.kind != RequestKind::Get));
+    database.verify(&[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prefetched_destination_reads_nothing_from_object_storage() {
+    let (_cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(3).await;
+    database.commit_additions(4).await;
+    let hot_set = database.attachment.prepare_move().await.unwrap();
+    b.engine.prefetch(database.id, hot_set).await.unwrap();
+    database.move_between(&a, &b).await;
+    database.verify(&[0, 3]).await;
+    assert_eq!(b.engine.get_statistics().remote_block_reads, 0);
+    assert_eq!((a.disk.list_files().len(), a.engine.get_statistics().local_disk_bytes), (0, 0));
+}

@@ -1,0 +1,208 @@
+//! Former owners, competing attaches and deletions.
+
+use std::time::Duration;
+
+use pagestore_bucket::{Interception, MemoryFaults, RequestKind};
+use pagestore_manifest::{Ownership, purge_objects};
+use pagestore_platform::MemoryDisk;
+use pagestore_storage::{AttachMode, StorageConfig};
+use pagestore_types::{ErrorCode, Lsn, WriterToken};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_database_with_an_open_log_cannot_be_taken_or_deleted() {
+    let (_cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.commit_additions(4).await;
+    let owner = Some(Box::new(a.address.clone()));
+    for mode in [AttachMode::OnDemand, AttachMode::Ordered] {
+        assert_eq!(b.engine.attach(database.id, mode).await.err().unwrap().owner, owner);
+    }
+    assert_eq!(b.engine.delete(database.id).await.unwrap_err().owner, owner);
+    assert_eq!(b.engine.release(database.id, None).await.unwrap_err().owner, owner);
+    database.commit_additions(4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_owner_reports_no_durable_lsn_however_long_it_was_paused() {
+    for request_index in 0..4 {
+        let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+        database.create_deltas(2).await;
+        let former = database.attachment.clone();
+        cluster.fail_over(&mut database, &a, &b).await;
+        database.create_deltas(2).await;
+        database.attachment.compact().await.unwrap();
+        wait_for_background_work().await;
+        assert!(former.is_active(), "it has had no reason to notice");
+        let submit = |previous_lsn| {
+            let commit = encode_commit(previous_lsn, &create_additions(previous_lsn + 1, 4, [0]));
+            former.submit_commit(database.epoch, commit).unwrap()
+        };
+        assert_retryable(match request_index {
+            0 => submit(2).await.map(drop),
+            1 => submit(1).await.map(drop),
+            2 => former.get_status().await.map(drop),
+            _ => former.open_writer(WriterToken(1)).await.map(drop),
+        });
+        cluster.verify_after_crash(&b, &mut database).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_owner_does_not_mistake_collected_layers_for_corruption() {
+    let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(2).await;
+    database.attachment.evict().await.unwrap();
+    let former = database.attachment.clone();
+    cluster.fail_over(&mut database, &a, &b).await;
+    database.attachment.compact().await.unwrap();
+    wait_for_background_work().await;
+    assert_retryable(former.read_page(0, Lsn(2)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_process_does_not_fence_its_replacement() {
+    let (mut cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+    let replacement = cluster.start_server("a", MemoryDisk::new()).await;
+    database.attach(&replacement).await;
+    let mut other = cluster.create_database(&replacement).await;
+    assert_retryable(a.engine.attach(other.id, AttachMode::OnDemand).await);
+    other.commit_additions(4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_attach_loses_to_later_generations() {
+    let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.commit_additions(4).await;
+    a.start_release(&database, &b).await.unwrap().unwrap();
+    let pause = b.pause_at("attach.before_manifest", &database);
+    let (engine, id) = (b.engine.clone(), database.id);
+    let stale_attach = tokio::spawn(async move { engine.attach(id, AttachMode::Ordered).await });
+    pause.wait_until_reached().await;
+    database.attachment = a.engine.attach(database.id, AttachMode::Ordered).await.unwrap();
+    database.create_deltas(1).await;
+    database.commit_additions(4).await;
+    pause.release();
+    assert_retryable(stale_attach.await.unwrap());
+    cluster.verify_after_crash(&a, &mut database).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_finishes_while_the_former_owner_keeps_writing_its_manifest() {
+    let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.commit_additions(4).await;
+    let latency = Duration::from_millis(100)..=Duration::from_millis(500);
+    cluster.store.set_faults(MemoryFaults { latency, ..Default::default() });
+    let former = database.attachment.clone();
+    let updates = tokio::spawn(async move {
+        let mut update_count = 0;
+        while former.set_retention(Some(1000 + update_count)).await.is_ok() {
+            update_count += 1;
+        }
+        update_count
+    });
+    sleep(Duration::from_secs(5)).await;
+    expect_timely(cluster.fail_over(&mut database, &a, &b)).await;
+    assert!(updates.await.unwrap() > 3);
+    cluster.verify_after_crash(&b, &mut database).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_database_is_never_attached_again() {
+    let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(2).await;
+    database.commit_additions(4).await;
+    let old_disk = a.disk.create_snapshot();
+    let ingest = a.pause_at("ingest.before_apply", &database);
+    let (_, ticket) = database.submit_next();
+    ingest.wait_until_reached().await;
+    expect_prompt(a.engine.delete(database.id)).await.unwrap();
+    cluster.expect_no_operations(&a, &database, || ingest.release()).await;
+    assert_retryable(ticket.unwrap().await);
+    assert_eq!(a.disk.list_files(), []);
+
+    let restarted = cluster.start_server("a", old_disk).await;
+    for server in [&a, &b, &restarted] {
+        let error = server.engine.attach(database.id, AttachMode::Ordered).await.err().unwrap();
+        assert_eq!(error.code, ErrorCode::DatabaseNotFound);
+        server.engine.delete(database.id).await.unwrap();
+    }
+    assert_eq!(purge_objects(&cluster.store.connect(), database.id).await, Ok(2));
+    assert_eq!(cluster.read_manifest(&database).await.ownership, Ownership::Deleted);
+    assert_eq!(restarted.disk.list_files(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_loses_to_an_attach_starts_again_and_is_refused() {
+    let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    a.start_release(&database, &b).await.unwrap().unwrap();
+    let stall = cluster.intercept(&a, RequestKind::Put, "manifest", Interception::Stall);
+    let (engine, id) = (a.engine.clone(), database.id);
+    let deletion = tokio::spawn(async move { engine.delete(id).await });
+    stall.wait_until_reached().await;
+    database.attach(&b).await;
+    stall.release();
+    assert_eq!(deletion.await.unwrap().unwrap_err().owner, Some(Box::new(b.address.clone())));
+    database.create_deltas(1).await;
+    b.engine.delete(database.id).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    assert!(b.engine.get_attachment(database.id).is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attach_that_loses_to_a_deletion_finds_the_tombstone() {
+    let (_cluster, a, b, database) = start_cluster(create_manual_config()).await;
+    a.start_release(&database, &b).await.unwrap().unwrap();
+    let pause = b.pause_at("attach.before_manifest", &database);
+    let (engine, id) = (b.engine.clone(), database.id);
+    let attach = tokio::spawn(async move { engine.attach(id, AttachMode::OnDemand).await });
+    pause.wait_until_reached().await;
+    a.engine.delete(database.id).await.unwrap();
+    pause.release();
+    assert_eq!(attach.await.unwrap().err().unwrap().code, ErrorCode::DatabaseNotFound);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stuck_deletion_does_not_block_other_databases() {
+    let (cluster, a, b, database) = start_cluster(create_manual_config()).await;
+    let pause = a.pause_at("shutdown.before_tombstone", &database);
+    let (engine, id) = (a.engine.clone(), database.id);
+    let deletion = tokio::spawn(async move { engine.delete(id).await });
+    pause.wait_until_reached().await;
+    expect_prompt(async {
+        let mut other = cluster.create_database(&a).await;
+        other.create_deltas(1).await;
+        other.move_between(&a, &b).await;
+    })
+    .await;
+    pause.release();
+    deletion.await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_read_takes_at_most_five_round_trips() {
+    let mut config = create_small_config();
+    config.compaction.target_layer_bytes = 1 << 20;
+    let (cluster, a, b, mut database) =
+        start_cluster(StorageConfig { layer_list_length: 256, ..config }).await;
+    for _ in 0..2 {
+        database.commit_additions(20_000).await;
+        database.attachment.flush().await.unwrap();
+    }
+    a.start_release(&database, &b).await.unwrap().unwrap();
+    assert!(
+        cluster
+            .read_manifest(&database)
+            .await
+            .layers
+            .iter()
+            .all(|layer| layer.byte_count > 500_000)
+    );
+    let round_trip = Duration::from_millis(100);
+    cluster.store.set_faults(MemoryFaults::with_latency(round_trip));
+    let start_time = tokio::time::Instant::now();
+    database.attach(&b).await;
+    database.check_read(777, 2, database.attachment.read_page(777, Lsn(2)).await);
+    assert!(start_time.elapsed() < 6 * round_trip, "{:?}", start_time.elapsed());
+}
