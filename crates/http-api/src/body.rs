@@ -51,7 +51,7 @@ impl BodyBudget {
     }
 }
 
-/// A JSON body of at most `MAX_BYTES`, whatever its content type. An empty body counts as `{}`.
+/// A JSON body of at most `MAX_BYTES`, whatever its content type. An empty or null body counts as `{}`.
 pub(crate) struct JsonBody<T, const MAX_BYTES: usize = MAX_SMALL_BODY_BYTES> {
     pub value: T,
     /// The body's share of the [`BodyBudget`].
@@ -122,7 +122,7 @@ fn discard_body(mut chunks: BodyDataStream) {
 fn parse_json<T: DeserializeOwned>(content: &[u8]) -> Result<T, ApiError> {
     let content = match content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(content).trim_ascii()
     {
-        [] => b"{}",
+        [] | b"null" => b"{}",
         content @ [b'{', ..] => content,
         _ => return Err(ApiError::invalid_argument("body must be a JSON object")),
     };

@@ -7,12 +7,15 @@ use bytesize::ByteSize;
 use futures::{StreamExt, future::join, stream::FuturesUnordered};
 use pagestore_local_cluster::{ClusterConfig, LocalCluster, NodeConfig};
 use pagestore_node::ProcessSignals;
+use pagestore_server::get_default_memory_limit;
 
 use super::demo::{EXAMPLE_DATABASE, run_demo};
 use crate::{
     connection::{DEFAULT_DATA_DIRECTORY, DEFAULT_PORT},
     output::{format_table, print_progress},
 };
+
+const MIN_MEMORY_SHARE: ByteSize = ByteSize::mib(128);
 
 #[derive(clap::Args)]
 pub struct DevOptions {
@@ -42,7 +45,7 @@ pub struct DevOptions {
     /// Use TLS on every listener, with a certificate authority in DIR/tls
     #[arg(long)]
     tls: bool,
-    /// The memory limit of each server [default: that of `pagestore server`]
+    /// The memory limit of each server [default: an equal share of the available memory]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<ByteSize>,
     /// The local disk limit of each server [default: that of `pagestore server`]
@@ -60,8 +63,11 @@ fn parse_milliseconds(text: &str) -> Result<Duration> {
 impl DevOptions {
     fn to_cluster_config(&self) -> Result<ClusterConfig> {
         let executable = std::env::current_exe().context("cannot locate the executable")?;
+        // One further share is for the other nodes.
+        let memory_share =
+            (get_default_memory_limit() / (u64::from(self.servers) + 1)).max(MIN_MEMORY_SHARE.0);
         let server_config = NodeConfig {
-            memory_bytes: self.memory_limit.map(|size| size.0),
+            memory_bytes: Some(self.memory_limit.map_or(memory_share, |size| size.0)),
             local_disk_bytes: self.local_disk_limit.map(|size| size.0),
             ..NodeConfig::default()
         };

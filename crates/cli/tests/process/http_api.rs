@@ -148,7 +148,7 @@ async fn retried_commit_applies_nothing_and_other_commits_conflict() {
     cluster.assert_counter("a", 4).await;
 
     for _ in 0..2 {
-        let writer = cluster.call("POST /v1/databases/a/writers", json!({"token": "second"})).await;
+        let writer = cluster.call("POST /v1/databases/a/writers", json!({"token": 2})).await;
         assert_eq!(writer, json!({"epoch": 2, "durable_lsn": 4}));
     }
     let error =

@@ -87,8 +87,28 @@ pub(super) async fn find_version(
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct WriterRequest {
-    /// Any string. Repeating the call with the same token opens no further epoch.
-    token: Option<String>,
+    /// Repeating the call with the same token opens no further epoch.
+    #[schema(inline)]
+    token: Option<JsonWriterToken>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(untagged, expecting = "expected a string or an unsigned 64-bit integer")]
+enum JsonWriterToken {
+    Text(String),
+    Integer(u64),
+}
+
+impl From<JsonWriterToken> for WriterToken {
+    fn from(token: JsonWriterToken) -> Self {
+        let text = match token {
+            JsonWriterToken::Text(text) => text,
+            JsonWriterToken::Integer(integer) => integer.to_string(),
+        };
+        let mut hash = [0; size_of::<u128>()];
+        blake3::Hasher::new().update(text.as_bytes()).finalize_xof().fill(&mut hash);
+        Self(u128::from_le_bytes(hash))
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -109,15 +129,9 @@ pub(super) async fn open_writer(
     parameters: Parameters,
     JsonBody { value: request, .. }: JsonBody<WriterRequest>,
 ) -> HttpResult<Json<OpenedWriter>> {
-    let token = WriterToken(request.token.as_deref().map_or_else(rand::random, hash_token));
+    let token = request.token.map_or_else(|| WriterToken(rand::random()), Into::into);
     let writer = open_database(caller, parameters).await?.open_epoch(token).await?;
     Ok(Json(OpenedWriter { epoch: writer.epoch.0, durable_lsn: writer.durable_lsn.0 }))
-}
-
-fn hash_token(token: &str) -> u128 {
-    let mut prefix = [0; size_of::<u128>()];
-    blake3::Hasher::new().update(token.as_bytes()).finalize_xof().fill(&mut prefix);
-    u128::from_le_bytes(prefix)
 }
 
 #[derive(Serialize, ToSchema)]
