@@ -9,7 +9,10 @@ use std::{
     io::Write,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -22,6 +25,7 @@ use pagestore_bucket::{Bucket, BucketConfig, WriteOutcome};
 use pagestore_object_server::{ObjectServer, ObjectServerConfig};
 use pagestore_platform::Environment;
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Runtime, task::JoinSet};
 
 /// The allocator of the `pagestore` binary.
@@ -31,6 +35,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const LAYER_SIZE: usize = 32 << 20;
 const READ_FILE_SIZE: usize = 256 << 20;
 const READ_SIZE: usize = 8192;
+
+/// The CPU time of the runtime that runs the client.
+static CLIENT_CPU_US: AtomicI64 = AtomicI64::new(0);
 
 #[derive(Parser)]
 struct Options {
@@ -92,8 +99,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     pagestore_platform::raise_descriptor_limit()?;
     let directory = tempfile::tempdir_in(&options.directory)?;
     let read_file = create_read_file(directory.path())?;
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(4)
+        .on_thread_stop(|| {
+            let time = clock_gettime(ClockId::ThreadCPUTime);
+            CLIENT_CPU_US.fetch_add(time.tv_sec * 1_000_000 + time.tv_nsec / 1000, Relaxed);
+        })
+        .enable_all()
+        .build()?;
     let config = ObjectServerConfig {
         latency_ms: options.latency_ms,
         bulk_io_depth: options.bulk_io_depth,
@@ -120,6 +133,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     manifests.print_summary("manifests", options.duration);
     reads.print_summary("reads", options.duration);
     runtime.block_on(server.shut_down());
+    drop(runtime);
+    let core_count = CLIENT_CPU_US.load(Relaxed) as f64 / options.duration.as_micros() as f64;
+    println!("client CPU {core_count:.3} cores");
     Ok(())
 }
 
