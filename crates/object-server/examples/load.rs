@@ -66,7 +66,7 @@ struct Options {
     disk_readers: usize,
     #[arg(long, default_value_t = 0.0)]
     latency_ms: f64,
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, default_value_t = 2)]
     bulk_io_depth: u16,
 }
 

@@ -45,7 +45,7 @@ pub struct ObjectServerConfig {
 
     /// How many 512 KiB reads and writes of large objects may be in flight. Raise it on a disk with
     /// several queues or a high latency, at the cost of the latency of small objects
-    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    #[arg(long, value_name = "COUNT", default_value_t = 2)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     pub bulk_io_depth: u16,
 
