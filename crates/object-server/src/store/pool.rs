@@ -1,7 +1,8 @@
 //! The spare files, and the thread that creates and removes them off the request path.
 //!
 //! Overwriting the file of a deleted object changes no file system metadata, and saves the discard
-//! that its removal would send to the disk.
+//! that its removal would send to the disk. A file that is not reused is truncated, and removed
+//! only later, because ext4 without a journal creates files slowly after many removals.
 //!
 //! Invariant: a spare file has a durable directory entry and, durably, no header.
 
@@ -24,9 +25,12 @@ use super::{
     directory::{Directory, FileId},
 };
 
-/// Empty files are created in batches of this size, when fewer than a batch remain.
+/// The reserve of new files, which absorbs a stall of the maintenance thread.
+const MIN_EMPTY_FILE_COUNT: usize = 256;
+/// This many new files share one sync of the directory.
 const EMPTY_FILE_BATCH_SIZE: usize = 64;
-/// Spare files are removed above this total size, or when they have been unused for the lifetime.
+/// A released file is truncated above this total size, or after the lifetime. It is removed after
+/// another lifetime.
 const MAX_SPARE_BYTES: u64 = 1 << 30;
 const SPARE_FILE_LIFETIME: Duration = Duration::from_secs(10);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,36 +38,43 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Default)]
 struct PoolState {
     empty_files: Vec<FileId>,
-    /// Maps the capacity and id of each non-empty spare file to the time of its release.
-    used_files: BTreeMap<(u64, FileId), Instant>,
+    /// Maps the capacity and id of each released file to the time of its release or truncation.
+    released_files: BTreeMap<(u64, FileId), Instant>,
     spare_bytes: u64,
     is_closed: bool,
 }
 
 impl PoolState {
-    /// Prefers a file that is at most 25% too large, then one that grows by at most a factor of 2.
+    /// Prefers a file that is at most 25% too large, then one that grows by at most a factor of 2,
+    /// then a truncated one, then a new one.
     fn take_file(&mut self, size: u64) -> Option<(u64, FileId)> {
         let get_range =
-            |min, max| self.used_files.range((min, FileId(0))..=(max, FileId(u64::MAX)));
+            |min, max| self.released_files.range((min, FileId(0))..=(max, FileId(u64::MAX)));
         let best_fit = (get_range(size, size.saturating_add(size / 4)).next())
-            .or_else(|| get_range(size / 2, size).next_back());
+            .or_else(|| get_range(size / 2, size).next_back())
+            .or_else(|| get_range(0, 0).next());
         match best_fit {
-            Some((&file, _)) => self.take_used_file(file).then_some(file),
+            Some((&file, _)) => self.take_released_file(file).then_some(file),
             None => self.empty_files.pop().map(|id| (0, id)),
         }
     }
 
-    fn take_used_file(&mut self, file: (u64, FileId)) -> bool {
-        let is_present = self.used_files.remove(&file).is_some();
+    fn take_released_file(&mut self, file: (u64, FileId)) -> bool {
+        let is_present = self.released_files.remove(&file).is_some();
         self.spare_bytes -= if is_present { file.0 } else { 0 };
         is_present
+    }
+
+    fn release_file(&mut self, capacity: u64, id: FileId) {
+        self.released_files.insert((capacity, id), Instant::now());
+        self.spare_bytes += capacity;
     }
 
     /// Returns the expired files, and the largest ones above [`MAX_SPARE_BYTES`].
     fn list_surplus_files(&self) -> Vec<(u64, FileId)> {
         let (now, mut kept_bytes) = (Instant::now(), 0);
         let mut surplus_files = Vec::new();
-        for (&(capacity, id), &release_time) in &self.used_files {
+        for (&(capacity, id), &release_time) in &self.released_files {
             if now - release_time < SPARE_FILE_LIFETIME && kept_bytes + capacity <= MAX_SPARE_BYTES
             {
                 kept_bytes += capacity;
@@ -89,7 +100,7 @@ impl SharedPool {
     }
 
     fn replenish_empty_files(&self) -> io::Result<()> {
-        while self.state.lock().empty_files.len() < EMPTY_FILE_BATCH_SIZE {
+        while self.state.lock().empty_files.len() < MIN_EMPTY_FILE_COUNT {
             let ids: Vec<_> =
                 (0..EMPTY_FILE_BATCH_SIZE).map(|_| self.create_file()).collect::<Result<_, _>>()?;
             self.directory.sync_entries()?;
@@ -98,14 +109,23 @@ impl SharedPool {
         Ok(())
     }
 
+    fn shrink_or_remove_file(&self, (capacity, id): (u64, FileId)) -> io::Result<()> {
+        if capacity == 0 {
+            return self.directory.remove_file(id);
+        }
+        let result = self.directory.open_file(id).and_then(|file| file.set_len(0));
+        self.state.lock().release_file(if result.is_ok() { 0 } else { capacity }, id);
+        result
+    }
+
     fn maintain_files(&self) -> io::Result<()> {
         let surplus_files = self.state.lock().list_surplus_files();
         for file in surplus_files {
             if self.state.lock().is_closed {
                 return Ok(());
             }
-            if self.state.lock().take_used_file(file) {
-                self.directory.remove_file(file.1)?;
+            if self.state.lock().take_released_file(file) {
+                self.shrink_or_remove_file(file)?;
             }
             // On a full disk this fails, and the removals must continue.
             let _ = self.replenish_empty_files();
@@ -140,6 +160,8 @@ impl FilePool {
             state: Mutex::default(),
             maintenance_signal: Condvar::new(),
         });
+        // A store on a full disk must still open, so that objects can be deleted.
+        let _ = shared.replenish_empty_files();
         let thread_pool = shared.clone();
         let thread = thread::Builder::new().name("spare-files".to_owned());
         let maintenance_thread = Some(thread.spawn(move || thread_pool.run_maintenance())?);
@@ -154,7 +176,7 @@ impl FilePool {
     pub fn lease_spare_file(&self, size: u64) -> io::Result<FileLease> {
         let mut state = self.shared.state.lock();
         let spare_file = state.take_file(size);
-        if state.empty_files.len() < EMPTY_FILE_BATCH_SIZE {
+        if state.empty_files.len() < MIN_EMPTY_FILE_COUNT {
             self.shared.maintenance_signal.notify_one();
         }
         drop(state);
@@ -223,9 +245,34 @@ impl FileLease {
 impl Drop for FileLease {
     fn drop(&mut self) {
         if *self.is_reusable.get_mut() {
-            let mut state = self.pool.state.lock();
-            state.used_files.insert((self.capacity, self.id), Instant::now());
-            state.spare_bytes += self.capacity;
+            self.pool.state.lock().release_file(self.capacity, self.id);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn selects_the_file_that_fits_best() {
+        let mut state = PoolState { empty_files: vec![FileId(1)], ..PoolState::default() };
+        for capacity in [0, 49, 50, 110, 125, 126] {
+            state.release_file(capacity, FileId(0));
+        }
+        let files: Vec<_> = std::iter::from_fn(|| state.take_file(100)).collect();
+        let expected = [(110, 0), (125, 0), (50, 0), (0, 0), (0, 1)];
+        assert_eq!(files, expected.map(|(capacity, id)| (capacity, FileId(id))));
+        assert_eq!(state.spare_bytes, 49 + 126);
+    }
+
+    #[test]
+    fn surplus_consists_of_expired_and_excess_files() {
+        let mut state = PoolState::default();
+        let (expired, kept, excess) =
+            ((1, FileId(0)), (2, FileId(1)), (MAX_SPARE_BYTES, FileId(2)));
+        state.released_files.insert(expired, Instant::now() - SPARE_FILE_LIFETIME);
+        state.released_files.extend([kept, excess].map(|file| (file, Instant::now())));
+        assert_eq!(state.list_surplus_files(), [expired, excess]);
     }
 }
