@@ -54,7 +54,7 @@ impl Default for LogConfig {
                 min_interval: Duration::from_millis(10),
                 target_bytes: 4 << 20,
                 max_in_flight_count: 16,
-                hedge_factor: None,
+                hedge_factor: Some(3.0),
             },
             max_inline_backlog_bytes: 64 << 10,
             max_inline_commit_bytes: 512 << 10,

@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 use crate::{
     LogError, LogPayload,
     format::{Location, ObjectName, PackRange, Run, decode_payloads, get_log_prefix},
+    retry::Hedge,
 };
 
 /// Reading this many unneeded bytes costs less than another request.
@@ -28,11 +29,16 @@ struct RangeRequest {
 pub(crate) struct RunFetcher {
     bucket: Bucket,
     request_permits: Arc<Semaphore>,
+    hedge: Hedge,
 }
 
 impl RunFetcher {
     pub fn new(bucket: Bucket) -> Self {
-        Self { bucket, request_permits: Arc::new(Semaphore::new(MAX_REQUESTS_PER_FETCHER)) }
+        Self {
+            bucket,
+            request_permits: Arc::new(Semaphore::new(MAX_REQUESTS_PER_FETCHER)),
+            hedge: Hedge::for_reads(),
+        }
     }
 
     /// Returns the entries in `runs`, which belong to one stream and are in log order.
@@ -86,7 +92,8 @@ impl RunFetcher {
         let _permit = self.request_permits.acquire().await.expect("the semaphore is never closed");
         let range = request.range;
         let key = ObjectName::Pack(range.sequence).get_key(log_id);
-        match self.bucket.get_range(&key, range.offset..range.get_end()).await {
+        let get_range = || self.bucket.get_range(&key, range.offset..range.get_end());
+        match self.hedge.run_request(get_range).await.value {
             Ok(content) if content.len() as u64 == range.length => Ok((request, content)),
             Ok(_) => Err(LogError::corrupt(key, FormatError::Truncated)),
             Err(BucketError::NotFound { .. }) => Err(LogError::missing(key)),

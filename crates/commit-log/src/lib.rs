@@ -19,6 +19,7 @@ mod format;
 mod garbage;
 mod owner;
 mod recovery;
+mod retry;
 mod run_table;
 
 pub use config::{BatchPolicy, LogConfig};

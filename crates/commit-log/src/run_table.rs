@@ -1,6 +1,6 @@
 //! The index of a log: the runs of each stream, in log order.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use crate::{
     Coverage,
@@ -23,8 +23,8 @@ pub(crate) struct Relocation {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RunTable {
-    /// No vector is empty.
-    streams: BTreeMap<StreamId, Vec<NumberedRun>>,
+    /// No vector is empty. They are copy-on-write, so that a snapshot holds the ledger's lock briefly.
+    streams: BTreeMap<StreamId, Arc<Vec<NumberedRun>>>,
     next_number: u64,
 }
 
@@ -38,18 +38,23 @@ impl RunTable {
     }
 
     pub fn iter_runs(&self) -> impl Iterator<Item = &Run> {
-        self.streams.values().flatten().map(|numbered| &numbered.run)
+        self.streams.values().flat_map(|runs| runs.iter()).map(|numbered| &numbered.run)
     }
 
     pub fn iter_stream_runs(&self, stream: StreamId) -> impl Iterator<Item = &Run> {
-        self.streams.get(&stream).into_iter().flatten().map(|numbered| &numbered.run)
+        self.streams
+            .get(&stream)
+            .into_iter()
+            .flat_map(|runs| runs.iter())
+            .map(|numbered| &numbered.run)
     }
 
     pub fn append_runs(&mut self, runs: Vec<Run>) {
         for run in runs {
             let number = self.next_number;
             self.next_number += 1;
-            self.streams.entry(run.stream).or_default().push(NumberedRun { number, run });
+            Arc::make_mut(self.streams.entry(run.stream).or_default())
+                .push(NumberedRun { number, run });
         }
     }
 
@@ -60,9 +65,9 @@ impl RunTable {
             Coverage::All => stream.get_generation_range(),
         };
         let mut has_changed = false;
-        let remove_runs = |_: &StreamId, runs: &mut Vec<NumberedRun>| {
+        let remove_runs = |_: &StreamId, runs: &mut Arc<Vec<NumberedRun>>| {
             let run_count = runs.len();
-            runs.retain(|numbered| !numbered.run.bounds.is_covered_by(coverage));
+            Arc::make_mut(runs).retain(|numbered| !numbered.run.bounds.is_covered_by(coverage));
             has_changed |= runs.len() < run_count;
             runs.is_empty()
         };
@@ -76,7 +81,8 @@ impl RunTable {
         let start = runs.partition_point(|numbered| numbered.number < *source_numbers.start());
         let end = runs.partition_point(|numbered| numbered.number <= *source_numbers.end());
         if start < end {
-            runs.splice(start..end, [NumberedRun { number: *source_numbers.end(), run }]);
+            Arc::make_mut(runs)
+                .splice(start..end, [NumberedRun { number: *source_numbers.end(), run }]);
         }
     }
 }

@@ -9,18 +9,19 @@
 
 use std::sync::Arc;
 
+use pagestore_bucket::Bucket;
 use tokio::time::timeout;
 
 use super::{
     ledger::{CheckpointDemand, CheckpointSnapshot, RetainedPacks},
     rewrite::rewrite_runs,
     shared::SharedState,
-    upload::retry_until_success,
 };
 use crate::{
-    LogClosed, LogError,
+    LogClosed, LogError, LogHeader,
     format::{ContainerBuilder, ContainerKind, HeaderCas, ObjectName, Run, StoredHeader},
     garbage::delete_garbage,
+    retry::retry_until_success,
     run_table::RunTable,
 };
 
@@ -52,12 +53,12 @@ async fn write_checkpoint(
     current: &mut StoredHeader,
 ) -> Result<(), LogError> {
     let failpoints = &shared.environment.failpoints;
-    let CheckpointSnapshot { trim_position, mut runs, retained_packs } =
-        shared.ledger.lock().begin_checkpoint(&shared.config);
+    let snapshot = shared.ledger.lock().begin_checkpoint(&shared.config);
+    let retained_packs = snapshot.list_retained_packs();
+    let CheckpointSnapshot { trim_position, mut runs, next_pack_sequence, .. } = snapshot;
 
     let is_in_segment = |run: &Run| run.get_pack_sequence().is_none();
-    let group = retained_packs.first_unallocated_sequence;
-    for relocation in rewrite_runs(shared, &runs, is_in_segment, group).await? {
+    for relocation in rewrite_runs(shared, &runs, is_in_segment, next_pack_sequence).await? {
         runs.relocate_runs(relocation);
     }
 
@@ -66,7 +67,10 @@ async fn write_checkpoint(
     let version = current.header.version + 1;
     let checkpoint = (!runs.is_empty()).then_some(version);
     if checkpoint.is_some() {
-        shared.background.run_job(store_checkpoint(shared.clone(), version, runs)).await?;
+        let runs = Arc::new(runs);
+        shared
+            .run_job(|bucket| store_checkpoint(shared.clone(), bucket, version, runs.clone()))
+            .await?;
     }
     let update_header = || {
         current.update(&shared.bucket, |header| {
@@ -81,33 +85,38 @@ async fn write_checkpoint(
             return Err(LogClosed.into());
         }
     }
-    shared.ledger.lock().record_checkpoint(trim_position);
+    shared.ledger.lock().record_checkpoint(trim_position, &retained_packs);
 
     failpoints.reach("log.checkpoint.before_delete", None).await?;
-    let deletion = delete_trimmed_objects(shared.clone(), version, trim_position, retained_packs);
-    shared.background.run_job(deletion).await?
+    let delete =
+        |bucket| delete_trimmed_objects(bucket, current.header.clone(), retained_packs.clone());
+    shared.run_job(delete).await?
 }
 
-async fn store_checkpoint(shared: Arc<SharedState>, version: u64, runs: RunTable) {
+async fn store_checkpoint(
+    shared: Arc<SharedState>,
+    bucket: Bucket,
+    version: u64,
+    runs: Arc<RunTable>,
+) {
     let kind = ContainerKind::Checkpoint { version };
     let mut builder = ContainerBuilder::new(shared.log_id, kind, 0);
     runs.iter_runs().for_each(|run| builder.add_reference(run));
     let encoded = builder.finish();
-    let put = || shared.background.bucket.put(&encoded.key, encoded.chunks.clone());
+    let put = || bucket.put(&encoded.key, encoded.chunks.clone());
     retry_until_success(&shared.environment, put).await;
 }
 
 async fn delete_trimmed_objects(
-    shared: Arc<SharedState>,
-    header_version: u64,
-    trim_position: u64,
+    bucket: Bucket,
+    header: LogHeader,
     retained_packs: RetainedPacks,
 ) -> Result<(), LogError> {
     let is_garbage = |name| match name {
         ObjectName::Header => false,
-        ObjectName::Segment(position) => position < trim_position,
+        ObjectName::Segment(position) => position < header.trim_position,
         ObjectName::Pack(sequence) => !retained_packs.contains(sequence),
-        ObjectName::Checkpoint(version) => version < header_version,
+        ObjectName::Checkpoint(version) => version < header.version,
     };
-    Ok(delete_garbage(&shared.background.bucket, shared.log_id, is_garbage).await?)
+    Ok(delete_garbage(&bucket, header.log_id, is_garbage).await?)
 }

@@ -68,7 +68,7 @@ pub(super) enum CheckpointDemand {
 #[derive(Clone, Debug)]
 pub(super) struct RetainedPacks {
     sequences: BTreeSet<u64>,
-    pub first_unallocated_sequence: u64,
+    first_unallocated_sequence: u64,
 }
 
 impl RetainedPacks {
@@ -81,7 +81,17 @@ impl RetainedPacks {
 pub(super) struct CheckpointSnapshot {
     pub trim_position: u64,
     pub runs: RunTable,
-    pub retained_packs: RetainedPacks,
+    /// Higher than the group of any pack that `runs` refer to.
+    pub next_pack_sequence: u64,
+    pending_packs: BTreeSet<u64>,
+}
+
+impl CheckpointSnapshot {
+    pub fn list_retained_packs(&self) -> RetainedPacks {
+        let mut sequences = self.pending_packs.clone();
+        sequences.extend(self.runs.iter_runs().filter_map(Run::get_pack_sequence));
+        RetainedPacks { sequences, first_unallocated_sequence: self.next_pack_sequence }
+    }
 }
 
 pub(super) struct Ledger {
@@ -170,16 +180,17 @@ impl Ledger {
             self.statistics.segment_count.saturating_add(config.checkpoint_segment_count),
             self.statistics.segment_bytes.saturating_add(config.checkpoint_tail_bytes),
         );
-        let mut sequences = self.pending_packs.clone();
-        sequences.extend(self.runs.iter_runs().filter_map(Run::get_pack_sequence));
-        let retained_packs =
-            RetainedPacks { sequences, first_unallocated_sequence: self.next_pack_sequence };
-        self.packs.retain(|&sequence, _| retained_packs.contains(sequence));
-        let trim_position = self.statistics.segment_count;
-        CheckpointSnapshot { trim_position, runs: self.runs.clone(), retained_packs }
+        CheckpointSnapshot {
+            trim_position: self.statistics.segment_count,
+            runs: self.runs.clone(),
+            next_pack_sequence: self.next_pack_sequence,
+            pending_packs: self.pending_packs.clone(),
+        }
     }
 
-    pub fn record_checkpoint(&mut self, trim_position: u64) {
+    /// Records a committed checkpoint, before its garbage is deleted.
+    pub fn record_checkpoint(&mut self, trim_position: u64, retained_packs: &RetainedPacks) {
+        self.packs.retain(|&sequence, _| retained_packs.contains(sequence));
         self.statistics.checkpoint_count += 1;
         self.statistics.untrimmed_segment_count = self.statistics.segment_count - trim_position;
     }

@@ -17,7 +17,6 @@ mod merger;
 mod rewrite;
 mod shared;
 mod ticket;
-mod upload;
 mod writer;
 
 use std::{sync::Arc, time::Duration};

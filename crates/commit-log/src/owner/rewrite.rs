@@ -3,12 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
+use pagestore_bucket::Bucket;
 
-use super::{ledger::PackInfo, shared::SharedState, upload::retry_until_success};
+use super::{ledger::PackInfo, shared::SharedState};
 use crate::{
     LogClosed, LogError,
     fetch::RunFetcher,
     format::{ContainerBuilder, ContainerKind, Run},
+    retry::retry_until_success,
     run_table::{NumberedRun, Relocation, RunTable},
 };
 
@@ -82,7 +84,9 @@ async fn rewrite_pack(
         return Err(LogClosed.into());
     }
     let sequence = shared.ledger.lock().allocate_pack();
-    let result = shared.background.run_job(copy_runs(shared.clone(), sequence, plan)).await?;
+    let plan = Arc::<[RunGroup]>::from(plan);
+    let copy = |bucket| copy_runs(shared.clone(), bucket, sequence, plan.clone());
+    let result = shared.run_job(copy).await?;
     let mut ledger = shared.ledger.lock();
     let (byte_count, relocations) = result.inspect_err(|_| ledger.abandon_pack(sequence))?;
     let info = PackInfo::new(byte_count, group, Duration::ZERO);
@@ -93,10 +97,10 @@ async fn rewrite_pack(
 /// Stores one pack, and returns its size and its runs.
 async fn copy_runs(
     shared: Arc<SharedState>,
+    bucket: Bucket,
     sequence: u64,
-    plan: Vec<RunGroup>,
+    plan: Arc<[RunGroup]>,
 ) -> Result<(u64, Vec<Relocation>), LogError> {
-    let bucket = &shared.background.bucket;
     let sources: Vec<_> = plan.iter().flatten().map(|numbered| numbered.run.clone()).collect();
     let contents = RunFetcher::new(bucket.clone()).fetch_runs(shared.log_id, &sources).await?;
 
@@ -104,7 +108,7 @@ async fn copy_runs(
     let kind = ContainerKind::Pack { sequence };
     let mut builder = ContainerBuilder::new(shared.log_id, kind, capacity);
     let mut contents = contents.into_iter();
-    for group in &plan {
+    for group in plan.iter() {
         for (NumberedRun { run, .. }, content) in group.iter().zip(&mut contents) {
             builder.add_encoded_fragments(run.stream, run.bounds, &content);
         }

@@ -3,7 +3,7 @@
 //! No lock is held across an await, and no two are held at once. The tasks on the background
 //! runtime take no lock, so their low priority cannot delay a commit.
 
-use std::panic::resume_unwind;
+use std::{panic::resume_unwind, time::Duration};
 
 use pagestore_bucket::Bucket;
 use pagestore_platform::Environment;
@@ -12,11 +12,16 @@ use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{Notify, watch},
+    time::sleep,
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{batcher::Batcher, ledger::Ledger};
 use crate::{LogClosed, LogConfig};
+
+/// A job that takes longer is repeated in the foreground. Tasks of a stuck database can occupy
+/// every background thread, and must not stop the trim.
+const BACKGROUND_JOB_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Where checkpoints and merges copy data, away from the threads and connections of commits.
 #[derive(Clone)]
@@ -25,26 +30,12 @@ pub struct BackgroundServices {
     pub bucket: Bucket,
 }
 
-impl BackgroundServices {
-    /// Runs `job` on the background runtime, and aborts it if the returned future is dropped.
-    pub(super) async fn run_job<T: Send + 'static>(
-        &self,
-        job: impl Future<Output = T> + Send + 'static,
-    ) -> Result<T, LogClosed> {
-        match AbortOnDropHandle::new(self.runtime.spawn(job)).await {
-            Ok(value) => Ok(value),
-            Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
-            Err(_) => Err(LogClosed),
-        }
-    }
-}
-
 pub(super) struct SharedState {
     pub log_id: LogId,
     pub config: LogConfig,
     pub environment: Environment,
     pub bucket: Bucket,
-    pub background: BackgroundServices,
+    background: BackgroundServices,
     pub ledger: Mutex<Ledger>,
     /// Every position below this is durable.
     pub durable_position: watch::Sender<u64>,
@@ -79,6 +70,27 @@ impl SharedState {
             batcher: Mutex::new(Some(Batcher::new(&config))),
             config,
         }
+    }
+
+    /// Runs an idempotent job on the background runtime, with the bucket of that runtime. The job is
+    /// aborted if the returned future is dropped.
+    pub async fn run_job<F>(&self, create_job: impl Fn(Bucket) -> F) -> Result<F::Output, LogClosed>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let background_job =
+            self.background.runtime.spawn(create_job(self.background.bucket.clone()));
+        let foreground_job = async {
+            sleep(BACKGROUND_JOB_TIMEOUT).await;
+            AbortOnDropHandle::new(tokio::spawn(create_job(self.bucket.clone()))).await
+        };
+        let result = tokio::select! {
+            biased;
+            result = AbortOnDropHandle::new(background_job) => result,
+            result = foreground_job => result,
+        };
+        result
+            .map_err(|error| error.try_into_panic().map_or(LogClosed, |panic| resume_unwind(panic)))
     }
 
     /// Returns `None` if the log has stopped.

@@ -7,7 +7,7 @@
 //! - A pack is stored before a segment refers to it.
 //! - A run is in the ledger before its ticket completes, so coverage cannot arrive before the run.
 
-use std::{panic::resume_unwind, sync::Arc, time::Duration};
+use std::{panic::resume_unwind, sync::Arc};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use pagestore_bucket::{Payload, WriteOutcome};
@@ -18,11 +18,11 @@ use super::{
     batcher::{PendingFragment, SegmentItem, StoredPack},
     ledger::{DurableSegment, PackInfo},
     shared::SharedState,
-    upload::{HedgeTimer, HedgedResult, retry_until_success, run_hedged},
 };
 use crate::{
     Coverage,
     format::{ContainerBuilder, ContainerKind, Fragment, Run},
+    retry::{AdaptiveHedge, Hedge, HedgedResult, retry_until_success},
 };
 
 /// A segment with the fragments that it makes durable.
@@ -36,9 +36,9 @@ pub(super) struct Writer {
     shared: Arc<SharedState>,
     next_position: u64,
     segment_writes: FuturesOrdered<BoxFuture<'static, SegmentWrite>>,
-    segment_hedge_timer: HedgeTimer,
+    segment_hedge: AdaptiveHedge,
     pack_writes: FuturesOrdered<AbortOnDropHandle<(StoredPack, HedgedResult<()>)>>,
-    pack_hedge_timer: HedgeTimer,
+    pack_hedge: AdaptiveHedge,
 }
 
 impl Writer {
@@ -46,9 +46,9 @@ impl Writer {
         Self {
             next_position: 0,
             segment_writes: FuturesOrdered::new(),
-            segment_hedge_timer: HedgeTimer::new(&shared.config.segment_policy),
+            segment_hedge: AdaptiveHedge::new(&shared.config.segment_policy),
             pack_writes: FuturesOrdered::new(),
-            pack_hedge_timer: HedgeTimer::new(&shared.config.bulk_policy),
+            pack_hedge: AdaptiveHedge::new(&shared.config.bulk_policy),
             shared,
         }
     }
@@ -118,12 +118,12 @@ impl Writer {
             }
         }
 
-        let (shared, hedge_delay) = (self.shared.clone(), self.segment_hedge_timer.get_delay());
+        let (shared, hedge) = (self.shared.clone(), self.segment_hedge.hedge.clone());
         let (key, payload) = (encoded.key, Payload::from(encoded.chunks));
         let write = async move {
             let create = || shared.bucket.create(&key, payload.clone());
             let result =
-                run_hedged(hedge_delay, || retry_until_success(&shared.environment, create)).await;
+                hedge.run_request(|| retry_until_success(&shared.environment, create)).await;
             SegmentWrite { segment, fragments, result }
         };
         self.segment_writes.push_back(write.boxed());
@@ -133,7 +133,7 @@ impl Writer {
         if let WriteOutcome::Conflict(_) = result.value {
             return self.shared.fence("a seal occupies the position of the next segment");
         }
-        self.segment_hedge_timer.record_latency(result.latency);
+        self.segment_hedge.record_latency(result.latency);
         let durable_position = {
             let mut ledger = self.shared.ledger.lock();
             ledger.statistics.hedged_request_count += u64::from(result.was_hedged);
@@ -152,13 +152,13 @@ impl Writer {
     /// Encodes in another task, because megabytes of checksumming would delay the segments.
     fn start_pack(&mut self, fragments: Vec<PendingFragment>) {
         let sequence = self.shared.ledger.lock().allocate_pack();
-        let hedge_delay = self.pack_hedge_timer.get_delay();
-        let write = write_pack(self.shared.clone(), sequence, fragments, hedge_delay);
+        let hedge = self.pack_hedge.hedge.clone();
+        let write = write_pack(self.shared.clone(), sequence, fragments, hedge);
         self.pack_writes.push_back(AbortOnDropHandle::new(tokio::spawn(write)));
     }
 
     fn complete_pack(&mut self, pack: StoredPack, result: &HedgedResult<()>) {
-        self.pack_hedge_timer.record_latency(result.latency);
+        self.pack_hedge.record_latency(result.latency);
         self.shared.ledger.lock().statistics.hedged_request_count += u64::from(result.was_hedged);
         self.shared.update_batcher(|batcher| batcher.complete_pack(pack));
     }
@@ -194,7 +194,7 @@ async fn write_pack(
     shared: Arc<SharedState>,
     sequence: u64,
     mut fragments: Vec<PendingFragment>,
-    hedge_delay: Option<Duration>,
+    hedge: Hedge,
 ) -> (StoredPack, HedgedResult<()>) {
     fragments.sort_by_key(|pending| pending.stream);
     let capacity = fragments.iter().map(|pending| pending.fragment.estimate_byte_count()).sum();
@@ -205,7 +205,7 @@ async fn write_pack(
     }
     let encoded = builder.finish();
     let put = || shared.bucket.put(&encoded.key, encoded.chunks.clone());
-    let result = run_hedged(hedge_delay, || retry_until_success(&shared.environment, put)).await;
+    let result = hedge.run_request(|| retry_until_success(&shared.environment, put)).await;
     let byte_count = encoded.get_byte_count();
     (StoredPack { sequence, byte_count, runs: encoded.runs, fragments }, result)
 }

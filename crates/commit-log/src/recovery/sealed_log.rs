@@ -9,6 +9,7 @@ use crate::{
     Coverage, LogError,
     format::{Container, ContainerKind, ObjectName, Run, StoredHeader, StreamId},
     garbage::delete_garbage,
+    retry::Hedge,
     run_table::RunTable,
 };
 
@@ -22,13 +23,14 @@ pub(crate) struct SealedLog {
 impl SealedLog {
     /// Reads the checkpoint and the segments after it. It reads no pack.
     pub async fn scan(bucket: &Bucket, log_id: LogId) -> Result<Self, LogError> {
+        let hedge = &Hedge::for_reads();
         loop {
             let stored = StoredHeader::read(bucket, log_id).await?;
             let header = &stored.header;
             let segments = (header.trim_position..header.get_end()?).map(ObjectName::Segment);
             let names = header.checkpoint.map(ObjectName::Checkpoint).into_iter().chain(segments);
             let scan = stream::iter(names)
-                .map(|name| read_runs(bucket, log_id, name))
+                .map(|name| read_runs(bucket, hedge, log_id, name))
                 .buffered(MAX_CONCURRENT_READS)
                 .try_fold(RunTable::default(), async |mut table, runs| {
                     table.append_runs(runs);
@@ -72,9 +74,15 @@ impl SealedLog {
     }
 }
 
-async fn read_runs(bucket: &Bucket, log_id: LogId, name: ObjectName) -> Result<Vec<Run>, LogError> {
+async fn read_runs(
+    bucket: &Bucket,
+    hedge: &Hedge,
+    log_id: LogId,
+    name: ObjectName,
+) -> Result<Vec<Run>, LogError> {
     let key = name.get_key(log_id);
-    let object = bucket.get(&key).await?.ok_or_else(|| LogError::missing(&key))?;
+    let object = hedge.run_request(|| bucket.get(&key)).await.value?;
+    let object = object.ok_or_else(|| LogError::missing(&key))?;
     match Container::decode(log_id, name, &object.content)? {
         Container { kind: ContainerKind::Seal { .. }, .. } => {
             Err(LogError::corrupt(key, "it is a seal below the end of the log"))

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use pagestore_bucket::Interception;
-use pagestore_commit_log::{Coverage, LogConfig, LogPayload};
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_commit_log::{BackgroundServices, CommitLog, Coverage, LogConfig, LogPayload};
 use pagestore_platform::FailpointAction;
 use pagestore_types::{DatabaseId, Lsn};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
 
@@ -158,4 +158,38 @@ async fn recovery_cost_is_logarithmic_when_no_database_flushes() {
     let requests = fixture.store.take_requests();
     let read_count = requests.iter().filter(|request| &*request.client_name == "recovery").count();
     assert!(read_count < 32 + 10 * DATABASE_COUNT as usize, "{read_count} requests");
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_recovery_reads_are_hedged() {
+    let fixture = Fixture::new().await;
+    fixture.write_commits(FIRST, 1..=1).await;
+    advance_until_idle().await;
+    fixture.write_commits(FIRST, 2..=2).await;
+    let stalls = [".checkpoint", ".segment", ".pack"].map(|key| {
+        let filter = RequestFilter::new(RequestKind::Get, key).with_max_match_count(1);
+        fixture.store.intercept_requests(filter, Interception::Stall)
+    });
+    let start = Instant::now();
+    assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=2));
+    assert!(start.elapsed() < Duration::from_secs(1));
+    assert!(stalls.iter().all(|stall| stall.get_match_count() == 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn trim_continues_while_the_background_runtime_makes_no_progress() {
+    let mut fixture = Fixture::new().await;
+    // No thread drives this runtime.
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let (bucket, environment) = (fixture.store.connect(), fixture.environment.clone());
+    let background =
+        BackgroundServices { runtime: runtime.handle().clone(), bucket: bucket.clone() };
+    let (server_id, config) = ("server".parse().unwrap(), LogConfig::default());
+    let log = CommitLog::create_with_background(bucket, environment, server_id, config, background);
+    fixture.log = log.await.unwrap();
+    fixture.write_commits(FIRST, 1..=3).await;
+    advance_until_idle().await;
+    assert!(fixture.list_keys(".segment").is_empty());
+    assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=3));
+    runtime.shutdown_background();
 }
