@@ -76,6 +76,7 @@ pub enum Change {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatabaseRecord {
     pub id: DatabaseId,
+    /// Never changes.
     pub name: DatabaseName,
     pub page_size: PageSize,
     /// The route. The manifest overrides it.

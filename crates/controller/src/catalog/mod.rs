@@ -39,16 +39,10 @@ const LEASE_DURATION: Duration = Duration::from_secs(2);
 const MAX_STAGED_CHANGE_COUNT: usize = 100_000;
 
 pub struct Catalog {
-    staged: Mutex<Staged>,
+    staged: Mutex<Transaction>,
     has_staged_transaction: Notify,
     committed: watch::Sender<Arc<CatalogState>>,
     latest_commit: watch::Sender<CommitRecord>,
-}
-
-struct Staged {
-    state: CatalogState,
-    changes: Vec<Change>,
-    batch_number: u64,
 }
 
 struct CommitRecord {
@@ -62,10 +56,12 @@ impl CommitRecord {
     }
 }
 
-/// A view of the staged state through which it can be changed.
+/// The staged state, and the only way to change it.
 pub struct Transaction {
     state: CatalogState,
+    /// The changes since the last batch, those of earlier transactions included.
     changes: Vec<Change>,
+    batch_number: u64,
 }
 
 impl Deref for Transaction {
@@ -94,7 +90,7 @@ impl Catalog {
     pub fn new(state: CatalogState) -> Self {
         Self {
             committed: watch::Sender::new(Arc::new(state.clone())),
-            staged: Mutex::new(Staged { state, changes: Vec::new(), batch_number: 1 }),
+            staged: Mutex::new(Transaction { state, changes: Vec::new(), batch_number: 1 }),
             has_staged_transaction: Notify::new(),
             latest_commit: watch::Sender::new(CommitRecord {
                 batch_number: 0,
@@ -143,12 +139,7 @@ impl Catalog {
                     "{MAX_STAGED_CHANGE_COUNT} catalog changes are waiting for object storage"
                 )));
             }
-            // The clone keeps the staged state intact if `body` panics.
-            let mut transaction = Transaction { state: staged.state.clone(), changes: Vec::new() };
-            let result = body(&mut transaction);
-            staged.state = transaction.state;
-            staged.changes.append(&mut transaction.changes);
-            (result, staged.batch_number)
+            (body(&mut staged), staged.batch_number)
         };
         self.has_staged_transaction.notify_one();
         let mut receiver = self.latest_commit.subscribe();

@@ -34,15 +34,12 @@ impl CatalogState {
     pub fn apply(&mut self, change: Change) {
         match change {
             Change::PutDatabase(record) => {
-                if let Some(previous) = self.databases.insert(record.id, record.clone()) {
-                    self.remove_from_indexes(&previous);
-                }
-                self.add_to_indexes(&record);
+                let previous = self.databases.insert(record.id, record.clone());
+                self.update_indexes(record.id, previous.as_deref(), Some(&record));
             }
             Change::RemoveDatabase(id) => {
-                if let Some(previous) = self.databases.remove(&id) {
-                    self.remove_from_indexes(&previous);
-                }
+                let previous = self.databases.remove(&id);
+                self.update_indexes(id, previous.as_deref(), None);
                 self.pending_purges.insert(id);
             }
             Change::FinishPurge(id) => _ = self.pending_purges.remove(&id),
@@ -60,22 +57,27 @@ impl CatalogState {
         }
     }
 
-    fn add_to_indexes(&mut self, record: &DatabaseRecord) {
-        self.names.insert(record.name.clone(), record.id);
-        if record.operation.is_some() {
-            self.busy_databases.insert(record.id);
+    /// Leaves an unchanged index alone, because touching it copies nodes that versions share.
+    fn update_indexes(
+        &mut self,
+        id: DatabaseId,
+        old: Option<&DatabaseRecord>,
+        new: Option<&DatabaseRecord>,
+    ) {
+        let records = [old, new];
+        match records {
+            [None, Some(record)] => _ = self.names.insert(record.name.clone(), id),
+            [Some(record), None] => _ = self.names.remove(&record.name),
+            _ => {}
         }
-        self.hosted.insert(Some(&record.server), record.id);
-        self.incoming.insert(record.get_destination(), record.id);
-        self.displaced.insert(record.home_server.as_ref(), record.id);
-    }
-
-    fn remove_from_indexes(&mut self, record: &DatabaseRecord) {
-        self.names.remove(&record.name);
-        self.busy_databases.remove(&record.id);
-        self.hosted.remove(Some(&record.server), record.id);
-        self.incoming.remove(record.get_destination(), record.id);
-        self.displaced.remove(record.home_server.as_ref(), record.id);
+        if new.is_some_and(|record| record.operation.is_some()) {
+            self.busy_databases.insert(id);
+        } else {
+            self.busy_databases.remove(&id);
+        }
+        self.hosted.update(id, records.map(|record| Some(&record?.server)));
+        self.incoming.update(id, records.map(|record| record?.get_destination()));
+        self.displaced.update(id, records.map(|record| record?.home_server.as_ref()));
     }
 
     /// Returns changes that turn an empty catalog into this one.
@@ -174,14 +176,14 @@ impl ServerIndex {
         self.0.get(server).into_iter().flatten().copied().collect()
     }
 
-    fn insert(&mut self, server: Option<&ServerId>, id: DatabaseId) {
-        if let Some(server) = server {
+    fn update(&mut self, id: DatabaseId, [old_server, new_server]: [Option<&ServerId>; 2]) {
+        if old_server == new_server {
+            return;
+        }
+        if let Some(server) = new_server {
             self.0.entry(server.clone()).or_default().insert(id);
         }
-    }
-
-    fn remove(&mut self, server: Option<&ServerId>, id: DatabaseId) {
-        if let Some(server) = server
+        if let Some(server) = old_server
             && let Some(ids) = self.0.get_mut(server)
         {
             ids.remove(&id);

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, BucketError, ObjectVersion, WriteOutcome};
 use pagestore_platform::Backoff;
 use pagestore_types::envelope::{FormatError, StoredFormat};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     CatalogState, Change,
@@ -17,10 +18,10 @@ use super::{
 
 /// Every commit rewrites the tail, so this bounds its cost: about 30 KB.
 const MAX_TAIL_LENGTH: usize = 512;
-/// With more chunks than this beyond those of a snapshot, the next commit writes a snapshot.
+/// With more chunks than this beyond those of a snapshot, a new snapshot is started.
 const MAX_EXTRA_CHUNK_COUNT: usize = 256;
 const SNAPSHOT_CHUNK_LENGTH: usize = 8192;
-const TRANSFER_CONCURRENCY: usize = 32;
+const LOAD_CONCURRENCY: usize = 32;
 
 #[derive(Debug, thiserror::Error)]
 pub enum CatalogError {
@@ -62,6 +63,15 @@ pub struct CatalogStore {
     backoff: Backoff,
     stored: StoredHead,
     next_chunk_sequence: u64,
+    snapshot: Option<PendingSnapshot>,
+    cleanup: Option<AbortOnDropHandle<()>>,
+}
+
+/// A snapshot that is being uploaded while commits continue.
+struct PendingSnapshot {
+    /// It replaces this many chunks at the start of the head's list.
+    replaced_chunk_count: usize,
+    upload: AbortOnDropHandle<Vec<ChunkName>>,
 }
 
 impl CatalogStore {
@@ -75,7 +85,7 @@ impl CatalogStore {
         let mut state = CatalogState::default();
         let requests: Vec<_> =
             stored.head.chunks.iter().map(|&name| read_chunk(&bucket, name)).collect();
-        let mut chunks = stream::iter(requests).buffered(TRANSFER_CONCURRENCY);
+        let mut chunks = stream::iter(requests).buffered(LOAD_CONCURRENCY);
         while let Some(Chunk(changes)) = chunks.try_next().await? {
             changes.into_iter().for_each(|change| state.apply(change));
         }
@@ -83,7 +93,8 @@ impl CatalogStore {
         stored.head.tail.iter().for_each(|change| state.apply(change.clone()));
 
         let head = Head { term: stored.head.term + 1, leader: Some(leader), ..stored.head.clone() };
-        let mut store = Self { bucket, backoff, stored, next_chunk_sequence: 0 };
+        let mut store =
+            Self { bucket, backoff, stored, next_chunk_sequence: 0, snapshot: None, cleanup: None };
         store.write_head(head).await?;
         Ok((store, state))
     }
@@ -101,20 +112,32 @@ impl CatalogStore {
     ) -> Result<(), CatalogError> {
         let mut head = self.stored.head.clone();
         head.tail.extend(changes);
-        if head.tail.len() <= MAX_TAIL_LENGTH {
-            return self.write_head(head).await;
+        if head.tail.len() > MAX_TAIL_LENGTH {
+            let tail = std::mem::take(&mut head.tail);
+            head.chunks.extend(self.upload_chunks(tail).await);
+            let max_chunk_count =
+                state.databases.len() / SNAPSHOT_CHUNK_LENGTH + MAX_EXTRA_CHUNK_COUNT;
+            if head.chunks.len() > max_chunk_count && self.snapshot.is_none() {
+                let upload = tokio::spawn(self.upload_chunks(state.iter_snapshot().collect()));
+                self.snapshot = Some(PendingSnapshot {
+                    replaced_chunk_count: head.chunks.len(),
+                    upload: AbortOnDropHandle::new(upload),
+                });
+            }
         }
-        let tail = std::mem::take(&mut head.tail);
-        let snapshot_chunk_count = state.databases.len() / SNAPSHOT_CHUNK_LENGTH;
-        if head.chunks.len() < snapshot_chunk_count + MAX_EXTRA_CHUNK_COUNT {
-            head.chunks.extend(self.upload_chunks(&tail).await);
+        let Some(snapshot) = self.snapshot.take_if(|snapshot| snapshot.upload.is_finished()) else {
             return self.write_head(head).await;
-        }
-        head.chunks = self.upload_chunks(&state.iter_snapshot().collect::<Vec<_>>()).await;
+        };
+        let names = snapshot.upload.await.expect("the upload is not aborted and does not panic");
+        head.chunks.splice(..snapshot.replaced_chunk_count, names);
+        let oldest_name = head.chunks[0];
         self.write_head(head).await?;
-        if let Err(error) = self.delete_obsolete_chunks().await {
-            tracing::warn!(%error, "obsolete catalog chunks remain until the next snapshot");
-        }
+        let bucket = self.bucket.clone();
+        self.cleanup = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            if let Err(error) = delete_chunks_before(&bucket, oldest_name).await {
+                tracing::warn!(%error, "obsolete catalog chunks remain until the next snapshot");
+            }
+        })));
         Ok(())
     }
 
@@ -123,25 +146,26 @@ impl CatalogStore {
         self.write_head(Head { leader: None, ..self.stored.head.clone() }).await
     }
 
-    async fn upload_chunks(&mut self, changes: &[Change]) -> Vec<ChunkName> {
-        let mut names = Vec::new();
-        let mut objects = Vec::new();
-        for part in changes.chunks(SNAPSHOT_CHUNK_LENGTH) {
-            let name = ChunkName { term: self.get_term(), sequence: self.next_chunk_sequence };
-            self.next_chunk_sequence += 1;
-            names.push(name);
-            objects.push((name.get_key(), Chunk(part.to_vec()).encode()));
-        }
-        loop {
-            let requests: Vec<_> = objects
-                .iter()
-                .map(|(key, content)| self.bucket.put(key, content.clone()))
-                .collect();
-            match stream::iter(requests).buffered(TRANSFER_CONCURRENCY).try_collect::<()>().await {
-                Ok(()) => return names,
-                Err(error) => tracing::warn!(%error, "cannot upload a catalog chunk"),
+    /// Allocates the names at once, so that a head always lists its chunks in name order.
+    fn upload_chunks(
+        &mut self,
+        changes: Vec<Change>,
+    ) -> impl Future<Output = Vec<ChunkName>> + use<> {
+        let (term, first_sequence) = (self.get_term(), self.next_chunk_sequence);
+        self.next_chunk_sequence += changes.len().div_ceil(SNAPSHOT_CHUNK_LENGTH) as u64;
+        let (bucket, mut backoff) = (self.bucket.clone(), self.backoff.clone());
+        async move {
+            let mut names = Vec::new();
+            for (sequence, part) in (first_sequence..).zip(changes.chunks(SNAPSHOT_CHUNK_LENGTH)) {
+                let name = ChunkName { term, sequence };
+                let content = Chunk(part.to_vec()).encode();
+                while let Err(error) = bucket.put(&name.get_key(), content.clone()).await {
+                    tracing::warn!(%error, "cannot upload a catalog chunk");
+                    backoff.sleep().await;
+                }
+                names.push(name);
             }
-            self.backoff.sleep().await;
+            names
         }
     }
 
@@ -166,11 +190,11 @@ impl CatalogStore {
             self.backoff.sleep().await;
         }
     }
+}
 
-    async fn delete_obsolete_chunks(&mut self) -> Result<(), BucketError> {
-        let oldest_key = self.stored.head.chunks[0].get_key();
-        let objects = self.bucket.list(CHUNK_PREFIX).await?;
-        let keys = objects.into_iter().map(|object| object.key).filter(|key| *key < oldest_key);
-        self.bucket.delete(&keys.collect::<Vec<_>>()).await
-    }
+async fn delete_chunks_before(bucket: &Bucket, name: ChunkName) -> Result<(), BucketError> {
+    let end_key = name.get_key();
+    let objects = bucket.list(CHUNK_PREFIX).await?;
+    let keys = objects.into_iter().map(|object| object.key).filter(|key| *key < end_key);
+    bucket.delete(&keys.collect::<Vec<_>>()).await
 }
