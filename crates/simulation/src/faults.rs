@@ -109,7 +109,9 @@ impl Fault {
         Self::DiskFull,
         Self::DiskErrors,
         Self::DiskBitFlips,
-        Self::StuckTasks, Self::FailingTasks, Self::KillAtFailpoint,
+        Self::StuckTasks,
+        Self::FailingTasks,
+        Self::KillAtFailpoint,
     ];
 }
 

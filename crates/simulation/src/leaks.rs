@@ -18,7 +18,11 @@ use crate::{
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(150);
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
-pub async fn wait_for_cleanup(context: &Context, cluster: &Cluster, workload: &Workload) -> Result<(), Violation> {
+pub async fn wait_for_cleanup(
+    context: &Context,
+    cluster: &Cluster,
+    workload: &Workload,
+) -> Result<(), Violation> {
     let (client, deadline) = (create_client(context), Instant::now() + CLEANUP_TIMEOUT);
     loop {
         match find_leak(context, cluster, workload, &client).await {
@@ -28,7 +32,12 @@ pub async fn wait_for_cleanup(context: &Context, cluster: &Cluster, workload: &W
     }
 }
 
-async fn find_leak(context: &Context, cluster: &Cluster, workload: &Workload, client: &Client) -> Result<(), Violation> {
+async fn find_leak(
+    context: &Context,
+    cluster: &Cluster,
+    workload: &Workload,
+    client: &Client,
+) -> Result<(), Violation> {
     let info = client.get_cluster().await.map_err(|error| error.to_string())?;
     ensure!(info.operation_count == 0, "operations are unfinished: {:?}", info.operations);
     ensure!(info.retired_log_count == 0, "{} retired logs are not trimmed", info.retired_log_count);
@@ -37,7 +46,8 @@ async fn find_leak(context: &Context, cluster: &Cluster, workload: &Workload, cl
     let log_keys = context.store.list_keys("logs/");
     let get_directory = |key: &str| key.rsplit_once('/').map(|(directory, _)| directory.to_owned());
     for keys in log_keys.chunk_by(|left, right| get_directory(left) == get_directory(right)) {
-        let is_live = info.servers.iter().any(|server| keys[0].contains(&server.log_id.to_string()));
+        let is_live =
+            info.servers.iter().any(|server| keys[0].contains(&server.log_id.to_string()));
         ensure!(is_live || keys.len() == 2, "an ended log has the objects {keys:?}");
     }
 
@@ -57,18 +67,24 @@ async fn find_leak(context: &Context, cluster: &Cluster, workload: &Workload, cl
     }
 
     for database in workload.list_databases() {
-        let (id, is_live) = (database.info.id, database.get_knowledge().existence == Existence::Live);
+        let (id, is_live) =
+            (database.info.id, database.get_knowledge().existence == Existence::Live);
         ensure!(is_live || !attached_ids.contains(&id), "the deleted {database} is attached");
-        let listed_names = list_referenced_objects(context, id).await.map_err(|error| error.to_string())?;
+        let listed_names =
+            list_referenced_objects(context, id).await.map_err(|error| error.to_string())?;
         for key in context.store.list_keys(&get_layer_prefix(id)) {
-            let is_listed = ObjectName::parse(&key).is_some_and(|name| listed_names.contains(&name));
+            let is_listed =
+                ObjectName::parse(&key).is_some_and(|name| listed_names.contains(&name));
             ensure!(is_listed, "no manifest lists {key} (is_live: {is_live})");
         }
     }
     Ok(())
 }
 
-async fn list_referenced_objects(context: &Context, id: DatabaseId) -> Result<BTreeSet<ObjectName>, Box<dyn std::error::Error>> {
+async fn list_referenced_objects(
+    context: &Context,
+    id: DatabaseId,
+) -> Result<BTreeSet<ObjectName>, Box<dyn std::error::Error>> {
     let bucket = context.store.connect_as("checker");
     let manifest = read_manifest(&bucket, id).await?.ok_or("a manifest has been deleted")?.manifest;
     let catalog = LayerCatalog::load(&bucket, &manifest).await?;

@@ -17,6 +17,7 @@ use crate::{
     model::Existence,
     monitor::monitor_cluster,
     report::{Violation, ensure},
+    scenario::MAX_WRITE_DELAY,
     workload::{TrackedDatabase, Workload, commit_once, create_client, verify_history},
 };
 
@@ -52,8 +53,10 @@ pub async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
         async |database: &TrackedDatabase| verify_history(database, VERIFIED_VERSION_COUNT).await;
     run_check(context, "history is readable", check_each(&databases, verify)).await?;
 
-    // Cleanup waits for long timers, which would dominate the running time if every run did it.
-    if context.random.generate_bool(0.25) {
+    // Cleanup is promised only for writes that land before the sweep. It waits for long timers,
+    // which would dominate the running time if every run did it.
+    let sweep_delay = context.scenario.server_settings.storage.orphan_sweep_delay;
+    if sweep_delay >= MAX_WRITE_DELAY && context.random.generate_bool(0.5) {
         let includes_live = context.random.generate_bool(0.3);
         run_check(context, "deletions finish", workload.delete_databases(includes_live)).await?;
         run_check(context, "nothing leaks", wait_for_cleanup(context, &cluster, &workload)).await?;

@@ -12,6 +12,8 @@ use pagestore_types::PageSize;
 use crate::{faults::Fault, random::Random, workload::Operation};
 
 const KIB: u64 = 1024;
+/// No write lands later than this after it was sent, even if faults overlap.
+pub const MAX_WRITE_DELAY: Duration = Duration::from_secs(45);
 
 #[derive(Debug)]
 pub struct Scenario {
@@ -102,7 +104,8 @@ fn generate_server_settings(random: &Random) -> ServerSettings {
     storage.is_compression_enabled = random.generate_bool(0.3);
     storage.is_page_cache_enabled = random.generate_bool(0.5);
     storage.layer_list_length = random.choose_one(&[3, 16, 256]);
-    storage.orphan_sweep_delay = random.generate_duration(100..=15_000);
+    let short_sweep_delay = random.generate_duration(100..=15_000);
+    storage.orphan_sweep_delay = random.choose_one(&[short_sweep_delay, MAX_WRITE_DELAY]);
 
     let log = &mut settings.log;
     log.segment_policy.target_bytes = random.choose_one(&[512, 1 << 20]);

@@ -30,8 +30,8 @@ pub struct StorageConfig {
     pub is_page_cache_enabled: bool,
     /// The number of layers in one layer list object.
     pub layer_list_length: usize,
-    /// The delay from an attach until the search for objects that earlier generations left. It
-    /// lets their uploads in flight finish first.
+    /// The delay from an attach or a failed upload until the search for unlisted objects. It lets
+    /// uploads in flight finish first.
     pub orphan_sweep_delay: Duration,
 }
 

@@ -160,6 +160,9 @@ impl Takeover {
         };
         self.node.log.mark_covered(store.database_id, previous.generation, Coverage::All);
         self.node.counters.attaches.add(1);
+        if stored.manifest.may_have_orphans {
+            store.schedule_orphan_sweep();
+        }
         Ok(Attachment::new(store.clone(), CommittedManifest { stored, catalog }, map))
     }
 

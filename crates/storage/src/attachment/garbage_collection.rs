@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pagestore_manifest::{Manifest, ObjectName, VersionHold, get_layer_prefix};
 use pagestore_types::{ApiError, Lsn, Timestamp};
+use tokio::time::Instant;
 
 use super::{Attachment, read::create_expired_error};
 use crate::{
@@ -144,33 +145,38 @@ impl Attachment {
         Ok(())
     }
 
-    /// Queues the unlisted objects of earlier generations for deletion. No later manifest can list
-    /// one, because a generation adds only objects that are named after it.
+    /// Deletes the unlisted objects of this and earlier generations: those of earlier owners, of
+    /// attaches that lost the race for this generation, and uploads that landed after their
+    /// deletion. No later manifest can list one, because a generation adds only objects that are
+    /// named after it, and only while they have a handle or `manifest_lock` is held.
     pub(super) async fn sweep_orphans(self: &Arc<Self>) -> Result<()> {
-        let store = &self.store;
+        let (store, start_time) = (&self.store, Instant::now());
         let objects = {
             let (bucket, _guard) = store.enter_bucket(Priority::Background, "list objects")?;
             bucket.list(&get_layer_prefix(store.database_id)).await?
         };
-        let lists: BTreeSet<_> =
-            self.manifest.load().stored.manifest.layer_lists.iter().copied().collect();
-        // While the map exists, every listed layer has a handle.
-        let _map = self.load_map()?;
         {
+            let _updater = self.manifest_lock.lock().await;
+            let lists = &self.manifest.load().stored.manifest.layer_lists;
+            let lists: BTreeSet<_> = lists.iter().collect();
             let mut tracker = store.objects.lock();
+            // Until shutdown begins, every listed layer has a handle, and no CAS is abandoned.
+            self.ensure_active()?;
             for object in objects {
                 if let Some(name) = ObjectName::parse(&object.key)
-                    && name.generation < store.generation
+                    && name.generation <= store.generation
                     && !lists.contains(&name)
                     && !tracker.live_ids.contains(&name.id)
                 {
                     tracker.deletable_keys.push(object.key);
                 }
             }
+            // A sweep that was forced before its time does not replace the scheduled one.
+            tracker.sweep_time.take_if(|sweep_time| *sweep_time <= start_time);
         }
         self.delete_unused_objects().await?;
         self.update_manifest(Priority::Background, Vec::new(), Vec::new(), |manifest| {
-            manifest.may_have_orphans = false;
+            manifest.may_have_orphans &= store.objects.lock().sweep_time.is_some();
             Ok(())
         })
         .await

@@ -17,13 +17,12 @@ use futures::{StreamExt, stream};
 use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
 use pagestore_types::Lsn;
-use tokio::time::Instant;
 
 use super::Attachment;
 use crate::{
     Result,
     files::{FileMap, Layer},
-    node::{Node, Priority},
+    node::Priority,
 };
 
 const EVICTION_CONCURRENCY: usize = 16;
@@ -33,17 +32,15 @@ pub(super) struct MaintenanceState {
     is_requested: AtomicBool,
     is_running: AtomicBool,
     is_in_debt: AtomicBool,
-    orphan_sweep_time: Instant,
 }
 
 impl MaintenanceState {
-    pub fn new(node: &Node, manifest: &Manifest) -> Self {
+    pub fn new(manifest: &Manifest) -> Self {
         Self {
             lock: tokio::sync::Mutex::new(()),
             is_requested: AtomicBool::new(!manifest.layers.is_empty()),
             is_running: AtomicBool::new(false),
             is_in_debt: AtomicBool::new(false),
-            orphan_sweep_time: Instant::now() + node.config.orphan_sweep_delay,
         }
     }
 
@@ -89,17 +86,12 @@ impl Attachment {
         self.maintenance.is_in_debt.store(is_in_debt, Ordering::Relaxed);
     }
 
-    fn is_orphan_sweep_due(&self) -> bool {
-        self.manifest.load().stored.manifest.may_have_orphans
-            && Instant::now() >= self.maintenance.orphan_sweep_time
-    }
-
     /// Starts the maintenance task if it has anything to do.
     pub(crate) fn check_maintenance(self: &Arc<Self>) {
         if self.maintenance.is_requested.load(Ordering::Relaxed)
             || !self.store.objects.lock().deletable_keys.is_empty()
             || self.has_expired_file()
-            || self.is_orphan_sweep_due()
+            || self.store.is_orphan_sweep_due()
         {
             self.schedule_maintenance();
         }
@@ -144,7 +136,7 @@ impl Attachment {
             if (is_forced && is_first_step) || self.has_expired_file() {
                 self.expire_history().await?;
             }
-            if (is_forced && is_first_step) || self.is_orphan_sweep_due() {
+            if (is_forced && is_first_step) || self.store.is_orphan_sweep_due() {
                 self.sweep_orphans().await?;
             }
             is_first_step = false;

@@ -57,6 +57,7 @@ impl Attachment {
         if manifest == current.stored.manifest {
             return Ok(());
         }
+        store.objects.lock().has_unfinished_update = true;
         self.store_layer_lists(priority, &new_lists).await?;
 
         added.iter().for_each(|layer| layer.set_listed(true));
@@ -78,7 +79,10 @@ impl Attachment {
         let dropped_lists = (current.stored.manifest.layer_lists.iter())
             .filter(|name| !manifest.layer_lists.contains(name))
             .map(|&name| LayerList::get_key(store.database_id, name));
-        store.objects.lock().deletable_keys.extend(dropped_lists);
+        let mut objects = store.objects.lock();
+        objects.deletable_keys.extend(dropped_lists);
+        objects.has_unfinished_update = false;
+        drop(objects);
         self.manifest.store(Arc::new(CommittedManifest { stored, catalog }));
         Ok(())
     }
@@ -86,10 +90,10 @@ impl Attachment {
     async fn store_layer_lists(&self, priority: Priority, lists: &[Arc<LayerList>]) -> Result<()> {
         let get_key = |list: &Arc<LayerList>| LayerList::get_key(self.get_id(), list.name);
         for list in lists {
-            let (bucket, _guard) = self.store.enter_bucket(priority, "write layer list")?;
-            if let Err(error) = bucket.put(&get_key(list), list.encode()).await {
+            if let Err(error) = self.store.put_object(priority, &get_key(list), list.encode()).await
+            {
                 self.store.objects.lock().deletable_keys.extend(lists.iter().map(get_key));
-                return Err(error.into());
+                return Err(error);
             }
         }
         Ok(())

@@ -113,7 +113,7 @@ impl Attachment {
             admission: Mutex::new(AdmissionState::new(&store.node, &durable)),
             applied: Mutex::new(AppliedState::new(&durable)),
             durable: watch::Sender::new(durable),
-            maintenance: MaintenanceState::new(&store.node, manifest),
+            maintenance: MaintenanceState::new(manifest),
             manifest: ArcSwap::from_pointee(committed),
             manifest_lock: tokio::sync::Mutex::new(()),
             flush_lock: tokio::sync::Mutex::new(()),

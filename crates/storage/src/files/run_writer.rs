@@ -75,8 +75,7 @@ async fn upload_layer(
 ) -> Result<Arc<Layer>> {
     let (store, key) = (&layer.store, layer.get_key());
     let upload = async {
-        let (bucket, _guard) = store.enter_bucket(priority, "write object")?;
-        bucket.put(&key, content.clone()).await?;
+        store.put_object(priority, &key, content.clone()).await?;
         store.node.counters.uploaded_bytes.add(content.len() as u64);
         Result::<()>::Ok(())
     };

@@ -16,13 +16,14 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use pagestore_bucket::Bucket;
 use pagestore_lifecycle::{Gate, GateGuard, RevocableHandle, TaskHandle, TaskScope};
 use pagestore_manifest::{LayerId, ObjectName};
 use pagestore_platform::{Disk, OperationGuard};
 use pagestore_types::{ApiError, DatabaseId, Generation, PageSize};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::FileMap;
 use crate::{
@@ -41,6 +42,11 @@ pub(crate) struct ObjectTracker {
     pub live_ids: BTreeSet<LayerId>,
     /// Objects that no manifest lists or will list, and that have no handle.
     pub deletable_keys: Vec<String>,
+    /// When to search the store for objects that this tracker does not know, if any may exist.
+    pub sweep_time: Option<Instant>,
+    /// A manifest update has begun and not succeeded. If it was cancelled, its new objects have
+    /// no handle and may be unlisted.
+    pub has_unfinished_update: bool,
 }
 
 pub(crate) struct LayerStore {
@@ -98,6 +104,27 @@ impl LayerStore {
         Ok((resources.get_bucket(priority), guard))
     }
 
+    /// Uploads an immutable object. An attempt that failed can still land, even after the object
+    /// has been deleted, so any failed PUT in the meantime schedules an orphan sweep.
+    pub async fn put_object(&self, priority: Priority, key: &str, content: Bytes) -> Result<()> {
+        let (bucket, _guard) = self.enter_bucket(priority, "write object")?;
+        let count_failures = || bucket.get_statistics().put.failure_count;
+        let earlier_failure_count = count_failures();
+        let outcome = bucket.put(key, content).await;
+        if count_failures() != earlier_failure_count {
+            self.schedule_orphan_sweep();
+        }
+        Ok(outcome?)
+    }
+
+    pub fn schedule_orphan_sweep(&self) {
+        self.objects.lock().sweep_time = Some(Instant::now() + self.node.config.orphan_sweep_delay);
+    }
+
+    pub fn is_orphan_sweep_due(&self) -> bool {
+        self.objects.lock().sweep_time.is_some_and(|sweep_time| Instant::now() >= sweep_time)
+    }
+
     pub fn enter_disk(
         &self,
         operation: &'static str,
@@ -138,6 +165,8 @@ impl LayerStore {
             |(holder, _): &(&str, usize)| ["flush", "compaction", "upload"].contains(holder);
         let objects = self.objects.lock();
         !objects.deletable_keys.is_empty()
+            || objects.sweep_time.is_some()
+            || objects.has_unfinished_update
             || objects.live_ids.len() != map.iter_files().len()
             || self.scope.get_gate().list_holders().iter().any(is_writing)
     }
