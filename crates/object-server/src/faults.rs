@@ -1,6 +1,10 @@
 //! The faults that the object server injects into S3 requests.
 
-use std::{str::FromStr, time::Duration};
+use std::{
+    str::FromStr,
+    thread,
+    time::{Duration, Instant},
+};
 
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
@@ -90,6 +94,20 @@ pub(crate) struct FaultPlan {
     pub action: Option<FaultAction>,
     pub latency: Duration,
     pub stall: Duration,
+}
+
+impl FaultPlan {
+    /// Blocks the thread for `latency`. Tokio's timers have a resolution of 1 ms, and a sleeping
+    /// thread wakes up late, so the end of the delay is a busy wait.
+    pub fn apply_latency(&self) {
+        const BUSY_WAIT_DURATION: Duration = Duration::from_micros(120);
+
+        let deadline = Instant::now() + self.latency;
+        thread::sleep(self.latency.saturating_sub(BUSY_WAIT_DURATION));
+        while Instant::now() < deadline {
+            std::hint::spin_loop();
+        }
+    }
 }
 
 #[derive(Default)]

@@ -173,8 +173,7 @@ impl Service {
             Ok(response) => response,
             Err(error) => self.reject_request(error, body).await,
         };
-        // Tokio's timers have a resolution of 1 ms, and this thread has no other work.
-        std::thread::sleep(plan.latency);
+        plan.apply_latency();
         match plan.action {
             Some(FaultAction::LostResponse) => Err(io::Error::other("injected lost response")),
             Some(FaultAction::TruncatedBody) => Ok(truncate_body(response)),
