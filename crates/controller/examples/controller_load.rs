@@ -75,14 +75,18 @@ async fn main() -> Result<(), Box<dyn Error>> {
         sleep_until(send_time).await;
         let create = create_database(connection.clone(), options.database_count + index);
         let delete = delete_database(connection.clone(), index);
-        creates.spawn(async move { create.await.map(|()| send_time.elapsed()) });
-        deletes.spawn(async move { delete.await.map(|()| send_time.elapsed()) });
+        creates.spawn(async move { create.await.map(|()| (send_time.elapsed(), index)) });
+        deletes.spawn(async move { delete.await.map(|()| (send_time.elapsed(), index)) });
     }
     for (kind, tasks) in [("create", creates), ("delete", deletes)] {
         let mut latencies = tasks.join_all().await.into_iter().collect::<Result<Vec<_>, _>>()?;
         latencies.sort();
         let [p50, p99, max] = [50, 99, 100].map(|p| latencies[(latencies.len() - 1) * p / 100]);
-        println!("{kind}: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
+        let worst_second = max.1 / options.rate_per_s;
+        println!(
+            "{kind}: p50 {:.1?}, p99 {:.1?}, max {:.1?} in second {worst_second}",
+            p50.0, p99.0, max.0
+        );
     }
     Ok(())
 }

@@ -72,6 +72,7 @@ impl Leader {
             tokio::spawn(self.clone().supervise_retired_logs()),
             tokio::spawn(self.clone().run_failure_detector()),
             tokio::spawn(self.clone().run_orphan_log_scans()),
+            tokio::spawn(self.clone().run_log_sweeps()),
             tokio::spawn(self.clone().run_route_checks()),
             tokio::spawn(self.clone().run_purges()),
             tokio::spawn(self.clone().run_rebalancer()),

@@ -14,6 +14,9 @@ use crate::{
 
 /// How many databases with entries in the log are attached at once.
 const RECOVERY_CONCURRENCY: usize = 256;
+/// The second trim removes objects whose PUTs were in flight during the first.
+const SECOND_TRIM_DELAY: Duration = Duration::from_secs(45);
+const LOG_SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 /// A log is an orphan if two scans find it unregistered.
 const ORPHAN_SCAN_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -52,12 +55,29 @@ impl Leader {
         if !self.recovery.trim_sealed_log(log_id).await? {
             return Err(ApiError::unavailable("some entries are not covered by a manifest yet"));
         }
+        sleep(SECOND_TRIM_DELAY).await;
+        self.recovery.trim_sealed_log(log_id).await?;
         self.catalog
             .transact(|transaction| {
                 transaction.push(Change::PutEndedLog(log_id, EndedLogState::Trimmed));
                 Ok(())
             })
             .await
+    }
+
+    /// Trims the trimmed logs again in turn, because a suspended process can store an object after
+    /// any delay.
+    pub async fn run_log_sweeps(self: Arc<Self>) {
+        loop {
+            sleep(LOG_SWEEP_INTERVAL).await;
+            let log_ids = self.catalog.get_state().trimmed_logs.clone();
+            for log_id in log_ids {
+                if let Err(error) = self.recovery.trim_sealed_log(log_id).await {
+                    tracing::warn!(%log_id, %error, "cannot sweep a trimmed log");
+                }
+                sleep(LOG_SWEEP_INTERVAL).await;
+            }
+        }
     }
 
     /// Retires the logs of processes that started and ended while no controller was reachable.

@@ -131,6 +131,21 @@ async fn a_log_that_no_controller_has_seen_is_recovered_and_trimmed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_object_that_lands_in_a_trimmed_log_is_removed() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.create_counter("orders", 0).await;
+    let prefix = format!("logs/{}/", cluster.get_server(0).await.log_id);
+    let segment_key = cluster.store.list_keys(&prefix).remove(0);
+    cluster.kill_server(0).await;
+    cluster.wait_for_state(0, ServerState::Down).await;
+    cluster.wait_until_settled().await;
+    let fence_keys = cluster.store.list_keys(&prefix);
+    assert!(!fence_keys.contains(&segment_key));
+    cluster.store.set_object(&segment_key, "content");
+    wait_until(async || cluster.store.list_keys(&prefix) == fence_keys).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_outage_causes_no_failover() {
     let mut cluster = Cluster::start(3).await;
     cluster.start_controller(STANDBY).await;
