@@ -8,7 +8,7 @@ use std::{
 
 use pagestore_client::ClientConfig;
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::plan::Plan;
 
@@ -73,7 +73,7 @@ impl Clock {
 }
 
 /// A clause of the pass rule that a run can break.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ViolationKind {
     WrongPage,
@@ -85,7 +85,7 @@ pub enum ViolationKind {
     LimitExceeded,
 }
 
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ViolationSummary {
     pub count: u64,
     pub examples: Vec<String>,

@@ -18,7 +18,11 @@ pub enum BenchError {
     #[error(transparent)]
     Cluster(#[from] ClusterError),
     #[error("{0}")]
-    Unsupported(String),
+    InvalidArgument(String),
+    #[error("the initial load ended {delay_s:.1} s after --start-at")]
+    LateStart { delay_s: f64 },
+    #[error("{url}/health did not become {expected_state} in time")]
+    NotObserved { url: String, expected_state: &'static str },
     #[error("{id} exited unexpectedly ({status}); its log ends with:\n{log_tail}")]
     NodeExited { id: String, status: std::process::ExitStatus, log_tail: String },
     #[error("a generator thread panicked")]

@@ -1,12 +1,12 @@
 //! The raw samples of a run. Every sample is kept, so all percentiles and windows are exact.
 
 use pagestore_types::DatabaseId;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 const TICKS_PER_SECOND: f64 = 10_000.0;
 
 /// One operation that gave a sample.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LatencySample {
     send_tick: u32,
     pub latency_ms: f32,
@@ -29,7 +29,7 @@ impl LatencySample {
 }
 
 /// What one stream did to one database.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct StreamSamples {
     pub stream_index: usize,
     pub samples: Vec<LatencySample>,
@@ -39,7 +39,7 @@ pub struct StreamSamples {
     pub byte_count: u64,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct DatabaseSamples {
     pub id: DatabaseId,
     pub slot_index: usize,
@@ -50,7 +50,7 @@ pub struct DatabaseSamples {
 }
 
 /// The arrivals of one stream that gave no sample.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct UnsampledCounts {
     pub skipped_absent: u64,
     pub skipped_max_in_flight: u64,
@@ -67,9 +67,8 @@ impl std::ops::AddAssign for UnsampledCounts {
     }
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ActionSample {
-    #[serde(skip)]
     pub event_index: usize,
     pub target: String,
     pub outcome: ActionOutcome,
@@ -77,11 +76,10 @@ pub struct ActionSample {
     pub end_s: f64,
     /// For a restart, the time to the exit of the process. Otherwise the time to `end_s`.
     pub action_ms: f64,
-    #[serde(skip)]
     pub affected: AffectedDatabases,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ActionOutcome {
     Completed,
@@ -90,16 +88,15 @@ pub enum ActionOutcome {
     Failed,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AffectedDatabases {
     All,
     Listed(std::collections::BTreeSet<DatabaseId>),
 }
 
 /// The state of the cluster at the end of one second of the run.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClusterSample {
-    #[serde(skip)]
     pub time_s: f64,
     pub object_store_mib: Option<f64>,
     pub object_store_requests_per_s: Option<f64>,
@@ -109,14 +106,14 @@ pub struct ClusterSample {
     pub servers: Vec<ServerSample>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ServerSample {
     pub cpu_cores: f64,
     pub resident_mib: f64,
     pub local_disk_mib: f64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Measurements {
     pub databases: Vec<DatabaseSamples>,
     /// One entry per stream.
@@ -126,6 +123,21 @@ pub struct Measurements {
 }
 
 impl Measurements {
+    /// Adds the samples of another generator thread or shard. Only the first shard samples the
+    /// nodes, so of `other.cluster_samples` only the send lag is used.
+    pub fn add(&mut self, other: Self) {
+        self.databases.extend(other.databases);
+        self.actions.extend(other.actions);
+        self.actions.sort_by(|a, b| a.start_s.total_cmp(&b.start_s));
+        for (total, counts) in self.unsampled_counts.iter_mut().zip(other.unsampled_counts) {
+            *total += counts;
+        }
+        for (total, sample) in self.cluster_samples.iter_mut().zip(other.cluster_samples) {
+            total.send_lag_p99_ms = total.send_lag_p99_ms.max(sample.send_lag_p99_ms);
+            total.send_lag_max_ms = total.send_lag_max_ms.max(sample.send_lag_max_ms);
+        }
+    }
+
     /// Lists what the streams that `is_selected` accepts did, with the index of each database.
     pub fn list_stream_samples(
         &self,

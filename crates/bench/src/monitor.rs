@@ -4,10 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use pagestore_local_cluster::{Node, Role};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    BenchError,
     cluster::{
         Cluster,
         usage::{ProcessUsage, measure_directory, read_process_usage},
@@ -26,7 +25,7 @@ const REQUEST_COUNT_METRIC: &str = "pagestore_object_server_requests_total";
 type MetricValues = BTreeMap<String, f64>;
 
 /// What one server used between the end of the initial load and the last sample.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ServerUsage {
     pub id: String,
     pub cpu_s: f64,
@@ -56,7 +55,6 @@ struct ServerReadings {
 pub struct Monitor<'a> {
     context: &'a RunContext,
     cluster: &'a Cluster,
-    http_client: reqwest::Client,
     server_readings: Vec<ServerReadings>,
     /// The time and the value of the last reading of the object servers' request count.
     request_reading: Option<(f64, f64)>,
@@ -66,19 +64,16 @@ pub struct Monitor<'a> {
 }
 
 impl<'a> Monitor<'a> {
-    pub fn new(context: &'a RunContext, cluster: &'a Cluster) -> Result<Self, BenchError> {
-        let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
-        let http_client = builder.timeout(SCRAPE_TIMEOUT).build().map_err(std::io::Error::other);
-        Ok(Self {
+    pub fn new(context: &'a RunContext, cluster: &'a Cluster) -> Self {
+        Self {
             context,
             cluster,
-            http_client: http_client.map_err(BenchError::for_system("create an HTTP client"))?,
             server_readings: vec![ServerReadings::default(); cluster.servers.len()],
             request_reading: None,
             server_usage: vec![ServerUsage::default(); cluster.servers.len()],
             samples: Vec::new(),
             totals: LiveStatistics::default(),
-        })
+        }
     }
 
     /// Takes the readings from which the run's usage is counted.
@@ -198,7 +193,11 @@ impl<'a> Monitor<'a> {
     }
 
     async fn scrape_metrics(&self, url: &str) -> Option<MetricValues> {
-        let response = self.http_client.get(format!("{url}/metrics")).send().await.ok()?;
+        if !self.context.plan.shard.is_first() {
+            return None;
+        }
+        let request = self.cluster.http_client.get(format!("{url}/metrics"));
+        let response = request.timeout(SCRAPE_TIMEOUT).send().await.ok()?;
         Some(parse_metrics(&response.error_for_status().ok()?.text().await.ok()?))
     }
 

@@ -2,9 +2,15 @@
 
 use std::path::PathBuf;
 
+use crate::shard::Shard;
+
 /// What to run and where to report it.
 #[derive(Clone, Default, clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct BenchOptions {
+    #[command(subcommand)]
+    pub command: Option<BenchCommand>,
+
     /// The workload file
     #[arg(value_name = "WORKLOAD.toml", required_unless_present = "roofline")]
     pub workload: Option<PathBuf>,
@@ -67,7 +73,7 @@ pub struct LaunchOptions {
 
     /// The `pagestore` executable that the nodes run [default: this one]
     #[arg(long, value_name = "FILE")]
-    pub executable: Option<PathBuf>,
+    pub node_binary: Option<PathBuf>,
 }
 
 impl LaunchOptions {
@@ -102,6 +108,89 @@ pub struct ExistingClusterOptions {
     /// erase, start, suspend or resume) and a server id or `object-store`
     #[arg(long, value_name = "FILE", requires = "controller")]
     pub node_command: Option<PathBuf>,
+
+    /// Perform no server action or outage, but expect each at its time and measure it
+    #[arg(long, requires_all = ["controller", "start_at"], conflicts_with = "node_command")]
+    pub observe_actions: bool,
+
+    /// Send only this part of the workload, beside the generators that send the others
+    #[arg(long, value_name = "INDEX/COUNT", requires_all = ["controller", "start_at", "samples"])]
+    pub shard: Option<Shard>,
+
+    /// After the initial load, wait and start at this time
+    #[arg(long, value_name = "UNIX_SECONDS", requires = "controller", value_parser = parse_unix_time)]
+    pub start_at: Option<f64>,
+
+    /// Write all samples to this file, for `pagestore bench merge`
+    #[arg(long, value_name = "FILE", requires = "controller")]
+    pub samples: Option<PathBuf>,
+
+    /// Do not delete the run's databases at its end
+    #[arg(long, requires = "controller")]
+    pub keep_databases: bool,
+}
+
+#[derive(Clone, clap::Subcommand)]
+pub enum BenchCommand {
+    /// Combine the samples of all shards of a run into one report
+    Merge {
+        /// The files that --samples wrote
+        #[arg(value_name = "FILE", required = true)]
+        samples: Vec<PathBuf>,
+        /// Write the JSON report to this file
+        #[arg(long, value_name = "FILE")]
+        report: Option<PathBuf>,
+    },
+    /// Draw JSON reports as an SVG file
+    #[command(subcommand)]
+    Plot(PlotCommand),
+    /// Answer `measure-ceiling` with constant pages, without authentication, until stopped
+    ServeCeiling {
+        /// The address to listen on
+        #[arg(value_name = "HOST:PORT")]
+        address: String,
+    },
+    /// Measure how many pages per second the network carries from `serve-ceiling` processes
+    MeasureCeiling {
+        /// The servers, separated by commas
+        #[arg(value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+        addresses: Vec<String>,
+        /// The connections to all servers together
+        #[arg(long, value_name = "COUNT", default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..))]
+        connections: u16,
+        /// The requests in flight on each connection
+        #[arg(long, value_name = "COUNT", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..=1024))]
+        depth: u16,
+        /// How long to send requests
+        #[arg(long, value_name = "SECONDS", default_value_t = 5.0, value_parser = parse_positive_number)]
+        duration_s: f64,
+    },
+}
+
+#[derive(Clone, clap::Subcommand)]
+pub enum PlotCommand {
+    /// Latency and throughput per second of one run
+    Timeline {
+        /// A JSON report
+        report: PathBuf,
+        /// The SVG file
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Latency against the read rate of several runs, with one line per directory
+    Load {
+        /// JSON reports
+        #[arg(required = true)]
+        reports: Vec<PathBuf>,
+        /// The SVG file
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+}
+
+fn parse_unix_time(text: &str) -> Result<f64, String> {
+    let time = text.parse().ok().filter(|time| (1e9..1e10).contains(time));
+    time.ok_or_else(|| "expected seconds since 1970, as `date +%s` prints them".to_owned())
 }
 
 fn parse_positive_number(text: &str) -> Result<f64, String> {

@@ -7,12 +7,14 @@ use rand::Rng;
 use crate::{
     random::{Purpose, Seed},
     records::RecordShape,
+    shard::Shard,
     workload::{InitialState, Stream, Workload},
 };
 
 /// A workload with its names resolved and its initial draws made.
 pub struct Plan {
     pub workload: Workload,
+    pub shard: Shard,
     /// The slots of all groups, in the order of the groups.
     pub slots: Vec<Slot>,
     pub groups: Vec<GroupPlan>,
@@ -31,6 +33,8 @@ pub struct Slot {
 
 pub struct GroupPlan {
     pub slot_indexes: Range<usize>,
+    /// The slots that this shard drives.
+    pub own_slot_indexes: Vec<usize>,
     pub stream_indexes: Vec<usize>,
 }
 
@@ -45,6 +49,10 @@ pub struct StreamPlan {
 
 impl Plan {
     pub fn new(workload: Workload) -> Self {
+        Self::for_shard(workload, Shard::default())
+    }
+
+    pub fn for_shard(workload: Workload, shard: Shard) -> Self {
         let mut slots = Vec::new();
         let mut groups = Vec::new();
         let mut generator = Seed::new(workload.seed, Purpose::PageCount).create_generator();
@@ -61,7 +69,8 @@ impl Plan {
                 });
             }
             let slot_indexes = first_slot..slots.len();
-            groups.push(GroupPlan { slot_indexes, stream_indexes: Vec::new() });
+            let own_slot_indexes = shard.select_slots(slot_indexes.clone());
+            groups.push(GroupPlan { slot_indexes, own_slot_indexes, stream_indexes: Vec::new() });
         }
 
         let mut streams = Vec::new();
@@ -79,11 +88,16 @@ impl Plan {
             stream_indexes.push(stream_index);
         }
         let initial_record_shape = RecordShape::for_full_pages(workload.compressible_fraction);
-        Self { workload, slots, groups, streams, initial_record_shape }
+        Self { workload, shard, slots, groups, streams, initial_record_shape }
     }
 
     pub fn create_seed(&self, purpose: Purpose) -> Seed {
         Seed::new(self.workload.seed, purpose)
+    }
+
+    /// Lists the slots that this shard drives.
+    pub fn list_own_slots(&self) -> impl Iterator<Item = usize> {
+        self.groups.iter().flat_map(|group| group.own_slot_indexes.iter().copied())
     }
 
     /// Lists the streams that arrive at a slot.

@@ -16,6 +16,7 @@ pub enum Purpose {
     RecordContent,
     Actions,
     FinalCheck,
+    Shards,
 }
 
 /// A node in a tree of independent seeds.

@@ -1,9 +1,11 @@
 //! The phases of one run: start, initial load, streams and events, verification, shutdown.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
 
 use pagestore_client::Client;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -19,8 +21,11 @@ use crate::{
     monitor::Monitor,
     plan::Plan,
     report::{RunConditions, statistics::Summary},
+    run_record::RunRecord,
     workload::{Event, InitialState, PAGE_BYTES, format_variant},
 };
+
+const BASELINE_LEAD_S: f64 = 0.6;
 
 /// Runs a workload and blocks until it ends, or until `stop` is cancelled. Progress goes to
 /// standard error. The `workload`, `roofline` and `report` options are not used.
@@ -29,7 +34,14 @@ pub fn run_workload(
     options: &BenchOptions,
     stop: &CancellationToken,
 ) -> Result<Report, BenchError> {
-    raise_descriptor_limit();
+    record_run(workload, options, stop).map(Report::new)
+}
+
+pub fn record_run(
+    workload: Workload,
+    options: &BenchOptions,
+    stop: &CancellationToken,
+) -> Result<RunRecord, BenchError> {
     let cpus = list_allowed_cpus().map_err(BenchError::for_system("list the CPUs"))?;
     let layout = match options.existing.controller {
         Some(_) => CpuLayout::share(&cpus),
@@ -48,25 +60,19 @@ pub fn run_workload(
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-/// Each connection needs a descriptor, and the usual soft limit is 1,024. The nodes inherit it.
-pub fn raise_descriptor_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-}
-
 async fn run_on_cluster(
     mut workload: Workload,
     options: &BenchOptions,
     layout: &CpuLayout,
     stop: &CancellationToken,
-) -> Result<Report, BenchError> {
+) -> Result<RunRecord, BenchError> {
     let mut deviations = apply_overrides(&mut workload, options);
     let acquisition = stop.run_until_cancelled(Cluster::acquire(&workload, options, layout));
     let cluster = acquisition.await.ok_or(BenchError::Interrupted)??;
     deviations.extend(cluster.describe_unenforced_limit());
 
     let context = Arc::new(RunContext {
-        plan: Arc::new(Plan::new(workload)),
+        plan: Arc::new(Plan::for_shard(workload, options.existing.shard.unwrap_or_default())),
         client_config: cluster.client_config.clone(),
         clock: Clock::default(),
         violations: Violations::default(),
@@ -78,7 +84,7 @@ async fn run_on_cluster(
     let client = Client::connect(context.create_client_config()).await;
     let client = client.map_err(BenchError::for_request("reach the controller"))?;
     let actions = ActionRunner::new(&context, &cluster, &generator, client);
-    let mut monitor = Monitor::new(&context, &cluster)?;
+    let mut monitor = Monitor::new(&context, &cluster);
 
     let phases =
         Phases { context: &context, cluster: &cluster, generator: &generator, actions: &actions };
@@ -86,10 +92,10 @@ async fn run_on_cluster(
         biased;
         () = stop.cancelled() => Err(BenchError::Interrupted),
         error = cluster.wait_for_unexpected_exit() => Err(error),
-        result = phases.run_all(&mut monitor, options.narrate) => result,
+        result = phases.run_all(&mut monitor, options) => result,
     };
     // A demonstration that is stopped with its cluster must not wait for that cluster.
-    if cluster.launched.is_none() && !stop.is_cancelled() {
+    if cluster.launched.is_none() && !options.existing.keep_databases && !stop.is_cancelled() {
         actions.delete_all_databases().await;
     }
     let (initial_load_s, measurements) = result?;
@@ -114,7 +120,14 @@ async fn run_on_cluster(
         },
         servers: monitor.server_usage,
     };
-    Ok(Report::new(&context.plan, &measurements, context.violations.get_summaries(), conditions))
+    Ok(RunRecord {
+        workload: context.plan.workload.clone(),
+        shard: context.plan.shard,
+        start_at: options.existing.start_at,
+        measurements,
+        violations: context.violations.get_summaries(),
+        conditions,
+    })
 }
 
 struct Phases<'a> {
@@ -129,7 +142,7 @@ impl Phases<'_> {
     async fn run_all(
         &self,
         monitor: &mut Monitor<'_>,
-        narrate: bool,
+        options: &BenchOptions,
     ) -> Result<(f64, Measurements), BenchError> {
         let load_start = Instant::now();
         tokio::select! {
@@ -140,10 +153,17 @@ impl Phases<'_> {
         let duration_s = self.context.plan.workload.duration_s;
         eprintln!("loaded in {initial_load_s:.1} s; running for {duration_s} s");
 
-        monitor.take_baseline().await;
+        if let Some(start_at) = options.existing.start_at {
+            // The baseline is taken shortly before the start, and may take up to its timeout.
+            sleep_until_unix_time(start_at - BASELINE_LEAD_S).await.ok();
+            monitor.take_baseline().await;
+            sleep_until_unix_time(start_at).await?;
+        } else {
+            monitor.take_baseline().await;
+        }
         self.context.clock.start();
         let observe_action = |event: &Event, sample: &ActionSample| {
-            if narrate {
+            if options.narrate {
                 narrate_action(event, sample);
             }
         };
@@ -171,7 +191,10 @@ impl Phases<'_> {
     async fn load_initial_databases(&self) -> Result<(), BenchError> {
         let plan = &self.context.plan;
         for (state, label) in [(InitialState::Cold, "cold "), (InitialState::Warm, "")] {
-            let slots = plan.slots.iter().filter(|slot| slot.initial_state == state);
+            let slots = plan
+                .list_own_slots()
+                .map(|index| &plan.slots[index])
+                .filter(|slot| slot.initial_state == state);
             let page_counts = Vec::from_iter(slots.map(|slot| u64::from(slot.initial_page_count)));
             if page_counts.is_empty() {
                 continue;
@@ -189,6 +212,15 @@ impl Phases<'_> {
         }
         Ok(())
     }
+}
+
+/// Fails if that time has passed.
+async fn sleep_until_unix_time(time_s: f64) -> Result<(), BenchError> {
+    let delay = (UNIX_EPOCH + Duration::from_secs_f64(time_s)).duration_since(SystemTime::now());
+    let delay =
+        delay.map_err(|error| BenchError::LateStart { delay_s: error.duration().as_secs_f64() })?;
+    tokio::time::sleep(delay).await;
+    Ok(())
 }
 
 /// Returns a description of each override that prevents a pass.

@@ -1,12 +1,12 @@
 //! Divides the CPUs among the servers, the generator and the other nodes.
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// With fewer CPUs than this, reserving some would only slow everything down.
 const MIN_DIVISIBLE_CPU_COUNT: usize = 4;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CpuLayout {
     /// The CPUs of each server. They overlap if the machine has too few.
     pub servers: Vec<Vec<usize>>,

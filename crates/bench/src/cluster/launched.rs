@@ -48,7 +48,7 @@ impl LaunchedCluster {
         let memory_bytes = settings.memory_mib << 20;
         let cgroups = MemoryCgroups::create(&cgroup_prefix, settings.server_count, memory_bytes);
 
-        let executable = options.executable.clone().map_or_else(std::env::current_exe, Ok);
+        let executable = options.node_binary.clone().map_or_else(std::env::current_exe, Ok);
         let executable = executable.map_err(BenchError::for_system("find this executable"))?;
         let mut config = ClusterConfig::new(executable, directories[0].path(), 0);
         config.object_store_directory = Some(directories[1].path().to_owned());

@@ -20,8 +20,8 @@ use serde::Serialize;
 use self::cpu_layout::CpuLayout;
 pub use self::launched::LaunchedCluster;
 use crate::{
-    BenchError, BenchOptions,
-    workload::{InitialState, Workload, format_variant},
+    BenchError, BenchOptions, ExistingClusterOptions,
+    workload::{Action, InitialState, Workload, format_variant},
 };
 
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -54,6 +54,9 @@ pub struct Cluster {
     pub servers: Vec<(ServerId, String)>,
     pub object_server_urls: Vec<String>,
     pub launched: Option<LaunchedCluster>,
+    pub http_client: reqwest::Client,
+    /// Whether someone else performs the server actions and outages.
+    pub are_actions_observed: bool,
     node_command: Option<PathBuf>,
 }
 
@@ -76,6 +79,8 @@ impl Cluster {
                 .collect(),
             object_server_urls: nodes.list_urls(Role::ObjectServer),
             launched: Some(launched),
+            http_client: create_http_client()?,
+            are_actions_observed: false,
             node_command: None,
         })
     }
@@ -86,18 +91,11 @@ impl Cluster {
         controller_url: &str,
     ) -> Result<Self, BenchError> {
         let options = &options.existing;
-        let refuse = |message: &str| BenchError::Unsupported(message.to_owned());
+        let refuse = |message: &str| BenchError::InvalidArgument(message.to_owned());
         let admin_token = options.token.clone();
         let admin_token =
             admin_token.ok_or_else(|| refuse("--controller needs PAGESTORE_TOKEN"))?;
-        let controls_nodes = workload.events.iter().any(|event| !event.action.is_database_action())
-            || workload.groups.iter().any(|group| group.initial_state == InitialState::Cold);
-        if controls_nodes && options.node_command.is_none() {
-            return Err(refuse(
-                "the workload has server actions, outages or cold groups, so --controller needs \
-                 --node-command",
-            ));
-        }
+        check_node_control(workload, options).map_err(refuse)?;
 
         let mut client_config = ClientConfig::new(controller_url, admin_token);
         if let Some(ca_file) = &options.tls_ca_file {
@@ -123,12 +121,21 @@ impl Cluster {
                 .collect(),
             object_server_urls: options.object_servers.clone(),
             launched: None,
+            http_client: create_http_client()?,
+            are_actions_observed: options.observe_actions,
             node_command: options.node_command.clone(),
         })
     }
 
     pub fn get_server_id(&self, index: usize) -> &ServerId {
         &self.servers[index].0
+    }
+
+    pub fn get_target_url(&self, target: NodeTarget) -> &str {
+        match target {
+            NodeTarget::Server(index) => &self.servers[index].1,
+            NodeTarget::ObjectStore => &self.object_server_urls[0],
+        }
     }
 
     pub fn get_target_name(&self, target: NodeTarget) -> &str {
@@ -233,4 +240,31 @@ impl Cluster {
             None => Some("the limits of an existing cluster are not enforced".to_owned()),
         }
     }
+}
+
+/// Checks that the options for an existing cluster allow what the workload does to its nodes.
+fn check_node_control(
+    workload: &Workload,
+    options: &ExistingClusterOptions,
+) -> Result<(), &'static str> {
+    let has_command = options.node_command.is_some();
+    let list_actions = || workload.events.iter().map(|event| event.action);
+    let has_cold_group =
+        workload.groups.iter().any(|group| group.initial_state == InitialState::Cold);
+    if has_cold_group && (!has_command || options.shard.is_some()) {
+        return Err("a cold group on an existing cluster needs --node-command, and no --shard");
+    }
+    if !has_command && !options.observe_actions && !list_actions().all(Action::is_database_action) {
+        return Err("server actions and outages need --node-command or --observe-actions");
+    }
+    let has_outage = list_actions().any(|action| action == Action::ObjectStoreOutage);
+    if has_outage && options.observe_actions && options.object_servers.is_empty() {
+        return Err("observing an outage needs --object-servers");
+    }
+    Ok(())
+}
+
+fn create_http_client() -> Result<reqwest::Client, BenchError> {
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build();
+    client.map_err(io::Error::other).map_err(BenchError::for_system("create an HTTP client"))
 }

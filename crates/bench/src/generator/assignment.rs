@@ -26,7 +26,8 @@ pub fn assign_slots(plan: &Plan, thread_count: usize) -> Vec<Vec<usize>> {
         stream.max_in_flight.is_some()
             || estimate_operation_cost(plan, stream_index, stream) > BULK_OPERATION_COST_S
     };
-    let (bulk_slots, other_slots): (Vec<_>, Vec<_>) = (0..plan.slots.len())
+    let (bulk_slots, other_slots): (Vec<_>, Vec<_>) = plan
+        .list_own_slots()
         .map(|slot_index| (slot_index, estimate_slot_cost(plan, slot_index)))
         .partition(|&(slot_index, _)| plan.list_streams(slot_index).iter().any(is_bulk_stream));
     if thread_count == 1 || bulk_slots.is_empty() || other_slots.is_empty() {

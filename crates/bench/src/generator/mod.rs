@@ -142,14 +142,7 @@ impl GeneratorPool {
             .map(|index| self.call(index, |reply| Command::Finish { reply }));
         let unsampled_counts = vec![UnsampledCounts::default(); self.context.plan.streams.len()];
         let mut measurements = Measurements { unsampled_counts, ..Measurements::default() };
-        for result in try_join_all(calls).await? {
-            measurements.databases.extend(result.databases);
-            for (total, counts) in
-                measurements.unsampled_counts.iter_mut().zip(result.unsampled_counts)
-            {
-                *total += counts;
-            }
-        }
+        try_join_all(calls).await?.into_iter().for_each(|result| measurements.add(result));
         Ok(measurements)
     }
 

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     cluster::cpu_layout::pin_current_thread,
     context::{RunContext, ViolationKind},
-    measurements::{DatabaseSamples, UnsampledCounts},
+    measurements::Measurements,
 };
 
 const MAX_LOAD_COMMITS_IN_FLIGHT: usize = 48;
@@ -36,12 +36,7 @@ pub enum Command {
     /// Runs the streams, and replies when the last operation has ended.
     Run { reply: oneshot::Sender<()> },
     /// Checks each database, verifies the sampled pages and ends the thread.
-    Finish { reply: oneshot::Sender<WorkerResult> },
-}
-
-pub struct WorkerResult {
-    pub databases: Vec<DatabaseSamples>,
-    pub unsampled_counts: Vec<UnsampledCounts>,
+    Finish { reply: oneshot::Sender<Measurements> },
 }
 
 pub struct WorkerConfig {
@@ -111,7 +106,11 @@ pub fn run_worker(config: WorkerConfig, mut commands: mpsc::Receiver<Command>) -
         history.into_inner().verify_pages(&context)
     });
     let unsampled_counts = worker.traffic.unsampled_counts.take();
-    let _ = reply.send(WorkerResult { databases: databases.collect(), unsampled_counts });
+    let _ = reply.send(Measurements {
+        databases: databases.collect(),
+        unsampled_counts,
+        ..Measurements::default()
+    });
     Ok(())
 }
 

@@ -6,7 +6,7 @@ mod thresholds;
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use self::{
     statistics::{
@@ -18,9 +18,10 @@ use self::{
 use crate::{
     cluster::cpu_layout::CpuLayout,
     context::{ViolationKind, ViolationSummary},
-    measurements::{ActionOutcome, ActionSample, ClusterSample, Measurements, UnsampledCounts},
+    measurements::{ActionOutcome, ClusterSample, Measurements, UnsampledCounts},
     monitor::ServerUsage,
     plan::Plan,
+    run_record::RunRecord,
     workload::{Action, OperationKind, Partitioning, Statistic},
 };
 
@@ -44,11 +45,11 @@ pub struct Report {
     pub log_bytes: u64,
     /// The CPU time of all servers, divided by the number of reads and commits.
     pub server_cpu_us_per_operation: Option<f64>,
-    pub timeline: Vec<TimelineEntry>,
+    pub timeline: Vec<ClusterSample>,
 }
 
 /// What a report states besides the statistics of its samples.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct RunConditions {
     /// How the run differed from the workload file. Any entry prevents a pass.
     pub deviations: Vec<String>,
@@ -97,23 +98,25 @@ pub struct EventReport {
     pub action: Action,
     pub action_ms: Summary,
     pub pause_ms: Summary,
-    pub actions: Vec<ActionSample>,
+    pub actions: Vec<ActionReport>,
 }
 
 #[derive(Debug, Serialize)]
-pub struct TimelineEntry {
-    pub second: usize,
-    #[serde(flatten)]
-    pub cluster: ClusterSample,
+pub struct ActionReport {
+    pub target: String,
+    pub outcome: ActionOutcome,
+    pub start_s: f64,
+    pub end_s: f64,
+    pub action_ms: f64,
 }
 
 impl Report {
-    pub(crate) fn new(
-        plan: &Plan,
-        measurements: &Measurements,
-        violations: BTreeMap<ViolationKind, ViolationSummary>,
-        conditions: RunConditions,
-    ) -> Self {
+    pub(crate) fn new(record: RunRecord) -> Self {
+        let RunRecord { workload, shard, measurements, violations, mut conditions, .. } = record;
+        if shard.count > 1 {
+            conditions.deviations.push(format!("this is only shard {shard}; merge all shards"));
+        }
+        let (plan, measurements) = (&Plan::new(workload), &measurements);
         let workload = &plan.workload;
         let summarize_kind = |name, kind| {
             summarize_operations(plan, measurements, name, |i| {
@@ -151,9 +154,7 @@ impl Report {
             log_bytes: measurements.databases.iter().map(|database| database.log_bytes).sum(),
             server_cpu_us_per_operation: (cpu_s > 0.0 && operation_count > 0)
                 .then(|| cpu_s * 1e6 / operation_count as f64),
-            timeline: (measurements.cluster_samples.iter().cloned().enumerate())
-                .map(|(second, cluster)| TimelineEntry { second, cluster })
-                .collect(),
+            timeline: measurements.cluster_samples.clone(),
         }
     }
 }
@@ -219,6 +220,14 @@ fn summarize_event(plan: &Plan, measurements: &Measurements, event_index: usize)
         pause_ms: Summary::compute(&mut Vec::from_iter(
             completed.flat_map(|a| list_pauses(measurements, a)),
         )),
-        actions: actions.cloned().collect(),
+        actions: actions
+            .map(|action| ActionReport {
+                target: action.target.clone(),
+                outcome: action.outcome,
+                start_s: action.start_s,
+                end_s: action.end_s,
+                action_ms: action.action_ms,
+            })
+            .collect(),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     measurements::{ActionSample, AffectedDatabases, LatencySample, Measurements},
@@ -14,7 +14,7 @@ pub const MIN_PARTITION_SAMPLE_COUNT: usize = 1000;
 /// How long after the end of an action an operation still counts toward its pause.
 const PAUSE_TAIL_S: f64 = 5.0;
 
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     pub count: usize,
     pub mean: Option<f64>,

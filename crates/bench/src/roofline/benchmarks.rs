@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::ceiling::{Ceiling, SocketResult};
+use super::{bare_socket::SocketResult, ceiling::Ceiling};
 use crate::{Report, report::OperationReport};
 
 pub struct Benchmark {
@@ -134,7 +134,7 @@ fn list_read_figures(
 ) -> Vec<Figure> {
     let rate = compute_rate(&report.reads, first_second);
     let cpu_cores = compute_mean(
-        report.timeline[first_second..].iter().map(|entry| entry.cluster.servers[0].cpu_cores),
+        report.timeline[first_second..].iter().map(|entry| entry.servers[0].cpu_cores),
     );
     let cpu_us = divide(cpu_cores.map(|cores| cores * 1e6), rate);
     vec![
@@ -168,7 +168,7 @@ fn list_restart_figures(report: &Report, ceiling: &Ceiling) -> Vec<Figure> {
 
 fn list_idle_figures(report: &Report) -> Vec<Figure> {
     let database_count = Some(report.events[0].action_ms.count as f64);
-    let [first, last] = [0, report.timeline.len() - 1].map(|index| &report.timeline[index].cluster);
+    let [first, last] = [0, report.timeline.len() - 1].map(|index| &report.timeline[index]);
     let added_kib = (last.servers[0].resident_mib - first.servers[0].resident_mib) * 1024.0;
     let descriptor_count = report.conditions.servers[0].final_descriptor_count as f64;
     vec![

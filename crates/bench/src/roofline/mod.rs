@@ -1,5 +1,6 @@
 //! `pagestore bench --roofline`: the machine's ceilings, and the built-in benchmarks beside them.
 
+pub mod bare_socket;
 mod benchmarks;
 mod ceiling;
 
@@ -16,7 +17,7 @@ use crate::{
     BenchError, BenchOptions, Report,
     cluster::cpu_layout::{CpuLayout, list_allowed_cpus},
     report::table::{format_number, write_table},
-    runner::{raise_descriptor_limit, run_workload},
+    run_workload,
 };
 
 /// The `cpu_count` of the built-in workloads.
@@ -48,12 +49,11 @@ pub fn run_roofline(
     let known_names = Vec::from_iter(BENCHMARKS.iter().map(|b| b.name).chain(["ceiling"]));
     if let Some(name) = names.iter().find(|name| !known_names.contains(&name.as_str())) {
         let known_names = known_names.join(", ");
-        return Err(BenchError::Unsupported(format!(
+        return Err(BenchError::InvalidArgument(format!(
             "benchmark {name:?} is not one of {known_names}"
         )));
     }
     eprintln!("measuring the socket and disk ceilings");
-    raise_descriptor_limit();
     let ceiling = list_allowed_cpus()
         .map(|cpus| CpuLayout::divide(&cpus, 1, SERVER_CPU_COUNT))
         .and_then(|layout| Ceiling::measure(&layout, &options.launch.get_data_directory()))

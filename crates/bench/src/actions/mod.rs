@@ -4,6 +4,8 @@
 //! - All methods run in one task, so selecting a database and marking it is atomic.
 //! - Actions on one server, and outages, never overlap, even if they belong to different events.
 
+mod observed;
+
 use std::{
     cell::{Cell, RefCell},
     cmp::Reverse,
@@ -23,6 +25,7 @@ use crate::{
     context::{RunContext, ViolationKind},
     generator::{DatabaseActivity, GeneratorPool},
     measurements::{ActionOutcome, ActionSample, AffectedDatabases},
+    plan::GroupPlan,
     random::{Generator, Purpose},
     workload::{Action, Event, InitialState, Selection, format_variant},
 };
@@ -74,8 +77,9 @@ impl<'a> ActionRunner<'a> {
     /// Creates and loads the databases that start in `state`, the largest first.
     pub async fn load_databases(&self, state: InitialState) -> Result<(), BenchError> {
         let slots = &self.context.plan.slots;
-        let mut indexes =
-            Vec::from_iter((0..slots.len()).filter(|&i| slots[i].initial_state == state));
+        let mut indexes = Vec::from_iter(
+            self.context.plan.list_own_slots().filter(|&i| slots[i].initial_state == state),
+        );
         indexes.sort_by_key(|&index| Reverse(slots[index].initial_page_count));
         stream::iter(indexes)
             .map(|index| self.fill_slot(index))
@@ -105,7 +109,7 @@ impl<'a> ActionRunner<'a> {
         let events = self.context.plan.workload.events.iter().enumerate();
         let runs = events.map(|(event_index, event)| {
             let concurrency = if event.action.is_database_action() { usize::MAX } else { 1 };
-            stream::iter(0..event.count)
+            stream::iter((0..event.count).filter(|&index| self.is_own_action(event, index)))
                 .then(async |index| {
                     self.context.clock.sleep_until(event.get_start(index)).await;
                     index
@@ -116,6 +120,14 @@ impl<'a> ActionRunner<'a> {
                 .collect::<Vec<_>>()
         });
         join_all(runs).await.concat()
+    }
+
+    fn is_own_action(&self, event: &Event, index: usize) -> bool {
+        let shard = self.context.plan.shard;
+        if event.action.is_database_action() {
+            return shard.performs_action(self.get_group(event).slot_indexes.clone(), index);
+        }
+        shard.is_first()
     }
 
     async fn run_action(&self, event_index: usize, event: &Event, index: usize) -> ActionSample {
@@ -277,10 +289,14 @@ impl<'a> ActionRunner<'a> {
         Some((slot_index, database.clone()))
     }
 
-    fn list_slots(&self, event: &Event) -> std::ops::Range<usize> {
+    fn list_slots(&self, event: &Event) -> impl Iterator<Item = usize> {
+        self.get_group(event).own_slot_indexes.iter().copied()
+    }
+
+    fn get_group(&self, event: &Event) -> &GroupPlan {
         let plan = &self.context.plan;
         let group_index = event.group.as_ref().and_then(|name| plan.workload.find_group(name));
-        plan.groups[group_index.expect("a database action has a group")].slot_indexes.clone()
+        &plan.groups[group_index.expect("a database action has a group")]
     }
 
     async fn interrupt_server(
@@ -339,12 +355,21 @@ impl<'a> ActionRunner<'a> {
         let clock = &self.context.clock;
         sample.target = self.cluster.get_target_name(target).to_owned();
         sample.start_s = clock.get_time();
+        let downtime_s = event.downtime_s.unwrap_or_default();
+        if self.cluster.are_actions_observed {
+            let (http_client, url) =
+                (&self.cluster.http_client, self.cluster.get_target_url(target));
+            let exit_time_s =
+                observed::observe_interruption(self.context, http_client, url, downtime_s).await?;
+            sample.action_ms = (exit_time_s - sample.start_s) * 1e3;
+            return Ok(());
+        }
         let stop_result = stream::iter(stop_operations)
             .then(|&operation| self.cluster.control_node(target, operation))
             .try_collect::<()>()
             .await;
         sample.action_ms = (clock.get_time() - sample.start_s) * 1e3;
-        tokio::time::sleep(Duration::from_secs_f64(event.downtime_s.unwrap_or_default())).await;
+        tokio::time::sleep(Duration::from_secs_f64(downtime_s)).await;
         stop_result.and(self.cluster.control_node(target, start_operation).await)
     }
 }
