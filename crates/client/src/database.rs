@@ -18,7 +18,8 @@ use pagestore_protocol::{
 };
 use pagestore_types::{
     ApiError, ChangeSet, Commit, CommitInfo, DatabaseDiagnostics, DatabaseId, DatabaseStatus,
-    ErrorCode, Lsn, PageSize, ServerAddress, VersionQuery, WriterEpoch, WriterToken,
+    ErrorCode, Lsn, PageSize, ReservationOutcome, ServerAddress, VersionQuery, WriterEpoch,
+    WriterToken,
 };
 use serde::de::DeserializeOwned;
 
@@ -262,6 +263,20 @@ impl Database {
         duration: Duration,
     ) -> Result<(), ApiError> {
         let request = ServerRequest::HoldVersion { hold_id, lsn, duration_s: duration.as_secs() };
+        self.call_server(request, self.0.config.request_timeout).await
+    }
+
+    /// Takes or renews an advisory lock on the commit after `previous_lsn`, so that writers can
+    /// take turns instead of fencing each other. The lock ends with that commit or after
+    /// `duration`, so a zero `duration` releases it. A move or a restart drops it.
+    pub async fn reserve_commit(
+        &self,
+        holder_id: u64,
+        previous_lsn: Lsn,
+        duration: Duration,
+    ) -> Result<ReservationOutcome, ApiError> {
+        let duration_ms = u32::try_from(duration.as_millis()).unwrap_or(u32::MAX);
+        let request = ServerRequest::ReserveCommit { holder_id, previous_lsn, duration_ms };
         self.call_server(request, self.0.config.request_timeout).await
     }
 

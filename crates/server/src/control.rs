@@ -95,6 +95,10 @@ async fn execute_request(
             let duration = Duration::from_secs(duration_s);
             encode_result(get_attachment().await?.hold_version(hold_id, lsn, duration).await)
         }
+        ServerRequest::ReserveCommit { holder_id, previous_lsn, duration_ms } => {
+            let duration = Duration::from_millis(duration_ms.into());
+            encode_result(get_attachment().await?.reserve_commit(holder_id, previous_lsn, duration))
+        }
         ServerRequest::Describe => {
             // An attachment that is stuck in its shutdown can be described, but not attached.
             let attachment = match engine.get_attachment(database_id) {

@@ -82,6 +82,7 @@ impl RecordBatch {
 #[derive(Debug, Default)]
 pub struct RecordBatchBuilder {
     complete_batches: Vec<RecordBatch>,
+    complete_byte_count: usize,
     current_batch: Vec<u8>,
 }
 
@@ -91,7 +92,7 @@ impl RecordBatchBuilder {
 
     pub fn with_capacity(byte_count: usize) -> Self {
         let current_batch = Vec::with_capacity(byte_count.min(Self::TARGET_BATCH_BYTES));
-        Self { complete_batches: Vec::new(), current_batch }
+        Self { current_batch, ..Self::default() }
     }
 
     pub fn push(&mut self, page: u64, operation: Operation<'_>) {
@@ -99,6 +100,11 @@ impl RecordBatchBuilder {
         if self.current_batch.len() >= Self::TARGET_BATCH_BYTES {
             self.end_batch();
         }
+    }
+
+    /// Returns the size of the encoded records so far.
+    pub fn get_byte_count(&self) -> usize {
+        self.complete_byte_count + self.current_batch.len()
     }
 
     pub fn finish(mut self) -> Vec<RecordBatch> {
@@ -109,6 +115,7 @@ impl RecordBatchBuilder {
     }
 
     fn end_batch(&mut self) {
+        self.complete_byte_count += self.current_batch.len();
         self.complete_batches.push(RecordBatch(std::mem::take(&mut self.current_batch).into()));
     }
 }

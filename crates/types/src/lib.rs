@@ -17,7 +17,8 @@ pub use names::{DatabaseName, ServerId};
 pub use record::{Operation, Record, RecordError};
 pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};
 pub use status::{
-    ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LayerDiagnostics, VersionQuery,
+    ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LayerDiagnostics,
+    ReservationOutcome, VersionQuery,
 };
 
 /// Computes the CRC-32C that protects all stored data.

@@ -88,3 +88,14 @@ pub struct ChangeSet {
     /// changed: the list is too long, or the range starts in expired history.
     pub pages: Option<Vec<u64>>,
 }
+
+/// The answer to a request to reserve a database's next commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReservationOutcome {
+    pub is_granted: bool,
+    /// The server does not confirm its ownership first, so a former owner may report old values.
+    pub durable_lsn: Lsn,
+    pub writer_epoch: WriterEpoch,
+    /// The server's limit for the encoded records of one commit.
+    pub max_commit_bytes: u64,
+}

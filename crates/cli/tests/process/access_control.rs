@@ -158,6 +158,10 @@ fn list_server_messages(database_id: DatabaseId) -> Vec<(Privilege, Request)> {
     let control_messages = [
         (Privilege::Read, json!({"type": "find_version", "query": {"lsn": 1}})),
         (Privilege::Read, json!({"type": "read_changes", "after_lsn": 0, "timeout_ms": 0})),
+        (
+            Privilege::Write,
+            json!({"type": "reserve_commit", "holder_id": 1, "previous_lsn": 0, "duration_ms": 0}),
+        ),
         (Privilege::Admin, json!({"type": "attach"})),
         (Privilege::Admin, json!({"type": "prefetch", "hot_set": null})),
         (Privilege::Admin, json!({"type": "prepare_move"})),

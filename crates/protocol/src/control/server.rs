@@ -54,6 +54,13 @@ pub enum ServerRequest {
         lsn: Lsn,
         duration_s: u64,
     },
+    /// Takes or renews an advisory lock on the commit after `previous_lsn`. It ends with that
+    /// commit or after `duration_ms`, so 0 releases it. Result: `ReservationOutcome`.
+    ReserveCommit {
+        holder_id: u64,
+        previous_lsn: Lsn,
+        duration_ms: u32,
+    },
     /// Requires a server with `enable_failpoints`. Result: how often the failpoint was reached.
     Failpoint(FailpointRequest),
 }
@@ -99,6 +106,7 @@ impl ServerRequest {
             Self::Describe => "describe",
             Self::ReadChanges { .. } => "read_changes",
             Self::HoldVersion { .. } => "hold_version",
+            Self::ReserveCommit { .. } => "reserve_commit",
             Self::Failpoint(_) => "failpoint",
         }
     }
@@ -108,6 +116,7 @@ impl ServerRequest {
             Self::FindVersion { .. } | Self::ReadChanges { .. } | Self::HoldVersion { .. } => {
                 Permission::Database(database_id, Access::Read)
             }
+            Self::ReserveCommit { .. } => Permission::Database(database_id, Access::Write),
             _ => Permission::Admin,
         }
     }

@@ -18,6 +18,7 @@ mod ingest;
 mod maintenance;
 mod manifest_update;
 mod read;
+mod reservation;
 mod shutdown;
 mod writer;
 
@@ -73,6 +74,7 @@ pub struct Attachment {
     durable_lsn: AtomicU64,
     durable: watch::Sender<DurableState>,
     admission: Mutex<AdmissionState>,
+    commit_reservation: Mutex<Option<reservation::CommitReservation>>,
     applied: Mutex<AppliedState>,
     manifest: ArcSwap<CommittedManifest>,
     /// Held from the choice of the next manifest until its layer map is published.
@@ -111,6 +113,7 @@ impl Attachment {
             map_lock: Mutex::new(()),
             durable_lsn: AtomicU64::new(durable.commit.lsn.0),
             admission: Mutex::new(AdmissionState::new(&store.node, &durable)),
+            commit_reservation: Mutex::default(),
             applied: Mutex::new(AppliedState::new(&durable)),
             durable: watch::Sender::new(durable),
             maintenance: MaintenanceState::new(manifest),

@@ -1,5 +1,7 @@
 //! Writer epochs, resends and invalid commits.
 
+use std::time::Duration;
+
 use pagestore_types::{ApiError, ErrorCode, Lsn, WriterEpoch, WriterToken};
 
 use crate::support::{
@@ -70,4 +72,26 @@ async fn an_invalid_commit_changes_nothing() {
     }
     database.commit_additions(2).await;
     database.verify(&[0, 1, 2]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reservation_ends_with_its_commit_its_release_or_its_duration() {
+    let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
+    let attachment = database.attachment.clone();
+    let reserve_commit = |holder_id, previous_lsn, duration_s| {
+        let duration = Duration::from_secs(duration_s);
+        attachment.reserve_commit(holder_id, Lsn(previous_lsn), duration).map(|o| o.is_granted)
+    };
+    assert_eq!(reserve_commit(1, 0, 3), Ok(true));
+    assert_eq!(reserve_commit(2, 0, 0), Ok(false));
+    assert_eq!(reserve_commit(2, 0, 3), Ok(false));
+    assert_eq!(reserve_commit(1, 0, 0), Ok(true));
+    assert_eq!(reserve_commit(2, 0, 3), Ok(true));
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(reserve_commit(1, 0, 3), Ok(true));
+
+    database.commit(create_additions(10, 1, [0])).await;
+    assert_eq!(reserve_commit(1, 0, 3), Ok(false));
+    assert_eq!(reserve_commit(2, 10, 3), Ok(true));
+    assert_eq!(reserve_commit(2, 10, 61).unwrap_err().code, ErrorCode::InvalidArgument);
 }
