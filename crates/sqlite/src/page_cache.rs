@@ -1,0 +1,202 @@
+//! The page cache of a process, and the rules that keep it valid while databases change.
+//!
+//! Invariants:
+//! - An entry is the content of its page at every LSN from `valid_from` through the latest LSN of
+//!   its generation. No snapshot of a generation is above that LSN, so a lookup takes no lock of
+//!   the database.
+//! - [`CacheState`] removes changed pages before it publishes a later snapshot.
+//! - A page that was read at an older snapshot is inserted only if it is known not to have changed
+//!   since. `&mut CacheState` serializes that check with removals.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use pagestore_client::{ChangeSet, Lsn};
+use quick_cache::{Weighter, sync::Cache};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+/// Bounds both the remembered changes and the pages that one shrink removes individually.
+const MAX_TRACKED_PAGE_COUNT: usize = 16_384;
+const ENTRY_OVERHEAD_BYTES: u64 = 96;
+
+pub type Page = Arc<[u8]>;
+
+/// Namespaces the cache keys. Changing it drops all pages of a database in constant time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Generation(u64);
+
+/// One version of a database. The default is an empty database.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Snapshot {
+    pub lsn: Lsn,
+    pub page_count: u64,
+    generation: Generation,
+}
+
+#[derive(Clone)]
+struct Entry {
+    valid_from: Lsn,
+    content: Page,
+}
+
+#[derive(Clone)]
+struct EntryWeighter;
+
+impl Weighter<(Generation, u64), Entry> for EntryWeighter {
+    fn weight(&self, _: &(Generation, u64), entry: &Entry) -> u64 {
+        entry.content.len() as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// The cached pages of all databases, within one memory limit.
+pub struct PageStore {
+    entries: Cache<(Generation, u64), Entry, EntryWeighter, FxBuildHasher>,
+    last_generation: AtomicU64,
+}
+
+impl PageStore {
+    pub fn new(capacity_bytes: u64) -> Self {
+        let estimated_page_count = (capacity_bytes / 4096) as usize;
+        let entries = Cache::with(
+            estimated_page_count,
+            capacity_bytes,
+            EntryWeighter,
+            FxBuildHasher,
+            Default::default(),
+        );
+        Self { entries, last_generation: AtomicU64::new(0) }
+    }
+
+    #[inline]
+    pub fn get_page(&self, snapshot: Snapshot, page: u64) -> Option<Page> {
+        let entry = self.entries.get(&(snapshot.generation, page))?;
+        (entry.valid_from <= snapshot.lsn).then_some(entry.content)
+    }
+
+    /// Like [`Self::get_page`], but it does not count as a use for eviction.
+    pub fn contains_page(&self, snapshot: Snapshot, page: u64) -> bool {
+        let entry = self.entries.peek(&(snapshot.generation, page));
+        entry.is_some_and(|entry| entry.valid_from <= snapshot.lsn)
+    }
+
+    fn allocate_generation(&self) -> Generation {
+        Generation(self.last_generation.fetch_add(1, Relaxed) + 1)
+    }
+}
+
+/// The latest known version of one database, and the recent changes that led to it.
+pub struct CacheState {
+    latest: Snapshot,
+    /// `change_lsns` covers every change above this LSN.
+    history_start: Lsn,
+    /// For each page, an LSN at or above its last change.
+    change_lsns: FxHashMap<u64, Lsn>,
+}
+
+impl CacheState {
+    pub fn new(store: &PageStore, lsn: Lsn, page_count: u64) -> Self {
+        let latest = Snapshot { lsn, page_count, generation: store.allocate_generation() };
+        Self { latest, history_start: lsn, change_lsns: FxHashMap::default() }
+    }
+
+    pub fn get_latest_snapshot(&self) -> Snapshot {
+        self.latest
+    }
+
+    /// Returns a snapshot at `lsn`, which must not be above the latest LSN.
+    pub fn get_earlier_snapshot(&self, lsn: Lsn, page_count: u64) -> Snapshot {
+        Snapshot { lsn, page_count, ..self.latest }
+    }
+
+    /// Applies `changes`, whose range must start at or below the latest LSN.
+    pub fn apply_changes(&mut self, store: &PageStore, changes: &ChangeSet) {
+        let ChangeSet { lsn, page_count, min_page_count, .. } = *changes;
+        if lsn <= self.latest.lsn {
+            return;
+        }
+        let dropped_pages = min_page_count..self.latest.page_count;
+        let dropped_page_count = self.latest.page_count.saturating_sub(min_page_count);
+        let Some(pages) = (changes.pages.as_ref())
+            .filter(|_| dropped_page_count <= MAX_TRACKED_PAGE_COUNT as u64)
+        else {
+            *self = Self::new(store, lsn, page_count);
+            return;
+        };
+        for page in pages.iter().copied().chain(dropped_pages) {
+            store.entries.remove(&(self.latest.generation, page));
+            self.change_lsns.insert(page, lsn);
+        }
+        if self.change_lsns.len() > MAX_TRACKED_PAGE_COUNT {
+            self.change_lsns = FxHashMap::default();
+            self.history_start = lsn;
+        }
+        self.latest = Snapshot { lsn, page_count, ..self.latest };
+    }
+
+    /// Caches the content that `page` has at `lsn`, unless it may have changed since.
+    pub fn insert_page(&mut self, store: &PageStore, lsn: Lsn, page: u64, content: Page) {
+        let change_lsn = self.change_lsns.get(&page).copied().unwrap_or(self.history_start);
+        if (change_lsn..=self.latest.lsn).contains(&lsn) {
+            let entry = Entry { valid_from: change_lsn, content };
+            store.entries.insert((self.latest.generation, page), entry);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// Interleaves overlapping change sets with insertions and lookups at old snapshots.
+    #[test]
+    fn cached_pages_equal_the_content_at_the_snapshot() {
+        let mut random = StdRng::seed_from_u64(1);
+        let store = PageStore::new(1 << 20);
+        let mut state = CacheState::new(&store, Lsn(0), 0);
+        // Per LSN: the pages, each as the LSN of its last write, and the page that was written.
+        let mut versions: Vec<(Vec<u64>, u64)> = vec![(Vec::new(), 0)];
+        let (mut snapshots, mut hit_count) = (vec![state.get_latest_snapshot()], 0);
+        for lsn in 1..5000 {
+            let mut pages = versions.last().unwrap().0.clone();
+            pages.resize(random.random_range(6..10), 0);
+            let written_page = random.random_range(0..pages.len());
+            pages[written_page] = lsn;
+            let page_count = pages.len() as u64;
+            versions.push((pages, written_page as u64));
+            if random.random_bool(0.6) {
+                let after_lsn = state.latest.lsn.0.saturating_sub(random.random_range(0..2));
+                let range = &versions[after_lsn as usize + 1..];
+                let min_page_count = range.iter().map(|(pages, _)| pages.len() as u64).min();
+                let changes = ChangeSet {
+                    lsn: Lsn(lsn),
+                    page_count,
+                    min_page_count: min_page_count.unwrap(),
+                    pages: random.random_bool(0.98).then(|| range.iter().map(|v| v.1).collect()),
+                };
+                state.apply_changes(&store, &changes);
+                snapshots.push(state.get_latest_snapshot());
+            }
+            for _ in 0..10 {
+                let index = snapshots.len().saturating_sub(random.random_range(1..5));
+                let snapshot = snapshots[index];
+                let pages = &versions[snapshot.lsn.0 as usize].0;
+                let page = random.random_range(0..10);
+                let Some(expected) = pages.get(page as usize).map(|lsn| lsn.to_le_bytes()) else {
+                    continue;
+                };
+                match store.get_page(snapshot, page) {
+                    Some(content) => {
+                        assert_eq!(*content, expected, "page {page} at {snapshot:?}");
+                        hit_count += 1;
+                    }
+                    None => state.insert_page(&store, snapshot.lsn, page, expected.into()),
+                }
+            }
+        }
+        assert!(hit_count > 10_000, "hit_count is {hit_count}");
+    }
+}

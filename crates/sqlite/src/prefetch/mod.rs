@@ -1,0 +1,143 @@
+//! Reads the pages of one snapshot, and fetches ahead of scans.
+//!
+//! Two predictors watch the pages that miss the cache. [`SequentialPredictor`] follows ascending
+//! page numbers: tables that were filled in order, overflow chains and backups.
+//! [`TreePredictor`] follows the children of B-tree interior pages, wherever they are stored. Both
+//! grow their window with the length of the scan, so point queries fetch nothing extra.
+
+mod sequential;
+mod tree;
+
+use std::{collections::VecDeque, sync::Arc};
+
+use pagestore_client::{ApiError, MAX_PAGES_PER_READ};
+use rustc_hash::FxHashMap;
+
+use self::{sequential::SequentialPredictor, tree::TreePredictor};
+use crate::{
+    error::Result,
+    page_cache::{Page, Snapshot},
+    runtime::PendingResult,
+    shared_database::SharedDatabase,
+};
+
+const MAX_BATCH_BYTES: usize = 512 << 10;
+/// How far one scan is fetched ahead.
+const MAX_WINDOW_BYTES: usize = 8 << 20;
+/// Beyond this, the oldest batches are left to the cache.
+const MAX_RETAINED_BYTES: usize = 3 * MAX_WINDOW_BYTES;
+
+struct Batch {
+    pages: Vec<u64>,
+    pending: Option<PendingResult<Result<Vec<Page>, ApiError>>>,
+    /// Empty while the batch is pending, and after it has failed.
+    contents: Vec<Page>,
+}
+
+pub struct SnapshotReader {
+    pub database: Arc<SharedDatabase>,
+    pub snapshot: Snapshot,
+    sequential_predictor: SequentialPredictor,
+    tree_predictor: TreePredictor,
+    batches: VecDeque<Batch>,
+    /// The sequence number of the front of `batches`.
+    first_batch_number: usize,
+    retained_page_count: usize,
+    /// The batch number and index of each page that has been requested and not read yet.
+    unread_pages: FxHashMap<u64, (usize, usize)>,
+}
+
+impl SnapshotReader {
+    pub fn new(database: Arc<SharedDatabase>, snapshot: Snapshot) -> Self {
+        Self {
+            database,
+            snapshot,
+            sequential_predictor: SequentialPredictor::default(),
+            tree_predictor: TreePredictor::default(),
+            batches: VecDeque::new(),
+            first_batch_number: 0,
+            retained_page_count: 0,
+            unread_pages: FxHashMap::default(),
+        }
+    }
+
+    /// Moves to `snapshot`, and releases all prefetched pages.
+    pub fn reset(&mut self, snapshot: Snapshot) {
+        if snapshot != self.snapshot || !self.batches.is_empty() {
+            let tree_predictor = std::mem::take(&mut self.tree_predictor);
+            *self = Self { tree_predictor, ..Self::new(self.database.clone(), snapshot) };
+        }
+    }
+
+    #[inline]
+    pub fn read_page(&mut self, page: u64) -> Result<Page> {
+        let content = match self.unread_pages.remove(&page) {
+            Some(position) => self.read_uncached_page(page, Some(position))?,
+            None => match self.database.get_store().get_page(self.snapshot, page) {
+                Some(content) => content,
+                None => self.read_uncached_page(page, None)?,
+            },
+        };
+        self.tree_predictor.record_content(page, &content);
+        Ok(content)
+    }
+
+    fn read_uncached_page(&mut self, page: u64, position: Option<(usize, usize)>) -> Result<Page> {
+        let runtime = self.database.get_runtime();
+        let (database, lsn) = (self.database.clone(), self.snapshot.lsn);
+        let start_fetch = move || runtime.spawn_task(database.clone().fetch_pages(lsn, vec![page]));
+        // A page that is needed now goes ahead of the predicted ones.
+        let fetch = position.is_none().then(&start_fetch).transpose()?;
+        let max_window = MAX_WINDOW_BYTES / self.database.get_page_size();
+        let predicted_range = self.sequential_predictor.predict_pages(page, max_window as u64);
+        let predicted_children = self.tree_predictor.predict_pages(page, max_window);
+        self.prefetch_pages(predicted_range.chain(predicted_children))?;
+        if let Some(content) = position.and_then(|position| self.wait_for_page(position)) {
+            return Ok(content);
+        }
+        Ok(fetch.map_or_else(start_fetch, Ok)?.wait_for_result()??.swap_remove(0))
+    }
+
+    /// Returns `None` if the batch has failed or has been released.
+    fn wait_for_page(&mut self, (batch_number, index): (usize, usize)) -> Option<Page> {
+        let batch = self.batches.get_mut(batch_number.checked_sub(self.first_batch_number)?)?;
+        if let Some(pending) = batch.pending.take() {
+            batch.contents = pending.wait_for_result().ok()?.ok()?;
+        }
+        batch.contents.get(index).cloned()
+    }
+
+    fn prefetch_pages(&mut self, predicted_pages: impl Iterator<Item = u64>) -> Result<()> {
+        let store = self.database.get_store();
+        let mut pages: Vec<u64> = predicted_pages
+            .filter(|page| {
+                *page < self.snapshot.page_count && !self.unread_pages.contains_key(page)
+            })
+            .filter(|page| !store.contains_page(self.snapshot, *page))
+            .collect();
+        let page_size = self.database.get_page_size();
+        let batch_page_count = (MAX_BATCH_BYTES / page_size).min(MAX_PAGES_PER_READ);
+        pages.dedup();
+        for pages in pages.chunks(batch_page_count) {
+            let fetch = self.database.clone().fetch_pages(self.snapshot.lsn, pages.to_vec());
+            let pending = Some(self.database.get_runtime().spawn_task(fetch)?);
+            let batch_number = self.first_batch_number + self.batches.len();
+            let positions = (0..).map(|index| (batch_number, index));
+            self.unread_pages.extend(pages.iter().copied().zip(positions));
+            self.retained_page_count += pages.len();
+            self.batches.push_back(Batch { pages: pages.to_vec(), pending, contents: Vec::new() });
+        }
+        while self.retained_page_count * page_size > MAX_RETAINED_BYTES
+            && let Some(batch) = self.batches.pop_front()
+        {
+            // Waiting bounds the requests in flight when predictions are wrong.
+            drop(batch.pending.map(PendingResult::wait_for_result));
+            self.first_batch_number += 1;
+            self.retained_page_count -= batch.pages.len();
+            for page in &batch.pages {
+                self.unread_pages.remove(page);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! Predicts reads from the child pointers of B-tree interior pages.
+//!
+//! The layout is that of "B-tree Pages" in SQLite's file format. Any page can resemble an interior
+//! page, so every offset is checked, and a wrong guess costs only a useless read.
+
+use std::sync::Arc;
+
+use crate::page_cache::Page;
+
+const INTERIOR_INDEX_TYPE: u8 = 2;
+const INTERIOR_TABLE_TYPE: u8 = 5;
+const INTERIOR_HEADER_BYTES: usize = 12;
+/// Enough for the paths to the leaves of a few trees.
+const MAX_PARENT_COUNT: usize = 12;
+const MIN_RUN_LENGTH: usize = 3;
+/// The window is this many times the length of the run.
+const WINDOW_FACTOR: usize = 4;
+
+struct Parent {
+    page: u64,
+    content: Page,
+    /// Decoded on first use, because a query whose pages are cached needs none.
+    children: Option<Vec<u64>>,
+    last_index: Option<usize>,
+    /// How many children at the start (or, in a reverse scan, the end) have been predicted.
+    predicted_count: usize,
+    /// How many adjacent children have been read in a row.
+    run_length: usize,
+}
+
+#[derive(Default)]
+pub struct TreePredictor {
+    /// The most recently used one is first.
+    parents: Vec<Parent>,
+    /// The length of a run that has reached the last child of its parent.
+    finished_run_length: usize,
+}
+
+impl TreePredictor {
+    #[inline]
+    pub fn record_content(&mut self, page: u64, content: &Page) {
+        if matches!(content[0], INTERIOR_INDEX_TYPE | INTERIOR_TABLE_TYPE) {
+            self.record_parent(page, content);
+        }
+    }
+
+    fn record_parent(&mut self, page: u64, content: &Page) {
+        if self.parents.first().is_some_and(|parent| Arc::ptr_eq(&parent.content, content)) {
+            return;
+        }
+        self.parents.retain(|parent| parent.page != page);
+        self.parents.truncate(MAX_PARENT_COUNT - 1);
+        let content = content.clone();
+        let parent = Parent {
+            page,
+            content,
+            children: None,
+            last_index: None,
+            predicted_count: 0,
+            run_length: 0,
+        };
+        self.parents.insert(0, parent);
+    }
+
+    /// Records a read of `page`, and returns the siblings that are newly expected to follow.
+    pub fn predict_pages(&mut self, page: u64, max_window: usize) -> Vec<u64> {
+        let find_child = |(parent_index, parent): (usize, &mut Parent)| {
+            let children = parent.children.get_or_insert_with(|| list_children(&parent.content));
+            Some((parent_index, children.iter().position(|child| *child == page)?))
+        };
+        let Some((parent_index, index)) = self.parents.iter_mut().enumerate().find_map(find_child)
+        else {
+            return Vec::new();
+        };
+        self.parents[..=parent_index].rotate_right(1);
+        let parent = &mut self.parents[0];
+        let children = parent.children.as_deref().unwrap_or_default();
+        let last_index = parent.last_index.replace(index);
+        let is_reverse = last_index.map_or(index > 0, |last_index| index < last_index);
+        let position = if is_reverse { children.len() - 1 - index } else { index };
+        match last_index {
+            // The gap is a child that was cached.
+            Some(last_index) if index.abs_diff(last_index) <= 2 => parent.run_length += 1,
+            None if position == 0 => parent.run_length = self.finished_run_length + 1,
+            _ => (parent.run_length, parent.predicted_count) = (1, 0),
+        }
+        if position + 1 == children.len() {
+            self.finished_run_length = parent.run_length;
+        } else if last_index.is_none() && position > 0 {
+            self.finished_run_length = 0;
+        }
+
+        let window = (parent.run_length * WINDOW_FACTOR).min(max_window);
+        let start = parent.predicted_count.max(position + 1);
+        let end = (position + 1 + window).min(children.len());
+        let is_step_small = end < children.len() && end < start + window / 4;
+        if parent.run_length < MIN_RUN_LENGTH || is_step_small {
+            return Vec::new();
+        }
+        parent.predicted_count = end;
+        let get_child =
+            |position| children[if is_reverse { children.len() - 1 - position } else { position }];
+        (start..end).map(get_child).collect()
+    }
+}
+
+/// Returns the children in key order, numbered from 0.
+fn list_children(content: &[u8]) -> Vec<u64> {
+    let read_offset = |offset: usize| {
+        Some(usize::from(u16::from_be_bytes(*content.get(offset..)?.first_chunk()?)))
+    };
+    let read_child = |offset: usize| {
+        u64::from(u32::from_be_bytes(*content.get(offset..)?.first_chunk()?)).checked_sub(1)
+    };
+    (0..read_offset(3).unwrap_or(0))
+        .map_while(|cell_index| read_child(read_offset(INTERIOR_HEADER_BYTES + 2 * cell_index)?))
+        .chain(read_child(8))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_interior_page(children: &[u64]) -> Page {
+        let mut content = vec![0; 4096];
+        let (last_child, cell_children) = children.split_last().unwrap();
+        content[0] = INTERIOR_TABLE_TYPE;
+        content[3..5].copy_from_slice(&(cell_children.len() as u16).to_be_bytes());
+        content[8..12].copy_from_slice(&(*last_child as u32 + 1).to_be_bytes());
+        for (index, child) in cell_children.iter().enumerate() {
+            let offset = 4090 - 6 * index;
+            content[12 + 2 * index..][..2].copy_from_slice(&(offset as u16).to_be_bytes());
+            content[offset..][..4].copy_from_slice(&(*child as u32 + 1).to_be_bytes());
+        }
+        content.into()
+    }
+
+    #[test]
+    fn scattered_children_are_predicted_once_in_either_direction() {
+        let children: Vec<u64> = (1..200).map(|index| index * 7919 % 10_007).collect();
+        for scan in [children.clone(), children.iter().rev().copied().collect()] {
+            let (mut predictor, mut predicted) = (TreePredictor::default(), Vec::new());
+            predictor.record_content(1, &create_interior_page(&children));
+            for (index, page) in scan.iter().enumerate() {
+                assert!(index < MIN_RUN_LENGTH || predicted.contains(page), "index {index}");
+                predicted.extend(predictor.predict_pages(*page, 64));
+            }
+            assert_eq!(predicted, scan[MIN_RUN_LENGTH..]);
+        }
+    }
+
+    #[test]
+    fn arbitrary_content_is_decoded_within_bounds() {
+        assert_eq!(list_children(&[0xff; 512]), [0xffff_fffe]);
+    }
+}
