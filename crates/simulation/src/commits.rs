@@ -5,6 +5,8 @@ use pagestore_types::{Operation, RecordBatch, RecordBatchBuilder};
 
 use crate::context::Context;
 
+const LARGE_COMMIT_BYTES: usize = 5 * RecordBatchBuilder::TARGET_BATCH_BYTES / 2;
+
 /// Returns a commit that follows `previous_lsn`, at which the database has `page_count` pages.
 pub fn generate_commit(context: &Context, previous_lsn: u64, page_count: u64) -> reference::Commit {
     let Context { random, scenario, .. } = context;
@@ -13,7 +15,14 @@ pub fn generate_commit(context: &Context, previous_lsn: u64, page_count: u64) ->
         1..=3 => random.generate_in_range(page_count..=scenario.max_page_count),
         _ => page_count.max(1),
     };
-    let record_count = if page_count == 0 { 0 } else { random.choose_one(&[0, 1, 1, 2, 3, 5, 20]) };
+    let record_count = if page_count == 0 {
+        0
+    } else if random.generate_bool(scenario.large_commit_probability) {
+        // A record averages about a seventh of a page.
+        LARGE_COMMIT_BYTES * 7 / scenario.page_size.as_usize()
+    } else {
+        random.choose_one(&[0, 1, 1, 2, 3, 5, 20])
+    };
     let records = (0..record_count).map(|_| reference::Record {
         page: random.generate_in_range(0..page_count),
         operation: generate_operation(context),

@@ -23,6 +23,8 @@ pub struct Scenario {
     pub writer_count: usize,
     pub page_size: PageSize,
     pub max_page_count: u64,
+    /// The share of commits that are large enough to be sent in parts.
+    pub large_commit_probability: f64,
     /// How long the workload and the faults run.
     pub duration: Duration,
     pub request_timeout: Duration,
@@ -53,6 +55,7 @@ impl Scenario {
             page_size: PageSize::try_from(random.choose_one(&[512, 512, 512, 2048]))
                 .expect("the options are valid page sizes"),
             max_page_count: random.choose_one(&[2, 8, 40]),
+            large_commit_probability: if random.generate_bool(0.04) { 0.03 } else { 0.0 },
             duration: random.generate_duration(3000..=30_000),
             request_timeout: random.generate_duration(1000..=30_000),
             max_commit_interval_ms: random.choose_one(&[300, 1000, 4000]),
