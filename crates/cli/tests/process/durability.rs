@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use pagestore_local_cluster::Role;
+use pagestore_local_cluster::{Role, Signal};
 use serde_json::{Value, json};
 
 use crate::support::{TestCluster, wait_until};
@@ -90,6 +90,29 @@ async fn databases_of_a_killed_server_fail_over() {
     assert_eq!(cluster.get("/v1/databases/a").await["server"], "server-1");
     cluster.call("DELETE /v1/servers/server-0", Value::Null).await;
     assert_eq!(cluster.get("/v1/servers").await["servers"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn fenced_server_restarts_itself_with_a_new_log() {
+    let cluster = TestCluster::start(2).await;
+    cluster.create_database("a", "server-0").await;
+    cluster.increment_counter("a", 1).await;
+    let get_server = async || cluster.get("/v1/cluster").await["servers"][0].take();
+    let first_log_id = get_server().await["log_id"].take();
+
+    let server = cluster.processes.get_server(0);
+    server.send_signal(Signal::STOP).unwrap();
+    cluster.increment_counter("a", 2).await;
+    server.send_signal(Signal::CONT).unwrap();
+    wait_until("the server is active with another log", async || {
+        let entry = get_server().await;
+        (entry["state"] == "active" && entry["log_id"] != first_log_id).then_some(())
+    })
+    .await;
+    assert!(server.is_running());
+    cluster.call("POST /v1/databases/a/move", json!({"server": "server-0"})).await;
+    cluster.increment_counter("a", 3).await;
+    cluster.assert_counter("a", 3).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,304 @@
+//! Stored data stays readable, and data of an unknown newer format is refused.
+//!
+//! Each directory in `tests/fixtures` is a small complete bucket as a release left it after a crash:
+//!
+//! - `objects/` has one file per key.
+//! - `object-server/` is an object server's data directory that holds the `cluster` object.
+//! - `answers.json` has the HTTP responses of the cluster that wrote it.
+//!
+//! A fixture is never edited. `docs/upgrades.md` says how to add one.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use pagestore_bucket::{Bucket, BucketConfig, CLUSTER_KEY};
+use pagestore_local_cluster::{Node, Role};
+use pagestore_manifest::{LayerId, LayerList, Manifest, ObjectName};
+use pagestore_object_server::list_stored_objects;
+use pagestore_types::{ErrorCode, compute_checksum, envelope::StoredFormat};
+use serde_json::{Value, json};
+
+use crate::support::{
+    PAGE_SIZE, TestCluster, create_command, encode_base64, expect_failure, list_files, wait_until,
+};
+
+const FIXTURES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+const DATABASE_NAMES: [&str; 2] = ["crashed", "released"];
+const LAST_LSN: u64 = 6;
+
+/// Returns everything that a client can observe of the stored history.
+async fn record_answers(cluster: &TestCluster) -> BTreeMap<String, Value> {
+    let mut answers = BTreeMap::new();
+    for name in DATABASE_NAMES {
+        let mut database = cluster.get(&format!("/v1/databases/{name}")).await;
+        database
+            .as_object_mut()
+            .unwrap()
+            .retain(|field, _| !["server", "state", "generation"].contains(&&**field));
+        answers.insert(name.to_owned(), database);
+        for lsn in 1..=LAST_LSN {
+            let mut version = cluster.get(&format!("/v1/databases/{name}/version?lsn={lsn}")).await;
+            let mut pages = Vec::new();
+            for page in 0..version["page_count"].as_u64().unwrap() {
+                pages.extend(cluster.read_page(name, page, lsn).await);
+            }
+            version["checksum"] = compute_checksum(&pages).into();
+            answers.insert(format!("{name} at LSN {lsn}"), version);
+        }
+    }
+    let reply = cluster.send_with_retries("GET /v1/databases/deleted", &Value::Null).await;
+    reply.expect_error(ErrorCode::DatabaseNotFound);
+    answers
+}
+
+/// Commits all four record types. LSN 3 drops page 2, and LSN 4 restores it as zeros.
+async fn append_commit(cluster: &TestCluster, name: &str, epoch: u64, lsn: u64) {
+    let records = json!([
+        {"op": "image", "page": 1, "data": encode_base64(&[lsn as u8; PAGE_SIZE])},
+        {"op": "write", "page": if lsn == 2 { 2 } else { 0 }, "offset": 8 * lsn, "data": encode_base64(b"text")},
+        {"op": "copy", "page": 0, "source": 0, "destination": 100 + lsn, "length": 64},
+        {"op": "add", "page": 0, "offset": 0, "value": 1},
+    ]);
+    let page_count = if lsn == 3 { 2 } else { 3 };
+    let commit = json!({"epoch": epoch, "previous_lsn": lsn - 1, "lsn": lsn, "page_count": page_count, "records": records});
+    cluster.call(&format!("POST /v1/databases/{name}/commits"), commit).await;
+}
+
+/// Writes a fixture in the formats of this build.
+async fn write_fixture(directory: &Path) {
+    let cluster = TestCluster::start_with(2, |config| {
+        config.servers[1].extra_arguments.push("--compression=true".to_owned());
+    })
+    .await;
+    let bucket = connect_to_bucket(&cluster);
+    cluster.create_database("deleted", "server-0").await;
+    cluster.run_command("db delete deleted").await;
+    for (name, server) in DATABASE_NAMES.into_iter().zip(["server-0", "server-1"]) {
+        cluster.create_database(name, server).await;
+        cluster.run_command(&format!("db update {name} --retention 100years --protected")).await;
+        for (lsn, action) in (1..).zip(["flush", "compact", "flush", "flush"]) {
+            append_commit(&cluster, name, 1, lsn).await;
+            cluster.run_command(&format!("db {action} {name}")).await;
+        }
+        cluster.call(&format!("POST /v1/databases/{name}/writers"), Value::Null).await;
+        append_commit(&cluster, name, 2, 5).await;
+    }
+    while bucket.list("catalog/chunks/").await.unwrap().is_empty() {
+        for is_paused in [true, false].repeat(20) {
+            cluster.call("PATCH /v1/cluster", json!({"is_rebalance_paused": is_paused})).await;
+        }
+    }
+    wait_until("the logs of both servers have a checkpoint", async || {
+        let objects = bucket.list("logs/").await.unwrap();
+        let count_objects =
+            |suffix| objects.iter().filter(|object| object.key.ends_with(suffix)).count();
+        (count_objects(".checkpoint") == 2 && count_objects(".segment") == 0).then_some(())
+    })
+    .await;
+    for name in DATABASE_NAMES {
+        append_commit(&cluster, name, 2, LAST_LSN).await;
+    }
+    let answers = record_answers(&cluster).await;
+    cluster.processes.get_node(Role::Controller, 0).kill().await.unwrap();
+    cluster.processes.get_server(0).kill().await.unwrap();
+    cluster.processes.get_server(1).stop().await.unwrap();
+    create_layer_list(&bucket, answers["crashed"]["id"].as_str().unwrap()).await;
+
+    write_file(&directory.join("answers.json"), format!("{:#}\n", json!(answers)).as_bytes());
+    for object in
+        bucket.list("").await.unwrap().into_iter().filter(|object| object.key != CLUSTER_KEY)
+    {
+        let mut content = read_object(&bucket, &object.key).await;
+        erase_ports(&cluster, &mut content);
+        write_file(&directory.join("objects").join(&object.key), &content);
+    }
+    let stored_objects = list_stored_objects(cluster.get_object_directory()).unwrap();
+    let path = &stored_objects.iter().find(|object| object.key == CLUSTER_KEY).unwrap().path;
+    let relative_path = path.strip_prefix(cluster.get_object_directory()).unwrap();
+    write_file(&directory.join("object-server").join(relative_path), &fs::read(path).unwrap());
+}
+
+/// Sets the port of each node address in an envelope to 0, so that a cluster which loads the
+/// fixture cannot connect to whatever uses that port later.
+fn erase_ports(cluster: &TestCluster, content: &mut [u8]) {
+    for address in cluster.processes.get_nodes().iter().map(Node::get_address) {
+        let port_offset = address.find(':').unwrap() + 1;
+        while let Some(start) = content.windows(address.len()).position(|text| text == address.as_bytes()) {
+            content[start + port_offset..start + address.len()].fill(b'0');
+            update_checksum(content);
+        }
+    }
+}
+
+fn update_checksum(envelope: &mut [u8]) {
+    let (body, checksum) = envelope.split_last_chunk_mut().unwrap();
+    *checksum = compute_checksum(body).to_le_bytes();
+}
+
+/// Moves the first layer of a manifest into a layer list, which a server does only at 512 layers.
+async fn create_layer_list(bucket: &Bucket, database_id: &str) {
+    let key = format!("databases/{database_id}/manifest");
+    let mut manifest = Manifest::decode(&read_object(bucket, &key).await).unwrap();
+    let layer = manifest.layers.remove(0);
+    let name = ObjectName { id: LayerId { sequence: 1000, ..layer.name.id }, ..layer.name };
+    let list_key = LayerList::get_key(manifest.database_id, name);
+    bucket.put(&list_key, LayerList { name, layers: vec![layer] }.encode()).await.unwrap();
+    manifest.layer_lists.push(name);
+    bucket.put(&key, manifest.encode()).await.unwrap();
+}
+
+/// Returns a cluster of which only the object server runs, holding the objects of a fixture.
+async fn load_fixture(directory: &Path) -> (TestCluster, Bucket) {
+    let cluster = TestCluster::start(2).await;
+    for node in cluster.processes.get_nodes() {
+        node.kill().await.unwrap();
+        node.erase_disk().unwrap();
+    }
+    for (name, path) in list_relative_files(&directory.join("object-server")) {
+        write_file(&cluster.get_object_directory().join(name), &fs::read(path).unwrap());
+    }
+    cluster.processes.get_node(Role::ObjectServer, 0).start().await.unwrap();
+    let bucket = connect_to_bucket(&cluster);
+    for (key, path) in list_relative_files(&directory.join("objects")) {
+        bucket.put(&key, bytes::Bytes::from(fs::read(path).unwrap())).await.unwrap();
+    }
+    (cluster, bucket)
+}
+
+async fn start_stopped_nodes(cluster: &TestCluster) {
+    for node in cluster.processes.get_nodes().iter().filter(|node| !node.is_running()) {
+        node.start().await.unwrap();
+    }
+}
+
+async fn verify_fixture(directory: &Path) {
+    let keys: Vec<_> = list_relative_files(&directory.join("objects")).into_keys().collect();
+    for kind in [
+        "catalog/head",
+        "catalog/chunks/",
+        "/header",
+        ".segment",
+        ".checkpoint",
+        ".pack",
+        "/manifest",
+        ".list",
+        ".delta",
+        ".image",
+    ] {
+        assert!(keys.iter().any(|key| key.contains(kind)), "no {kind} among {keys:#?}");
+    }
+    let expected: BTreeMap<String, Value> =
+        serde_json::from_slice(&fs::read(directory.join("answers.json")).unwrap()).unwrap();
+    let (cluster, _) = load_fixture(directory).await;
+    start_stopped_nodes(&cluster).await;
+    // A later release may add fields to a response.
+    let assert_answers = async || {
+        let actual = record_answers(&cluster).await;
+        for (question, answer) in &expected {
+            for (field, value) in answer.as_object().unwrap() {
+                assert_eq!(&actual[question][field], value, "{field} of {question}");
+            }
+        }
+    };
+    assert_answers().await;
+    for name in DATABASE_NAMES {
+        cluster.run_command(&format!("db compact {name}")).await;
+    }
+    assert_answers().await;
+    append_commit(&cluster, "crashed", 2, LAST_LSN + 1).await;
+}
+
+#[tokio::test]
+async fn every_committed_fixture_is_readable() {
+    let entries: Vec<_> = fs::read_dir(FIXTURES_DIRECTORY).unwrap().collect();
+    assert!(!entries.is_empty());
+    for entry in entries {
+        verify_fixture(&entry.unwrap().path()).await;
+    }
+}
+
+/// With `SAVE_FIXTURE=NAME`, the fixture is kept in `tests/fixtures/NAME`.
+#[tokio::test]
+async fn fixture_written_by_this_build_is_readable() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = match std::env::var_os("SAVE_FIXTURE") {
+        Some(name) => Path::new(FIXTURES_DIRECTORY).join(name),
+        None => temporary_directory.path().join("fixture"),
+    };
+    assert!(!directory.exists(), "a fixture is never replaced");
+    write_fixture(&directory).await;
+    verify_fixture(&directory).await;
+}
+
+/// Gives every object whose key contains `pattern` the format version 99 and a valid checksum.
+async fn raise_format_version(bucket: &Bucket, pattern: &str) {
+    for object in
+        bucket.list("").await.unwrap().into_iter().filter(|object| object.key.contains(pattern))
+    {
+        let mut content = read_object(bucket, &object.key).await;
+        content[4..8].copy_from_slice(&99_u32.to_le_bytes());
+        update_checksum(&mut content);
+        bucket.put(&object.key, bytes::Bytes::from(content)).await.unwrap();
+    }
+}
+
+const VERSION_ERROR: &str = "format version 99 is not supported";
+
+#[tokio::test]
+async fn newer_cluster_or_catalog_format_stops_a_node() {
+    for (pattern, role) in [
+        (CLUSTER_KEY, Role::Server),
+        (CLUSTER_KEY, Role::Controller),
+        ("catalog/head", Role::Controller),
+    ] {
+        let (cluster, bucket) = load_fixture(&Path::new(FIXTURES_DIRECTORY).join("0.1.0")).await;
+        raise_format_version(&bucket, pattern).await;
+        let node = cluster.processes.get_node(role, 0);
+        node.spawn_process().unwrap();
+        assert_eq!(node.wait_for_exit().await.code(), Some(1));
+        assert!(node.read_log_tail().contains(VERSION_ERROR), "{}", node.read_log_tail());
+    }
+}
+
+#[tokio::test]
+async fn newer_database_or_log_format_is_refused_and_left_unchanged() {
+    for pattern in ["/manifest", ".list", "/header"] {
+        let (cluster, bucket) = load_fixture(&Path::new(FIXTURES_DIRECTORY).join("0.1.0")).await;
+        raise_format_version(&bucket, pattern).await;
+        let mut objects = bucket.list("").await.unwrap();
+        objects.retain(|object| object.key.contains(pattern));
+        start_stopped_nodes(&cluster).await;
+        let reply = cluster.send_with_retries("GET /v1/databases/crashed", &Value::Null).await;
+        let error = reply.expect_error(ErrorCode::DataCorrupt);
+        assert!(error["message"].as_str().unwrap().contains(VERSION_ERROR), "{error}");
+        for object in objects {
+            let mut command = create_command(&format!("inspect {} --object-dir", object.key));
+            expect_failure(command.arg(cluster.get_object_directory()), VERSION_ERROR).await;
+        }
+    }
+}
+
+fn connect_to_bucket(cluster: &TestCluster) -> Bucket {
+    let url = cluster.processes.get_node(Role::ObjectServer, 0).get_url();
+    let secrets = cluster.processes.get_secrets();
+    Bucket::connect(&BucketConfig::new(url, &secrets.access_key_id, &secrets.secret_access_key))
+        .unwrap()
+}
+
+async fn read_object(bucket: &Bucket, key: &str) -> Vec<u8> {
+    bucket.get(key).await.unwrap().expect(key).content.into()
+}
+
+fn write_file(path: &Path, content: &[u8]) {
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, content).unwrap();
+}
+
+/// Maps the path relative to `directory` of each file under it to the full path.
+fn list_relative_files(directory: &Path) -> BTreeMap<String, PathBuf> {
+    let get_name = |path: &Path| path.strip_prefix(directory).unwrap().display().to_string();
+    list_files(directory).into_iter().map(|path| (get_name(&path), path)).collect()
+}
