@@ -126,7 +126,9 @@ async fn write_fixture(directory: &Path) {
 fn erase_ports(cluster: &TestCluster, content: &mut [u8]) {
     for address in cluster.processes.get_nodes().iter().map(Node::get_address) {
         let port_offset = address.find(':').unwrap() + 1;
-        while let Some(start) = content.windows(address.len()).position(|text| text == address.as_bytes()) {
+        while let Some(start) =
+            content.windows(address.len()).position(|text| text == address.as_bytes())
+        {
             content[start + port_offset..start + address.len()].fill(b'0');
             update_checksum(content);
         }
