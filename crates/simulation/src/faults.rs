@@ -72,6 +72,8 @@ pub enum Fault {
     Partition,
     /// A server keeps its clients and the store, but loses the controllers.
     ControllerPartition,
+    /// A server is failed over without learning it, while some clients still reach it.
+    SplitBrain,
     ConnectionReset,
     ClockJump,
     StoreOutage,
@@ -100,6 +102,7 @@ impl Fault {
         Self::Isolation,
         Self::Partition,
         Self::ControllerPartition,
+        Self::SplitBrain,
         Self::ConnectionReset,
         Self::ClockJump,
         Self::StoreOutage,
@@ -139,7 +142,13 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
         &cluster.controllers
     });
     let (name, process) = (host.name.as_str(), host.get_process());
-    let duration = random.generate_duration(20..=MAX_DURATION_MS);
+    let duration = random.generate_duration(match fault {
+        // Longer than the failure timeout.
+        Fault::SplitBrain => 3000..=MAX_DURATION_MS,
+        // Longer than a shutdown may take.
+        Fault::StuckTasks if random.generate_bool(0.15) => 35_000..=40_000,
+        _ => 20..=MAX_DURATION_MS,
+    });
     recorder.record_event("fault", format_args!("{fault:?} of {} for {duration:?}", process.name));
     let stop_process = |mode| {
         let disk = random.choose_one(DiskOutcome::ALL);
@@ -185,6 +194,16 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
         }
         Fault::ControllerPartition => {
             cluster.controllers.iter().for_each(|peer| network.partition_hosts(name, &peer.name));
+            sleep(duration).await;
+            network.heal_host(name);
+        }
+        Fault::SplitBrain => {
+            let filter = RequestFilter::new(RequestKind::Put, "logs/").with_client(&process.name);
+            let _stall = store.intercept_requests(filter, Interception::StallThenApply);
+            let controllers = cluster.controllers.iter().map(|host| host.name.as_str());
+            for peer in controllers.chain([random.choose_one(&CLIENT_HOSTS)]) {
+                network.partition_hosts(name, peer);
+            }
             sleep(duration).await;
             network.heal_host(name);
         }
