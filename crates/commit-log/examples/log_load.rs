@@ -212,6 +212,11 @@ fn get_busy_seconds(runtime: &Runtime) -> f64 {
     (0..metrics.num_workers()).map(|i| metrics.worker_total_busy_duration(i).as_secs_f64()).sum()
 }
 
+fn get_process_cpu_seconds() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let options = Options::parse();
     let create_runtime =
@@ -271,7 +276,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     drop(log);
     let survivors: Vec<_> =
         (0..options.survivor_count).map(|_| connect()).collect::<Result<_, _>>()?;
-    let start = Instant::now();
+    let (start, start_cpu_s) = (Instant::now(), get_process_cpu_seconds());
     let mut recoveries = JoinSet::new();
     for (index, bucket) in survivors.iter().enumerate() {
         let share = databases.iter().copied().skip(index).step_by(survivors.len()).collect();
@@ -280,8 +285,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let results = auxiliary.block_on(recoveries.join_all());
     let byte_count: u64 = results.into_iter().sum::<Result<_, _>>()?;
     println!(
-        "recovery: {:.2} s, {} requests, {:.0} MB",
+        "recovery: {:.2} s, {:.2} CPU s with the object server, {} requests, {:.0} MB",
         start.elapsed().as_secs_f64(),
+        get_process_cpu_seconds() - start_cpu_s,
         count_requests(&survivors),
         byte_count as f64 / 1e6,
     );

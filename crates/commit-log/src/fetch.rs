@@ -16,8 +16,10 @@ use crate::{
 
 /// Reading this many unneeded bytes costs less than another request.
 const MAX_GAP_BYTES: u64 = 256 << 10;
-const MAX_REQUESTS_PER_CALL: usize = 64;
-const MAX_REQUESTS_PER_FETCHER: usize = 256;
+
+/// Each concurrent request needs a connection, and all survivors of a failure open theirs at once.
+const MAX_REQUESTS_PER_FETCHER: usize = 64;
+const MAX_REQUESTS_PER_CALL: usize = MAX_REQUESTS_PER_FETCHER / 2;
 
 /// One ranged GET, and the ranges that it contains, each with the index of its run.
 struct RangeRequest {

@@ -13,7 +13,7 @@ use crate::{
     run_table::RunTable,
 };
 
-const MAX_CONCURRENT_READS: usize = 128;
+const MAX_CONCURRENT_READS: usize = 32;
 
 pub(crate) struct SealedLog {
     pub stored: StoredHeader,

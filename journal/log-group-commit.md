@@ -1,0 +1,49 @@
+# Group commit
+
+## Problem
+
+At 5 ms store latency, small commits need a p99 of 12 ms beside 200 MB/s of bulk commits, within about 1,200
+requests/s for the whole server. A commit waits for all earlier segments, so one large or slow PUT delays every
+database. With one client and no store latency, even a 1 ms timer is too much.
+
+## Measurements
+
+`examples/log_load.rs`, 3 s runs, alternated, objects on tmpfs. Builds and tests saturated the machine (load
+average 70 to 120), and the small-commit p99 of one configuration varied by up to 4 times between runs. Medians,
+request rates and copied bytes are usable; differences in p99 are not.
+
+| Policy | Small p50 (ms) | Small p99 (ms) | Bulk p50 (ms) | Requests/s | Copied (MB/s) |
+|---|---|---|---|---|---|
+| Segment every 1 ms | 6.8, 6.9, 7.1 | 30, 61, 126 | 19 to 20 | 791 to 848 | 4 to 5 |
+| 1.5 ms | 7.5, 7.5, 7.7 | 15, 24, 38 | 21 | 624 to 635 | 4 |
+| **2 ms** | 7.5, 7.6, 8.0 | 17, 18, 40 | 20 to 29 | 455 to 544 | 4 to 5 |
+| 3 ms | 8.1, 8.3, 8.6 | 13, 16, 59 | 21 to 23 | 399 to 418 | 3 |
+| 2 ms, no bulk load | 7.1, 7.2, 7.2 | 13, 21, 22 | | 423 to 435 | 4 |
+| 2 ms, pack every 5 ms | 7.6, 7.8, 8.0 | 20, 56, 82 | 18 to 20 | 549 to 615 | 4 to 5 |
+| 2 ms, bulk data inline | 7.8, 8.0, 8.6 | 18, 23, 36 | 8 to 9 | 519 to 539 | **206** |
+
+One client at 300 commits/s with no added latency had a p50 of 0.55, 0.66 and 1.14 ms and a p99 of 3 to 5 ms.
+
+## Decisions
+
+- **A segment every 2 ms, and at once when nothing is in flight.** 1 ms gains about 0.7 ms at the median for 300
+  more requests/s. It is the first thing to try if the whole server has requests to spare. Appends check the
+  interval themselves, because tokio's timers round up to a millisecond.
+- **Bulk data goes into packs.** The guess was that inline bulk data would mainly hurt small commits. It cost them
+  only about 0.4 ms at the median, and bulk commits were 12 ms faster. The real cost is that checkpoints then copy
+  all 200 MB/s, with 0.3 to 0.4 cores against 0.02.
+- **Bulk means a backlog above 64 KiB**, not a commit size. The bulk senders' commits are 21 KB, like an ordinary
+  SQLite transaction, which should take one round trip. A backlog needs no clock and no state for an idle database.
+  A light entry behind a pack in flight waits for that pack and then goes inline. Otherwise a sender that always
+  has something pending would stay on the slow path after one burst.
+- **Hedging is on.** With 0.2% of requests stalling until the 4 s timeout, the small p99 was 3.5 to 4.0 s without it
+  and 20, 21 and 168 ms with it (load average 130 to 220). The delay follows the median latency. In one early run
+  with no limit on hedges, 126 writes were hedged and the bulk p50 reached 403 ms. Noise may have caused that, but
+  doubling the requests to an overloaded store cannot help, so at most two hedges of each kind are in flight.
+- **Batches below 32 KiB are copied** into one buffer, and larger ones are passed on as they are. In a profile of the
+  whole example, the runtime threads spent 1.7% in `memmove` and under 1% in checksums; context switches dominated.
+
+## Open
+
+The p99 targets (12 ms, 50 ms, and 0.7 ms for one client) are unverified until the machine is quiet. With no added
+store latency, a 40 MB/s sender's backlog may stay below 64 KiB, and checkpoints would then copy its data.
