@@ -8,6 +8,7 @@ use pagestore_types::{
     ErrorCode::{DatabaseNotFound, InvalidArgument, LsnConflict, PageOutOfRange, TooLarge},
     Lsn, Operation, RecordBatch, RecordBatchBuilder,
 };
+use tokio::io::AsyncReadExt;
 
 use crate::support::*;
 
@@ -102,6 +103,6 @@ async fn oversized_frame_ends_only_its_connection() {
     let header = encode_header(u32::MAX, READ_PAGES_KIND, RequestId(1));
     client.send_bytes(&[header, vec![0; 100_000]].concat()).await;
     assert_error(client.receive(RequestId::CONNECTION).await, TooLarge, "4294967295");
-    assert_eq!(client.try_receive(RequestId(1)).await, None);
+    assert_eq!(client.into_stream().read(&mut [0]).await.unwrap(), 0);
     node.connect().await.call(Request::Ping).await.unwrap();
 }

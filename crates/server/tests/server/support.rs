@@ -156,6 +156,10 @@ impl TestClient {
         }
     }
 
+    pub fn into_stream(self) -> Box<dyn Stream> {
+        self.stream
+    }
+
     pub fn allocate_request_id(&mut self) -> RequestId {
         self.next_request_id += 1;
         RequestId(self.next_request_id - 1)
@@ -195,18 +199,14 @@ impl TestClient {
         request_ids
     }
 
-    /// Returns the outcome of `request_id`, or `None` if the connection ends first.
-    pub async fn try_receive(&mut self, request_id: RequestId) -> Option<Outcome> {
+    pub async fn receive(&mut self, request_id: RequestId) -> Outcome {
         while !self.has_received(request_id) {
-            let frame = self.input.read_frame(&mut self.stream).await.ok()??;
+            let frame = self.input.read_frame(&mut self.stream).await.unwrap();
+            let frame = frame.expect("the connection is open");
             let (id, outcome) = (frame.request_id, Response::decode(frame).unwrap());
             assert!(self.unclaimed_outcomes.insert(id, outcome).is_none(), "{id:?} answered twice");
         }
-        self.unclaimed_outcomes.remove(&request_id)
-    }
-
-    pub async fn receive(&mut self, request_id: RequestId) -> Outcome {
-        self.try_receive(request_id).await.expect("the connection is open")
+        self.unclaimed_outcomes.remove(&request_id).unwrap()
     }
 
     /// Returns whether the response arrived while the client waited for another one.
