@@ -7,6 +7,7 @@ use std::{
 };
 
 use pagestore_types::Timestamp;
+use rand::{RngCore, TryRngCore, rngs::OsRng};
 
 use crate::{Failpoints, Network, TcpNetwork};
 
@@ -67,7 +68,9 @@ impl Host for SystemHost {
         SystemTime::now().into()
     }
 
+    /// A generator in user space would repeat its parent's values after `fork`, and two writers
+    /// with equal tokens would share an epoch.
     fn generate_u64(&self) -> u64 {
-        rand::random()
+        OsRng.unwrap_err().next_u64()
     }
 }
