@@ -11,6 +11,7 @@ use std::{
 };
 
 use pagestore_client::{ApiError, ChangeSet, Database, Lsn, VersionQuery, WriterState};
+use pagestore_platform::Environment;
 use parking_lot::Mutex;
 
 use crate::{
@@ -46,7 +47,7 @@ impl SharedDatabase {
             confirmation_time: Mutex::default(),
             feed_follower: Mutex::default(),
             is_write_locked: AtomicBool::new(false),
-            holder_id: rand::random(),
+            holder_id: Environment::system().generate_u64(),
             writer: Mutex::default(),
         }
     }

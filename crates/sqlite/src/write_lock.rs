@@ -15,6 +15,7 @@ use std::{
 use pagestore_client::{
     ApiError, Commit, Database, ErrorCode, Lsn, ReservationOutcome, WriterState, WriterToken,
 };
+use pagestore_platform::Environment;
 
 use crate::{
     error::{Error, Result},
@@ -110,7 +111,8 @@ impl WriteLock {
         let writer = match own_writer {
             Some(writer) => writer,
             None => {
-                let (remote, token) = (remote.clone(), WriterToken(rand::random()));
+                let (remote, token) =
+                    (remote.clone(), WriterToken(Environment::system().generate_u128()));
                 runtime.run_task(async move { remote.open_epoch(token).await })?
             }
         };

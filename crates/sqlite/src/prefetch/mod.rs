@@ -90,8 +90,11 @@ impl SnapshotReader {
         let fetch = position.is_none().then(&start_fetch).transpose()?;
         let max_window = MAX_WINDOW_BYTES / self.database.get_page_size();
         let predicted_range = self.sequential_predictor.predict_pages(page, max_window as u64);
-        let predicted_children = self.tree_predictor.predict_pages(page, max_window);
-        self.prefetch_pages(predicted_range.chain(predicted_children))?;
+        let get_cached_page = |page| self.database.get_store().get_page(self.snapshot, page);
+        let predicted_children =
+            self.tree_predictor.predict_pages(page, max_window, get_cached_page);
+        self.prefetch_pages(predicted_range)?;
+        self.prefetch_pages(predicted_children.into_iter())?;
         if let Some(content) = position.and_then(|position| self.wait_for_page(position)) {
             return Ok(content);
         }
@@ -109,7 +112,7 @@ impl SnapshotReader {
 
     fn prefetch_pages(&mut self, predicted_pages: impl Iterator<Item = u64>) -> Result<()> {
         let store = self.database.get_store();
-        let mut pages: Vec<u64> = predicted_pages
+        let pages: Vec<u64> = predicted_pages
             .filter(|page| {
                 *page < self.snapshot.page_count && !self.unread_pages.contains_key(page)
             })
@@ -117,7 +120,6 @@ impl SnapshotReader {
             .collect();
         let page_size = self.database.get_page_size();
         let batch_page_count = (MAX_BATCH_BYTES / page_size).min(MAX_PAGES_PER_READ);
-        pages.dedup();
         for pages in pages.chunks(batch_page_count) {
             let fetch = self.database.clone().fetch_pages(self.snapshot.lsn, pages.to_vec());
             let pending = Some(self.database.get_runtime().spawn_task(fetch)?);

@@ -12,6 +12,8 @@ const INTERIOR_TABLE_TYPE: u8 = 5;
 const INTERIOR_HEADER_BYTES: usize = 12;
 /// Enough for the paths to the leaves of a few trees.
 const MAX_PARENT_COUNT: usize = 12;
+/// A scan is fetched ahead through this many siblings of the current parent.
+const MAX_NEXT_PARENT_COUNT: usize = 6;
 const MIN_RUN_LENGTH: usize = 3;
 /// The window is this many times the length of the run.
 const WINDOW_FACTOR: usize = 4;
@@ -22,7 +24,7 @@ struct Parent {
     /// Decoded on first use, because a query whose pages are cached needs none.
     children: Option<Vec<u64>>,
     last_index: Option<usize>,
-    /// How many children at the start (or, in a reverse scan, the end) have been predicted.
+    /// How many pages have been predicted, in scan order from the first child.
     predicted_count: usize,
     /// How many adjacent children have been read in a row.
     run_length: usize,
@@ -62,14 +64,22 @@ impl TreePredictor {
         self.parents.insert(0, parent);
     }
 
-    /// Records a read of `page`, and returns the siblings that are newly expected to follow.
-    pub fn predict_pages(&mut self, page: u64, max_window: usize) -> Vec<u64> {
-        let find_child = |(parent_index, parent): (usize, &mut Parent)| {
+    /// Returns the index in `parents` of the parent of `page`, and the index of `page` in it.
+    fn find_parent(&mut self, page: u64) -> Option<(usize, usize)> {
+        self.parents.iter_mut().enumerate().find_map(|(parent_index, parent)| {
             let children = parent.children.get_or_insert_with(|| list_children(&parent.content));
             Some((parent_index, children.iter().position(|child| *child == page)?))
-        };
-        let Some((parent_index, index)) = self.parents.iter_mut().enumerate().find_map(find_child)
-        else {
+        })
+    }
+
+    /// Records a read of `page`, and returns the pages that are expected to follow.
+    pub fn predict_pages(
+        &mut self,
+        page: u64,
+        max_window: usize,
+        get_cached_page: impl Fn(u64) -> Option<Page>,
+    ) -> Vec<u64> {
+        let Some((parent_index, index)) = self.find_parent(page) else {
             return Vec::new();
         };
         self.parents[..=parent_index].rotate_right(1);
@@ -91,17 +101,47 @@ impl TreePredictor {
         }
 
         let window = (parent.run_length * WINDOW_FACTOR).min(max_window);
-        let start = parent.predicted_count.max(position + 1);
-        let end = (position + 1 + window).min(children.len());
-        let is_step_small = end < children.len() && end < start + window / 4;
-        if parent.run_length < MIN_RUN_LENGTH || is_step_small {
+        let (start, end) = (parent.predicted_count.max(position + 1), position + 1 + window);
+        if parent.run_length < MIN_RUN_LENGTH || end < start + window / 4 {
             return Vec::new();
         }
         parent.predicted_count = end;
-        let get_child =
-            |position| children[if is_reverse { children.len() - 1 - position } else { position }];
-        (start..end).map(get_child).collect()
+        let (parent_page, mut sequence) = (parent.page, order_pages(children, is_reverse));
+        let mut missing_parents = Vec::new();
+        if sequence.len() < end {
+            for next_parent in self.list_next_siblings(parent_page, is_reverse) {
+                match get_cached_page(next_parent) {
+                    None => missing_parents.push(next_parent),
+                    Some(content) if missing_parents.is_empty() && sequence.len() < end => {
+                        sequence.extend(order_pages(&list_children(&content), is_reverse));
+                    }
+                    Some(_) => {}
+                }
+            }
+        }
+        // What lies beyond a missing parent is predicted once that parent has arrived.
+        if !missing_parents.is_empty() {
+            self.parents[0].predicted_count = end.min(sequence.len());
+        }
+        missing_parents.into_iter().chain(sequence.into_iter().take(end).skip(start)).collect()
     }
+
+    fn list_next_siblings(&mut self, page: u64, is_reverse: bool) -> Vec<u64> {
+        let Some((parent_index, _)) = self.find_parent(page) else {
+            return Vec::new();
+        };
+        let siblings = self.parents[parent_index].children.as_deref().unwrap_or_default();
+        let siblings = order_pages(siblings, is_reverse).into_iter();
+        siblings
+            .skip_while(|sibling| *sibling != page)
+            .skip(1)
+            .take(MAX_NEXT_PARENT_COUNT)
+            .collect()
+    }
+}
+
+fn order_pages(pages: &[u64], is_reverse: bool) -> Vec<u64> {
+    if is_reverse { pages.iter().rev().copied().collect() } else { pages.to_vec() }
 }
 
 /// Returns the children in key order, numbered from 0.
@@ -144,10 +184,33 @@ mod tests {
             predictor.record_content(1, &create_interior_page(&children));
             for (index, page) in scan.iter().enumerate() {
                 assert!(index < MIN_RUN_LENGTH || predicted.contains(page), "index {index}");
-                predicted.extend(predictor.predict_pages(*page, 64));
+                predicted.extend(predictor.predict_pages(*page, 64, |_| None));
             }
             assert_eq!(predicted, scan[MIN_RUN_LENGTH..]);
         }
+    }
+
+    #[test]
+    fn a_scan_is_predicted_across_parents() {
+        let list_leaves = |parent: u64| (0..50).map(|i| parent * 1000 + i * 7).collect::<Vec<_>>();
+        let parents: Vec<u64> = (2..20).collect();
+        let (mut predictor, mut predicted) = (TreePredictor::default(), Vec::new());
+        predictor.record_content(1, &create_interior_page(&parents));
+        let mut unpredicted_count = 0;
+        for parent in parents {
+            for page in [parent].into_iter().chain(list_leaves(parent)) {
+                unpredicted_count += usize::from(!predicted.contains(&page));
+                let get_cached_page = |page| {
+                    predicted.contains(&page).then(|| create_interior_page(&list_leaves(page)))
+                };
+                let pages = predictor.predict_pages(page, 100, get_cached_page);
+                predicted.extend(pages);
+                if page == parent {
+                    predictor.record_content(page, &create_interior_page(&list_leaves(page)));
+                }
+            }
+        }
+        assert_eq!(unpredicted_count, 1 + MIN_RUN_LENGTH);
     }
 
     #[test]

@@ -1,0 +1,166 @@
+//! Several connections and processes on one database, and failures during a transaction.
+
+use std::{thread, time::Duration};
+
+use pagestore_local_cluster::{Role, Signal};
+use rusqlite::{Connection, ffi::*};
+
+use crate::support::*;
+
+const SCHEMA: &str = "CREATE TABLE counter(value); INSERT INTO counter VALUES (0)";
+const INCREMENT: &str = "UPDATE counter SET value = value + 1";
+
+fn get_counter(connection: &Connection) -> i64 {
+    query_value(connection, "SELECT value FROM counter")
+}
+
+/// Runs `test` with two connections of one process, and then as if in two processes.
+fn test_connection_pairs(test: impl Fn(&Connection, &Connection)) {
+    let cluster = TestCluster::start(1);
+    for (name, open_connection) in [
+        ("shared", TestCluster::open_connection as fn(&_, &_, &_) -> _),
+        ("isolated", TestCluster::open_isolated_connection),
+    ] {
+        let [first, second] = [(); 2].map(|()| open_connection(&cluster, name, ""));
+        first.execute_batch(SCHEMA).unwrap();
+        test(&first, &second);
+    }
+}
+
+#[test]
+fn a_transaction_keeps_its_snapshot_and_a_stale_upgrade_is_busy() {
+    test_connection_pairs(|writer, reader| {
+        reader.execute_batch("BEGIN; SELECT count(*) FROM sqlite_schema").unwrap();
+        writer.execute_batch(INCREMENT).unwrap();
+        assert_eq!(get_counter(reader), 0);
+        assert_failure(reader, INCREMENT, SQLITE_BUSY_SNAPSHOT);
+        reader.execute_batch("ROLLBACK").unwrap();
+        assert_eq!(get_counter(reader), 1);
+        reader.execute_batch(INCREMENT).unwrap();
+        assert_eq!((get_counter(writer), get_lsn(writer)), (2, 4));
+    });
+}
+
+#[test]
+fn the_write_lock_excludes_writers_and_not_readers() {
+    test_connection_pairs(|first, second| {
+        for (end, expected_value) in [("ROLLBACK", 1), ("COMMIT", 3)] {
+            let initial_value = get_counter(first);
+            first.execute_batch(&format!("BEGIN EXCLUSIVE; {INCREMENT}")).unwrap();
+            first.cache_flush().unwrap();
+            assert_failure(second, "BEGIN IMMEDIATE", SQLITE_BUSY);
+            assert_eq!(get_counter(second), initial_value);
+            first.execute_batch(end).unwrap();
+            second.execute_batch(INCREMENT).unwrap();
+            assert_eq!(get_counter(first), expected_value);
+        }
+    });
+}
+
+#[test]
+fn concurrent_writers_with_a_busy_timeout_all_succeed() {
+    let cluster = TestCluster::start(1);
+    thread::scope(|scope| {
+        for index in 0..6 {
+            let connection = match index % 3 {
+                0 => cluster.open_connection("counter", ""),
+                1 => cluster.open_isolated_connection("counter", ""),
+                _ => cluster.open_isolated_connection("counter", "&max_lag_ms=600000"),
+            };
+            scope.spawn(move || {
+                connection.busy_timeout(Duration::from_secs(120)).unwrap();
+                let creation = "CREATE TABLE IF NOT EXISTS counter AS SELECT 0 AS value";
+                connection.execute_batch(&format!("BEGIN IMMEDIATE; {creation}; COMMIT")).unwrap();
+                (0..20).for_each(|_| connection.execute_batch(INCREMENT).unwrap());
+            });
+        }
+    });
+    assert_eq!(get_counter(&cluster.open_connection("counter", "")), 120);
+}
+
+#[test]
+fn a_fenced_commit_fails_and_cannot_be_repeated() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("counter", "");
+    connection.execute_batch(&format!("{SCHEMA}; BEGIN; {INCREMENT}")).unwrap();
+    cluster.runtime.block_on(cluster.open_database("counter").open_writer()).unwrap();
+    assert_failure(&connection, "COMMIT", SQLITE_IOERR_LOCK);
+    assert_last_error(&connection, "the transaction is not stored");
+    assert!(connection.is_autocommit());
+    assert_eq!(get_counter(&connection), 0);
+    connection.execute_batch(INCREMENT).unwrap();
+    assert_eq!(get_counter(&cluster.open_isolated_connection("counter", "")), 1);
+}
+
+#[test]
+fn a_writer_that_lost_its_reservation_does_not_overwrite_a_commit() {
+    let cluster = TestCluster::start(1);
+    cluster.open_isolated_connection("counter", "").execute_batch(SCHEMA).unwrap();
+    let connection = cluster.open_connection("counter", "");
+    connection.execute_batch(&format!("BEGIN; {INCREMENT}")).unwrap();
+    let database = cluster.open_database("counter");
+    cluster.runtime.block_on(async {
+        let page_count = database.get_status().await.unwrap().page_count;
+        let writer = database.open_writer().await.unwrap();
+        let lsn = writer.get_durable_lsn().next();
+        writer.submit(lsn, page_count, Vec::new()).unwrap().await.unwrap();
+    });
+    assert_failure(&connection, "COMMIT", SQLITE_IOERR_LOCK);
+    assert_eq!((get_counter(&connection), get_lsn(&connection)), (0, 3));
+}
+
+#[test]
+fn a_commit_that_timed_out_is_not_confused_with_the_next_one() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("counter", "&timeout_ms=2000");
+    connection.busy_timeout(Duration::from_secs(120)).unwrap();
+    connection.execute_batch(&format!("{SCHEMA}; BEGIN; {INCREMENT}")).unwrap();
+    let object_server = cluster.processes.get_node(Role::ObjectServer, 0);
+    object_server.send_signal(Signal::STOP).unwrap();
+    assert_failure(&connection, "COMMIT", SQLITE_IOERR_FSYNC);
+    assert_last_error(&connection, "may or may not be stored as LSN 3");
+    object_server.send_signal(Signal::CONT).unwrap();
+
+    // The first commit can become durable during an attempt, which is then fenced.
+    (0..20)
+        .find(|_| connection.execute_batch("UPDATE counter SET value = value + 100").is_ok())
+        .expect("no attempt succeeded");
+    let value = get_counter(&cluster.open_isolated_connection("counter", ""));
+    assert!(value >= 100, "value is {value}");
+    assert_eq!(get_counter(&connection), value);
+}
+
+#[test]
+fn a_transaction_continues_through_a_move_and_a_server_kill() {
+    let cluster = TestCluster::start(2);
+    let connection = cluster.open_connection("counter", "");
+    connection.execute_batch(&format!("{SCHEMA}; BEGIN; {INCREMENT}")).unwrap();
+    let database = cluster.open_database("counter");
+    let index = usize::from(database.get_server().id.as_str() == "server-0");
+    let server = cluster.processes.get_server(index);
+    let movement =
+        cluster.client.move_database(database.get_id(), server.get_id().parse().unwrap());
+    cluster.runtime.block_on(movement).unwrap();
+    connection.execute_batch(&format!("COMMIT; BEGIN; {INCREMENT}")).unwrap();
+    cluster.runtime.block_on(server.kill()).unwrap();
+    connection.execute_batch("COMMIT").unwrap();
+    assert_eq!(get_counter(&cluster.open_isolated_connection("counter", "")), 2);
+}
+
+#[test]
+fn a_lagging_replica_follows_the_feed_and_reads_without_the_cluster() {
+    let cluster = TestCluster::start(1);
+    let writer = cluster.open_connection("counter", "");
+    writer.execute_batch(SCHEMA).unwrap();
+    let replica = cluster.open_isolated_connection("counter", "&mode=ro&max_lag_ms=3600000");
+    for expected_value in 1..=5 {
+        writer.execute_batch(INCREMENT).unwrap();
+        let is_current = |_: &u32| {
+            thread::sleep(Duration::from_millis(5));
+            get_counter(&replica) == expected_value
+        };
+        (0..20_000).find(is_current).expect("the replica did not receive the commit");
+    }
+    cluster.runtime.block_on(cluster.processes.get_server(0).kill()).unwrap();
+    assert_eq!(get_counter(&replica), 5);
+}

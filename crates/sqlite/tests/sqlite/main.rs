@@ -1,0 +1,11 @@
+//! Tests of the built shared library, loaded into SQLite, against a cluster of real processes.
+//!
+//! Most use the SQLite that `rusqlite` bundles. Those in `stock` need the system's `sqlite3` and
+//! `python3`, so they are ignored by default; `scripts/test` runs them.
+
+mod concurrency;
+mod random_sql;
+mod refusals;
+mod stock;
+mod support;
+mod versions;

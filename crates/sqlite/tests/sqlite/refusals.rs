@@ -1,0 +1,128 @@
+//! What the VFS refuses, and that nothing is stored when it does.
+
+use std::time::Duration;
+
+use pagestore_client::Access;
+use rusqlite::{Connection, ErrorCode, ffi::*};
+
+use crate::support::*;
+
+#[test]
+fn a_failed_open_names_its_cause() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("present", "");
+    connection.execute_batch("CREATE TABLE items(value)").unwrap();
+    let url = cluster.processes.get_controller_url();
+    for (uri, expected_text) in [
+        (cluster.create_uri("absent", "&mode=rw"), "database_not_found"),
+        (cluster.create_uri("absent", "&lsn=1"), "database_not_found"),
+        (cluster.create_uri("a/b", ""), "only ASCII letters"),
+        (cluster.create_uri("present", "&lsm=1"), "unknown URI parameter \"lsm\""),
+        (cluster.create_uri("present", "&nolock=1"), "unknown URI parameter \"nolock\""),
+        (cluster.create_uri("present", "&lsn=-1"), "lsn is \"-1\""),
+        (cluster.create_uri("present", "&lsn=9"), "lsn 9 is above the durable LSN 1"),
+        (cluster.create_uri("present", "&time=yesterday"), "RFC 3339"),
+        (cluster.create_uri("present", "&lsn=1&time=2020-01-01T00:00:00Z"), "at most one"),
+        (cluster.create_uri_with_token("present", "wrong", ""), "unauthenticated"),
+        (format!("file:present?vfs=pagestore&url={url}"), "url requires token"),
+    ] {
+        let error = Connection::open(&uri).expect_err(expected_text);
+        assert_eq!(error.sqlite_error_code(), Some(ErrorCode::CannotOpen));
+        assert_last_error(&connection, expected_text);
+    }
+}
+
+#[test]
+fn reading_does_not_create_a_database() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("absent", "");
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM sqlite_schema"), 0);
+    assert!(cluster.runtime.block_on(cluster.client.list_all_databases(true)).unwrap().is_empty());
+}
+
+#[test]
+fn a_database_token_allows_only_its_access() {
+    let cluster = TestCluster::start(1);
+    cluster.open_connection("shared", "").execute_batch("CREATE TABLE items(value)").unwrap();
+    let id = cluster.open_database("shared").get_id();
+    let [writer, reader] = [Access::Write, Access::Read].map(|access| {
+        let issue = cluster.client.issue_token(id, access, Duration::from_secs(3600));
+        let token = cluster.runtime.block_on(issue).unwrap().token;
+        Connection::open(cluster.create_uri_with_token("shared", token.expose(), "")).unwrap()
+    });
+    writer.execute_batch("INSERT INTO items VALUES (1)").unwrap();
+    assert_failure(&reader, "DELETE FROM items", SQLITE_READONLY);
+    assert_eq!(query_value::<i64>(&reader, "SELECT count(*) FROM items"), 1);
+}
+
+#[test]
+fn wal_and_exclusive_locking_are_declined() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("modes", "");
+    assert_eq!(query_value::<String>(&connection, "PRAGMA journal_mode = WAL"), "delete");
+    let error = connection.execute_batch("PRAGMA Locking_Mode = Exclusive").unwrap_err();
+    assert!(error.to_string().contains("locking_mode EXCLUSIVE is not supported"), "{error}");
+
+    // Set through another main database, the mode does not reach the VFS as a pragma.
+    let other = Connection::open_in_memory().unwrap();
+    let uri = cluster.create_uri("modes", "");
+    let sql = format!("PRAGMA locking_mode = EXCLUSIVE; ATTACH '{uri}' AS remote");
+    other.execute_batch(&sql).unwrap();
+    other.execute_batch("CREATE TABLE remote.items AS SELECT 1 AS value").unwrap();
+    assert_failure(&other, "DELETE FROM items", SQLITE_IOERR_WRITE);
+    assert_last_error(&connection, "locking_mode EXCLUSIVE");
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM items"), 1);
+}
+
+#[test]
+fn a_transaction_that_writes_several_databases_is_refused() {
+    let cluster = TestCluster::start(1);
+    let local_uri = format!("file:{}/local.db?vfs=unix", cluster.directory.path().display());
+    let [first_uri, second_uri] = ["first", "second"].map(|name| cluster.create_uri(name, ""));
+    for (main_uri, attached_uri) in
+        [(&first_uri, &second_uri), (&first_uri, &local_uri), (&local_uri, &first_uri)]
+    {
+        let connection = Connection::open(main_uri).unwrap();
+        connection
+            .execute_batch(&format!(
+                "ATTACH '{attached_uri}' AS other;
+                 CREATE TABLE IF NOT EXISTS main.items(value);
+                 CREATE TABLE IF NOT EXISTS other.items(value);
+                 BEGIN; INSERT INTO main.items VALUES (1); INSERT INTO other.items VALUES (1)"
+            ))
+            .unwrap();
+        assert_failure(&connection, "COMMIT", SQLITE_IOERR_COMMIT_ATOMIC);
+        let sql = "SELECT count(*) FROM (SELECT * FROM main.items UNION SELECT * FROM other.items)";
+        assert_eq!(query_value::<i64>(&connection, sql), 0);
+    }
+}
+
+#[test]
+fn a_transaction_above_the_commit_limit_is_rolled_back() {
+    let cluster = TestCluster::start_with(1, |config| {
+        config.servers[0].extra_arguments.push("--max-commit-size=16MiB".to_owned());
+    });
+    let connection = cluster.open_connection("large", "");
+    connection.execute_batch("CREATE TABLE items AS SELECT randomblob(12000000) AS value").unwrap();
+    assert_failure(&connection, "INSERT INTO items VALUES (randomblob(20000000))", SQLITE_FULL);
+    assert_last_error(&connection, "max_commit_bytes 16777216");
+    let reader = cluster.open_isolated_connection("large", "");
+    let sql = "SELECT value FROM items";
+    assert!(query_value::<Vec<u8>>(&reader, sql) == query_value::<Vec<u8>>(&connection, sql));
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM items"), 1);
+    assert_integrity(&connection);
+}
+
+#[test]
+fn a_connection_does_not_reach_a_recreated_database() {
+    let cluster = TestCluster::start(1);
+    let old_connection = cluster.open_connection("reused", "");
+    old_connection.execute_batch("CREATE TABLE items AS SELECT 'old' AS value").unwrap();
+    let id = cluster.open_database("reused").get_id();
+    cluster.runtime.block_on(cluster.client.delete_database(id)).unwrap();
+    let connection = cluster.open_connection("reused", "");
+    connection.execute_batch("CREATE TABLE items AS SELECT 'new' AS value").unwrap();
+    assert_failure(&old_connection, "DELETE FROM items", SQLITE_IOERR_READ);
+    assert_last_error(&connection, "database_not_found");
+    assert_eq!(query_value::<String>(&connection, "SELECT value FROM items"), "new");
+}

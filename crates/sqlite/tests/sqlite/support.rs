@@ -1,0 +1,132 @@
+//! A cluster of real processes, and SQLite connections to it.
+
+use std::{
+    env,
+    path::PathBuf,
+    sync::{
+        Once,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use pagestore_client::{Client, ClientConfig, Database, DatabaseName};
+use pagestore_local_cluster::{ClusterConfig, LocalCluster};
+use rusqlite::{Connection, types::FromSql};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+pub struct TestCluster {
+    pub processes: LocalCluster,
+    pub client: Client,
+    pub runtime: Runtime,
+    pub directory: TempDir,
+}
+
+/// Returns the directory in which Cargo has put this executable and the shared library.
+fn get_dependency_directory() -> PathBuf {
+    env::current_exe().unwrap().parent().unwrap().to_owned()
+}
+
+pub fn get_library_path() -> PathBuf {
+    get_dependency_directory().join("libpagestore_sqlite.so")
+}
+
+impl TestCluster {
+    pub fn start(server_count: usize) -> Self {
+        Self::start_with(server_count, |_| {})
+    }
+
+    pub fn start_with(server_count: usize, adjust: impl FnOnce(&mut ClusterConfig)) -> Self {
+        static LOAD: Once = Once::new();
+        LOAD.call_once(|| {
+            let connection = Connection::open_in_memory().unwrap();
+            // SAFETY: the library is the one under test, and this connection runs no other SQL.
+            unsafe {
+                connection.load_extension_enable().unwrap();
+                connection.load_extension(get_library_path(), None::<&str>).unwrap();
+            }
+        });
+        let executable = get_dependency_directory().with_file_name("pagestore");
+        assert!(executable.exists(), "{executable:?} is missing; build the package `pagestore`");
+        let directory = tempfile::tempdir().unwrap();
+        let mut config = ClusterConfig::new(executable, directory.path(), server_count);
+        for server in &mut config.servers {
+            server.extra_arguments.push("--reactor-count=2".to_owned());
+        }
+        adjust(&mut config);
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(1).enable_all().build().unwrap();
+        let processes = runtime.block_on(LocalCluster::start(config)).unwrap();
+        let (url, token) = (processes.get_controller_url(), processes.get_admin_token().to_owned());
+        let client = Client::new(ClientConfig::new(&url, token)).unwrap();
+        Self { processes, client, runtime, directory }
+    }
+
+    /// `parameters` is empty or starts with `&`.
+    pub fn create_uri(&self, name: &str, parameters: &str) -> String {
+        self.create_uri_with_token(name, self.processes.get_admin_token(), parameters)
+    }
+
+    pub fn create_uri_with_token(&self, name: &str, token: &str, parameters: &str) -> String {
+        let url = self.processes.get_controller_url();
+        format!("file:{name}?vfs=pagestore&url={url}&token={token}{parameters}")
+    }
+
+    /// Opens a connection without a busy timeout.
+    pub fn open_connection(&self, name: &str, parameters: &str) -> Connection {
+        let connection = Connection::open(self.create_uri(name, parameters)).unwrap();
+        connection.busy_timeout(Duration::ZERO).unwrap();
+        connection
+    }
+
+    /// Opens a connection that shares no cache, lock or writer epoch with any other, like one in
+    /// another process. A distinct `timeout_ms` has that effect.
+    pub fn open_isolated_connection(&self, name: &str, parameters: &str) -> Connection {
+        static NEXT_TIMEOUT_MS: AtomicU32 = AtomicU32::new(60_000);
+        let timeout_ms = NEXT_TIMEOUT_MS.fetch_add(1, Relaxed);
+        self.open_connection(name, &format!("&timeout_ms={timeout_ms}{parameters}"))
+    }
+
+    pub fn open_database(&self, name: &str) -> Database {
+        let name: DatabaseName = name.parse().unwrap();
+        self.runtime.block_on(self.client.open_database(name)).unwrap()
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for node in self.processes.get_nodes() {
+                eprintln!("--- end of the log of {}\n{}", node.get_id(), node.read_log_tail());
+            }
+        }
+    }
+}
+
+#[track_caller]
+pub fn query_value<T: FromSql>(connection: &Connection, sql: &str) -> T {
+    connection.prepare_cached(sql).unwrap().query_row([], |row| row.get(0)).unwrap()
+}
+
+pub fn get_lsn(connection: &Connection) -> u64 {
+    query_value::<String>(connection, "PRAGMA pagestore_lsn").parse().unwrap()
+}
+
+#[track_caller]
+pub fn assert_integrity(connection: &Connection) {
+    assert_eq!(query_value::<String>(connection, "PRAGMA integrity_check"), "ok");
+}
+
+/// Asserts that `sql` fails with the extended result code `expected_code`.
+#[track_caller]
+pub fn assert_failure(connection: &Connection, sql: &str, expected_code: i32) {
+    let error = connection.execute_batch(sql).expect_err(sql);
+    assert_eq!(error.sqlite_error().map(|e| e.extended_code.get()), Some(expected_code), "{error}");
+}
+
+#[track_caller]
+pub fn assert_last_error(connection: &Connection, expected_text: &str) {
+    let message: String = query_value(connection, "PRAGMA pagestore_last_error");
+    assert!(message.contains(expected_text), "{message:?} lacks {expected_text:?}");
+}

@@ -1,0 +1,77 @@
+//! Past versions, and databases that were not created by the VFS.
+
+use std::time::SystemTime;
+
+use chrono::{DateTime, SecondsFormat, Utc};
+use pagestore_client::{CreateOptions, Lsn, Operation, PageSize, RecordBatchBuilder};
+use rusqlite::{Connection, backup::Backup, ffi::*};
+
+use crate::support::*;
+
+#[test]
+fn an_lsn_or_a_time_opens_a_read_only_version() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("history", "");
+    connection.execute_batch("CREATE TABLE items(value)").unwrap();
+    let mut versions = Vec::new();
+    for row_count in 1..=3 {
+        connection.execute_batch("INSERT INTO items VALUES (1)").unwrap();
+        let time = DateTime::<Utc>::from(SystemTime::now());
+        let time = time.to_rfc3339_opts(SecondsFormat::Micros, true);
+        versions.push((row_count, get_lsn(&connection), time));
+    }
+    connection.execute_batch("DROP TABLE items; VACUUM").unwrap();
+    for (row_count, lsn, time) in versions {
+        for parameter in [format!("&lsn={lsn}"), format!("&time={time}")] {
+            let version = cluster.open_connection("history", &parameter);
+            assert_eq!(query_value::<i64>(&version, "SELECT count(*) FROM items"), row_count);
+            assert_eq!(get_lsn(&version), lsn);
+            assert_failure(&version, "DELETE FROM items", SQLITE_READONLY);
+        }
+    }
+}
+
+#[test]
+fn a_wal_database_can_be_stored_as_pages_or_restored_with_the_backup_interface() {
+    let cluster = TestCluster::start(1);
+    let path = cluster.directory.path().join("local.db");
+    let sql = "PRAGMA journal_mode = WAL; CREATE TABLE items AS SELECT 7 AS value";
+    Connection::open(&path).unwrap().execute_batch(sql).unwrap();
+
+    let content = std::fs::read(&path).unwrap();
+    cluster.runtime.block_on(async {
+        let options = CreateOptions { page_size: Some(PageSize::MIN), ..CreateOptions::default() };
+        let info = cluster.client.create_database("stored".parse().unwrap(), options).await;
+        let writer = cluster.client.open_database_from_info(info.unwrap()).open_writer().await;
+        let mut records = RecordBatchBuilder::default();
+        for (page, data) in (0..).zip(content.chunks(512)) {
+            records.push(page, Operation::Image { data });
+        }
+        let page_count = content.len() as u64 / 512;
+        writer.unwrap().submit(Lsn(1), page_count, records.finish()).unwrap().await.unwrap();
+    });
+    let mut restored = cluster.open_connection("restored", "");
+    Backup::new(&Connection::open(&path).unwrap(), &mut restored).unwrap().step(-1).unwrap();
+
+    for connection in [cluster.open_connection("stored", ""), restored] {
+        connection.execute_batch("INSERT INTO items VALUES (1)").unwrap();
+        assert_eq!(query_value::<i64>(&connection, "SELECT sum(value) FROM items"), 8);
+        assert_integrity(&connection);
+    }
+}
+
+#[test]
+fn a_commit_that_keeps_the_change_counter_is_seen() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("patched", "");
+    connection.execute_batch("CREATE TABLE items AS SELECT 'old' AS value").unwrap();
+    assert_eq!(query_value::<String>(&connection, "SELECT value FROM items"), "old");
+    let database = cluster.open_database("patched");
+    cluster.runtime.block_on(async {
+        let mut records = RecordBatchBuilder::default();
+        records.push(1, Operation::Write { offset: 4096 - 3, data: b"new" });
+        let writer = database.open_writer().await.unwrap();
+        writer.submit(Lsn(2), 2, records.finish()).unwrap().await.unwrap();
+    });
+    assert_eq!(query_value::<String>(&connection, "SELECT value FROM items"), "new");
+}
