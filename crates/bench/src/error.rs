@@ -25,6 +25,8 @@ pub enum BenchError {
     NotObserved { url: String, expected_state: &'static str },
     #[error("{id} exited unexpectedly ({status}); its log ends with:\n{log_tail}")]
     NodeExited { id: String, status: std::process::ExitStatus, log_tail: String },
+    #[error("{id} exceeded memory_mib, and the kernel killed it")]
+    MemoryLimitExceeded { id: String },
     #[error("a generator thread panicked")]
     GeneratorPanicked,
     #[error("the run was interrupted")]

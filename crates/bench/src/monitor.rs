@@ -109,19 +109,14 @@ impl<'a> Monitor<'a> {
         }
     }
 
-    /// Reads what the servers' cgroups recorded over the whole run.
-    pub fn read_cgroups(&mut self) {
+    /// Reads the peak memory that the servers' cgroups recorded over the whole run.
+    pub fn read_peak_memory(&mut self) {
         let Some(Ok(cgroups)) = self.cluster.launched.as_ref().map(|cluster| &cluster.cgroups)
         else {
             return;
         };
         for (index, usage) in self.server_usage.iter_mut().enumerate() {
             usage.peak_memory_mib = cgroups.read_peak_bytes(index).map(convert_to_mib);
-            if cgroups.read_oom_kill_count(index).is_some_and(|count| count > 0) {
-                self.context.violations.record(ViolationKind::LimitExceeded, || {
-                    format!("the kernel killed {} at memory_mib", usage.id)
-                });
-            }
         }
     }
 

@@ -99,7 +99,7 @@ async fn run_on_cluster(
         actions.delete_all_databases().await;
     }
     let (initial_load_s, measurements) = result?;
-    monitor.read_cgroups();
+    monitor.read_peak_memory();
 
     let lag = &monitor.totals.send_lag;
     let [p50, p99, p999, max] =

@@ -87,7 +87,7 @@ impl LaunchedCluster {
                 mark_stopped();
                 let status = node.stop().await?;
                 if status.code().is_none() {
-                    return Err(create_exit_error(node, status));
+                    return Err(self.create_exit_error(node, status));
                 }
             }
             NodeOperation::Kill => {
@@ -118,10 +118,22 @@ impl LaunchedCluster {
                 !node.is_running() && !self.stopped_ids.lock().contains(node.get_id())
             };
             if let Some(node) = self.nodes.get_nodes().iter().find(has_exited) {
-                return create_exit_error(node, node.wait_for_exit().await);
+                return self.create_exit_error(node, node.wait_for_exit().await);
             }
             tokio::time::sleep(EXIT_POLL_INTERVAL).await;
         }
+    }
+
+    fn create_exit_error(&self, node: &Node, status: ExitStatus) -> BenchError {
+        let id = node.get_id().to_owned();
+        let server_index =
+            self.nodes.list_nodes(Role::Server).position(|server| server.get_id() == id);
+        if let (Ok(cgroups), Some(index)) = (&self.cgroups, server_index)
+            && cgroups.read_oom_kill_count(index).is_some_and(|count| count > 0)
+        {
+            return BenchError::MemoryLimitExceeded { id };
+        }
+        BenchError::NodeExited { id, status, log_tail: node.read_log_tail() }
     }
 
     fn copy_logs(&self, directory: &Path) -> std::io::Result<()> {
@@ -161,8 +173,4 @@ fn create_limit_hook(cpus: &[usize], cgroup_process_list: Option<File>) -> PreEx
     // SAFETY: the hook makes at most two system calls, on values that exist before the fork. It
     // neither allocates nor takes a lock.
     unsafe { PreExecHook::new(enter_limits) }
-}
-
-fn create_exit_error(node: &Node, status: ExitStatus) -> BenchError {
-    BenchError::NodeExited { id: node.get_id().to_owned(), status, log_tail: node.read_log_tail() }
 }
