@@ -13,6 +13,7 @@ use crate::{
     CertificateAuthority, CertificateFiles, ClusterConfig, ClusterDescription, ClusterError, Node,
     Role, Secrets,
     files::{create_directory, ignore_not_found, lock_directory, write_json_file},
+    minio::replace_with_minio,
     node_options::SharedOptions,
     ports::PortReservation,
 };
@@ -160,7 +161,12 @@ impl LocalCluster {
             object_server_urls: cluster.list_urls(Role::ObjectServer).join(","),
         };
         for node in &mut cluster.nodes {
-            node.command = options.prepare_command(node)?;
+            match (&config.minio_executable, node.role) {
+                (Some(executable), Role::ObjectServer) => {
+                    replace_with_minio(node, executable, &cluster.secrets)?
+                }
+                _ => node.command = options.prepare_command(node)?,
+            }
         }
         Ok(cluster)
     }
@@ -222,6 +228,7 @@ fn create_nodes(
             nodes.push(Node {
                 role,
                 port,
+                health_path: "/health",
                 url_scheme: if config.tls { "https" } else { "http" },
                 data_directory: parent_directory.join(&id),
                 log_path: log_directory.join(format!("{id}.log")),

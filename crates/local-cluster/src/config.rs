@@ -16,6 +16,9 @@ pub struct ClusterConfig {
     pub first_port: Option<u16>,
     /// A delay that the object servers add to every request.
     pub object_store_latency: Duration,
+    /// For tests against a third-party store: runs this MinIO executable in place of each object
+    /// server. It supports neither `object_store_latency` nor `tls`.
+    pub minio_executable: Option<PathBuf>,
     /// Whether the controller moves databases by load.
     pub rebalance: bool,
     /// Whether every listener uses TLS, with a certificate authority in `data_directory/tls`.
@@ -41,6 +44,7 @@ impl ClusterConfig {
             object_store_directory: None,
             first_port: None,
             object_store_latency: Duration::ZERO,
+            minio_executable: None,
             rebalance: false,
             tls: false,
             servers: vec![NodeConfig::default(); server_count],

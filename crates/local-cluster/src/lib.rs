@@ -18,6 +18,7 @@ mod config;
 mod description;
 mod error;
 mod files;
+mod minio;
 mod node;
 mod node_options;
 mod ports;

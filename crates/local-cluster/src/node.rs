@@ -32,6 +32,7 @@ pub struct Node {
     pub(crate) role: Role,
     pub(crate) port: PortReservation,
     pub(crate) url_scheme: &'static str,
+    pub(crate) health_path: &'static str,
     pub(crate) data_directory: PathBuf,
     pub(crate) log_path: PathBuf,
     pub(crate) config: NodeConfig,
@@ -94,7 +95,7 @@ impl Node {
     }
 
     async fn get_health(&self) -> Option<StatusCode> {
-        let response = self.http_client.get(format!("{}/health", self.get_url())).send().await;
+        let response = self.http_client.get(self.get_url() + self.health_path).send().await;
         response.ok().map(|response| response.status())
     }
 

@@ -98,3 +98,17 @@ async fn standby_controller_serves_the_api_before_and_after_it_takes_over() {
     standby.increment_counter("a", 1).await;
     standby.create_database("b", "server-0").await;
 }
+
+#[tokio::test]
+async fn loopback_object_store_is_reached_without_the_system_proxy() {
+    // It never answers.
+    let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let proxy_url = format!("http://{}", proxy.local_addr().unwrap());
+    let variables = [("HTTP_PROXY", &*proxy_url), ("NO_PROXY", ""), ("no_proxy", "")];
+    let cluster = TestCluster::start_with(1, |config| {
+        config.servers[0].environment_variables =
+            variables.map(|(name, value)| (name.into(), value.into())).into();
+    })
+    .await;
+    cluster.create_database("a", "server-0").await;
+}

@@ -37,6 +37,7 @@ impl TestCluster {
         for server in &mut config.servers {
             server.extra_arguments.push("--reactor-count=2".to_owned());
         }
+        config.minio_executable = std::env::var_os("MINIO").map(PathBuf::from);
         adjust(&mut config);
         let processes = LocalCluster::start(config).await.unwrap_or_else(|error| panic!("{error}"));
         let mut api = Api::new(&processes.get_controller_url(), processes.get_admin_token());
