@@ -73,7 +73,7 @@ fn create_backend(
         .with_unsigned_payload(true)
         // A hidden retry makes a successful conditional write look like a lost race.
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_client_options(create_client_options(config, url.scheme() == "http")?);
+        .with_client_options(create_client_options(config, &url)?);
     // Without static credentials the builder selects the instance metadata service.
     let builder = match (&config.s3_access_key_id, &config.s3_secret_access_key) {
         (Some(access_key_id), Some(secret)) if !config.s3_instance_credentials => {
@@ -87,14 +87,25 @@ fn create_backend(
 
 fn create_client_options(
     config: &BucketConfig,
-    is_plaintext: bool,
+    url: &url::Url,
 ) -> Result<ClientOptions, ConfigError> {
-    let options = ClientOptions::new()
+    let is_plaintext = url.scheme() == "http";
+    let mut options = ClientOptions::new()
         .with_allow_http(is_plaintext)
         .with_no_system_certificates(is_plaintext || config.s3_ca_file.is_some())
         .with_timeout_disabled()
         .with_pool_idle_timeout(POOL_IDLE_TIMEOUT)
         .with_pool_max_idle_per_host(MAX_IDLE_CONNECTIONS);
+    let is_loopback = match url.host() {
+        Some(url::Host::Ipv4(address)) => address.is_loopback(),
+        Some(url::Host::Ipv6(address)) => address.is_loopback(),
+        host => host == Some(url::Host::Domain("localhost")),
+    };
+    if is_loopback {
+        // `HTTP_PROXY` applies to loopback too, and only an explicit proxy turns it off.
+        let excluded_hosts = "localhost,127.0.0.0/8,::1";
+        options = options.with_proxy_url(url.as_str()).with_proxy_excludes(excluded_hosts);
+    }
     let Some(path) = &config.s3_ca_file else { return Ok(options) };
     let pem =
         std::fs::read(path).map_err(|source| ConfigError::CaFile { path: path.clone(), source })?;
