@@ -8,6 +8,7 @@ use std::{
     cell::{RefCell, RefMut},
     fmt,
     rc::Rc,
+    time::Duration,
 };
 
 use pagestore_client::{Client, ClientConfig, Database};
@@ -160,10 +161,14 @@ fn spawn_client(
 }
 
 pub fn create_client(context: &Context) -> Client {
+    create_client_with_timeout(context, context.scenario.request_timeout)
+}
+
+fn create_client_with_timeout(context: &Context, request_timeout: Duration) -> Client {
     let host = context.random.choose_one(&CLIENT_HOSTS);
     let config = ClientConfig {
-        request_timeout: context.scenario.request_timeout,
-        operation_timeout: context.scenario.request_timeout,
+        request_timeout,
+        operation_timeout: request_timeout,
         environment: Environment::simulated(&context.network, host),
         ..ClientConfig::new(&list_controller_addresses(context).join(","), ADMIN_TOKEN)
     };

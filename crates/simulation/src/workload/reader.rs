@@ -5,11 +5,14 @@ use std::time::Duration;
 use pagestore_client::{Database, ReadOptions};
 use pagestore_types::{ErrorCode, Lsn, VersionQuery};
 
-use super::TrackedDatabase;
+use super::{TrackedDatabase, create_client_with_timeout};
 use crate::{
     model::Existence,
     report::{Violation, ensure},
 };
+
+/// The client's default. The scenario's can be too short to read every page without a cache.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Reads until a request that started after the deletion of the database has ended.
 pub async fn run_reader(database: &TrackedDatabase) -> Result<(), Violation> {
@@ -39,7 +42,8 @@ pub async fn verify_history(
     database: &TrackedDatabase,
     max_version_count: usize,
 ) -> Result<(), Violation> {
-    let reader = Reader::new(database);
+    let client = create_client_with_timeout(&database.context, VERIFICATION_TIMEOUT);
+    let reader = Reader { database, handle: client.open_database_from_info(database.info.clone()) };
     while !reader.read_status().await? {}
     let knowledge = database.get_knowledge();
     let retained_lsns = knowledge.oldest_lsn..=knowledge.durable_lsn;
