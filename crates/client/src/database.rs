@@ -266,6 +266,13 @@ impl Database {
         self.call_server(request, self.0.config.request_timeout).await
     }
 
+    /// Makes every version before the last commit at or before `lsn` unreadable, whatever the
+    /// retention. It is refused while one of them is held.
+    pub async fn expire_versions(&self, lsn: Lsn) -> Result<(), ApiError> {
+        let request = ServerRequest::ExpireVersions { lsn };
+        self.call_server(request, self.0.config.operation_timeout).await
+    }
+
     /// Takes or renews an advisory lock on the commit after `previous_lsn`, so that writers can
     /// take turns instead of fencing each other. The lock ends with that commit or after
     /// `duration`, so a zero `duration` releases it. A move or a restart drops it.

@@ -95,6 +95,9 @@ async fn execute_request(
             let duration = Duration::from_secs(duration_s);
             encode_result(get_attachment().await?.hold_version(hold_id, lsn, duration).await)
         }
+        ServerRequest::ExpireVersions { lsn } => {
+            encode_result(get_attachment().await?.expire_versions(lsn).await)
+        }
         ServerRequest::ReserveCommit { holder_id, previous_lsn, duration_ms } => {
             let duration = Duration::from_millis(duration_ms.into());
             encode_result(get_attachment().await?.reserve_commit(holder_id, previous_lsn, duration))

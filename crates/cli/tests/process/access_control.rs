@@ -171,6 +171,7 @@ fn list_server_messages(database_id: DatabaseId) -> Vec<(Privilege, Request)> {
         (Privilege::Admin, json!({"type": "compact"})),
         (Privilege::Admin, json!({"type": "evict"})),
         (Privilege::Admin, json!({"type": "set_retention", "retention_s": 0})),
+        (Privilege::Admin, json!({"type": "expire_versions", "lsn": 0})),
         (Privilege::Admin, json!({"type": "describe"})),
     ];
     messages.extend(control_messages.map(|(required, message)| {

@@ -54,6 +54,11 @@ pub enum ServerRequest {
         lsn: Lsn,
         duration_s: u64,
     },
+    /// Flushes, and raises `oldest_lsn` to the last commit at or before `lsn`, whatever the
+    /// retention. It is refused while an earlier version is held.
+    ExpireVersions {
+        lsn: Lsn,
+    },
     /// Takes or renews an advisory lock on the commit after `previous_lsn`. It ends with that
     /// commit or after `duration_ms`, so 0 releases it. Result: `ReservationOutcome`.
     ReserveCommit {
@@ -106,6 +111,7 @@ impl ServerRequest {
             Self::Describe => "describe",
             Self::ReadChanges { .. } => "read_changes",
             Self::HoldVersion { .. } => "hold_version",
+            Self::ExpireVersions { .. } => "expire_versions",
             Self::ReserveCommit { .. } => "reserve_commit",
             Self::Failpoint(_) => "failpoint",
         }

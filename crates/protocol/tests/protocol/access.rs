@@ -111,7 +111,8 @@ fn list_requests() -> Vec<(Request, Option<Access>)> {
         })
     };
     let server_types = "attach prefetch prepare_move release delete flush compact evict \
-                        set_retention describe find_version read_changes hold_version failpoint";
+                        set_retention describe find_version read_changes hold_version \
+                        expire_versions failpoint";
     for message_type in server_types.split(' ') {
         let request = from_value(create_message(message_type)).unwrap();
         let access = read

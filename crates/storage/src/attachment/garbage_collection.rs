@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pagestore_manifest::{Manifest, ObjectName, VersionHold, get_layer_prefix};
-use pagestore_types::{ApiError, Lsn, Timestamp};
+use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery};
 use tokio::time::Instant;
 
 use super::{Attachment, read::create_expired_error};
@@ -65,6 +65,27 @@ impl Attachment {
             }
             let expiration_time = Timestamp(now.0 + duration.as_micros() as u64);
             manifest.version_holds.push(VersionHold { id: hold_id, lsn, expiration_time });
+            Ok(())
+        })
+        .await
+    }
+
+    /// Raises `oldest_lsn` to the last commit at or before `lsn`, whatever the retention.
+    pub async fn expire_versions(self: &Arc<Self>, lsn: Lsn) -> Result<()> {
+        if lsn <= self.load_map()?.oldest_lsn {
+            return Ok(());
+        }
+        let lsn = self.find_version(VersionQuery::Lsn(lsn)).await?.lsn;
+        // `oldest_lsn` is never above the flushed LSN.
+        self.flush().await?;
+        let now = self.get_node().environment.get_wall_time();
+        self.update_settings(move |manifest| {
+            let mut holds = manifest.version_holds.iter();
+            if let Some(hold) = holds.find(|hold| hold.expiration_time > now && hold.lsn < lsn) {
+                let message = format!("lsn {lsn} is above the held LSN {}", hold.lsn);
+                return Err(ApiError::invalid_argument(message));
+            }
+            manifest.oldest_lsn = manifest.oldest_lsn.max(lsn);
             Ok(())
         })
         .await
