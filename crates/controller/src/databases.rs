@@ -92,7 +92,8 @@ impl Leader {
         };
         if options.import_key != record.import_key {
             if record.is_importing {
-                return refuse("as an unfinished import of another source".into());
+                let source = record.import_key.as_deref().unwrap_or_default();
+                return refuse(format!("as an unfinished import of {source}; resume or delete it"));
             } else if options.import_key.is_some() {
                 return refuse("and was not imported from this source".into());
             }

@@ -15,20 +15,33 @@ use pagestore_protocol::{
     Access,
     control::{CreateOptions, DatabaseList, DatabaseSelector, DatabaseUpdate},
 };
-use pagestore_types::{DatabaseId, DatabaseName, Lsn, PageSize, ServerId, Timestamp, VersionQuery};
+use pagestore_types::{
+    DatabaseId, DatabaseName, ErrorCode, Lsn, PageSize, ServerId, Timestamp, VersionQuery,
+};
 use serde_json::json;
+use tokio::runtime::{self, Runtime};
 
-use super::diagnosis::{format_retention, show_database};
+use super::{
+    diagnosis::{format_retention, show_database},
+    transfer::TransferCommand,
+};
 use crate::output::{
     Confirmation, Output, ask_for_confirmation, format_table, format_variant, print_line,
 };
+
+/// The threads that encode and receive pages during a transfer.
+const TRANSFER_THREAD_COUNT: usize = 4;
 
 #[derive(clap::Subcommand)]
 pub enum DatabaseCommand {
     /// Create a database. Repeating the command returns the same database
     Create(CreateArguments),
     /// List all databases
-    List,
+    List {
+        /// Include unfinished imports and restores
+        #[arg(long)]
+        all: bool,
+    },
     /// Show a database with its lag, layers, last error and gate holders
     Show(DatabaseArgument),
     /// Change the retention, the deletion protection or the pin of a database
@@ -60,6 +73,8 @@ pub enum DatabaseCommand {
         #[command(flatten)]
         version: VersionArguments,
     },
+    #[command(flatten)]
+    Transfer(TransferCommand),
     /// Show the last commit at or before an LSN or a time
     Version {
         #[command(flatten)]
@@ -116,6 +131,10 @@ pub struct VersionArguments {
 }
 
 impl VersionArguments {
+    pub fn to_query(&self) -> Option<VersionQuery> {
+        self.lsn.map(Lsn).map(VersionQuery::Lsn).or(self.time.map(VersionQuery::Time))
+    }
+
     pub async fn resolve_lsn(&self, database: &Database) -> Result<Lsn> {
         Ok(match (self.lsn, self.time) {
             (Some(lsn), _) => Lsn(lsn),
@@ -133,6 +152,12 @@ pub struct CreateArguments {
     #[arg(long, value_name = "BYTES")]
     page_size: Option<u64>,
     #[command(flatten)]
+    settings: SettingsArguments,
+}
+
+#[derive(clap::Args)]
+pub struct SettingsArguments {
+    #[command(flatten)]
     retention: RetentionArgument,
     /// The initial owner [default: the controller chooses]
     #[arg(long)]
@@ -140,6 +165,17 @@ pub struct CreateArguments {
     /// Refuse to delete the database until `db update --protected false`
     #[arg(long)]
     protected: bool,
+}
+
+impl SettingsArguments {
+    pub fn to_options(&self) -> CreateOptions {
+        CreateOptions {
+            retention_s: self.retention.retention.and_then(|retention| retention.0),
+            server: self.server.clone(),
+            is_protected: self.protected,
+            ..CreateOptions::default()
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -181,14 +217,23 @@ fn parse_seconds(text: &str) -> Result<u64> {
 }
 
 impl DatabaseCommand {
+    pub fn create_runtime(&self) -> io::Result<Runtime> {
+        let mut builder = match self {
+            Self::Transfer(_) => runtime::Builder::new_multi_thread(),
+            _ => runtime::Builder::new_current_thread(),
+        };
+        builder.worker_threads(TRANSFER_THREAD_COUNT).enable_all().build()
+    }
+
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let report_success = |action: &str, database: &DatabaseArgument| {
             output.print(&json!({}), |_| format!("{action} {}.", database.name))
         };
         match self {
             Self::Create(arguments) => create_database(client, arguments, output).await,
-            Self::List => {
-                let databases = client.list_all_databases(false).await?;
+            Self::Transfer(command) => command.run(client, output).await,
+            Self::List { all } => {
+                let databases = client.list_all_databases(all).await?;
                 output
                     .print(&DatabaseList { databases, next_cursor: None }.into(), format_databases)
             }
@@ -250,10 +295,7 @@ async fn create_database(
 ) -> Result<()> {
     let options = CreateOptions {
         page_size: arguments.page_size.map(PageSize::try_from).transpose()?,
-        retention_s: arguments.retention.retention.and_then(|retention| retention.0),
-        server: arguments.server,
-        is_protected: arguments.protected,
-        ..CreateOptions::default()
+        ..arguments.settings.to_options()
     };
     let info = client.create_database(arguments.name, options).await?;
     let details = DatabaseDetails::fetch(&client.open_database_from_info(info)).await?;
@@ -312,12 +354,23 @@ async fn delete_database(
     let mut selector = database.to_selector();
     if confirmation.is_required() {
         // The confirmation is for this id, even if the name is reused while the prompt is open.
-        let id = database.open_database(client).await?.get_id();
+        let id = find_database_id(client, database).await?;
         selector.id = Some(id);
         let warning = format!("This deletes {} (id {id}) with all its history.", database.name);
         ask_for_confirmation(&warning, database.name.as_str())?;
     }
     Ok(client.delete_database(selector).await?)
+}
+
+/// Unlike a lookup, this also finds an unfinished import.
+async fn find_database_id(client: &Client, database: &DatabaseArgument) -> Result<DatabaseId> {
+    match client.get_database(database.to_selector()).await {
+        Err(error) if error.code == ErrorCode::DatabaseNotFound && database.id.is_none() => {
+            let mut databases = client.list_all_databases(true).await?.into_iter();
+            Ok(databases.find(|info| info.name == database.name).ok_or(error)?.id)
+        }
+        result => Ok(result?.id),
+    }
 }
 
 fn print_page(page: u64, lsn: Lsn, content: &[u8], output: Output) -> Result<()> {

@@ -8,6 +8,7 @@ mod diagnosis;
 mod generate;
 mod inspect;
 mod node;
+mod transfer;
 
 use std::{io, process::ExitCode};
 
@@ -102,7 +103,12 @@ impl Cli {
             Self::Controller(options) => controller::run_controller(options.start_logging()?)?,
             Self::ObjectServer(options) => pagestore_object_server::run(options.start_logging()?)?,
             Self::Db(ClientCommand { command, output, connection }) => {
-                run_async(async { command.run(&connection.connect().await?, output).await })?;
+                let runtime = command.create_runtime()?;
+                let result = runtime
+                    .block_on(async { command.run(&connection.connect().await?, output).await });
+                // An interrupted export may have left a thread blocked on a full pipe.
+                runtime.shutdown_background();
+                result?;
             }
             Self::Node(ClientCommand { command, output, connection }) => {
                 run_async(async { command.run(&connection.connect().await?, output).await })?;

@@ -11,3 +11,4 @@ mod formats;
 mod http_api;
 mod status_page;
 mod support;
+mod transfer;

@@ -1,0 +1,106 @@
+//! Writes a source of pages to a file or a stream.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::fd::AsRawFd,
+    path::{self, Path},
+};
+
+use futures::TryStreamExt;
+
+use crate::{
+    PageSource, Progress, Result, TransferError,
+    source::{run_blocking, stream_chunks},
+    sqlite_file::find_pending_log,
+};
+
+const WRITEBACK_INTERVAL_BYTES: usize = 8 << 20;
+
+/// Writes all pages to `output` in order, and returns it flushed.
+pub async fn export_to_stream<Output: Write + Send + 'static>(
+    source: &impl PageSource,
+    mut output: Output,
+    progress: Progress<'_>,
+) -> Result<Output> {
+    let mut chunks = stream_chunks(source, 0, |chunk| chunk.content);
+    let mut byte_count = 0;
+    while let Some(content) = chunks.try_next().await? {
+        byte_count += content.len() as u64;
+        let write = move || output.write_all(&content).and(output.flush()).map(|()| output);
+        output = run_blocking(write).await.map_err(TransferError::Output)?;
+        progress(byte_count);
+    }
+    source.check_unchanged()?;
+    Ok(output)
+}
+
+/// Writes all pages to a file that only its owner can read. `path` gets either the complete and
+/// durable file or no change.
+pub async fn export_to_file(
+    source: &impl PageSource,
+    path: &Path,
+    may_overwrite: bool,
+    progress: Progress<'_>,
+) -> Result<()> {
+    let to_error = TransferError::wrap_io("write", path);
+    check_destination(path, may_overwrite)?;
+    let absolute_path = path::absolute(path).map_err(&to_error)?;
+    let directory = absolute_path.parent().unwrap_or(&absolute_path).to_owned();
+    let temporary_file =
+        tempfile::Builder::new().prefix(".pagestore-export-").tempfile_in(&directory);
+    let (file, temporary_path) = temporary_file.map_err(&to_error)?.into_parts();
+    let output = WritebackFile { file, dirty_byte_count: 0 };
+    let output = export_to_stream(source, output, progress).await.map_err(|error| match error {
+        TransferError::Output(error) => to_error(error),
+        error => error,
+    })?;
+    let publish = move || -> io::Result<()> {
+        output.file.sync_all()?;
+        if may_overwrite {
+            temporary_path.persist(absolute_path)?;
+        } else {
+            temporary_path.persist_noclobber(absolute_path)?;
+        }
+        File::open(directory)?.sync_all()
+    };
+    run_blocking(publish).await.map_err(to_error)
+}
+
+fn check_destination(path: &Path, may_overwrite: bool) -> Result<()> {
+    let reason = match (path.symlink_metadata(), find_pending_log(path)?) {
+        (Ok(metadata), _) if !metadata.is_file() => "exists and is not a regular file".to_owned(),
+        (Ok(_), _) if !may_overwrite => "already exists".to_owned(),
+        (_, Some(log_path)) => {
+            format!("would be corrupted when SQLite applies {} to it", log_path.display())
+        }
+        (_, None) => return Ok(()),
+    };
+    Err(TransferError::refuse_file(path, reason))
+}
+
+/// Starts writeback as data arrives, so that the disk works during the transfer instead of after it.
+struct WritebackFile {
+    file: File,
+    dirty_byte_count: usize,
+}
+
+impl Write for WritebackFile {
+    fn write(&mut self, content: &[u8]) -> io::Result<usize> {
+        let byte_count = self.file.write(content)?;
+        self.dirty_byte_count += byte_count;
+        if self.dirty_byte_count >= WRITEBACK_INTERVAL_BYTES {
+            self.dirty_byte_count = 0;
+            // SAFETY: the descriptor is open, and the call takes no pointer. It is only a hint: the
+            // final `fsync` reports any failure.
+            unsafe {
+                libc::sync_file_range(self.file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE)
+            };
+        }
+        Ok(byte_count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

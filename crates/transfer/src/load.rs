@@ -1,0 +1,132 @@
+//! Fills a new database from a source of pages.
+//!
+//! Invariants:
+//! - The database is hidden, and bound to the source's identity, until it has every page.
+//! - Each commit appends pages, so the durable page count is the point at which to resume. The
+//!   client keeps no state.
+//! - The partial versions expire before publication, so no read at an LSN or a time finds one.
+//! - A loader commits only if the database was still hidden after its writer was opened. A writer
+//!   of the published database is opened later, and fences it.
+
+use std::collections::VecDeque;
+
+use futures::TryStreamExt;
+use pagestore_client::{
+    Client, CreateOptions, Database, DatabaseId, DatabaseName, DatabaseState, DatabaseUpdate, Lsn,
+    Operation, PageSize, RecordBatch, RecordBatchBuilder, VersionQuery,
+};
+use serde::Serialize;
+
+use crate::{
+    PageSource, Progress, Result,
+    source::{Chunk, stream_chunks},
+};
+
+/// Each commit has one chunk. This many cover a 100 ms commit latency at 640 MiB/s.
+const MAX_PENDING_COMMITS: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct LoadReport {
+    pub name: DatabaseName,
+    pub id: DatabaseId,
+    pub page_size: PageSize,
+    pub page_count: u64,
+    #[serde(flatten)]
+    pub outcome: LoadOutcome,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+pub enum LoadOutcome {
+    /// The database equals the source at `lsn`. An earlier call stored the pages below `first_page`.
+    Loaded { lsn: Lsn, first_page: u64 },
+    /// An earlier call published the database, which may have been changed since.
+    AlreadyLoaded,
+}
+
+/// Creates the database `name` with the pages of `source`. Repeating the call resumes it.
+///
+/// The source determines `page_size` and `import_key` in `options`.
+pub async fn load_database(
+    client: &Client,
+    name: DatabaseName,
+    options: CreateOptions,
+    source: &impl PageSource,
+    progress: Progress<'_>,
+) -> Result<LoadReport> {
+    let page_size = source.get_page_size();
+    // Protection starts at publication, so that an abandoned import can be deleted.
+    let is_protected = options.is_protected.then_some(true);
+    let options = CreateOptions {
+        page_size: Some(page_size),
+        import_key: Some(source.get_identity()),
+        is_protected: false,
+        ..options
+    };
+    let info = client.create_database(name.clone(), options).await?;
+    let id = info.id;
+    let outcome = match info.state {
+        DatabaseState::Importing => {
+            append_pages(client, &client.open_database_from_info(info), source, progress).await?
+        }
+        _ => LoadOutcome::AlreadyLoaded,
+    };
+    if outcome != LoadOutcome::AlreadyLoaded {
+        source.check_unchanged()?;
+        let update = DatabaseUpdate { publish: true, is_protected, ..DatabaseUpdate::default() };
+        client.update_database(id, update).await?;
+    }
+    progress(source.get_byte_count());
+    Ok(LoadReport { name, id, page_size, page_count: source.get_page_count(), outcome })
+}
+
+/// Commits the pages that `database` lacks, and returns once they are durable.
+async fn append_pages(
+    client: &Client,
+    database: &Database,
+    source: &impl PageSource,
+    progress: Progress<'_>,
+) -> Result<LoadOutcome> {
+    let writer = database.open_writer().await?;
+    if client.get_database(database.get_id()).await?.state != DatabaseState::Importing {
+        return Ok(LoadOutcome::AlreadyLoaded);
+    }
+    let query = VersionQuery::Lsn(writer.get_durable_lsn());
+    let first_page = database.find_version(query).await?.page_count;
+    let report_progress = |page_count| progress(page_count * u64::from(source.get_page_size()));
+    report_progress(first_page);
+
+    let mut commits = stream_chunks(source, first_page, encode_chunk);
+    let mut pending_commits = VecDeque::new();
+    while let Some((page_count, batches)) = commits.try_next().await? {
+        writer.wait_for_capacity().await?;
+        let lsn = writer.get_submitted_lsn().next();
+        pending_commits.push_back((page_count, writer.submit(lsn, page_count, batches)?));
+        if pending_commits.len() >= MAX_PENDING_COMMITS
+            && let Some((page_count, acknowledgement)) = pending_commits.pop_front()
+        {
+            acknowledgement.await?;
+            report_progress(page_count);
+        }
+    }
+    for (page_count, acknowledgement) in pending_commits {
+        acknowledgement.await?;
+        report_progress(page_count);
+    }
+    let lsn = writer.get_durable_lsn();
+    database.expire_versions(lsn).await?;
+    Ok(LoadOutcome::Loaded { lsn, first_page })
+}
+
+/// Returns the page count after `chunk`, and its records. A page of zeros needs no record.
+fn encode_chunk(Chunk { pages, content }: Chunk) -> (u64, Vec<RecordBatch>) {
+    static ZERO_PAGE: [u8; PageSize::MAX.as_usize()] = [0; _];
+    let page_size = content.len() / (pages.end - pages.start) as usize;
+    let mut builder = RecordBatchBuilder::with_capacity(content.len());
+    for (page, data) in pages.clone().zip(content.chunks_exact(page_size)) {
+        if data != &ZERO_PAGE[..page_size] {
+            builder.push(page, Operation::Image { data });
+        }
+    }
+    (pages.end, builder.finish())
+}

@@ -1,0 +1,93 @@
+//! What SQLite's file format and locking protocol require of a program that copies its files.
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    path::{Path, PathBuf},
+};
+
+use pagestore_client::PageSize;
+
+use crate::{Result, TransferError};
+
+/// SQLite appends these to the path of a database to name its auxiliary files.
+pub(crate) const AUXILIARY_SUFFIXES: [&str; 3] = ["-wal", "-journal", "-shm"];
+
+const MAGIC: &[u8] = b"SQLite format 3\0";
+const HEADER_BYTES: usize = 100;
+/// `SHARED_FIRST` and `SHARED_SIZE` in SQLite's `os.h`.
+const SHARED_LOCK_OFFSET: libc::off_t = 0x4000_0002;
+const SHARED_LOCK_LENGTH: libc::off_t = 510;
+
+pub(crate) struct SqliteHeader {
+    pub page_size: PageSize,
+    /// `None` if the last writer did not maintain this field.
+    pub page_count: Option<u64>,
+}
+
+/// Returns `None` unless `file` is an SQLite database.
+pub(crate) fn read_header(file: &File, path: &Path) -> Result<Option<SqliteHeader>> {
+    let mut header = [0; HEADER_BYTES];
+    match file.read_exact_at(&mut header, 0) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+        result => result.map_err(TransferError::wrap_io("read", path))?,
+    }
+    if !header.starts_with(MAGIC) {
+        return Ok(None);
+    }
+    let read_integer = |offset: usize, length: usize| {
+        header[offset..][..length].iter().fold(0, |value, &byte| value << 8 | u64::from(byte))
+    };
+    let page_size = match read_integer(16, 2) {
+        1 => PageSize::MAX,
+        byte_count => PageSize::try_from(byte_count).map_err(|error| {
+            let reason = format!("has an invalid SQLite header: {}", error.message);
+            TransferError::refuse_file(path, reason)
+        })?,
+    };
+    // The page count is valid while the change counter equals the version-valid-for number.
+    let page_count = (read_integer(24, 4) == read_integer(92, 4)).then(|| read_integer(28, 4));
+    Ok(Some(SqliteHeader { page_size, page_count }))
+}
+
+/// Takes SQLite's SHARED lock until `file` is closed. With a rollback journal, no process can then
+/// write to the file. A WAL checkpoint still can.
+pub(crate) fn acquire_shared_lock(file: &File, path: &Path) -> Result<()> {
+    let lock = libc::flock {
+        l_type: libc::F_RDLCK as _,
+        l_whence: libc::SEEK_SET as _,
+        l_start: SHARED_LOCK_OFFSET,
+        l_len: SHARED_LOCK_LENGTH,
+        l_pid: 0,
+    };
+    // SAFETY: the descriptor is open, and `lock` is a valid `flock` that outlives the call.
+    if unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const lock) } == 0 {
+        return Ok(());
+    }
+    Err(match io::Error::last_os_error() {
+        error if error.kind() == io::ErrorKind::WouldBlock => {
+            TransferError::refuse_file(path, "is locked by an SQLite writer")
+        }
+        error => TransferError::wrap_io("lock", path)(error),
+    })
+}
+
+/// Returns the WAL or rollback journal that SQLite would apply when it opens `database_path`.
+///
+/// The journal modes TRUNCATE and PERSIST leave a journal that is empty or starts with zeros.
+pub(crate) fn find_pending_log(database_path: &Path) -> Result<Option<PathBuf>> {
+    for suffix in ["-wal", "-journal"] {
+        let mut path = database_path.to_owned();
+        path.as_mut_os_string().push(suffix);
+        let mut first_byte = [0];
+        match File::open(&path).and_then(|mut file| file.read(&mut first_byte)) {
+            Ok(_) if first_byte != [0] => return Ok(Some(path)),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                return Err(TransferError::wrap_io("read", &path)(error));
+            }
+            _ => {}
+        }
+    }
+    Ok(None)
+}
