@@ -32,7 +32,7 @@ pub use pagestore_protocol::{
 };
 pub use pagestore_types::{
     ApiError, ChangeSet, Commit, CommitInfo, DatabaseId, DatabaseName, DatabaseStatus, ErrorCode,
-    Lsn, Operation, PageSize, RecordBatch, RecordBatchBuilder, ReservationOutcome, ServerId,
-    VersionQuery, WriterEpoch, WriterToken,
+    Lsn, Operation, PageSize, Record, RecordBatch, RecordBatchBuilder, ReservationOutcome,
+    ServerId, Timestamp, VersionQuery, WriterEpoch, WriterToken,
 };
 pub use writer::Writer;

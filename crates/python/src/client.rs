@@ -1,0 +1,166 @@
+//! Calls to the controller.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use pagestore_client::{self as api, Access, ApiError, DatabaseSelector, PageSize};
+use pyo3::prelude::*;
+use serde::Serialize;
+
+use crate::{
+    database::Database,
+    error::{Result, encode_json},
+    executor::Executor,
+};
+
+/// A database's name, and the id to which it must be bound.
+type Selector = (String, Option<String>);
+
+/// Two Rust clients: one for reads on the calling thread, and one for everything else.
+#[pyclass(frozen, module = "pagestore._native")]
+pub struct Client {
+    pub client: api::Client,
+    pub executor: Arc<Executor>,
+    pub read_client: api::Client,
+    pub read_executor: Arc<Executor>,
+    pub request_timeout: Duration,
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn connect(
+        python: Python<'_>,
+        url: &str,
+        token: String,
+        ca_file: Option<PathBuf>,
+        timeout_s: f64,
+    ) -> Result<Self> {
+        let request_timeout = parse_duration("timeout_s", timeout_s)?;
+        let config = api::ClientConfig { request_timeout, ..api::ClientConfig::new(url, token) };
+        let config = ca_file.into_iter().try_fold(config, api::ClientConfig::with_ca_file)?;
+        let executor = Executor::get_background().map_err(PyErr::from)?;
+        Ok(Self {
+            client: executor.run_future(python, api::Client::connect(config.clone()))?,
+            executor,
+            read_client: api::Client::new(config)?,
+            read_executor: Executor::create_inline().map_err(PyErr::from)?,
+            request_timeout,
+        })
+    }
+
+    fn set_token(&self, token: &str) {
+        self.client.set_token(token.into());
+        self.read_client.set_token(token.into());
+    }
+
+    fn open_database(&self, python: Python<'_>, database: Selector) -> Result<Database> {
+        let lookup = self.client.get_database(parse_selector(database)?);
+        Ok(Database::new(self, self.executor.run_future(python, lookup)?))
+    }
+
+    fn create_database(
+        &self,
+        python: Python<'_>,
+        name: &str,
+        page_size: Option<u64>,
+        retention_s: Option<u64>,
+        server: Option<&str>,
+        is_protected: bool,
+    ) -> Result<Database> {
+        let options = api::CreateOptions {
+            page_size: page_size.map(PageSize::try_from).transpose()?,
+            retention_s,
+            server: server.map(str::parse).transpose()?,
+            is_protected,
+            ..api::CreateOptions::default()
+        };
+        let creation = self.client.create_database(name.parse()?, options);
+        Ok(Database::new(self, self.executor.run_future(python, creation)?))
+    }
+
+    fn get_database(&self, python: Python<'_>, database: Selector) -> Result<String> {
+        self.fetch_json(python, self.client.get_database(parse_selector(database)?))
+    }
+
+    fn list_databases(&self, python: Python<'_>) -> Result<String> {
+        self.fetch_json(python, self.client.list_all_databases(false))
+    }
+
+    fn update_database(
+        &self,
+        python: Python<'_>,
+        database: Selector,
+        is_protected: Option<bool>,
+        is_pinned: Option<bool>,
+    ) -> Result<String> {
+        let update = api::DatabaseUpdate { is_protected, is_pinned, ..Default::default() };
+        self.fetch_json(python, self.client.update_database(parse_selector(database)?, update))
+    }
+
+    fn move_database(
+        &self,
+        python: Python<'_>,
+        database: Selector,
+        server: &str,
+    ) -> Result<String> {
+        let database = parse_selector(database)?;
+        self.fetch_json(python, self.client.move_database(database, server.parse()?))
+    }
+
+    fn delete_database(&self, python: Python<'_>, database: Selector) -> Result<()> {
+        self.executor.run_future(python, self.client.delete_database(parse_selector(database)?))
+    }
+
+    fn issue_token(
+        &self,
+        python: Python<'_>,
+        database: Selector,
+        can_write: bool,
+        ttl_s: u64,
+    ) -> Result<String> {
+        let access = if can_write { Access::Write } else { Access::Read };
+        let (database, ttl) = (parse_selector(database)?, Duration::from_secs(ttl_s));
+        let issued =
+            self.executor.run_future(python, self.client.issue_token(database, access, ttl))?;
+        Ok(issued.token.expose().to_owned())
+    }
+
+    fn list_servers(&self, python: Python<'_>) -> Result<String> {
+        self.fetch_json(python, self.client.list_servers())
+    }
+
+    fn drain_server(&self, python: Python<'_>, server: &str) -> Result<String> {
+        self.fetch_json(python, self.client.drain_server(server.parse()?))
+    }
+
+    fn activate_server(&self, python: Python<'_>, server: &str) -> Result<String> {
+        self.fetch_json(python, self.client.activate_server(server.parse()?))
+    }
+
+    fn remove_server(&self, python: Python<'_>, server: &str) -> Result<()> {
+        self.executor.run_future(python, self.client.remove_server(server.parse()?))
+    }
+
+    fn set_rebalance_paused(&self, python: Python<'_>, is_paused: bool) -> Result<()> {
+        self.executor.run_future(python, self.client.set_rebalance_paused(is_paused)).map(drop)
+    }
+}
+
+impl Client {
+    fn fetch_json(
+        &self,
+        python: Python<'_>,
+        call: impl Future<Output = std::result::Result<impl Serialize + Send, ApiError>> + Send,
+    ) -> Result<String> {
+        self.executor.run_future(python, call).map(encode_json)
+    }
+}
+
+fn parse_selector((name, id): Selector) -> Result<DatabaseSelector> {
+    Ok(DatabaseSelector { name: Some(name.parse()?), id: id.map(|id| id.parse()).transpose()? })
+}
+
+pub fn parse_duration(name: &str, seconds: f64) -> Result<Duration> {
+    Duration::try_from_secs_f64(seconds)
+        .map_err(|error| ApiError::invalid_argument(format!("{name} is {seconds}: {error}")).into())
+}

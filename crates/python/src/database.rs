@@ -1,0 +1,124 @@
+//! Calls to the server that owns one database.
+
+use std::{sync::Arc, time::Duration};
+
+use pagestore_client::{self as api, Lsn, ReadOptions, Timestamp, VersionQuery};
+use pyo3::{prelude::*, types::PyBytes};
+
+use crate::{
+    client::{Client, parse_duration},
+    error::{Result, encode_json},
+    executor::Executor,
+    writer::Writer,
+};
+
+#[pyclass(frozen, module = "pagestore._native")]
+pub struct Database {
+    database: api::Database,
+    executor: Arc<Executor>,
+    read_database: api::Database,
+    read_executor: Arc<Executor>,
+    request_timeout: Duration,
+}
+
+impl Database {
+    pub fn new(client: &Client, info: api::DatabaseInfo) -> Self {
+        Self {
+            database: client.client.open_database_from_info(info.clone()),
+            executor: client.executor.clone(),
+            read_database: client.read_client.open_database_from_info(info),
+            read_executor: client.read_executor.clone(),
+            request_timeout: client.request_timeout,
+        }
+    }
+
+    fn fetch_pages(
+        &self,
+        python: Python<'_>,
+        pages: &[u64],
+        lsn: Option<u64>,
+        timeout_s: Option<f64>,
+    ) -> Result<api::Pages> {
+        let lsn_timeout = timeout_s.map(|value| parse_duration("timeout_s", value)).transpose()?;
+        let options = ReadOptions { lsn_timeout, ..ReadOptions::default() };
+        self.read_executor.run_future(python, async {
+            let lsn = match lsn {
+                Some(lsn) => Lsn(lsn),
+                None => self.read_database.get_status().await?.durable_lsn,
+            };
+            self.read_database.read_pages_with_options(pages, lsn, options).await
+        })
+    }
+}
+
+#[pymethods]
+impl Database {
+    fn get_info(&self) -> String {
+        encode_json(self.database.get_info())
+    }
+
+    fn read_page<'py>(
+        &self,
+        python: Python<'py>,
+        page: u64,
+        lsn: Option<u64>,
+        timeout_s: Option<f64>,
+    ) -> Result<Bound<'py, PyBytes>> {
+        Ok(PyBytes::new(python, &self.fetch_pages(python, &[page], lsn, timeout_s)?.content))
+    }
+
+    fn read_pages<'py>(
+        &self,
+        python: Python<'py>,
+        pages: Vec<u64>,
+        lsn: Option<u64>,
+        timeout_s: Option<f64>,
+    ) -> Result<Vec<Bound<'py, PyBytes>>> {
+        if pages.is_empty() {
+            return Ok(Vec::new());
+        }
+        let pages = self.fetch_pages(python, &pages, lsn, timeout_s)?;
+        Ok(pages.iter().map(|page| PyBytes::new(python, page)).collect())
+    }
+
+    fn get_status(&self, python: Python<'_>) -> Result<String> {
+        self.executor.run_future(python, self.database.get_status()).map(encode_json)
+    }
+
+    fn find_version_by_lsn(&self, python: Python<'_>, lsn: u64) -> Result<String> {
+        let query = VersionQuery::Lsn(Lsn(lsn));
+        self.executor.run_future(python, self.database.find_version(query)).map(encode_json)
+    }
+
+    fn find_version_by_time(&self, python: Python<'_>, time_us: u64) -> Result<String> {
+        let query = VersionQuery::Time(Timestamp(time_us));
+        self.executor.run_future(python, self.database.find_version(query)).map(encode_json)
+    }
+
+    fn read_changes(&self, python: Python<'_>, after_lsn: u64, timeout_s: f64) -> Result<String> {
+        let timeout = parse_duration("timeout_s", timeout_s)?;
+        let changes = self.database.read_changes(Lsn(after_lsn), timeout);
+        self.executor.run_future(python, changes).map(encode_json)
+    }
+
+    fn open_writer(&self, python: Python<'_>) -> Result<Writer> {
+        let writer = self.executor.run_future(python, self.database.open_writer())?;
+        Ok(Writer::new(writer, self.executor.clone(), self.request_timeout))
+    }
+
+    fn set_retention(&self, python: Python<'_>, retention_s: Option<u64>) -> Result<()> {
+        self.executor.run_future(python, self.database.set_retention(retention_s))
+    }
+
+    fn flush(&self, python: Python<'_>) -> Result<()> {
+        self.executor.run_future(python, self.database.flush())
+    }
+
+    fn compact(&self, python: Python<'_>) -> Result<()> {
+        self.executor.run_future(python, self.database.compact())
+    }
+
+    fn evict(&self, python: Python<'_>) -> Result<()> {
+        self.executor.run_future(python, self.database.evict())
+    }
+}

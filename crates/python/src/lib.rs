@@ -1,0 +1,17 @@
+//! `pagestore._native`: blocking calls over the Rust client. The public API is the Python code in
+//! `python/pagestore`, which converts the JSON results of administration calls to typed classes.
+
+#![cfg(feature = "extension-module")]
+
+mod client;
+mod database;
+mod error;
+mod executor;
+mod records;
+mod writer;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{client::Client, database::Database, records::Records, writer::Writer};
+}

@@ -1,0 +1,83 @@
+//! Commits of one writer epoch.
+
+use std::{sync::Arc, time::Duration};
+
+use pagestore_client::{self as api, ApiError, ErrorCode, Lsn};
+use pyo3::prelude::*;
+
+use crate::{error::Result, executor::Executor, records::Records};
+
+#[pyclass(frozen, module = "pagestore._native")]
+pub struct Writer {
+    writer: api::Writer,
+    executor: Arc<Executor>,
+    request_timeout: Duration,
+}
+
+impl Writer {
+    pub fn new(writer: api::Writer, executor: Arc<Executor>, request_timeout: Duration) -> Self {
+        Self { writer, executor, request_timeout }
+    }
+
+    /// Limits a wait of the Rust writer, which has no timeout of its own.
+    fn wait_with_timeout(
+        &self,
+        python: Python<'_>,
+        future: impl Future<Output = std::result::Result<(), ApiError>> + Send,
+        create_error: impl FnOnce() -> ApiError + Send,
+    ) -> Result<()> {
+        self.executor.run_future(python, async {
+            let result = tokio::time::timeout(self.request_timeout, future).await;
+            result.unwrap_or_else(|_| Err(create_error()))
+        })
+    }
+}
+
+#[pymethods]
+impl Writer {
+    fn get_epoch(&self) -> u64 {
+        self.writer.get_epoch().0
+    }
+
+    fn get_durable_lsn(&self) -> u64 {
+        self.writer.get_durable_lsn().0
+    }
+
+    fn get_submitted_lsn(&self) -> u64 {
+        self.writer.get_submitted_lsn().0
+    }
+
+    fn submit_commit(
+        &self,
+        python: Python<'_>,
+        records: &Records,
+        page_count: u64,
+        lsn: Option<u64>,
+    ) -> Result<u64> {
+        let (_context, batch) = (self.executor.get_runtime()?.enter(), records.to_batch());
+        loop {
+            // The interpreter lock makes the choice of the LSN and the submission atomic.
+            let lsn = lsn.map_or_else(|| self.writer.get_submitted_lsn().next(), Lsn);
+            match self.writer.submit(lsn, page_count, vec![batch.clone()]) {
+                Err(error) if error.code == ErrorCode::Throttled => {
+                    self.wait_with_timeout(python, self.writer.wait_for_capacity(), || error)?;
+                }
+                result => return Ok(result.map(|_| lsn.0)?),
+            }
+        }
+    }
+
+    fn wait_until_durable(&self, python: Python<'_>, lsn: u64) -> Result<()> {
+        let submitted_lsn = self.get_submitted_lsn();
+        if lsn > submitted_lsn {
+            let message = format!("lsn {lsn} is above submitted_lsn {submitted_lsn}");
+            return Err(ApiError::invalid_argument(message).into());
+        }
+        self.wait_with_timeout(python, self.writer.wait_until_durable(Lsn(lsn)), || {
+            ApiError::lsn_not_durable(format!(
+                "lsn {lsn} is not durable after {:?}; the writer keeps resending it",
+                self.request_timeout
+            ))
+        })
+    }
+}
