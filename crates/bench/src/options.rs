@@ -71,6 +71,10 @@ pub struct LaunchOptions {
     #[arg(long = "server-arg", value_name = "ARGUMENT", allow_hyphen_values = true)]
     pub server_args: Vec<String>,
 
+    /// Use TLS on every connection
+    #[arg(long, conflicts_with = "controller")]
+    pub tls: bool,
+
     /// The `pagestore` executable that the nodes run [default: this one]
     #[arg(long, value_name = "FILE")]
     pub node_binary: Option<PathBuf>,

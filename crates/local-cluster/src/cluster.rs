@@ -190,7 +190,8 @@ fn issue_certificate(data_directory: &Path) -> Result<CertificateFiles, ClusterE
     Ok(files)
 }
 
-fn create_http_client(ca_file: Option<&Path>) -> Result<reqwest::Client, ClusterError> {
+/// Returns a client for `/health` and `/metrics` that trusts only `ca_file` and uses no proxy.
+pub fn create_http_client(ca_file: Option<&Path>) -> Result<reqwest::Client, ClusterError> {
     let authorities = match ca_file {
         Some(path) => fs::read(path).map_err(ClusterError::for_file("read", path))?,
         None => Vec::new(),

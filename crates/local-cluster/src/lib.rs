@@ -26,7 +26,7 @@ mod process;
 mod secrets;
 
 pub use certificates::{CertificateAuthority, CertificateFiles};
-pub use cluster::LocalCluster;
+pub use cluster::{LocalCluster, create_http_client};
 pub use config::{ClusterConfig, NodeConfig, PreExecHook};
 pub use description::{ClusterDescription, NodeDescription, Role};
 pub use error::ClusterError;

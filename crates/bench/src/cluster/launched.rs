@@ -54,6 +54,7 @@ impl LaunchedCluster {
         config.object_store_directory = Some(directories[1].path().to_owned());
         config.object_store_latency =
             Duration::from_secs_f64(settings.object_store_latency_ms / 1e3);
+        config.tls = options.tls;
         config.rebalance = settings.rebalance;
         for (index, cpus) in layout.servers.iter().enumerate() {
             let process_list = cgroups.as_ref().ok().map(|set| set.open_process_list(index));

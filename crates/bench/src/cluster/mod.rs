@@ -7,13 +7,13 @@ pub mod usage;
 
 use std::{
     io,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use futures::future::try_join_all;
 use pagestore_client::{ApiError, Client, ClientConfig, ServerInfo, ServerState};
-use pagestore_local_cluster::Role;
+use pagestore_local_cluster::{Role, create_http_client};
 use pagestore_types::ServerId;
 use serde::Serialize;
 
@@ -73,13 +73,17 @@ impl Cluster {
         let launched = LaunchedCluster::start(&workload.cluster, &options.launch, layout).await?;
         let nodes = &launched.nodes;
         Ok(Self {
-            client_config: ClientConfig::new(&nodes.get_controller_url(), nodes.get_admin_token()),
+            client_config: create_client_config(
+                &nodes.get_controller_url(),
+                nodes.get_admin_token(),
+                nodes.get_ca_file(),
+            )?,
             servers: (nodes.list_nodes(Role::Server))
                 .map(|node| (node.get_id().parse().expect("a node id is valid"), node.get_url()))
                 .collect(),
             object_server_urls: nodes.list_urls(Role::ObjectServer),
+            http_client: create_http_client(nodes.get_ca_file())?,
             launched: Some(launched),
-            http_client: create_http_client()?,
             are_actions_observed: false,
             node_command: None,
         })
@@ -92,17 +96,14 @@ impl Cluster {
     ) -> Result<Self, BenchError> {
         let options = &options.existing;
         let refuse = |message: &str| BenchError::InvalidArgument(message.to_owned());
-        let admin_token = options.token.clone();
+        let admin_token = options.token.as_deref();
         let admin_token =
             admin_token.ok_or_else(|| refuse("--controller needs PAGESTORE_TOKEN"))?;
         check_node_control(workload, options).map_err(refuse)?;
 
-        let mut client_config = ClientConfig::new(controller_url, admin_token);
-        if let Some(ca_file) = &options.tls_ca_file {
-            client_config = client_config
-                .with_ca_file(ca_file)
-                .map_err(BenchError::for_request("use --tls-ca-file"))?;
-        }
+        let ca_file = options.tls_ca_file.as_deref();
+        let scheme = if ca_file.is_some() { "https" } else { "http" };
+        let client_config = create_client_config(controller_url, admin_token, ca_file)?;
         let listing = async { Client::connect(client_config.clone()).await?.list_servers().await };
         let mut servers: Vec<ServerInfo> =
             listing.await.map_err(BenchError::for_request("list the servers"))?;
@@ -117,11 +118,11 @@ impl Cluster {
         Ok(Self {
             client_config,
             servers: (servers.into_iter().take(server_count))
-                .map(|server| (server.id, format!("http://{}", server.address)))
+                .map(|server| (server.id, format!("{scheme}://{}", server.address)))
                 .collect(),
             object_server_urls: options.object_servers.clone(),
             launched: None,
-            http_client: create_http_client()?,
+            http_client: create_http_client(ca_file)?,
             are_actions_observed: options.observe_actions,
             node_command: options.node_command.clone(),
         })
@@ -264,7 +265,13 @@ fn check_node_control(
     Ok(())
 }
 
-fn create_http_client() -> Result<reqwest::Client, BenchError> {
-    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build();
-    client.map_err(io::Error::other).map_err(BenchError::for_system("create an HTTP client"))
+fn create_client_config(
+    controller_url: &str,
+    admin_token: &str,
+    ca_file: Option<&Path>,
+) -> Result<ClientConfig, BenchError> {
+    let config = ca_file
+        .into_iter()
+        .try_fold(ClientConfig::new(controller_url, admin_token), ClientConfig::with_ca_file);
+    config.map_err(BenchError::for_request("set up TLS"))
 }
