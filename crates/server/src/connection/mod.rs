@@ -5,7 +5,7 @@
 //! therefore costs one read and one write system call, and no timer, spawn or lock.
 //!
 //! Invariants:
-//! - A turn does about [`QUANTUM_BYTES`] of work. The task then yields until the reactor has polled
+//! - A turn does about one quantum of work. The task then yields until the reactor has polled
 //!   its sockets and served the other connections.
 //! - Every turn polls `pending`, even if the client does not read. Storage operations thus finish
 //!   and release their gate guards, and only plain bytes wait for the socket.
@@ -17,6 +17,7 @@
 
 mod attachment_cache;
 mod commit_assembly;
+mod metered_stream;
 mod reads;
 mod timeouts;
 mod writes;
@@ -30,7 +31,6 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagestore_node::{AuthenticatedConnection, close_with_error};
-use pagestore_platform::Stream;
 use pagestore_protocol::{
     Frame, FrameReader, FrameWriter, MAX_REQUEST_FRAME_BYTES, Principal, Request, RequestId,
     Response,
@@ -41,6 +41,7 @@ use tokio::{task::yield_now, time::Instant};
 use self::{
     attachment_cache::AttachmentCache,
     commit_assembly::CommitAssembler,
+    metered_stream::MeteredStream,
     reads::{ReadEvent, ReadState},
     timeouts::ActivityMonitor,
     writes::{WriteEvent, WriteState},
@@ -52,9 +53,13 @@ use crate::{
     state::{ATTACH_TIMEOUT, ServerState},
 };
 
-/// The work of one turn, in bytes of requests and pages. See `journal/network-runtime.md`.
-const QUANTUM_BYTES: usize = 256 << 10;
-/// The fixed cost of a request, in the unit of [`QUANTUM_BYTES`].
+/// The work of a turn after the connection has waited, in bytes of requests and pages. A burst of
+/// 32 pages of 8 KiB fits. `journal/network-runtime.md` has the measurements for both quanta.
+const BURST_QUANTUM_BYTES: usize = 320 << 10;
+/// The work of a turn that continues an unfinished one. It bounds how long a connection that
+/// floods, scans or bulk-loads delays the others on its reactor.
+const BACKLOG_QUANTUM_BYTES: usize = 64 << 10;
+/// The fixed cost of a request, in the unit of a quantum.
 const REQUEST_COST_BYTES: usize = 1024;
 
 /// The result of a future in [`Connection::pending`].
@@ -68,7 +73,7 @@ struct Connection {
     server: Arc<ServerState>,
     metrics: Arc<ReactorMetrics>,
     principal: Principal,
-    stream: Box<dyn Stream>,
+    stream: MeteredStream,
     input: FrameReader,
     output: FrameWriter,
     /// The requests that are waiting for storage, an attach, an LSN or another runtime.
@@ -81,6 +86,7 @@ struct Connection {
     buffer_account: BufferAccount,
     turn_start: Instant,
     turn_cost_bytes: usize,
+    quantum_bytes: usize,
 }
 
 /// Serves `connection` until the client closes it, it fails or it times out.
@@ -108,7 +114,7 @@ impl Connection {
         Self {
             metrics: server.request_metrics.get_reactor(connection.runtime_index),
             principal: connection.principal,
-            stream: connection.stream,
+            stream: MeteredStream::new(connection.stream),
             input: FrameReader::new(MAX_REQUEST_FRAME_BYTES),
             output: FrameWriter::new(),
             pending: FuturesUnordered::new(),
@@ -120,6 +126,7 @@ impl Connection {
             buffer_account: BufferAccount::new(server.buffer_budget.clone()),
             turn_start: Instant::now(),
             turn_cost_bytes: 0,
+            quantum_bytes: BURST_QUANTUM_BYTES,
             server,
         }
     }
@@ -127,13 +134,14 @@ impl Connection {
     /// Abandons the requests in flight at once, and returns the future that reports `error`.
     fn close(self, error: ApiError) -> impl Future<Output = ()> {
         let Self { stream, output, .. } = self;
-        async move { close_with_error(stream, output, &error).await }
+        async move { close_with_error(stream.into_inner(), output, &error).await }
     }
 
     /// Runs one turn. `Continue` means that work remains, and `Break` that the client has closed.
     fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<Result<ControlFlow<()>, ApiError>> {
         self.turn_start = Instant::now();
         self.turn_cost_bytes = 0;
+        self.stream.reset_quota(self.quantum_bytes);
         // Earlier requests go first, so that a stream of new ones cannot starve them.
         self.start_fetches();
         let input_state = self.poll_input(context)?;
@@ -142,20 +150,32 @@ impl Connection {
         self.record_cached_reads();
         self.buffer_account.set_usage(self.get_retained_bytes());
         self.poll_timeouts(context)?;
-        ready!(output_state);
-        match input_state {
-            Poll::Pending if self.can_start_fetch() => Poll::Ready(Ok(ControlFlow::Continue(()))),
-            input_state => input_state.map(Ok),
+        let has_backlog = match input_state {
+            Poll::Ready(ControlFlow::Break(())) if output_state.is_ready() => {
+                return Poll::Ready(Ok(ControlFlow::Break(())));
+            }
+            _ if self.stream.has_deferred_io() => true,
+            _ => output_state.is_ready() && (input_state.is_ready() || self.can_start_fetch()),
+        };
+        if has_backlog {
+            self.quantum_bytes = BACKLOG_QUANTUM_BYTES;
+            return Poll::Ready(Ok(ControlFlow::Continue(())));
         }
+        // A full socket does not end a backlog.
+        if output_state.is_ready() {
+            self.quantum_bytes = BURST_QUANTUM_BYTES;
+        }
+        Poll::Pending
     }
 
     fn has_quantum_left(&self) -> bool {
-        self.turn_cost_bytes < QUANTUM_BYTES && self.output.get_queued_bytes() < QUANTUM_BYTES
+        self.turn_cost_bytes < self.quantum_bytes
+            && self.output.get_queued_bytes() < self.quantum_bytes
     }
 
     fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<ControlFlow<()>, ApiError>> {
         while self.has_quantum_left() {
-            let Some(frame) = ready!(self.input.poll_frame(context, &mut *self.stream))? else {
+            let Some(frame) = ready!(self.input.poll_frame(context, &mut self.stream))? else {
                 return Poll::Ready(Ok(ControlFlow::Break(())));
             };
             self.turn_cost_bytes += REQUEST_COST_BYTES + frame.payload.len();
@@ -180,7 +200,7 @@ impl Connection {
 
     fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ApiError>> {
         let queued_bytes = self.output.get_queued_bytes();
-        let state = self.output.poll_flush(context, &mut *self.stream);
+        let state = self.output.poll_flush(context, &mut self.stream);
         if self.output.get_queued_bytes() < queued_bytes {
             self.activity.record_progress(self.turn_start);
         }
