@@ -4,6 +4,7 @@
 //! supplies the real ones and handles signals.
 
 mod buffer_budget;
+mod busy_poll;
 mod connection;
 mod control;
 mod error;

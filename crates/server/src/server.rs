@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     ServerError, ServerServices, ServerSettings, StorageResources,
     buffer_budget::BufferBudget,
+    busy_poll::poll_after_activity,
     connection::serve_connection,
     control::MAX_CONTROL_OPERATIONS,
     failpoint_control::FailpointControl,
@@ -74,6 +75,12 @@ impl Server {
         let link =
             ControllerLink::new(environment.clone(), token, settings.controller_addresses.clone());
         let membership = Arc::new(Membership::new(address.clone(), log.clone(), link));
+        let mut tasks = JoinSet::new();
+        let mut reactor_activities = Vec::new();
+        for reactor in reactors.iter().filter(|_| !settings.busy_poll.is_zero()) {
+            let activity = reactor_activities.push_mut(Arc::default());
+            tasks.spawn_on(poll_after_activity(Arc::clone(activity), settings.busy_poll), reactor);
+        }
         let failpoints = settings.enable_failpoints.then(|| environment.failpoints.clone());
         let state = Arc::new(ServerState {
             limits: ConnectionLimits {
@@ -84,13 +91,13 @@ impl Server {
             control_permits: Arc::new(Semaphore::new(MAX_CONTROL_OPERATIONS)),
             failpoint_control: FailpointControl::new(failpoints),
             request_metrics: RequestMetrics::new(reactors.len()),
+            reactor_activities,
             settings,
             environment,
             engine,
             foreground,
         });
 
-        let mut tasks = JoinSet::new();
         if membership.has_controllers() {
             let (report_sender, reports) = watch::channel(LoadReport::default());
             tasks.spawn_on(sample_load(state.clone(), report_sender), &state.foreground);

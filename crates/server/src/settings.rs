@@ -34,6 +34,8 @@ pub struct ServerSettings {
     pub drain_timeout: Duration,
     /// The memory for unsent responses and unadmitted commits, over all connections.
     pub buffer_memory_bytes: usize,
+    /// How long a reactor keeps polling its sockets after a request. Zero disables that.
+    pub busy_poll: Duration,
     /// Whether an administrator may arm failpoints through control messages.
     pub enable_failpoints: bool,
     pub storage: StorageConfig,
@@ -52,6 +54,7 @@ impl ServerSettings {
             backpressure_timeout: Duration::from_secs(2),
             drain_timeout: MAX_DRAIN_TIMEOUT,
             buffer_memory_bytes: (memory_bytes / BUFFER_MEMORY_DIVISOR) as usize,
+            busy_poll: Duration::ZERO,
             enable_failpoints: false,
             storage: StorageConfig::new(memory_bytes, local_disk_bytes),
             log: LogConfig::default(),

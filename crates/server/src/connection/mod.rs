@@ -36,7 +36,7 @@ use pagestore_protocol::{
     Response,
 };
 use pagestore_types::{ApiError, DatabaseId};
-use tokio::{task::yield_now, time::Instant};
+use tokio::{sync::Notify, task::yield_now, time::Instant};
 
 use self::{
     attachment_cache::AttachmentCache,
@@ -72,6 +72,8 @@ enum Event {
 struct Connection {
     server: Arc<ServerState>,
     metrics: Arc<ReactorMetrics>,
+    /// Notified in each turn if the reactor busy-polls.
+    reactor_activity: Option<Arc<Notify>>,
     principal: Principal,
     stream: MeteredStream,
     input: FrameReader,
@@ -113,6 +115,7 @@ impl Connection {
     fn new(server: Arc<ServerState>, connection: AuthenticatedConnection) -> Self {
         Self {
             metrics: server.request_metrics.get_reactor(connection.runtime_index),
+            reactor_activity: server.reactor_activities.get(connection.runtime_index).cloned(),
             principal: connection.principal,
             stream: MeteredStream::new(connection.stream),
             input: FrameReader::new(MAX_REQUEST_FRAME_BYTES),
@@ -148,6 +151,9 @@ impl Connection {
         self.poll_pending(context);
         let output_state = self.poll_output(context)?;
         self.record_cached_reads();
+        if let Some(activity) = &self.reactor_activity {
+            activity.notify_one();
+        }
         self.buffer_account.set_usage(self.get_retained_bytes());
         self.poll_timeouts(context)?;
         let has_backlog = match input_state {

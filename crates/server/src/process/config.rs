@@ -56,6 +56,11 @@ pub struct ServerConfig {
     #[arg(long, value_name = "COUNT")]
     pub reactor_count: Option<NonZeroUsize>,
 
+    /// How long a network thread keeps polling after a request, such as 200us. It lowers the
+    /// median latency, but keeps the thread's CPU busy.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "0s")]
+    pub busy_poll: Duration,
+
     /// The most open connections. It is reduced to fit the limit on file descriptors.
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_CONNECTIONS)]
     pub max_connections: usize,
@@ -129,6 +134,7 @@ impl ServerConfig {
                 .collect::<Result<_, _>>()?,
             idle_timeout: self.idle_timeout,
             drain_timeout: self.drain_timeout,
+            busy_poll: self.busy_poll,
             enable_failpoints: self.enable_failpoints,
             ..ServerSettings::new(self.id.clone(), memory_bytes, disk_bytes)
         };

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use pagestore_protocol::{ReadRequest, Request};
 use pagestore_types::{DatabaseId, ErrorCode, Lsn};
 
@@ -25,6 +27,14 @@ async fn pipelined_reads_are_exact_from_memory_and_from_object_storage() {
     node.connect().await.call(create_commit(id, 2, 256)).await.unwrap();
     assert_eq!(verify_pipelined_reads(&node, id).await, 40);
     assert!(verify_pipelined_reads(&node.restart().await, id).await < 40);
+}
+
+#[tokio::test]
+async fn busy_polling_does_not_starve_connections() {
+    let node = TestServer::start(|settings| settings.busy_poll = Duration::from_secs(600)).await;
+    let id = node.create_database(256).await;
+    node.connect().await.call(create_commit(id, 2, 256)).await.unwrap();
+    assert_eq!(verify_pipelined_reads(&node, id).await, 40);
 }
 
 #[tokio::test]
