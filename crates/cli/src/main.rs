@@ -18,7 +18,11 @@ use pagestore_types::ApiError;
 use crate::commands::Cli;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+// SAFETY: jemalloc declares this symbol weakly, as a pointer to a NUL-terminated string.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static ALLOCATOR_OPTIONS: &u8 = &pagestore_server::ALLOCATOR_OPTIONS.to_bytes_with_nul()[0];
 
 fn main() -> ExitCode {
     let definition = Cli::build_definition();

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use crate::page_filter::PageFilter;
 use bytes::Bytes;
 use pagestore_manifest::{Extent, LayerDescriptor, ObjectName};
 use pagestore_types::{
@@ -89,6 +90,7 @@ impl Block {
         match self {
             Self::Summary(summary) => {
                 size_of::<Summary>()
+                    + summary.page_filter.get_byte_count()
                     + size_of_val(&*summary.index_blocks)
                     + size_of_val(&*summary.commit_blocks)
                     + size_of_val(&*summary.shrinks)
@@ -131,6 +133,7 @@ pub struct Summary {
     pub database_id: DatabaseId,
     pub name: ObjectName,
     pub page_size: PageSize,
+    pub page_filter: PageFilter,
     pub index_blocks: Vec<IndexBlockReference>,
     pub commit_blocks: Vec<CommitBlockReference>,
     /// The commits of the commit table that lowered the page count, in LSN order.

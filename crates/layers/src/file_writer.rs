@@ -11,6 +11,7 @@ use zerocopy::IntoBytes;
 use crate::{
     Chunk, IndexEntry, Shrink, Summary,
     block::{CommitBlockReference, CommitEntry, IndexBlockReference, MAX_CHUNK_BYTES},
+    page_filter::PageFilter,
 };
 
 /// Ends every layer file, after the summary and its length.
@@ -221,9 +222,18 @@ impl LayerFileWriter {
             .collect();
         let shrinks = commit_table.list_shrinks();
         let commits = commit_table.summarize(&shrinks);
-        let page_size = self.page_size;
-        let summary =
-            Summary { database_id, name, page_size, index_blocks, commit_blocks, shrinks };
+        let mut pages: Vec<_> = index.iter().map(IndexEntry::get_page).collect();
+        pages.dedup();
+        let (page_size, page_filter) = (self.page_size, PageFilter::new(&pages));
+        let summary = Summary {
+            database_id,
+            name,
+            page_size,
+            page_filter,
+            index_blocks,
+            commit_blocks,
+            shrinks,
+        };
         let summary = self.append_block(&summary.encode());
         self.content.extend_from_slice(&summary.length.to_le_bytes());
         self.content.extend_from_slice(&TRAILER_MAGIC);
@@ -235,7 +245,7 @@ impl LayerFileWriter {
             first_page: index.first().filter(|_| commits.is_none()).map_or(0, IndexEntry::get_page),
             last_page,
             last_stored_page: last_page,
-            stored_page_count: index.chunk_by(|a, b| a.get_page() == b.get_page()).count() as u64,
+            stored_page_count: pages.len() as u64,
             start_lsn,
             end_lsn,
             byte_count: self.content.len() as u64,

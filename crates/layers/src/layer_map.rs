@@ -18,13 +18,18 @@ use pagestore_manifest::{LayerDescriptor, LayerId, LayerKind};
 use pagestore_types::{CommitInfo, Lsn, PageSize};
 
 use crate::{
-    MemoryLayer,
+    MemoryLayer, Summary,
     partition::{Partition, overlaps},
 };
 
 /// A layer file as the owner of the map represents it.
 pub trait LayerHandle: 'static {
     fn get_descriptor(&self) -> &LayerDescriptor;
+
+    /// Returns the summary if the handle holds it, which saves a lookup in the block source.
+    fn get_pinned_summary(&self) -> Option<&Arc<Summary>> {
+        None
+    }
 }
 
 impl LayerHandle for LayerDescriptor {

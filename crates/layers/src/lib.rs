@@ -13,6 +13,7 @@ mod file_writer;
 mod layer_file;
 mod layer_map;
 mod memory_layer;
+mod page_filter;
 mod partition;
 mod reconstruct;
 mod retention_policy;

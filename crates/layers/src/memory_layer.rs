@@ -66,7 +66,8 @@ impl MemoryContent {
     }
 
     pub fn iter_records(&self, page: u64) -> impl Iterator<Item = (Lsn, Operation<'_>)> {
-        self.get_records(page).iter().map(|record| (record.lsn, self.get_operation(record)))
+        let groups = self.get_records(page).chunks(32).inspect(|group| self.load_records(group));
+        groups.flatten().map(|record| (record.lsn, self.get_operation(record)))
     }
 
     /// Returns the page of each record above `lsn`.
@@ -85,9 +86,21 @@ impl MemoryContent {
 
     #[inline]
     pub(crate) fn get_operation(&self, record: &RecordReference) -> Operation<'_> {
-        let offset = (record.offset_and_flag >> 1) as usize;
-        let mut input = &self.batches[record.batch_index as usize].1[offset..];
+        let mut input = self.get_encoded_record(record);
         Record::decode(&mut input).expect("ingest validated the record").operation
+    }
+
+    /// Touches `records`, which lie in different allocations. Their cache misses overlap here,
+    /// whereas replay would wait for each in turn, since it branches on what it decodes.
+    #[inline]
+    pub(crate) fn load_records(&self, records: &[RecordReference]) {
+        let first_bytes = records.iter().map(|record| self.get_encoded_record(record)[0]);
+        std::hint::black_box(first_bytes.fold(0, |sum, byte| sum ^ byte));
+    }
+
+    #[inline]
+    fn get_encoded_record(&self, record: &RecordReference) -> &[u8] {
+        &self.batches[record.batch_index as usize].1[(record.offset_and_flag >> 1) as usize..]
     }
 
     pub(crate) fn get_image(&self, record: &RecordReference, page_size: PageSize) -> Option<Bytes> {

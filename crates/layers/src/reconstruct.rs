@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::{BaseKey, BlockSource, Chunk, LayerHandle, LayerMap, MemoryLayer};
 
 /// A read that replays a page's records in memory leaves a base after every so many of them.
-const MEMORY_BASE_INTERVAL: usize = 128;
+const MEMORY_BASE_INTERVAL: usize = 32;
 /// A read that needs this many chunks leaves a base in front of the newest one.
 const MIN_CHUNK_COUNT_FOR_BASE: usize = 3;
 
@@ -170,6 +170,7 @@ impl<'a> Search<'a> {
         for MemoryStep { layer, record_indexes } in self.memory_steps.into_iter().rev() {
             let content = layer.lock_content();
             let records = content.get_records(self.page);
+            content.load_records(&records[record_indexes.clone()]);
             for index in record_indexes.clone() {
                 page.apply(content.get_operation(&records[index]));
                 let position = index + 1;

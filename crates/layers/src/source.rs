@@ -1,6 +1,6 @@
 //! The interface through which layer code obtains file content.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
 use pagestore_manifest::LayerId;
@@ -31,9 +31,13 @@ pub trait BlockSource<L: LayerHandle> {
     /// Offers a reconstructed page that would shorten later reads.
     fn put_base(&mut self, key: BaseKey, page: &[u8]);
 
-    fn get_summary(&mut self, layer: &Arc<L>) -> Option<Arc<Summary>> {
+    #[inline]
+    fn get_summary<'a>(&mut self, layer: &'a Arc<L>) -> Option<Cow<'a, Arc<Summary>>> {
+        if let Some(summary) = layer.get_pinned_summary() {
+            return Some(Cow::Borrowed(summary));
+        }
         match self.get_block(layer, BlockAddress::for_summary(layer.get_descriptor()))? {
-            Block::Summary(summary) => Some(summary),
+            Block::Summary(summary) => Some(Cow::Owned(summary)),
             _ => unreachable!("a summary address yields a summary"),
         }
     }
@@ -88,13 +92,15 @@ pub trait BlockSource<L: LayerHandle> {
         mut visit: impl FnMut(&mut Self, &IndexEntry) -> bool,
     ) -> Option<()> {
         let summary = self.get_summary(layer)?;
+        if !summary.page_filter.may_contain(page) {
+            return Some(());
+        }
         let blocks = &summary.index_blocks;
         let block_count =
             blocks.partition_point(|block| (block.first_page, block.first_lsn) <= (page, lsn));
         for block in blocks[..block_count].iter().rev() {
             let entries = self.get_index(layer, block.get_address())?;
-            let entry_count = entries
-                .partition_point(|entry| (entry.get_page(), entry.get_first_lsn()) <= (page, lsn));
+            let entry_count = count_entries_through(&entries, block.first_page, page, lsn);
             for entry in entries[..entry_count].iter().rev() {
                 if entry.get_page() != page || !visit(self, entry) {
                     return Some(());
@@ -102,5 +108,23 @@ pub trait BlockSource<L: LayerHandle> {
             }
         }
         Some(())
+    }
+}
+
+/// Returns the number of `entries` that sort at or before `page` and `lsn`.
+#[inline]
+fn count_entries_through(entries: &[IndexEntry], first_page: u64, page: u64, lsn: Lsn) -> usize {
+    let is_at_or_before =
+        |entry: &IndexEntry| (entry.get_page(), entry.get_first_lsn()) <= (page, lsn);
+    // Images and bulk loads have one chunk for each consecutive page. Guessing so touches one
+    // cache line where a binary search touches six.
+    let guess = page.wrapping_sub(first_page) as usize;
+    match entries.get(guess..) {
+        Some([entry, rest @ ..])
+            if is_at_or_before(entry) && !rest.first().is_some_and(is_at_or_before) =>
+        {
+            guess + 1
+        }
+        _ => entries.partition_point(is_at_or_before),
     }
 }

@@ -114,7 +114,8 @@ fn start_reactor(index: usize, mut lifetime: watch::Receiver<()>) -> io::Result<
     Ok(handle)
 }
 
-fn lower_thread_priority() {
+/// Gives the calling thread the priority of background work.
+pub fn lower_thread_priority() {
     // Linux keeps a nice value per thread. Without privileges it can only be raised, so a failure
     // means that the process already runs at a lower priority.
     if let Err(error) = setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICE_VALUE) {

@@ -17,6 +17,6 @@ mod settings;
 mod state;
 
 pub use error::ServerError;
-pub use process::{ServerConfig, get_default_memory_limit, run};
+pub use process::{ALLOCATOR_OPTIONS, ServerConfig, get_default_memory_limit, run};
 pub use server::Server;
 pub use settings::{ServerServices, ServerSettings, StorageResources};

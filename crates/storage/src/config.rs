@@ -38,13 +38,13 @@ pub struct StorageConfig {
 impl StorageConfig {
     /// Divides the memory of the whole process, leaving room for connections and the allocator.
     pub fn new(memory_bytes: u64, local_disk_bytes: u64) -> Self {
-        let file_buffer_bytes = (memory_bytes / 10).min(1024 * MIB);
-        let headroom_bytes = (memory_bytes / 8 + 128 * MIB).min(memory_bytes / 2);
+        let file_buffer_bytes = (memory_bytes / 12).min(512 * MIB);
+        let headroom_bytes = (memory_bytes / 10 + 320 * MIB).min(memory_bytes / 2);
         let shared_memory_bytes = memory_bytes - file_buffer_bytes - headroom_bytes;
         Self {
             shared_memory_bytes,
-            max_unflushed_bytes: (shared_memory_bytes / 3).min(2048 * MIB),
-            max_open_layer_bytes: (shared_memory_bytes / 6).min(256 * MIB),
+            max_unflushed_bytes: (shared_memory_bytes / 4).min(1024 * MIB),
+            max_open_layer_bytes: (shared_memory_bytes / 8).min(256 * MIB),
             file_buffer_bytes,
             max_commit_bytes: (shared_memory_bytes / 2).min(1024 * MIB),
             local_disk_bytes,

@@ -404,6 +404,17 @@ impl StorageEngine {
         })
     }
 
+    /// Returns the memory that caches and unflushed commits occupy.
+    pub fn get_used_memory_bytes(&self) -> u64 {
+        let node = &self.takeover.node;
+        node.block_cache.get_used_bytes() + node.unflushed_memory.get_used_bytes()
+    }
+
+    /// Makes the cache smaller than its share by `byte_count`, for a process that is near its limit.
+    pub fn withhold_cache_memory(&self, byte_count: u64) {
+        self.takeover.node.withheld_cache_bytes.store(byte_count, Ordering::Relaxed);
+    }
+
     pub fn get_statistics(&self) -> EngineStatistics {
         let node = &self.takeover.node;
         EngineStatistics {

@@ -2,7 +2,11 @@
 //! and maintenance, and keeps memory and the local disk within their limits. It never waits for a
 //! database, so a stuck one cannot stall it.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use tokio::time::{Instant, sleep, timeout};
 
@@ -42,8 +46,10 @@ async fn manage_databases(engine: &Arc<StorageEngine>) {
                 engine.remove_unused_slots();
             }
         }
-        // Memory layers grow between ticks, so the cache leaves room for them even when idle.
-        let reserved_bytes = unflushed_bytes.max(node.config.max_open_layer_bytes)
+        // The cache always leaves room for the usual memory layers: the scattered blocks that it
+        // would free on demand are of little use to an allocator.
+        let reserved_bytes = unflushed_bytes.max(node.config.max_unflushed_bytes)
+            + node.withheld_cache_bytes.load(Ordering::Relaxed)
             + node.partial_commit_memory.get_used_bytes();
         node.block_cache
             .set_capacity(node.config.shared_memory_bytes.saturating_sub(reserved_bytes));

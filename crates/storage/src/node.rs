@@ -67,6 +67,7 @@ pub(crate) struct Node {
     pub partial_commit_memory: Arc<ByteBudget>,
     /// Asks housekeeping to look for layers to flush before its next tick.
     pub memory_pressure: Notify,
+    pub withheld_cache_bytes: AtomicU64,
     pub compaction_permits: Semaphore,
     pub download_permits: Semaphore,
     pub counters: Counters,
@@ -86,6 +87,7 @@ impl Node {
             unflushed_memory: Arc::default(),
             partial_commit_memory: Arc::default(),
             memory_pressure: Notify::new(),
+            withheld_cache_bytes: AtomicU64::new(0),
             compaction_permits: Semaphore::new(config.max_concurrent_compactions.max(1)),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
             counters: Counters::default(),

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use pagestore_manifest::{LayerCatalog, LayerId, ManifestError, read_manifest};
+use pagestore_manifest::{LayerCatalog, LayerDescriptor, LayerId, ManifestError, read_manifest};
 use pagestore_types::DatabaseId;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -65,8 +65,10 @@ pub(crate) async fn prefetch_layers(
         Default::default(),
         manifest.page_size,
     );
-    let layers: Vec<_> =
-        catalog.iter_layers(&manifest).map(|d| Layer::new(&store, d.clone(), true)).collect();
+    let layers: Vec<_> = catalog
+        .iter_layers(&manifest)
+        .map(|d| Layer::new(&store, LayerDescriptor::clone(d), true))
+        .collect();
     store.adopt_spare_directory(&layers).await;
 
     let layers_by_id: BTreeMap<_, _> = layers.iter().map(|layer| (layer.get_id(), layer)).collect();

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use pagestore_commit_log::{Coverage, LogError, LogPayload, LogRecovery, LogState};
 use pagestore_layers::MemoryLayer;
 use pagestore_manifest::{
-    CasOutcome, LayerCatalog, Manifest, ManifestError, Ownership, StoredManifest, read_manifest,
-    replace_manifest,
+    CasOutcome, LayerCatalog, LayerDescriptor, Manifest, ManifestError, Ownership, StoredManifest,
+    read_manifest, replace_manifest,
 };
 use pagestore_types::{ApiError, DatabaseId, LogId, ServerAddress};
 
@@ -141,8 +141,10 @@ impl Takeover {
         let load_catalog = async { Ok(LayerCatalog::load(bucket, previous).await?) };
         let (catalog, entries) =
             tokio::try_join!(biased; load_catalog, self.read_log_entries(previous))?;
-        let layers: Vec<_> =
-            catalog.iter_layers(previous).map(|d| Layer::new(store, d.clone(), true)).collect();
+        let layers: Vec<_> = catalog
+            .iter_layers(previous)
+            .map(|d| Layer::new(store, LayerDescriptor::clone(d), true))
+            .collect();
         let mut map = FileMap::new(previous.page_size, previous.flushed, previous.oldest_lsn);
         map.insert_files(layers.iter().cloned());
         store.adopt_spare_directory(&layers).await;
@@ -275,7 +277,7 @@ impl Takeover {
         let layers = store.run_task(&store.scope, priority, "recovery flush", flush).await?;
         for layer in &layers {
             layer.set_listed(true);
-            manifest.layers.push(layer.descriptor.clone());
+            manifest.layers.push(Arc::new(layer.descriptor.clone()));
         }
         map.insert_files(layers);
         map.set_flushed(manifest.flushed);

@@ -153,7 +153,7 @@ impl ServerConfig {
         Ok(settings)
     }
 
-    fn resolve_memory_limit(&self) -> Result<u64, ServerError> {
+    pub(super) fn resolve_memory_limit(&self) -> Result<u64, ServerError> {
         let memory = get_available_memory();
         let available = ByteSize(memory.cgroup_bytes.unwrap_or(memory.physical_bytes));
         let limit = self.memory_limit.unwrap_or_else(|| ByteSize(get_default_memory_limit()));

@@ -4,6 +4,7 @@
 //! other threads cannot delay them, and a stuck thread cannot prevent the exit.
 
 mod config;
+mod memory;
 mod resources;
 mod tuning;
 
@@ -17,7 +18,9 @@ use pagestore_platform::{Listener, Network, Runtimes, SystemDisk, raise_descript
 use pagestore_types::ApiError;
 use tokio::{net::lookup_host, runtime::Builder};
 
-pub use self::{config::ServerConfig, resources::get_default_memory_limit};
+pub use self::{
+    config::ServerConfig, memory::ALLOCATOR_OPTIONS, resources::get_default_memory_limit,
+};
 use crate::{Server, ServerError, ServerServices, StorageResources, server::SHUTDOWN_TIMEOUT};
 
 const _: () = assert!(SHUTDOWN_TIMEOUT.as_secs() < 29, "SIGTERM must end the process within 30 s");
@@ -87,6 +90,7 @@ async fn start_server(
         .map_err(|cause| ServerError::DataDirectory { path: config.data_dir.clone(), cause })?;
     tracing::info!(options = ?disk.get_options(), "opened the local cache");
     let settings = config.resolve_settings(&*environment.network, descriptor_limit)?;
+    let memory_bytes = config.resolve_memory_limit()?;
     let listener = open_listener(config, &*environment.network).await?;
     let services = ServerServices {
         environment,
@@ -101,7 +105,10 @@ async fn start_server(
             background: runtimes.get_background().clone(),
         },
     };
-    Server::start(settings, services).await
+    let server = Server::start(settings, services).await?;
+    memory::start_memory_manager(Arc::downgrade(server.get_engine()), memory_bytes)
+        .map_err(ServerError::wrap_system("start the memory manager"))?;
+    Ok(server)
 }
 
 /// Validates the listen address before binding it.

@@ -49,7 +49,7 @@ impl Attachment {
             (current.stored.manifest.clone(), current.catalog.clone());
         change(&mut manifest)?;
         let edit = LayerEdit {
-            added: added.iter().map(|layer| layer.descriptor.clone()).collect(),
+            added: added.iter().map(|layer| Arc::new(layer.descriptor.clone())).collect(),
             removed: removed.iter().map(|layer| layer.get_id()).collect(),
         };
         let list_length = store.node.config.layer_list_length;

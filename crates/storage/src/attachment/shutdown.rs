@@ -227,7 +227,7 @@ impl Attachment {
             manifest.may_have_orphans |= may_have_orphans;
             for layer in &layers {
                 layer.set_listed(true);
-                manifest.layers.push(layer.descriptor.clone());
+                manifest.layers.push(Arc::new(layer.descriptor.clone()));
             }
             store.reach_failpoint("shutdown.before_release").await?;
             let (bucket, _guard) = store.enter_bucket(options.priority, "release manifest")?;

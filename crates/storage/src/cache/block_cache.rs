@@ -5,6 +5,8 @@
 //! own. Each of them saves a disk read, as a page does, for a fraction of the memory, and the
 //! replacement policy alone would not favor them.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use pagestore_layers::{BaseKey, Block, BlockAddress, BlockKind, Chunk, visit_blocks};
 use pagestore_manifest::{LayerDescriptor, LayerId};
@@ -15,7 +17,10 @@ use quick_cache::{
 };
 use rustc_hash::FxBuildHasher;
 
-use crate::StorageConfig;
+use crate::{
+    StorageConfig,
+    memory_budget::{ByteBudget, Reservation},
+};
 
 /// The key, the value, the policy's links, the hash table slot and allocation headers.
 const ENTRY_OVERHEAD_BYTES: u64 = 224;
@@ -52,6 +57,9 @@ fn get_block_key(layer_id: LayerId, address: BlockAddress) -> BaseKey {
 pub(crate) struct BlockCache {
     small_blocks: Pool,
     pages: Pool,
+    /// The summaries that layer handles hold.
+    pinned_memory: Arc<ByteBudget>,
+    max_pinned_bytes: u64,
     is_page_cache_enabled: bool,
 }
 
@@ -60,6 +68,8 @@ impl BlockCache {
         Self {
             small_blocks: create_pool(config.shared_memory_bytes / 5, 1024),
             pages: create_pool(config.shared_memory_bytes, 8192),
+            pinned_memory: Arc::default(),
+            max_pinned_bytes: config.shared_memory_bytes / 32,
             is_page_cache_enabled: config.is_page_cache_enabled,
         }
     }
@@ -97,16 +107,22 @@ impl BlockCache {
         }
     }
 
-    /// Caches the blocks of a file that is in memory anyway. Pages are taken only into free
-    /// space, so that flushes and downloads do not displace the working set.
+    pub fn reserve_pinned_bytes(&self, block: &Block) -> Option<Reservation> {
+        self.pinned_memory.try_reserve(block.get_byte_count() as u64, self.max_pinned_bytes)
+    }
+
+    /// Caches the blocks of a file that is in memory anyway. New pages enter the probationary tenth
+    /// of the cache, so they cannot displace the working set. Once the cache is full they are taken
+    /// only from files so small that pages which reads have brought in keep their chance.
     pub fn insert_file(
         &self,
         descriptor: &LayerDescriptor,
         content: &[u8],
         page_size: PageSize,
     ) -> Result<(), FormatError> {
-        let has_space =
-            self.pages.weight() + descriptor.byte_count <= self.pages.capacity() / 8 * 7;
+        let capacity = self.pages.capacity();
+        let has_space = descriptor.byte_count <= capacity / 256
+            || self.pages.weight() + descriptor.byte_count <= capacity / 8 * 7;
         let is_selected = |address| has_space || is_small(address);
         let insert = |address, block| self.insert(descriptor.name.id, address, block);
         visit_blocks(content, descriptor.summary, page_size, is_selected, insert)
@@ -114,11 +130,15 @@ impl BlockCache {
 
     /// Lets pages use what remains of `capacity_bytes` after the small blocks.
     pub fn set_capacity(&self, capacity_bytes: u64) {
-        self.pages.set_capacity(capacity_bytes.saturating_sub(self.small_blocks.weight()));
+        self.pages.set_capacity(capacity_bytes.saturating_sub(self.get_metadata_bytes()));
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        self.small_blocks.weight() + self.pages.weight()
+        self.get_metadata_bytes() + self.pages.weight()
+    }
+
+    fn get_metadata_bytes(&self) -> u64 {
+        self.small_blocks.weight() + self.pinned_memory.get_used_bytes()
     }
 }
 

@@ -7,19 +7,20 @@
 //!   may still take effect.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicBool, AtomicU32, Ordering},
 };
 
 use arc_swap::ArcSwapOption;
-use pagestore_layers::LayerHandle;
+use pagestore_layers::{Block, LayerHandle, Summary};
 use pagestore_manifest::{LayerDescriptor, LayerId, get_layer_prefix};
 
 use super::{LayerStore, local_file::LocalFile};
-use crate::node::Priority;
+use crate::{memory_budget::Reservation, node::Priority};
 
 pub(crate) struct Layer {
-    pub descriptor: Arc<LayerDescriptor>,
+    pub descriptor: LayerDescriptor,
+    summary: OnceLock<(Arc<Summary>, Reservation)>,
     pub store: Arc<LayerStore>,
     pub(super) local_file: ArcSwapOption<LocalFile>,
     /// Held while the whole object is read, so that it is read once.
@@ -35,17 +36,19 @@ impl LayerHandle for Layer {
     fn get_descriptor(&self) -> &LayerDescriptor {
         &self.descriptor
     }
+
+    #[inline]
+    fn get_pinned_summary(&self) -> Option<&Arc<Summary>> {
+        self.summary.get().map(|(summary, _)| summary)
+    }
 }
 
 impl Layer {
-    pub fn new(
-        store: &Arc<LayerStore>,
-        descriptor: Arc<LayerDescriptor>,
-        is_listed: bool,
-    ) -> Arc<Self> {
+    pub fn new(store: &Arc<LayerStore>, descriptor: LayerDescriptor, is_listed: bool) -> Arc<Self> {
         store.objects.lock().live_ids.insert(descriptor.name.id);
         Arc::new(Self {
             descriptor,
+            summary: OnceLock::new(),
             store: store.clone(),
             local_file: ArcSwapOption::empty(),
             download_lock: tokio::sync::Mutex::new(()),
@@ -81,6 +84,16 @@ impl Layer {
     pub fn record_access(&self, clock_s: u32) {
         if self.get_last_access_s() != clock_s {
             self.last_access_s.store(clock_s, Ordering::Relaxed);
+        }
+    }
+
+    /// If `block` is the summary, keeps it for the life of the handle while the budget lasts.
+    #[inline]
+    pub fn pin_summary(&self, block: &Block) {
+        if let Block::Summary(summary) = block
+            && let Some(reservation) = self.store.node.block_cache.reserve_pinned_bytes(block)
+        {
+            let _ = self.summary.set((summary.clone(), reservation));
         }
     }
 

@@ -108,7 +108,7 @@ impl BlockProvider for CacheProvider<'_> {
     #[inline]
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
         layer.record_access(self.0.disk_cache.get_clock_s());
-        self.0.block_cache.get(layer.get_id(), address)
+        self.0.block_cache.get(layer.get_id(), address).inspect(|block| layer.pin_summary(block))
     }
 
     async fn fetch_blocks(

@@ -46,7 +46,7 @@ impl<'a> Uploader<'a> {
 
     pub async fn push(&mut self, descriptor: LayerDescriptor, content: Bytes) -> Result<()> {
         let OutputOptions { scope, priority, is_cached, .. } = &self.options;
-        let layer = Layer::new(self.store, Arc::new(descriptor), false);
+        let layer = Layer::new(self.store, descriptor, false);
         let upload = upload_layer(layer, content, *priority, *is_cached);
         self.uploads.push_back(self.store.spawn(scope, *priority, "upload", upload)?);
         self.wait_for_uploads(self.store.node.get_max_buffered_file_count() - 1).await
