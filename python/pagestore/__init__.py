@@ -1,0 +1,24 @@
+"""Reads, commits and administration for a pagestore cluster."""
+
+from . import errors, sqlite
+from ._native import Records
+from .client import Client
+from .database import Database
+from .errors import PagestoreError
+from .models import ChangeSet, DatabaseInfo, DatabaseStatus, ServerInfo, Version
+from .writer import Writer
+
+__all__ = [
+    "ChangeSet",
+    "Client",
+    "Database",
+    "DatabaseInfo",
+    "DatabaseStatus",
+    "PagestoreError",
+    "Records",
+    "ServerInfo",
+    "Version",
+    "Writer",
+    "errors",
+    "sqlite",
+]

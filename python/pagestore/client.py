@@ -1,0 +1,125 @@
+"""The entry point: opens databases and calls the controller."""
+
+import json
+import os
+
+from . import _native
+from .database import Database
+from .errors import InvalidArgumentError
+from .models import DatabaseInfo, ServerInfo, parse_database_info, parse_model
+
+
+class Client:
+    """A handle to a cluster. Threads can share it; a forked child must create its own.
+
+    A method with the parameter `database` takes a name, or a `Database` or `DatabaseInfo`, which
+    never selects a later database of the same name.
+    """
+
+    def __init__(
+        self,
+        url: str | None = None,
+        token: str | None = None,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout_s: float = 30,
+    ) -> None:
+        """Connect to the controller at `url`, or to one of several separated by commas.
+
+        The defaults are `PAGESTORE_URL`, `PAGESTORE_TOKEN` and `PAGESTORE_CA_FILE`. `timeout_s`
+        limits each call, retries included.
+        """
+        self._client = _native.Client(
+            _get_setting("url", url),
+            _get_setting("token", token),
+            ca_file or os.environ.get("PAGESTORE_CA_FILE"),
+            timeout_s,
+        )
+
+    def set_token(self, token: str) -> None:
+        """Replace the token, also for open databases and writers."""
+        self._client.set_token(token)
+
+    def create_database(
+        self,
+        name: str,
+        *,
+        page_size: int | None = None,
+        retention_s: int | None = None,
+        server: str | None = None,
+        is_protected: bool = False,
+    ) -> Database:
+        """Create and open a database, or open the existing one if it has the same settings."""
+        return Database(
+            self._client.create_database(name, page_size, retention_s, server, is_protected)
+        )
+
+    def open_database(self, database: str | DatabaseInfo) -> Database:
+        """Open an existing database."""
+        return Database(self._client.open_database(_create_selector(database)))
+
+    def get_database(self, database: str | Database | DatabaseInfo) -> DatabaseInfo:
+        """Return the current catalog entry."""
+        reply = self._client.get_database(_create_selector(database))
+        return parse_database_info(json.loads(reply))
+
+    def list_databases(self) -> list[DatabaseInfo]:
+        """Return all databases in name order."""
+        return [parse_database_info(value) for value in json.loads(self._client.list_databases())]
+
+    def update_database(
+        self,
+        database: str | Database | DatabaseInfo,
+        *,
+        is_protected: bool | None = None,
+        is_pinned: bool | None = None,
+    ) -> DatabaseInfo:
+        """Set whether deletion is refused, and whether rebalancing skips the database."""
+        reply = self._client.update_database(_create_selector(database), is_protected, is_pinned)
+        return parse_database_info(json.loads(reply))
+
+    def move_database(self, database: str | Database | DatabaseInfo, server: str) -> DatabaseInfo:
+        """Return once `server` serves the database."""
+        reply = self._client.move_database(_create_selector(database), server)
+        return parse_database_info(json.loads(reply))
+
+    def delete_database(self, database: str | Database | DatabaseInfo) -> None:
+        """Delete the database with all its history. Return once the deletion is durable."""
+        self._client.delete_database(_create_selector(database))
+
+    def issue_token(
+        self, database: str | Database | DatabaseInfo, *, can_write: bool = False, ttl_s: int = 3600
+    ) -> str:
+        """Return a token for this database only, which expires after `ttl_s`."""
+        return self._client.issue_token(_create_selector(database), can_write, ttl_s)
+
+    def list_servers(self) -> list[ServerInfo]:
+        """Return all page servers."""
+        return [parse_model(ServerInfo, value) for value in json.loads(self._client.list_servers())]
+
+    def drain_server(self, server: str) -> ServerInfo:
+        """Return once `server` has no database. It gets none until it is activated."""
+        return parse_model(ServerInfo, json.loads(self._client.drain_server(server)))
+
+    def activate_server(self, server: str) -> ServerInfo:
+        """End the drain of `server`."""
+        return parse_model(ServerInfo, json.loads(self._client.activate_server(server)))
+
+    def remove_server(self, server: str) -> None:
+        """Forget a server that is down and has no database."""
+        self._client.remove_server(server)
+
+    def set_rebalance_paused(self, is_paused: bool) -> None:
+        """Pause or resume automatic rebalancing."""
+        self._client.set_rebalance_paused(is_paused)
+
+
+def _get_setting(name: str, value: str | None) -> str:
+    variable = f"PAGESTORE_{name.upper()}"
+    if value is None and variable not in os.environ:
+        raise InvalidArgumentError(f"{name} is None and {variable} is not set")
+    return os.environ[variable] if value is None else value
+
+
+def _create_selector(database: str | Database | DatabaseInfo) -> tuple[str, str | None]:
+    return (database, None) if isinstance(database, str) else (database.name, database.id)

@@ -1,0 +1,83 @@
+"""Reads and maintenance of one database."""
+
+import json
+from collections.abc import Iterable
+from datetime import datetime
+from typing import Final
+
+from . import _native
+from .models import (
+    ChangeSet,
+    DatabaseStatus,
+    Version,
+    convert_to_microseconds,
+    parse_database_info,
+    parse_model,
+    parse_version,
+)
+from .writer import Writer
+
+
+class Database:
+    """An open database. It is bound to an id, and follows moves and failovers."""
+
+    def __init__(self, database: _native.Database) -> None:
+        info = parse_database_info(json.loads(database.get_info()))
+        self._database = database
+        self.id: Final = info.id
+        self.name: Final = info.name
+        self.page_size: Final = info.page_size
+
+    def __repr__(self) -> str:
+        return f"Database(name={self.name!r}, id={self.id!r})"
+
+    def read_page(
+        self, page: int, lsn: int | None = None, *, timeout_s: float | None = None
+    ) -> bytes:
+        """Return `page` as of `lsn`, waiting up to `timeout_s` for `lsn` to become durable.
+
+        Without `lsn`, the call first looks up the durable LSN, which costs an object store request.
+        """
+        return self._database.read_page(page, lsn, timeout_s)
+
+    def read_pages(
+        self, pages: Iterable[int], lsn: int | None = None, *, timeout_s: float | None = None
+    ) -> list[bytes]:
+        """Return `pages` in order, all as of one LSN. The other parameters are as in read_page."""
+        return self._database.read_pages(list(pages), lsn, timeout_s)
+
+    def get_status(self) -> DatabaseStatus:
+        """Return a state that includes every commit acknowledged before the call."""
+        return parse_model(DatabaseStatus, json.loads(self._database.get_status()))
+
+    def find_version(self, limit: int | datetime) -> Version:
+        """Return the last commit at or before `limit`: an LSN, or a time with a time zone."""
+        if isinstance(limit, datetime):
+            reply = self._database.find_version_by_time(convert_to_microseconds(limit))
+        else:
+            reply = self._database.find_version_by_lsn(limit)
+        return parse_version(json.loads(reply))
+
+    def read_changes(self, after_lsn: int, *, timeout_s: float = 0) -> ChangeSet:
+        """Return what changed after `after_lsn`, waiting up to `timeout_s` for a later commit."""
+        return parse_model(ChangeSet, json.loads(self._database.read_changes(after_lsn, timeout_s)))
+
+    def open_writer(self) -> Writer:
+        """Start a new writer epoch, which fences every earlier writer."""
+        return Writer(self._database.open_writer())
+
+    def set_retention(self, retention_s: int | None) -> None:
+        """Set how long past versions stay readable. `None` keeps all of them."""
+        self._database.set_retention(retention_s)
+
+    def flush_layers(self) -> None:
+        """Write the in-memory layers to layer files. Commits are durable without this call."""
+        self._database.flush()
+
+    def compact_layers(self) -> None:
+        """Compact the layer files and collect expired history."""
+        self._database.compact()
+
+    def evict_layers(self) -> None:
+        """Drop the server's local copies of the layer files."""
+        self._database.evict()

@@ -1,0 +1,89 @@
+"""The results of calls."""
+
+from dataclasses import dataclass, fields
+from datetime import datetime, timedelta, timezone
+from typing import Any, Literal, TypeVar
+
+from .errors import InvalidArgumentError
+
+_UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
+_MICROSECOND = timedelta(microseconds=1)
+
+
+@dataclass(frozen=True, slots=True)
+class DatabaseInfo:
+    """A database's entry in the catalog."""
+
+    id: str
+    name: str
+    state: Literal["active", "importing", "moving", "deleting"]
+    server: str
+    page_size: int
+    is_protected: bool
+    is_pinned: bool
+
+
+@dataclass(frozen=True, slots=True)
+class DatabaseStatus:
+    """The current state of a database. `page_count` is the count at `durable_lsn`."""
+
+    generation: int
+    page_count: int
+    durable_lsn: int
+    oldest_lsn: int
+    retention_s: int | None
+    writer_epoch: int
+
+
+@dataclass(frozen=True, slots=True)
+class Version:
+    """One commit, and the page count after it."""
+
+    lsn: int
+    time: datetime
+    page_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class ChangeSet:
+    """What changed after one LSN through `lsn`."""
+
+    lsn: int
+    page_count: int
+    min_page_count: int
+    """Any page at or above this number may have changed, because of a shrink."""
+    pages: list[int] | None
+    """A sorted superset of the changed pages. `None` means that any page may have changed."""
+
+
+@dataclass(frozen=True, slots=True)
+class ServerInfo:
+    """A page server."""
+
+    id: str
+    address: str
+    state: Literal["active", "draining", "drained", "stopping", "unreachable", "down"]
+    database_count: int
+
+
+_Model = TypeVar("_Model", DatabaseInfo, DatabaseStatus, ChangeSet, ServerInfo)
+
+
+def parse_model(model: type[_Model], value: dict[str, Any]) -> _Model:
+    """Return an instance of `model` from the keys of `value` that are its fields."""
+    return model(**{field.name: value[field.name] for field in fields(model)})
+
+
+def parse_database_info(value: dict[str, Any]) -> DatabaseInfo:
+    return parse_model(DatabaseInfo, value | {"server": value["server"]["id"]})
+
+
+def parse_version(value: dict[str, Any]) -> Version:
+    return Version(value["lsn"], _UNIX_EPOCH + value["time"] * _MICROSECOND, value["page_count"])
+
+
+def convert_to_microseconds(time: datetime) -> int:
+    """Return the microseconds from the Unix epoch to `time`, or 0 for an earlier time."""
+    if time.utcoffset() is None:
+        raise InvalidArgumentError(f"time {time} has no time zone")
+    return max(0, (time - _UNIX_EPOCH) // _MICROSECOND)

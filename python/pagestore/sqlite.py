@@ -1,0 +1,76 @@
+"""SQLite databases that are stored in pagestore, through the standard `sqlite3` module."""
+
+import _sqlite3
+import ctypes
+import functools
+import sqlite3
+from contextlib import closing
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote, urlencode
+
+EXTENSION_PATH = Path(__file__).with_name("libpagestore_sqlite.so")
+"""The loadable extension, for other bindings and for the `sqlite3` shell."""
+
+
+def connect(
+    name: str,
+    *,
+    lsn: int | None = None,
+    time: datetime | None = None,
+    max_lag_ms: int | None = None,
+    url: str | None = None,
+    token: str | None = None,
+    ca_file: str | Path | None = None,
+    **options: Any,
+) -> sqlite3.Connection:
+    """Open the database `name`. With `lsn` or `time`, open that version read-only.
+
+    With `max_lag_ms`, a transaction may miss commits of that age. `url`, `token` and `ca_file` have
+    the defaults of `Client`. `options` are passed to `sqlite3.connect`.
+    """
+    load_extension()
+    parameters = {
+        "vfs": "pagestore",
+        "lsn": lsn,
+        "time": None if time is None else time.isoformat(),
+        "max_lag_ms": max_lag_ms,
+        "url": url,
+        "token": token,
+        "ca_file": ca_file,
+    }
+    pairs = [(key, value) for key, value in parameters.items() if value is not None]
+    uri = f"file:{quote(name, safe='')}?{urlencode(pairs, quote_via=quote)}"
+    connection: sqlite3.Connection = sqlite3.connect(uri, uri=True, **options)
+    return connection
+
+
+@functools.cache
+def load_extension() -> None:
+    """Register the VFS `pagestore` with the SQLite library of the `sqlite3` module."""
+    if not hasattr(sqlite3.Connection, "enable_load_extension"):
+        return _load_extension_with_ctypes()
+    with closing(sqlite3.connect(":memory:")) as connection:
+        connection.enable_load_extension(True)
+        connection.load_extension(str(EXTENSION_PATH))
+
+
+def _load_extension_with_ctypes() -> None:
+    """Call SQLite's C API, for a Python built without --enable-loadable-sqlite-extensions."""
+    library = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
+    connection, message = ctypes.c_void_p(), ctypes.c_char_p()
+    try:
+        status = (
+            library.sqlite3_open(b":memory:", ctypes.byref(connection))
+            or library.sqlite3_enable_load_extension(connection, 1)
+            or library.sqlite3_load_extension(
+                connection, bytes(EXTENSION_PATH), None, ctypes.byref(message)
+            )
+        )
+        if status != 0:
+            reason = (message.value or b"").decode(errors="replace")
+            raise sqlite3.OperationalError(f"cannot load {EXTENSION_PATH}: {reason} ({status})")
+    finally:
+        library.sqlite3_free(message)
+        library.sqlite3_close(connection)

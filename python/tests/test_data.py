@@ -1,0 +1,154 @@
+"""Reads and commits."""
+
+import multiprocessing
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta
+
+import pytest
+
+from pagestore import Client, Records, errors
+
+INCREMENT = Records().add_integer(page=0, offset=0, value=1)
+
+
+def read_counter(database, lsn=None):
+    return int.from_bytes(database.read_page(0, lsn)[:8], "little")
+
+
+def test_every_record_type_is_replayed(database):
+    image = bytes(range(256)) * 2
+    records = (
+        Records()
+        .replace_page(0, image)
+        .write_bytes(1, 3, bytearray(b"abc"))
+        .copy_bytes(1, source=3, destination=4, length=3)
+        .add_integer(2, 8, -2)
+    )
+    assert len(records) == 4
+    assert database.open_writer().commit(records, page_count=4, lsn=10) == 10
+    assert database.read_pages([3, 2, 1, 0], 10) == [
+        bytes(512),
+        (bytes(8) + b"\xfe" + b"\xff" * 7).ljust(512, b"\0"),
+        b"\0\0\0aabc".ljust(512, b"\0"),
+        image,
+    ]
+    assert database.read_pages([], 10) == []
+    with pytest.raises(errors.PageOutOfRangeError):
+        database.read_page(0, 9)
+
+
+def test_commit_larger_than_a_frame_is_atomic(database):
+    pages = [page.to_bytes(4, "little") * 128 for page in range(20_000)]
+    records = Records()
+    for page, data in enumerate(pages):
+        records.replace_page(page, data)
+    assert database.open_writer().commit(records, page_count=len(pages)) == 1
+    assert database.read_pages(range(len(pages))) == pages
+
+
+def test_pipelined_commits_are_applied_once_across_a_move(client, database):
+    with database.open_writer() as writer:
+        for index in range(1000):
+            writer.submit_commit(INCREMENT, page_count=1)
+            if index == 500:
+                assert read_counter(database, 400) == 400
+                client.move_database(database, "server-1")
+    assert writer.durable_lsn == writer.submitted_lsn == 1000
+    assert [read_counter(database, lsn) for lsn in (1, 501, 1000)] == [1, 501, 1000]
+
+
+def test_threads_share_a_writer_and_a_database(database):
+    writer = database.open_writer()
+
+    def commit_and_read(_):
+        lsn = writer.commit(INCREMENT, page_count=1)
+        assert read_counter(database, lsn) == lsn
+        return lsn
+
+    with ThreadPoolExecutor(8) as executor:
+        assert sorted(executor.map(commit_and_read, range(200))) == list(range(1, 201))
+
+
+def test_waiting_read_does_not_block_other_threads(database):
+    writer = database.open_writer()
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(read_counter, database, 20)
+        for _ in range(20):
+            lsn = writer.commit(INCREMENT, page_count=1)
+            assert read_counter(database, lsn) == lsn
+        assert future.result() == 20
+
+
+def test_versions_and_changes(database):
+    writer = database.open_writer()
+    writer.commit(INCREMENT, page_count=1, lsn=5)
+    writer.commit(Records().write_bytes(2, 0, b"x"), page_count=3, lsn=9)
+    version = database.find_version(8)
+    assert (version.lsn, version.page_count) == (5, 1)
+    assert database.find_version(version.time) == version
+    assert database.find_version(version.time - timedelta(microseconds=1)).lsn == 0
+    changes = database.read_changes(5)
+    assert (changes.lsn, changes.page_count) == (9, 3)
+    assert changes.pages is None or 2 in changes.pages
+    with pytest.raises(ValueError, match="no time zone"):
+        database.find_version(datetime(2030, 1, 1))
+
+
+def test_fenced_writer_reports_its_final_lsn(database):
+    writer = database.open_writer()
+    writer.commit(INCREMENT, page_count=1)
+    assert database.open_writer().epoch == writer.epoch + 1
+    with pytest.raises(errors.WriterFencedError) as caught, writer:
+        writer.submit_commit(INCREMENT, page_count=1)
+    assert (caught.value.final_lsn, caught.value.is_retryable) == (1, False)
+    assert read_counter(database) == 1
+
+
+def test_invalid_commit_is_not_queued(database):
+    writer = database.open_writer()
+    with pytest.raises(errors.InvalidArgumentError, match=r"records\[0\]: image data has 1 bytes"):
+        writer.commit(Records().replace_page(0, b"x"), page_count=1)
+    with pytest.raises(errors.InvalidArgumentError, match="above submitted_lsn 0"):
+        writer.wait_until_durable(1)
+    assert writer.commit(INCREMENT, page_count=1) == 1
+
+
+def test_read_of_a_future_lsn_times_out(database):
+    with pytest.raises(errors.LsnNotDurableError) as caught:
+        database.read_page(0, 1, timeout_s=0)
+    assert caught.value.is_retryable
+    with pytest.raises(errors.InvalidArgumentError, match="timeout_s is -1"):
+        database.read_page(0, 1, timeout_s=-1)
+
+
+def test_signal_interrupts_a_read(database):
+    previous_handler = signal.signal(signal.SIGALRM, signal.default_int_handler)
+
+    def read_with_alarm():
+        signal.setitimer(signal.ITIMER_REAL, 0.05)
+        database.read_page(0, 1, timeout_s=3600)
+
+    with pytest.raises(KeyboardInterrupt):
+        read_with_alarm()
+    signal.signal(signal.SIGALRM, previous_handler)
+    database.open_writer().commit(INCREMENT, page_count=1)
+    assert read_counter(database, 1) == 1
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_forked_child_needs_its_own_client(client, name):
+    databases = [client.create_database(name)]
+    databases[0].open_writer().commit(INCREMENT, page_count=1)
+    assert read_counter(databases[0]) == 1
+
+    def run_child():
+        with pytest.raises(RuntimeError, match="after fork"):
+            read_counter(databases.pop())
+        Client().open_database(name).open_writer().commit(INCREMENT, page_count=1)
+
+    child = multiprocessing.get_context("fork").Process(target=run_child)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    assert read_counter(databases[0]) == 2
