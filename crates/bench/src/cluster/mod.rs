@@ -160,7 +160,11 @@ impl Cluster {
         }
         let program = self.node_command.as_ref().expect("find_existing requires --node-command");
         let arguments = [&format_variant(operation), self.get_target_name(target)];
-        let status = tokio::process::Command::new(program).args(arguments).status().await;
+        let mut command = std::process::Command::new(program);
+        command.args(arguments);
+        let status = tokio::task::spawn_blocking(move || command.status())
+            .await
+            .expect("`status` does not panic");
         let result = status.and_then(|status| match status.success() {
             true => Ok(()),
             false => Err(io::Error::other(status.to_string())),
