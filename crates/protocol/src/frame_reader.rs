@@ -17,13 +17,15 @@ use tokio_util::io::poll_read_buf;
 use crate::frame::{Frame, FrameHeader, HEADER_BYTES, create_transport_error};
 
 const MIN_READ_BYTES: usize = 256;
-const MAX_READ_BYTES: usize = 256 << 10;
+const DEFAULT_MAX_READ_BYTES: usize = 256 << 10;
 const MAX_IDLE_BUFFER_BYTES: usize = 1024;
 
 /// The receive state of one connection. All methods are cancel-safe.
 #[derive(Debug)]
 pub struct FrameReader {
     max_payload_bytes: usize,
+    /// The largest buffer that is allocated for smaller frames.
+    max_read_bytes: usize,
     buffer: BytesMut,
     /// The size of the allocation behind `buffer`.
     allocated_bytes: usize,
@@ -32,18 +34,28 @@ pub struct FrameReader {
     /// Bytes received since the stream was last empty.
     burst_bytes: usize,
     received_bytes: u64,
+    /// The bytes of a skipped frame that have not arrived yet.
+    skipped_bytes: usize,
 }
 
 impl FrameReader {
     pub fn new(max_payload_bytes: usize) -> Self {
         Self {
             max_payload_bytes,
+            max_read_bytes: DEFAULT_MAX_READ_BYTES,
             buffer: BytesMut::new(),
             allocated_bytes: 0,
             target_read_bytes: MIN_READ_BYTES,
             burst_bytes: 0,
             received_bytes: 0,
+            skipped_bytes: 0,
         }
+    }
+
+    /// Limits the receive buffer to `max_read_bytes`, except for a frame that is larger.
+    #[must_use]
+    pub fn with_max_read_bytes(self, max_read_bytes: usize) -> Self {
+        Self { max_read_bytes: max_read_bytes.max(MIN_READ_BYTES), ..self }
     }
 
     /// Returns the number of bytes read from the stream so far.
@@ -51,14 +63,14 @@ impl FrameReader {
         self.received_bytes
     }
 
-    /// Returns the number of received bytes that have not been returned as a frame.
-    pub fn get_buffered_bytes(&self) -> usize {
-        self.buffer.len()
+    /// Returns the size of the receive buffer.
+    pub fn get_allocated_bytes(&self) -> usize {
+        self.allocated_bytes
     }
 
     /// Returns whether received bytes are waiting to be returned as a frame.
     pub fn has_buffered_bytes(&self) -> bool {
-        !self.buffer.is_empty()
+        !self.buffer.is_empty() || self.skipped_bytes > 0
     }
 
     /// Returns the next frame, or `None` if the peer closed the stream between frames.
@@ -81,13 +93,49 @@ impl FrameReader {
             if let Some(frame) = self.take_buffered_frame()? {
                 return Poll::Ready(Ok(Some(frame)));
             }
-            if ready!(self.poll_fill_buffer(context, stream))? == 0 {
-                return Poll::Ready(match self.buffer.len() {
-                    0 => Ok(None),
-                    _ => Err(create_transport_error("the stream ended inside a frame")),
-                });
+            if !ready!(self.poll_receive(context, stream))? {
+                return Poll::Ready(Ok(None));
             }
         }
+    }
+
+    /// Reads the stream once. Returns `false` if the peer closed it between frames. It must follow
+    /// a call of [`Self::take_buffered_frame`] that returned `None`.
+    pub fn poll_receive<S: AsyncRead + Unpin + ?Sized>(
+        &mut self,
+        context: &mut Context<'_>,
+        stream: &mut S,
+    ) -> Poll<Result<bool, ApiError>> {
+        let byte_count = ready!(self.poll_fill_buffer(context, stream))?;
+        if byte_count == 0 && self.has_buffered_bytes() {
+            return Poll::Ready(Err(create_transport_error("the stream ended inside a frame")));
+        }
+        self.drop_skipped_bytes();
+        Poll::Ready(Ok(byte_count > 0))
+    }
+
+    /// Returns the payload size of the next frame if [`Self::poll_receive`] is about to allocate a
+    /// buffer above `max_read_bytes` for it.
+    #[inline]
+    pub fn peek_large_frame(&self) -> Option<usize> {
+        let payload_bytes = self.peek_header().ok()??.payload_bytes;
+        let frame_bytes = HEADER_BYTES + payload_bytes;
+        (frame_bytes > self.max_read_bytes.max(self.buffer.capacity())).then_some(payload_bytes)
+    }
+
+    /// Returns the next frame without its payload, which is dropped as it arrives. Returns `None`
+    /// if no valid header has been received.
+    pub fn skip_frame(&mut self) -> Option<Frame> {
+        let FrameHeader { payload_bytes, kind, request_id } = self.peek_header().ok()??;
+        self.skipped_bytes = HEADER_BYTES + payload_bytes;
+        self.drop_skipped_bytes();
+        Some(Frame { kind, request_id, payload: Bytes::new() })
+    }
+
+    fn drop_skipped_bytes(&mut self) {
+        let byte_count = self.skipped_bytes.min(self.buffer.len());
+        self.buffer.advance(byte_count);
+        self.skipped_bytes -= byte_count;
     }
 
     /// Returns the next frame if it has been received completely. It does not read the stream.
@@ -104,6 +152,11 @@ impl FrameReader {
             0 => Bytes::new(),
             _ => self.buffer.split_to(payload_bytes).freeze(),
         };
+        if HEADER_BYTES + payload_bytes > self.max_read_bytes {
+            // The start of the next frame must not keep this frame's buffer allocated.
+            self.buffer = BytesMut::from(&self.buffer[..]);
+            self.allocated_bytes = self.buffer.capacity();
+        }
         Ok(Some(Frame { kind, request_id, payload }))
     }
 
@@ -121,7 +174,7 @@ impl FrameReader {
         // Room for the following header lets the next large frame start in a buffer of its own.
         let required_bytes = match self.peek_header()? {
             Some(header) => HEADER_BYTES + header.payload_bytes + HEADER_BYTES,
-            None => MIN_READ_BYTES / 2,
+            None => self.skipped_bytes.clamp(MIN_READ_BYTES / 2, self.max_read_bytes),
         };
         if self.buffer.capacity() < required_bytes {
             self.grow_buffer(required_bytes.max(self.target_read_bytes));
@@ -134,7 +187,7 @@ impl FrameReader {
         self.received_bytes += byte_count as u64;
         self.burst_bytes = self.burst_bytes.saturating_add(byte_count);
         if self.buffer.len() == self.buffer.capacity() {
-            self.target_read_bytes = (self.target_read_bytes * 4).min(MAX_READ_BYTES);
+            self.target_read_bytes = (self.target_read_bytes * 4).min(self.max_read_bytes);
         }
         Poll::Ready(Ok(byte_count))
     }
@@ -150,7 +203,7 @@ impl FrameReader {
 
     fn end_burst(&mut self) {
         if self.burst_bytes > 0 {
-            let burst_bytes = std::mem::take(&mut self.burst_bytes).min(MAX_READ_BYTES);
+            let burst_bytes = std::mem::take(&mut self.burst_bytes).min(self.max_read_bytes);
             self.target_read_bytes = (burst_bytes + MIN_READ_BYTES).max(self.target_read_bytes / 2);
         }
         if self.buffer.is_empty() && self.allocated_bytes > MAX_IDLE_BUFFER_BYTES {

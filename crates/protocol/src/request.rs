@@ -18,9 +18,9 @@ pub const MAX_PAGES_PER_READ: usize = 128;
 
 const ABSENT_LSN: u64 = u64::MAX;
 const PIPELINED_FLAG: u32 = 1;
-/// Smaller record batches are copied, so that they do not keep a receive buffer allocated. A frame
-/// of this size is received into a buffer of its own.
-const MIN_SHARED_BATCH_BYTES: usize = 256 << 10;
+/// Smaller record batches are copied, so that they do not keep a receive buffer allocated. A page
+/// server receives a larger frame into a buffer of its own.
+const MIN_SHARED_BATCH_BYTES: usize = 64 << 10;
 
 pub type PageNumbers = SmallVec<[u64; 2]>;
 

@@ -10,13 +10,15 @@
 //! - Every turn polls `pending`, even if the client does not read. Storage operations thus finish
 //!   and release their gate guards, and only plain bytes wait for the socket.
 //! - While a quantum of output is unsent, no request is read and no fetch starts.
-//! - Input stops for no other reason, so a paused database delays no ping and no other database.
+//! - Otherwise input stops only briefly, for a large frame while the server has no buffer memory.
+//!   A paused database thus delays no ping and no other database.
 //! - Requests in flight and their record bytes stay within [`ConnectionLimits`].
 //!
 //! [`ConnectionLimits`]: pagestore_protocol::ConnectionLimits
 
 mod attachment_cache;
 mod commit_assembly;
+mod large_frames;
 mod metered_stream;
 mod reads;
 mod timeouts;
@@ -59,6 +61,8 @@ const BURST_QUANTUM_BYTES: usize = 320 << 10;
 /// The work of a turn that continues an unfinished one. It bounds how long a connection that
 /// floods, scans or bulk-loads delays the others on its reactor.
 const BACKLOG_QUANTUM_BYTES: usize = 64 << 10;
+/// A larger frame needs buffer memory beyond the free allowance of its connection.
+const MAX_READ_BYTES: usize = 64 << 10;
 /// The fixed cost of a request, in the unit of a quantum.
 const REQUEST_COST_BYTES: usize = 1024;
 
@@ -77,6 +81,8 @@ struct Connection {
     principal: Principal,
     stream: MeteredStream,
     input: FrameReader,
+    /// Since when no large frame could be admitted.
+    input_pause_start: Option<Instant>,
     output: FrameWriter,
     /// The requests that are waiting for storage, an attach, an LSN or another runtime.
     pending: FuturesUnordered<BoxFuture<'static, Event>>,
@@ -118,7 +124,8 @@ impl Connection {
             reactor_activity: server.reactor_activities.get(connection.runtime_index).cloned(),
             principal: connection.principal,
             stream: MeteredStream::new(connection.stream),
-            input: FrameReader::new(MAX_REQUEST_FRAME_BYTES),
+            input: FrameReader::new(MAX_REQUEST_FRAME_BYTES).with_max_read_bytes(MAX_READ_BYTES),
+            input_pause_start: None,
             output: FrameWriter::new(),
             pending: FuturesUnordered::new(),
             attachments: AttachmentCache::default(),
@@ -181,12 +188,16 @@ impl Connection {
 
     fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<ControlFlow<()>, ApiError>> {
         while self.has_quantum_left() {
-            let Some(frame) = ready!(self.input.poll_frame(context, &mut self.stream))? else {
+            if let Some(frame) = self.input.take_buffered_frame()? {
+                self.turn_cost_bytes += REQUEST_COST_BYTES + frame.payload.len();
+                self.activity.record_progress(self.turn_start);
+                self.handle_frame(&frame);
+                continue;
+            }
+            ready!(self.poll_frame_admission());
+            if !ready!(self.input.poll_receive(context, &mut self.stream))? {
                 return Poll::Ready(Ok(ControlFlow::Break(())));
-            };
-            self.turn_cost_bytes += REQUEST_COST_BYTES + frame.payload.len();
-            self.activity.record_progress(self.turn_start);
-            self.handle_frame(&frame);
+            }
         }
         Poll::Ready(Ok(ControlFlow::Continue(())))
     }
@@ -219,13 +230,17 @@ impl Connection {
                 .authorize(request.get_required_permission(), &self.server.environment)?;
             self.dispatch_request(frame.request_id, request)
         });
-        match result {
-            Ok(()) => {}
-            Err(error) if frame.is_commit_part() => self.assembler.refuse(frame.request_id, error),
-            Err(error) => {
-                self.assembler.discard(frame.request_id);
-                self.send_error(frame.request_id, &error);
-            }
+        if let Err(error) = result {
+            self.refuse_frame(frame, error);
+        }
+    }
+
+    fn refuse_frame(&mut self, frame: &Frame, error: ApiError) {
+        if frame.is_commit_part() {
+            self.assembler.refuse(frame.request_id, error);
+        } else {
+            self.assembler.discard(frame.request_id);
+            self.send_error(frame.request_id, &error);
         }
     }
 
@@ -280,7 +295,7 @@ impl Connection {
 
     /// Returns the memory that only this connection accounts for.
     fn get_retained_bytes(&self) -> usize {
-        self.input.get_buffered_bytes()
+        self.input.get_allocated_bytes()
             + self.output.get_queued_bytes()
             + self.reads.get_fetch_bytes()
             + self.writes.get_unadmitted_bytes()

@@ -27,6 +27,11 @@ impl ActivityMonitor {
         Self { timer, check_interval, last_progress: Instant::now() }
     }
 
+    /// Moves the next check forward to `deadline`, which also starts a turn.
+    pub fn schedule_wakeup(&mut self, deadline: Instant) {
+        self.timer.as_mut().reset(deadline);
+    }
+
     #[inline]
     pub fn record_progress(&mut self, now: Instant) {
         self.last_progress = now;
@@ -40,6 +45,10 @@ impl Connection {
             self.attachments.remove_inactive();
             self.check_progress()?;
             self.activity.timer.as_mut().reset(Instant::now() + self.activity.check_interval);
+            if self.input_pause_start.is_some() {
+                // The wakeup that this turn scheduled may be the one that just expired.
+                context.waker().wake_by_ref();
+            }
         }
         Ok(())
     }

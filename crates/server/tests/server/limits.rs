@@ -77,3 +77,24 @@ async fn exhausted_buffer_memory_refuses_large_reads_until_the_stalled_client_is
     sleep(Duration::from_secs(10)).await;
     assert_pages(client.call(create_read(id, 1, [0; 128])).await, 1, [0; 128]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_frames_wait_for_buffer_memory_for_a_bounded_time() {
+    let node = TestServer::start_simulated(|settings| settings.buffer_memory_bytes = 1).await;
+    let id = node.create_database(1).await;
+    let (mut stalled_client, mut client) = (node.connect().await, node.connect().await);
+    stalled_client.send_bytes(&encode_header(1 << 20, 6, RequestId(1))).await;
+    sleep(Duration::from_millis(100)).await;
+    for page_count in [20, 200] {
+        let outcome = client.call(create_commit(id, 2, page_count)).await;
+        assert_error(outcome, Throttled, "connection buffers");
+    }
+    assert_eq!(client.call(create_commit(id, 2, 1)).await, create_acknowledgement(2));
+
+    let mut client = node.connect().await;
+    let (outcome, ()) = tokio::join!(biased; client.call(create_commit(id, 3, 200)), async {
+        sleep(Duration::from_millis(300)).await;
+        drop(stalled_client);
+    });
+    assert_eq!(outcome, create_acknowledgement(3));
+}
