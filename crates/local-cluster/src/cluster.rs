@@ -157,8 +157,7 @@ impl LocalCluster {
             executable: &std::path::absolute(&config.executable)
                 .map_err(ClusterError::for_file("resolve", &config.executable))?,
             config_directory: &create_directory(&cluster.data_directory.join("config"))?,
-            controller_urls: cluster.list_urls(Role::Controller).join(","),
-            object_server_urls: cluster.list_urls(Role::ObjectServer).join(","),
+            addresses: cluster.nodes.iter().map(|node| (node.role, node.get_address())).collect(),
         };
         for node in &mut cluster.nodes {
             match (&config.minio_executable, node.role) {

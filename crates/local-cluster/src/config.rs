@@ -2,6 +2,8 @@
 
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
+use crate::Role;
+
 /// Describes the cluster that [`LocalCluster::start`](crate::LocalCluster::start) starts.
 #[derive(Clone)]
 pub struct ClusterConfig {
@@ -29,6 +31,20 @@ pub struct ClusterConfig {
     pub controllers: Vec<NodeConfig>,
     /// One entry per object server. The count is fixed at the first start.
     pub object_servers: Vec<NodeConfig>,
+    /// Replaces the addresses in the nodes' options, for example with those of proxies.
+    pub link_hook: Option<LinkHook>,
+}
+
+/// Returns the `host:port` to use instead of a link's `target_address`.
+pub type LinkHook = Arc<dyn Fn(Link) -> io::Result<String> + Send + Sync>;
+
+/// An address in the options of a node: a controller, an object server, or the address that a
+/// server advertises for itself.
+#[derive(Clone, Debug)]
+pub struct Link {
+    pub node_id: String,
+    pub target_role: Role,
+    pub target_address: String,
 }
 
 impl ClusterConfig {
@@ -50,6 +66,7 @@ impl ClusterConfig {
             servers: vec![NodeConfig::default(); server_count],
             controllers: vec![NodeConfig::default()],
             object_servers: vec![NodeConfig::default()],
+            link_hook: None,
         }
     }
 }

@@ -27,7 +27,7 @@ mod secrets;
 
 pub use certificates::{CertificateAuthority, CertificateFiles};
 pub use cluster::{LocalCluster, create_http_client};
-pub use config::{ClusterConfig, NodeConfig, PreExecHook};
+pub use config::{ClusterConfig, Link, LinkHook, NodeConfig, PreExecHook};
 pub use description::{ClusterDescription, NodeDescription, Role};
 pub use error::ClusterError;
 pub use files::write_private_file;

@@ -212,7 +212,7 @@ impl Node {
         }
     }
 
-    fn wrap_error(&self, action: &'static str, cause: io::Error) -> ClusterError {
+    pub(crate) fn wrap_error(&self, action: &'static str, cause: io::Error) -> ClusterError {
         ClusterError::Process { action, id: self.id.clone(), cause }
     }
 }

@@ -3,7 +3,7 @@
 use std::{fmt::Display, path::Path};
 
 use crate::{
-    CertificateFiles, ClusterConfig, ClusterError, Node, Role, Secrets, write_private_file,
+    CertificateFiles, ClusterConfig, ClusterError, Link, Node, Role, Secrets, write_private_file,
 };
 
 /// The name of the bucket on the object servers.
@@ -16,14 +16,13 @@ pub(crate) struct SharedOptions<'a> {
     pub certificate: Option<&'a CertificateFiles>,
     pub executable: &'a Path,
     pub config_directory: &'a Path,
-    pub controller_urls: String,
-    pub object_server_urls: String,
+    pub addresses: Vec<(Role, String)>,
 }
 
 impl SharedOptions<'_> {
     /// Writes the secret options of `node` to its configuration file, and returns its command.
     pub(crate) fn prepare_command(&self, node: &Node) -> Result<Vec<String>, ClusterError> {
-        let options = self.collect_options(node);
+        let options = self.collect_options(node)?;
         let config_path = self.config_directory.join(format!("{}.toml", node.id));
         write_private_file(&config_path, options.secrets.to_string().as_bytes())?;
         let mut command = vec![self.executable.display().to_string(), node.role.to_string()];
@@ -33,7 +32,28 @@ impl SharedOptions<'_> {
         Ok(command)
     }
 
-    fn collect_options(&self, node: &Node) -> NodeOptions {
+    fn resolve_link(
+        &self,
+        node: &Node,
+        target_role: Role,
+        target_address: String,
+    ) -> Result<String, ClusterError> {
+        let Some(hook) = &self.config.link_hook else { return Ok(target_address) };
+        hook(Link { node_id: node.id.clone(), target_role, target_address })
+            .map_err(|cause| node.wrap_error("create a link of", cause))
+    }
+
+    /// Returns the URLs at which `node` reaches the nodes with `role`, separated by commas.
+    fn format_urls(&self, node: &Node, role: Role) -> Result<String, ClusterError> {
+        let mut urls = Vec::new();
+        for (_, address) in self.addresses.iter().filter(|entry| entry.0 == role) {
+            let address = self.resolve_link(node, role, address.clone())?;
+            urls.push(format!("{}://{address}", node.url_scheme));
+        }
+        Ok(urls.join(","))
+    }
+
+    fn collect_options(&self, node: &Node) -> Result<NodeOptions, ClusterError> {
         let mut options = NodeOptions::default();
         options.add_flag("listen", node.get_address());
         if let Some(files) = self.certificate {
@@ -51,11 +71,15 @@ impl SharedOptions<'_> {
                     .add_flag("latency-ms", self.config.object_store_latency.as_secs_f64() * 1e3);
                 options.add_secret("access_key_id", &self.secrets.access_key_id);
                 options.add_secret("secret_access_key", &self.secrets.secret_access_key);
-                return options;
+                return Ok(options);
             }
             Role::Controller => options.add_flag("rebalance", self.config.rebalance),
             Role::Server => {
                 options.add_flag("id", &node.id);
+                if self.config.link_hook.is_some() {
+                    let address = self.resolve_link(node, Role::Server, node.get_address())?;
+                    options.add_flag("advertise-address", address);
+                }
                 options.add_flag("data-dir", node.data_directory.display());
                 if let Some(memory_bytes) = node.config.memory_bytes {
                     options.add_flag("memory-limit", memory_bytes);
@@ -65,13 +89,13 @@ impl SharedOptions<'_> {
                 }
             }
         }
-        options.add_flag("controller", &self.controller_urls);
-        options.add_flag("s3-endpoints", &self.object_server_urls);
+        options.add_flag("controller", self.format_urls(node, Role::Controller)?);
+        options.add_flag("s3-endpoints", self.format_urls(node, Role::ObjectServer)?);
         options.add_flag("s3-bucket", BUCKET_NAME);
         options.add_secret("s3_access_key_id", &self.secrets.access_key_id);
         options.add_secret("s3_secret_access_key", &self.secrets.secret_access_key);
         options.add_secret("admin_token", &self.secrets.admin_token);
-        options
+        Ok(options)
     }
 }
 

@@ -37,7 +37,8 @@ impl Environment {
 
     /// Returns the wall-clock time, which can jump in either direction.
     pub fn get_wall_time(&self) -> Timestamp {
-        self.host.get_wall_time()
+        let offset_us = self.failpoints.get_clock_offset_us();
+        Timestamp(self.host.get_wall_time().0.saturating_add_signed(offset_us))
     }
 
     pub fn generate_u64(&self) -> u64 {

@@ -9,7 +9,7 @@ use std::{
     fmt,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicI64, Ordering},
     },
 };
 
@@ -47,6 +47,7 @@ pub struct Failpoints {
 #[derive(Default)]
 struct Registry {
     is_any_armed: AtomicBool,
+    clock_offset_us: AtomicI64,
     armed: Mutex<Vec<Arc<ArmedFailpoint>>>,
 }
 
@@ -82,6 +83,15 @@ impl Failpoints {
         armed.push(Arc::clone(&failpoint));
         self.registry.is_any_armed.store(true, Ordering::Relaxed);
         FailpointHandle { registry: Arc::clone(&self.registry), failpoint }
+    }
+
+    /// Makes the environment's wall clock differ from that of its host by `offset_ms`.
+    pub fn shift_clock(&self, offset_ms: i64) {
+        self.registry.clock_offset_us.store(offset_ms.saturating_mul(1000), Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_clock_offset_us(&self) -> i64 {
+        self.registry.clock_offset_us.load(Ordering::Relaxed)
     }
 
     /// Performs the action of the failpoint `name`. Costs one relaxed load when none is armed.

@@ -46,6 +46,10 @@ impl FailpointControl {
                 let _ = timeout(wait_timeout, handle.wait_until_reached()).await;
                 Ok(handle.get_hit_count())
             }
+            FailpointCommand::ShiftClock { offset_ms } => {
+                failpoints.shift_clock(offset_ms);
+                Ok(0)
+            }
             FailpointCommand::Release => Ok(self.handles.lock().remove(&key).map_or(0, |handle| {
                 handle.release();
                 handle.get_hit_count()

@@ -66,6 +66,7 @@ impl Server {
             ("background", storage.background_bucket.clone()),
         ];
         let foreground = storage.foreground.clone();
+        let runtimes = [&reactors[..], &[foreground.clone(), storage.background.clone()]].concat();
         let start = start_storage(settings.clone(), address.clone(), environment.clone(), storage);
         let (log, engine) = AbortOnDropHandle::new(foreground.spawn(start))
             .await
@@ -105,7 +106,7 @@ impl Server {
         }
         let (health, sources) = (
             membership.clone(),
-            MetricSources { server: state.clone(), log: log.clone(), buckets },
+            MetricSources { server: state.clone(), log: log.clone(), buckets, runtimes },
         );
         let acceptor = Acceptor {
             environment: state.environment.clone(),

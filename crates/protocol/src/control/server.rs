@@ -92,6 +92,10 @@ pub enum FailpointCommand {
         timeout_ms: u32,
     },
     Release,
+    /// Sets the offset of the server's wall clock. The name and the database are ignored.
+    ShiftClock {
+        offset_ms: i64,
+    },
 }
 
 impl ServerRequest {

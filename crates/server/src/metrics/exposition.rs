@@ -11,6 +11,7 @@ use prometheus_client::{
     metrics::MetricType,
     registry::Registry,
 };
+use tokio::runtime::Handle;
 
 use super::{LatencySnapshot, RequestMetrics};
 use crate::state::ServerState;
@@ -21,6 +22,7 @@ pub(crate) struct MetricSources {
     pub log: CommitLog,
     /// Each connection pool to object storage, with its name.
     pub buckets: [(&'static str, Bucket); 2],
+    pub runtimes: Vec<Handle>,
 }
 
 pub(crate) fn encode_metrics(sources: &MetricSources) -> String {
@@ -44,6 +46,8 @@ impl Collector for MetricSources {
         let help = "Memory in connection buffers, above each connection's free allowance.";
         let buffer_bytes = self.server.buffer_budget.get_used_bytes() as u64;
         encode_gauge(encoder, "connection_buffer_bytes", help, buffer_bytes)?;
+        let task_counts = self.runtimes.iter().map(|it| it.metrics().num_alive_tasks() as u64);
+        encode_gauge(encoder, "tasks", "Asynchronous tasks.", task_counts.sum())?;
         let statistics = self.server.engine.get_statistics();
         for (name, help, value) in statistics.list_counters() {
             encode_counter(encoder, name, help, value)?;
