@@ -39,12 +39,10 @@ impl Leader {
                     None => Ok((self.begin_create(transaction, name, options)?, true)),
                 });
             let (id, is_new) = bind.await?;
-            let is_in_transition = |record: &Arc<DatabaseRecord>| {
-                matches!(record.operation, Some(Operation::Create { .. } | Operation::Delete))
+            let is_transition = |operation: &Operation| {
+                matches!(operation, Operation::Create { .. } | Operation::Delete)
             };
-            let is_settled =
-                |state: &CatalogState| !state.databases.get(&id).is_some_and(is_in_transition);
-            let state = self.catalog.wait_until(is_settled).await;
+            let state = self.catalog.wait_for_operation(id, is_transition).await;
             // Without a record, the previous holder of the name has just been deleted.
             if let Some(record) = state.databases.get(&id) {
                 if !is_new {

@@ -26,6 +26,7 @@ pub struct HealthMonitor {
     /// How long the controller has had no reason to suspect itself.
     confident_duration: Duration,
     majority_failure_duration: Duration,
+    suspension_reason: Option<&'static str>,
 }
 
 #[derive(Default)]
@@ -52,6 +53,7 @@ impl HealthMonitor {
             term_duration: Duration::ZERO,
             confident_duration: Duration::ZERO,
             majority_failure_duration: Duration::ZERO,
+            suspension_reason: None,
         }
     }
 
@@ -91,9 +93,23 @@ impl HealthMonitor {
             true => self.majority_failure_duration + TICK_INTERVAL,
             false => Duration::ZERO,
         };
-        let is_confident = has_lease
-            && self.term_duration >= TAKEOVER_GRACE_PERIOD
-            && (!is_majority_suspect || self.majority_failure_duration >= MAJORITY_FAILURE_TIMEOUT);
+        let suspension_reason = if !has_lease {
+            Some("the catalog cannot be written")
+        } else if is_majority_suspect && self.majority_failure_duration < MAJORITY_FAILURE_TIMEOUT {
+            Some("most servers are unreachable")
+        } else {
+            None
+        };
+        if std::mem::replace(&mut self.suspension_reason, suspension_reason) != suspension_reason {
+            match suspension_reason {
+                Some(reason) => {
+                    tracing::warn!(reason, suspect_count, healthy_count, "failover is suspended")
+                }
+                None => tracing::info!("failover is no longer suspended"),
+            }
+        }
+        let is_confident =
+            suspension_reason.is_none() && self.term_duration >= TAKEOVER_GRACE_PERIOD;
         self.confident_duration =
             if is_confident { self.confident_duration + TICK_INTERVAL } else { Duration::ZERO };
 

@@ -70,7 +70,7 @@ impl Leader {
         };
         tokio::select! {
             biased;
-            _ = self.catalog.wait_until(|state| state.has_log_ended(server.log_id)) => {
+            () = self.catalog.wait_for_log_end(server.log_id) => {
                 Err(ApiError::unavailable(format!("server {} has failed", server.id)))
             }
             result = call => result,

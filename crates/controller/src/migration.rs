@@ -58,7 +58,6 @@ impl Leader {
     async fn run_migration(self: Arc<Self>, server: ServerId, reason: MoveReason) {
         let concurrency = match reason {
             MoveReason::Shutdown => 256,
-            MoveReason::Refill => 16,
             // In a failover, databases with clients or uncovered log entries bypass this limit.
             _ => 64,
         };

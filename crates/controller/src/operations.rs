@@ -124,9 +124,9 @@ impl Leader {
         }
     }
 
-    /// Returns the first state in which the database has no operation or does not exist.
+    /// Returns a state in which the database has no operation or does not exist.
     pub async fn wait_until_idle(&self, id: DatabaseId) -> Arc<CatalogState> {
-        self.catalog.wait_until(|state| !state.busy_databases.contains(&id)).await
+        self.catalog.wait_for_operation(id, |_| true).await
     }
 
     /// Returns the oldest operations.

@@ -81,20 +81,23 @@ impl Leader {
         let repair = async {
             let state = self.wait_until_idle(id).await;
             let Some(record) = state.databases.get(&id).cloned() else { return Ok(()) };
-            let ownership = self.read_ownership(id).await?;
-            let has_ended_log = match ownership {
-                Ownership::Deleted => return self.begin_delete_of_tombstone(id).await,
-                Ownership::Owned { log_id, .. } => state.has_log_ended(log_id),
-                Ownership::Released { .. } => false,
-            };
-            let owner = ownership.get_server().map(|server| &server.id);
-            let is_live = state.get_live_server(&record.server).is_some();
-            if is_live && !has_ended_log && owner == Some(&record.server) {
-                return Ok(());
+            let mut owner = None;
+            // If the server is down, the move is needed whatever the manifest says.
+            if state.get_live_server(&record.server).is_some() {
+                let ownership = self.read_ownership(id).await?;
+                let has_ended_log = match ownership {
+                    Ownership::Deleted => return self.begin_delete_of_tombstone(id).await,
+                    Ownership::Owned { log_id, .. } => state.has_log_ended(log_id),
+                    Ownership::Released { .. } => false,
+                };
+                owner = ownership.get_server().map(|server| server.id.clone());
+                if !has_ended_log && owner.as_ref() == Some(&record.server) {
+                    return Ok(());
+                }
             }
-            let preferred: Vec<_> = owner.into_iter().chain([&record.server]).collect();
+            let preferred: Vec<_> = owner.iter().chain([&record.server]).collect();
             let recovery = self.run_move(id, MoveReason::Recovery, |state, current| {
-                // Another move has run since the manifest was read.
+                // Another move has run since `record` was read.
                 let is_outdated = current.server != record.server;
                 if is_outdated { Ok(None) } else { self.choose_server(state, &preferred).map(Some) }
             });

@@ -15,14 +15,14 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-use std::{ops::Deref, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Deref, sync::Arc, time::Duration};
 
 pub use election::Candidate;
 pub use format::{
     Change, DatabaseRecord, EndedLogState, MoveReason, Operation, ProcessState, ServerRecord,
     describe_catalog_object,
 };
-use pagestore_types::{ApiError, DatabaseId};
+use pagestore_types::{ApiError, DatabaseId, LogId};
 use parking_lot::Mutex;
 pub use state::CatalogState;
 pub use store::{CatalogError, CatalogStore};
@@ -43,6 +43,10 @@ pub struct Catalog {
     has_staged_transaction: Notify,
     committed: watch::Sender<Arc<CatalogState>>,
     latest_commit: watch::Sender<CommitRecord>,
+    /// A commit that changes a database drops its sender. A failover has thousands of waiters, and
+    /// each would otherwise wake up for every commit.
+    database_signals: Mutex<BTreeMap<DatabaseId, watch::Sender<()>>>,
+    log_end_signal: Notify,
 }
 
 struct CommitRecord {
@@ -96,6 +100,8 @@ impl Catalog {
                 batch_number: 0,
                 start_time: Instant::now(),
             }),
+            database_signals: Mutex::default(),
+            log_end_signal: Notify::new(),
         }
     }
 
@@ -114,6 +120,50 @@ impl Catalog {
     ) -> Arc<CatalogState> {
         let mut receiver = self.subscribe();
         receiver.wait_for(|state| condition(state)).await.expect("self holds the sender").clone()
+    }
+
+    /// Returns a committed state in which the database has no operation that `is_awaited` accepts.
+    pub async fn wait_for_operation(
+        &self,
+        id: DatabaseId,
+        is_awaited: impl Fn(&Operation) -> bool,
+    ) -> Arc<CatalogState> {
+        loop {
+            let mut signal = {
+                // The state is read under the lock, so a later commit finds the subscription.
+                let mut signals = self.database_signals.lock();
+                let state = self.get_state();
+                let operation = state.databases.get(&id).and_then(|it| it.operation.as_ref());
+                if !operation.is_some_and(&is_awaited) {
+                    return state;
+                }
+                signals.entry(id).or_default().subscribe()
+            };
+            _ = signal.changed().await;
+        }
+    }
+
+    pub async fn wait_for_log_end(&self, log_id: LogId) {
+        loop {
+            let signal = self.log_end_signal.notified();
+            if self.get_state().has_log_ended(log_id) {
+                return;
+            }
+            signal.await;
+        }
+    }
+
+    fn publish_state(&self, state: CatalogState, changes: &[Change]) {
+        self.committed.send_replace(Arc::new(state));
+        let mut signals = self.database_signals.lock();
+        for change in changes {
+            match change {
+                Change::PutDatabase(record) => _ = signals.remove(&record.id),
+                Change::RemoveDatabase(id) => _ = signals.remove(id),
+                Change::PutEndedLog(..) => self.log_end_signal.notify_waiters(),
+                _ => {}
+            }
+        }
     }
 
     pub fn has_lease(&self) -> bool {
@@ -165,10 +215,9 @@ impl Catalog {
                 staged.batch_number += 1;
                 (staged.state.clone(), std::mem::take(&mut staged.changes), staged.batch_number - 1)
             };
-            let has_changes = !changes.is_empty();
-            store.commit(changes, &state).await?;
-            if has_changes {
-                self.committed.send_replace(Arc::new(state));
+            store.commit(changes.clone(), &state).await?;
+            if !changes.is_empty() {
+                self.publish_state(state, &changes);
             }
             self.latest_commit.send_replace(CommitRecord { batch_number, start_time });
         }
