@@ -146,6 +146,7 @@ impl Server {
     /// Moves databases away for a bounded time, releases the rest and seals the log, within 29 s.
     /// Connections stay open until the end, so requests get retryable refusals.
     pub async fn shut_down(self) {
+        self.state.engine.prepare_restart();
         self.membership.drain(self.state.settings.drain_timeout.min(MAX_DRAIN_TIMEOUT)).await;
         let (engine, log) = (self.state.engine.clone(), self.log.clone());
         let release_databases = async move { engine.shut_down().await };

@@ -10,7 +10,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -96,6 +96,7 @@ pub struct StorageEngine {
     slots: RwLock<FxHashMap<DatabaseId, Arc<Slot>>>,
     on_demand_permits: Semaphore,
     ordered_permits: Semaphore,
+    keeps_released_files: AtomicBool,
     /// Cancelled by [`Self::shut_down`].
     scope: TaskScope,
 }
@@ -113,6 +114,7 @@ impl StorageEngine {
             slots: RwLock::default(),
             on_demand_permits: Semaphore::new(MAX_CONCURRENT_ON_DEMAND_ATTACHES),
             ordered_permits: Semaphore::new(MAX_CONCURRENT_ORDERED_ATTACHES),
+            keeps_released_files: AtomicBool::new(false),
             scope: TaskScope::new(Gate::new()),
         });
         let housekeeping = run_housekeeping(engine.clone());
@@ -272,10 +274,17 @@ impl StorageEngine {
                 None if engine.release_unattached(database_id, &successor).await? => return Ok(()),
                 None => engine.attach_locked(database_id, &slot, AttachMode::OnDemand).await?,
             };
-            let mode = ShutdownMode::Release { successor, keeps_local_files: false };
+            let keeps_local_files = engine.keeps_released_files.load(Ordering::Relaxed);
+            let mode = ShutdownMode::Release { successor, keeps_local_files };
             engine.shut_down_attachment(&attachment, mode).await
         })
         .await
+    }
+
+    /// Keeps the local files of the databases that are released from now on, because they will
+    /// return to the next process of this server.
+    pub fn prepare_restart(&self) {
+        self.keeps_released_files.store(true, Ordering::Relaxed);
     }
 
     /// Releases a database without attaching it. Returns `false` if it has to be attached first,

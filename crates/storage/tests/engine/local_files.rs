@@ -146,3 +146,17 @@ async fn a_prefetched_destination_reads_nothing_from_object_storage() {
     assert_eq!(b.engine.get_statistics().remote_block_reads, 0);
     assert_eq!((a.disk.list_files().len(), a.engine.get_statistics().local_disk_bytes), (0, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_left_before_a_restart_returns_to_its_local_files() {
+    let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(3).await;
+    a.engine.prepare_restart();
+    database.move_between(&a, &b).await;
+    a.engine.shut_down().await;
+    let restarted = cluster.start_server("a", a.disk.create_snapshot()).await;
+    database.move_between(&b, &restarted).await;
+    database.verify(&[0, 3]).await;
+    let statistics = restarted.engine.get_statistics();
+    assert_eq!((statistics.remote_block_reads, statistics.downloaded_bytes), (0, 0));
+}
