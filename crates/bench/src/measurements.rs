@@ -94,6 +94,15 @@ pub enum AffectedDatabases {
     Listed(std::collections::BTreeSet<DatabaseId>),
 }
 
+impl AffectedDatabases {
+    pub fn contains(&self, id: DatabaseId) -> bool {
+        match self {
+            Self::All => true,
+            Self::Listed(ids) => ids.contains(&id),
+        }
+    }
+}
+
 /// The state of the cluster at the end of one second of the run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClusterSample {

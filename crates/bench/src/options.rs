@@ -32,6 +32,11 @@ pub struct BenchOptions {
     #[arg(long, value_name = "FACTOR", value_parser = parse_positive_number)]
     pub rate_scale: Option<f64>,
 
+    /// Multiply the rate of read streams only, for a slow network; such a run is not a pass
+    #[arg(long, value_name = "FACTOR", value_parser = parse_positive_number)]
+    #[arg(conflicts_with_all = ["roofline", "rate_scale"])]
+    pub read_rate_scale: Option<f64>,
+
     /// Replace the workload's duration; such a run is not a pass
     #[arg(long, value_name = "SECONDS", value_parser = parse_positive_number)]
     pub duration_s: Option<f64>,

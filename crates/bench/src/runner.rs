@@ -22,7 +22,7 @@ use crate::{
     plan::Plan,
     report::{RunConditions, statistics::Summary},
     run_record::RunRecord,
-    workload::{Event, InitialState, PAGE_BYTES, format_variant},
+    workload::{Event, InitialState, OperationKind, PAGE_BYTES, format_variant},
 };
 
 const BASELINE_LEAD_S: f64 = 0.6;
@@ -230,6 +230,11 @@ fn apply_overrides(workload: &mut Workload, options: &BenchOptions) -> Vec<Strin
     if let Some(scale) = options.rate_scale.filter(|&scale| scale != 1.0) {
         workload.streams.iter_mut().for_each(|stream| stream.rate_per_s *= scale);
         deviations.push(format!("the rates are scaled by {scale}"));
+    }
+    if let Some(scale) = options.read_rate_scale.filter(|&scale| scale != 1.0) {
+        let reads = workload.streams.iter_mut().filter(|it| it.operation == OperationKind::Read);
+        reads.for_each(|stream| stream.rate_per_s *= scale);
+        deviations.push(format!("the read rates are scaled by {scale}"));
     }
     if let Some(duration_s) = options.duration_s.filter(|&value| value != workload.duration_s) {
         deviations.push(format!("duration_s is {duration_s} instead of {}", workload.duration_s));

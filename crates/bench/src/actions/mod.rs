@@ -31,6 +31,8 @@ use crate::{
 };
 
 const MAX_CONCURRENT_DATABASE_CALLS: usize = 256;
+/// An observed action does not wait for the runner, so its databases are listed this much earlier.
+const OBSERVATION_LEAD_S: f64 = 1.0;
 
 #[derive(Clone)]
 enum SlotState {
@@ -109,9 +111,15 @@ impl<'a> ActionRunner<'a> {
         let events = self.context.plan.workload.events.iter().enumerate();
         let runs = events.map(|(event_index, event)| {
             let concurrency = if event.action.is_database_action() { usize::MAX } else { 1 };
+            let is_observed =
+                self.cluster.are_actions_observed && !event.action.is_database_action();
+            let lead_s = if is_observed { OBSERVATION_LEAD_S } else { 0.0 };
             stream::iter((0..event.count).filter(|&index| self.is_own_action(event, index)))
-                .then(async |index| {
-                    self.context.clock.sleep_until(event.get_start(index)).await;
+                .then(move |index| async move {
+                    self.context
+                        .clock
+                        .sleep_until((event.get_start(index) - lead_s).max(0.0))
+                        .await;
                     index
                 })
                 .map(move |index| self.run_action(event_index, event, index))
@@ -148,7 +156,9 @@ impl<'a> ActionRunner<'a> {
             Action::Create => self.create_database(event, generator, &mut sample).await,
             Action::Delete => self.delete_database(event, generator, &mut sample).await,
             Action::Move => self.move_database(event, generator, &mut sample).await,
-            Action::ObjectStoreOutage => self.interrupt_object_store(event, &mut sample).await,
+            Action::ObjectStoreOutage => {
+                self.interrupt_object_store(event, index, &mut sample).await
+            }
             Action::Restart | Action::Kill | Action::Destroy | Action::Suspend => {
                 self.interrupt_server(event, index, &mut sample).await
             }
@@ -320,6 +330,7 @@ impl<'a> ActionRunner<'a> {
             Action::Destroy => (&[NodeOperation::Kill, NodeOperation::Erase], NodeOperation::Start),
             _ => (&[NodeOperation::Suspend], NodeOperation::Resume),
         };
+        self.context.clock.sleep_until(event.get_start(index)).await;
         self.is_server_running[server_index].set(false);
         let target = NodeTarget::Server(server_index);
         self.interrupt_node(event, target, stop_operations, start_operation, sample).await?;
@@ -333,9 +344,11 @@ impl<'a> ActionRunner<'a> {
     async fn interrupt_object_store(
         &self,
         event: &Event,
+        index: usize,
         sample: &mut ActionSample,
     ) -> Result<ActionOutcome, BenchError> {
         let _lock = self.object_store_lock.lock().await;
+        self.context.clock.sleep_until(event.get_start(index)).await;
         sample.affected = AffectedDatabases::All;
         let (suspend, resume) = ([NodeOperation::Suspend], NodeOperation::Resume);
         self.interrupt_node(event, NodeTarget::ObjectStore, &suspend, resume, sample).await?;

@@ -1,5 +1,6 @@
 //! The result of a run. Its serialized form is the JSON report.
 
+mod impact;
 pub mod statistics;
 pub mod table;
 mod thresholds;
@@ -9,6 +10,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use self::{
+    impact::ActionImpact,
     statistics::{
         Summary, compute_partition_statistics, count_completions, list_latencies, list_pauses,
         partition_latencies,
@@ -108,6 +110,8 @@ pub struct ActionReport {
     pub start_s: f64,
     pub end_s: f64,
     pub action_ms: f64,
+    /// Only for an action on a server or on the object store.
+    pub impact: Option<ActionImpact>,
 }
 
 impl Report {
@@ -227,6 +231,8 @@ fn summarize_event(plan: &Plan, measurements: &Measurements, event_index: usize)
                 start_s: action.start_s,
                 end_s: action.end_s,
                 action_ms: action.action_ms,
+                impact: (!event.action.is_database_action())
+                    .then(|| ActionImpact::compute(&plan.workload, measurements, action)),
             })
             .collect(),
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    measurements::{ActionSample, AffectedDatabases, LatencySample, Measurements},
+    measurements::{ActionSample, LatencySample, Measurements},
     workload::{Partitioning, Statistic},
 };
 
@@ -109,10 +109,8 @@ pub fn count_completions(
 /// Returns the highest latency around `action` of each affected database that had traffic. An
 /// operation that was outstanding when the action started counts too.
 pub fn list_pauses(measurements: &Measurements, action: &ActionSample) -> Vec<f32> {
-    let databases = measurements.databases.iter().filter(|database| match &action.affected {
-        AffectedDatabases::All => true,
-        AffectedDatabases::Listed(ids) => ids.contains(&database.id),
-    });
+    let databases =
+        measurements.databases.iter().filter(|database| action.affected.contains(database.id));
     let is_in_window = |sample: &&LatencySample| {
         sample.get_completion_time() >= action.start_s
             && sample.get_send_time() <= action.end_s + PAUSE_TAIL_S

@@ -48,6 +48,11 @@ impl Display for Report {
         )?;
         write_table(
             formatter,
+            ["p99 before / during / after, ms", "affected reads", "other reads", "other commits"],
+            self.events.iter().flat_map(format_impacts),
+        )?;
+        write_table(
+            formatter,
             [
                 "server, MiB",
                 "cores",
@@ -166,6 +171,17 @@ fn format_event(event: &EventReport) -> [String; 7] {
         format_number(event.pause_ms.p50),
         format_number(event.pause_ms.max),
     ]
+}
+
+fn format_impacts(event: &EventReport) -> impl Iterator<Item = [String; 4]> {
+    event.actions.iter().filter_map(|action| {
+        let impact = action.impact.as_ref()?;
+        let [affected_reads, other_reads, other_commits] =
+            [&impact.affected_reads, &impact.other_reads, &impact.other_commits]
+                .map(|p99| [p99.before, p99.during, p99.after].map(format_number).join(" / "));
+        let name = format!("{} {}", event.name, action.target);
+        Some([name, affected_reads, other_reads, other_commits])
+    })
 }
 
 fn format_server(server: &ServerUsage, duration_s: f64) -> [String; 8] {
