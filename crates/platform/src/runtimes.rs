@@ -61,7 +61,9 @@ impl Runtimes {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
         let reactor_lifetime = watch::Sender::new(());
-        let reactors = vec![start_reactor(config.reactor_count, reactor_lifetime.subscribe())?];
+        let reactors = (0..config.reactor_count)
+            .map(|index| start_reactor(index, reactor_lifetime.subscribe()))
+            .collect::<io::Result<_>>()?;
         let foreground = configure_builder(&mut Builder::new_multi_thread(), "foreground")
             .worker_threads(config.foreground_thread_count)
             .build()?;
@@ -101,12 +103,10 @@ fn configure_builder<'a>(builder: &'a mut Builder, thread_name: &str) -> &'a mut
     builder.enable_all().thread_name(thread_name).max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
 }
 
-fn start_reactor(thread_count: usize, mut lifetime: watch::Receiver<()>) -> io::Result<Handle> {
-    let runtime = configure_builder(&mut Builder::new_multi_thread(), "reactor")
-        .worker_threads(thread_count)
-        .build()?;
+fn start_reactor(index: usize, mut lifetime: watch::Receiver<()>) -> io::Result<Handle> {
+    let runtime = configure_builder(&mut Builder::new_current_thread(), "reactor-io").build()?;
     let handle = runtime.handle().clone();
-    thread::Builder::new().name("reactor-owner".to_owned()).spawn(move || {
+    thread::Builder::new().name(format!("reactor-{index}")).spawn(move || {
         // Nothing is ever sent, so `changed` returns when the sender is dropped.
         let _ = runtime.block_on(lifetime.changed());
         runtime.shutdown_background();
