@@ -214,6 +214,10 @@ impl VirtualFile for DatabaseFile {
         Ok(())
     }
 
+    fn prepare_commit(&mut self) -> Result<()> {
+        self.transaction.as_mut().map_or(Ok(()), Transaction::prepare_commit)
+    }
+
     fn commit(&mut self) -> Result<()> {
         if let Some(transaction) = self.transaction.take() {
             let snapshot = transaction.commit()?;

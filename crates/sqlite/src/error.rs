@@ -21,7 +21,7 @@ pub enum Error {
     #[error("the transaction is not stored: its changes exceed max_commit_bytes {0}")]
     CommitTooLarge(u64),
     #[error(
-        "the transaction is not stored: it has the write lock of several attached databases, \
+        "the transaction is not stored: it writes or locks several attached databases, \
          which cannot commit atomically"
     )]
     SeveralDatabases,

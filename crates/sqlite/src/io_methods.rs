@@ -34,6 +34,11 @@ pub trait VirtualFile: Send {
         Ok(())
     }
 
+    /// The first commit phase. A rollback that restores pages calls it too.
+    fn prepare_commit(&mut self) -> Result<()> {
+        Ok(())
+    }
+
     fn commit(&mut self) -> Result<()> {
         Ok(())
     }
@@ -199,6 +204,7 @@ unsafe extern "C" fn control_file(
         // The argument names a super-journal. With one, SQLite ignores errors in the second
         // commit phase, so this is the last chance to refuse.
         ffi::SQLITE_FCNTL_SYNC if !argument.is_null() => Err(Error::SeveralDatabases),
+        ffi::SQLITE_FCNTL_SYNC => file.prepare_commit().map(|()| ffi::SQLITE_OK),
         ffi::SQLITE_FCNTL_COMMIT_PHASETWO => file.commit().map(|()| ffi::SQLITE_OK),
         ffi::SQLITE_FCNTL_VFSNAME => {
             // SAFETY: the argument is a writable `char *`.

@@ -68,17 +68,16 @@ impl SharedDatabase {
     pub fn open_version(&self, query: VersionQuery) -> Result<(Arc<Self>, Snapshot)> {
         let remote = self.remote.clone();
         let version = self.get_runtime().run_task(async move {
-            let version = remote.find_version(query).await?;
             // The content at such an LSN could still change.
             if let VersionQuery::Lsn(lsn) = query
-                && lsn > version.lsn.max(remote.get_known_durable_lsn())
+                && lsn > remote.get_known_durable_lsn()
                 && let durable_lsn = remote.get_status().await?.durable_lsn
                 && lsn > durable_lsn
             {
                 let message = format!("lsn {lsn} is above the durable LSN {durable_lsn}");
                 return Err(ApiError::lsn_not_durable(message));
             }
-            Ok(version)
+            remote.find_version(query).await
         })?;
         let cache = CacheState::new(self.get_store(), version.lsn, version.page_count);
         let snapshot = cache.get_latest_snapshot();

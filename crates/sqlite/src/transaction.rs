@@ -1,6 +1,10 @@
 //! The pages that a write transaction has written, and their commit.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 use pagestore_client::{ChangeSet, Commit, Operation, RecordBatchBuilder};
 
@@ -14,6 +18,11 @@ use crate::{
     write_lock::WriteLock,
 };
 
+thread_local! {
+    /// Is alive while a transaction on this thread is between its two commit phases.
+    static PREPARED_TRANSACTION: RefCell<Weak<()>> = const { RefCell::new(Weak::new()) };
+}
+
 /// Dropping it rolls the transaction back.
 pub struct Transaction {
     database: Arc<SharedDatabase>,
@@ -26,6 +35,8 @@ pub struct Transaction {
     size: u64,
     /// The smallest page count so far. Unwritten pages from here on are zeros.
     min_page_count: u64,
+    /// The target of [`PREPARED_TRANSACTION`], after the first commit phase.
+    preparation: Option<Arc<()>>,
 }
 
 impl Transaction {
@@ -38,6 +49,7 @@ impl Transaction {
             content: TemporaryFile::default(),
             size: snapshot.page_count * database.get_page_size() as u64,
             min_page_count: snapshot.page_count,
+            preparation: None,
         })
     }
 
@@ -73,6 +85,19 @@ impl Transaction {
 
     fn get_page_count(&self) -> u64 {
         self.size.div_ceil(self.database.get_page_size() as u64)
+    }
+
+    /// Fails if the same `COMMIT` has changed another database. SQLite runs the first phase for
+    /// all databases before the second. It uses no super-journal if the main database is in
+    /// memory, or with `synchronous=OFF` or `journal_mode=MEMORY`.
+    pub fn prepare_commit(&mut self) -> Result<()> {
+        PREPARED_TRANSACTION.with_borrow_mut(|prepared| {
+            if self.preparation.is_none() && prepared.strong_count() > 0 {
+                return Err(Error::SeveralDatabases);
+            }
+            *prepared = Arc::downgrade(self.preparation.get_or_insert_default());
+            Ok(())
+        })
     }
 
     /// Returns the snapshot after the transaction, once it is durable.

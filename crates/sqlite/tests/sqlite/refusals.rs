@@ -98,6 +98,22 @@ fn a_transaction_that_writes_several_databases_is_refused() {
 }
 
 #[test]
+fn several_databases_are_refused_without_a_super_journal_too() {
+    let cluster = TestCluster::start(1);
+    let connection = Connection::open_in_memory().unwrap();
+    for name in ["first", "second"] {
+        let uri = cluster.create_uri(name, "");
+        let sql = format!("ATTACH '{uri}' AS {name}; CREATE TABLE {name}.items(value)");
+        connection.execute_batch(&sql).unwrap();
+    }
+    let sql = "BEGIN; INSERT INTO first.items VALUES (1); INSERT INTO second.items VALUES (2); END";
+    assert_failure(&connection, sql, SQLITE_IOERR_COMMIT_ATOMIC);
+    connection.execute_batch("BEGIN IMMEDIATE; INSERT INTO second.items VALUES (4); END").unwrap();
+    let sql = "SELECT sum(value) FROM (SELECT * FROM first.items UNION SELECT * FROM second.items)";
+    assert_eq!(query_value::<i64>(&connection, sql), 4);
+}
+
+#[test]
 fn a_transaction_above_the_commit_limit_is_rolled_back() {
     let cluster = TestCluster::start_with(1, |config| {
         config.servers[0].extra_arguments.push("--max-commit-size=16MiB".to_owned());
