@@ -14,7 +14,7 @@ use pagestore_layers::{Block, BlockAddress};
 use pagestore_manifest::read_manifest;
 use pagestore_types::{ApiError, envelope::FormatError};
 
-use super::Layer;
+use super::{Layer, shared_window::WindowRole};
 use crate::{Result, node::Priority};
 
 /// Reading this much from object storage costs about as much as reading one block.
@@ -119,6 +119,17 @@ impl Layer {
         self.count_remote_read();
         node.counters.remote_block_reads.add(1);
         let decode = |stored: Bytes| Block::decode(address, &stored, page_size);
+        let role = self.shared_windows.enter_window(&range, byte_count);
+        if let WindowRole::Follower(window) = &role {
+            let read_window = || self.read_remote(Priority::Foreground, window.range.clone(), Ok);
+            let content = window.content.get_or_init(read_window).await.clone()?;
+            let start = (range.start - window.range.start) as usize;
+            // A block that fails its checksum is read again by itself.
+            let stored = content.get(start..start + address.extent.length as usize);
+            if let Ok(block) = Block::decode(address, stored.unwrap_or_default(), page_size) {
+                return Ok(block);
+            }
+        }
         self.read_remote(Priority::Foreground, range, decode).await
     }
 

@@ -15,7 +15,7 @@ use arc_swap::ArcSwapOption;
 use pagestore_layers::{Block, LayerHandle, Summary};
 use pagestore_manifest::{LayerDescriptor, LayerId, get_layer_prefix};
 
-use super::{LayerStore, local_file::LocalFile};
+use super::{LayerStore, local_file::LocalFile, shared_window::SharedWindows};
 use crate::{memory_budget::Reservation, node::Priority};
 
 pub(crate) struct Layer {
@@ -25,6 +25,7 @@ pub(crate) struct Layer {
     pub(super) local_file: ArcSwapOption<LocalFile>,
     /// Held while the whole object is read, so that it is read once.
     pub(super) download_lock: tokio::sync::Mutex<()>,
+    pub(super) shared_windows: SharedWindows,
     /// The reads from object storage since the layer last had a local file.
     pub(super) remote_read_count: AtomicU32,
     last_access_s: AtomicU32,
@@ -52,6 +53,7 @@ impl Layer {
             store: store.clone(),
             local_file: ArcSwapOption::empty(),
             download_lock: tokio::sync::Mutex::new(()),
+            shared_windows: SharedWindows::default(),
             remote_read_count: AtomicU32::new(0),
             last_access_s: AtomicU32::new(0),
             is_listed: AtomicBool::new(is_listed),

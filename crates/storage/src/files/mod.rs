@@ -5,6 +5,7 @@ mod layer;
 mod local_file;
 mod provider;
 mod run_writer;
+mod shared_window;
 mod store;
 
 pub(crate) use layer::Layer;

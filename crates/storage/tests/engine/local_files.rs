@@ -1,6 +1,6 @@
 //! Eviction races, a full or failing disk, and corrupt files and objects.
 
-use pagestore_bucket::RequestKind;
+use pagestore_bucket::{MemoryFaults, RequestKind};
 use pagestore_storage::StorageConfig;
 use pagestore_types::{ErrorCode, Lsn};
 
@@ -159,4 +159,23 @@ async fn a_database_that_left_before_a_restart_returns_to_its_local_files() {
     database.verify(&[0, 3]).await;
     let statistics = restarted.engine.get_statistics();
     assert_eq!((statistics.remote_block_reads, statistics.downloaded_bytes), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_remote_reads_of_neighboring_pages_share_requests() {
+    let (cluster, _a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.commit_additions(40_000).await;
+    database.attachment.flush().await.unwrap();
+    wait_for_background_work().await;
+    database.attachment.evict().await.unwrap();
+    let latency = Duration::from_millis(10);
+    cluster.store.set_faults(MemoryFaults { latency: latency..=latency, ..Default::default() });
+    cluster.store.take_requests();
+
+    let reads: Vec<_> = (0..128).map(|page| database.start_read(page, 1)).collect();
+    for (page, read) in (0..).zip(reads) {
+        database.check_read(page, 1, read.await.unwrap());
+    }
+    let request_count = cluster.store.take_requests().len();
+    assert!((2..16).contains(&request_count), "request_count is {request_count}");
 }
