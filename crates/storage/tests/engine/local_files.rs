@@ -1,5 +1,7 @@
 //! Eviction races, a full or failing disk, and corrupt files and objects.
 
+use std::time::Duration;
+
 use pagestore_bucket::{MemoryFaults, RequestKind};
 use pagestore_storage::StorageConfig;
 use pagestore_types::{ErrorCode, Lsn};
@@ -88,7 +90,7 @@ async fn no_flipped_bit_or_truncation_of_a_local_file_changes_a_page() {
         database.verify(&[0, 1, 2, 3]).await;
         database.attachment.evict().await.unwrap();
         database.verify(&[0]).await;
-        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        tokio::time::sleep(Duration::from_millis(10)).await;
     }
     assert!(a.engine.get_statistics().local_file_errors > byte_count * 9 / 10);
 }
