@@ -115,10 +115,43 @@ impl<L: LayerHandle> LayerMap<L> {
                 })
             })
         };
+        // Recent deltas are merged as one LSN range, so dropping an empty one would leave a gap.
+        let is_recent =
+            |layer: &Arc<L>| self.recent_deltas.iter().any(|recent| Arc::ptr_eq(recent, layer));
         self.iter_files()
             .filter(is_superseded)
+            .filter(|layer| !is_recent(layer))
             .filter(|layer| !is_shrink_needed(layer))
             .cloned()
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_manifest::{LayerId, LayerKind, ObjectName};
+    use pagestore_types::{CommitInfo, DatabaseId, Generation, LogId, Operation, PageSize};
+
+    use super::*;
+    use crate::{CommitTable, LayerFileWriter};
+
+    #[test]
+    fn expired_empty_delta_between_recent_deltas_is_kept() {
+        let create_commit = |lsn| CommitInfo { lsn: Lsn(lsn), time: Timestamp(0), page_count: 1 };
+        let create_delta = |lsn: u64| {
+            let mut file = LayerFileWriter::new(PageSize::MIN, false, 0);
+            if lsn != 2 {
+                file.push(0, Lsn(lsn), Operation::Add { offset: 0, value: 1 });
+            }
+            let id = LayerId { log_id: LogId(1), sequence: lsn };
+            let name = ObjectName { generation: Generation(1), id };
+            let commits = vec![create_commit(lsn - 1), create_commit(lsn)];
+            let table = CommitTable { commits, max_durability_delay_us: 0 };
+            let (kind, lsns) = (LayerKind::UnpartitionedDelta, (Lsn(lsn - 1), Lsn(lsn)));
+            Arc::new(file.finish(DatabaseId(1), name, kind, lsns, &table).0)
+        };
+        let mut map = LayerMap::new(PageSize::MIN, create_commit(3), Lsn(3));
+        map.insert_files([1, 2, 3].map(create_delta));
+        assert_eq!(map.list_garbage(), []);
     }
 }
