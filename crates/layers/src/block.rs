@@ -27,7 +27,7 @@ const COMPRESSED_FLAG: u32 = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BlockKind {
-    Summary,
+    Summary { needs_commit_table: bool },
     Index,
     Commits,
     Chunk { has_image: bool, is_compressed: bool },
@@ -42,7 +42,21 @@ pub struct BlockAddress {
 
 impl BlockAddress {
     pub fn for_summary(descriptor: &LayerDescriptor) -> Self {
-        Self { kind: BlockKind::Summary, extent: descriptor.summary }
+        let kind = BlockKind::Summary { needs_commit_table: descriptor.commits.is_some() };
+        Self { kind, extent: descriptor.summary }
+    }
+
+    /// Identifies the block within its file. It includes the kind, so that a malformed file with
+    /// two references to one offset cannot make a cache return a block of the wrong kind.
+    #[inline]
+    pub fn get_cache_key(&self) -> u64 {
+        let kind_number = match self.kind {
+            BlockKind::Summary { .. } => 0,
+            BlockKind::Index => 1,
+            BlockKind::Commits => 2,
+            BlockKind::Chunk { .. } => 3,
+        };
+        self.extent.offset.wrapping_shl(2) | kind_number
     }
 }
 
@@ -70,7 +84,13 @@ impl Block {
             return Err(FormatError::ChecksumMismatch);
         }
         Ok(match address.kind {
-            BlockKind::Summary => Self::Summary(Arc::new(Summary::decode(stored)?)),
+            BlockKind::Summary { needs_commit_table } => {
+                let summary = Summary::decode(stored)?;
+                if needs_commit_table && summary.commit_blocks.is_empty() {
+                    return Err(create_malformed_error("the commit table is missing"));
+                }
+                Self::Summary(Arc::new(summary))
+            }
             BlockKind::Index => Self::Index(decode_array(stored)?),
             BlockKind::Commits => Self::Commits(decode_array(stored)?),
             BlockKind::Chunk { has_image, is_compressed } => {

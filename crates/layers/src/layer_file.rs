@@ -18,12 +18,12 @@ fn get_stored_bytes(content: &[u8], extent: Extent) -> Result<&[u8], FormatError
 /// accepts, and passes each to `visit`.
 pub fn visit_blocks(
     content: &[u8],
-    summary_extent: Extent,
+    summary_address: BlockAddress,
     page_size: PageSize,
     mut is_chunk_selected: impl FnMut(BlockAddress) -> bool,
     mut visit: impl FnMut(BlockAddress, Block),
 ) -> Result<(), FormatError> {
-    let mut pending = vec![BlockAddress { kind: BlockKind::Summary, extent: summary_extent }];
+    let mut pending = vec![summary_address];
     while let Some(address) = pending.pop() {
         let block = Block::decode(address, get_stored_bytes(content, address.extent)?, page_size)?;
         match &block {
@@ -83,7 +83,8 @@ pub fn describe_layer_file(content: &[u8]) -> Result<LayerFileDescription, Forma
             record_count += chunk.iter_records(Default::default()).count();
         }
     };
-    visit_blocks(content, extent, page_size, |_| true, count_block)?;
+    let address = BlockAddress { kind: BlockKind::Summary { needs_commit_table: false }, extent };
+    visit_blocks(content, address, page_size, |_| true, count_block)?;
     commits.sort_by_key(|commit| commit.lsn);
     Ok(LayerFileDescription {
         database_id,

@@ -18,6 +18,7 @@ mod partition;
 mod reconstruct;
 mod retention_policy;
 mod source;
+mod validation;
 
 pub use block::{Block, BlockAddress, BlockKind, Chunk, IndexEntry, Shrink, Summary};
 pub use compaction_policy::{CompactionJob, CompactionPolicy, PartitionPlanner};
@@ -26,3 +27,4 @@ pub use layer_file::{LayerFileDescription, describe_layer_file, visit_blocks};
 pub use layer_map::{LayerHandle, LayerMap};
 pub use memory_layer::{MemoryContent, MemoryLayer};
 pub use source::{BaseKey, BlockSource};
+pub use validation::validate_descriptors;

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use pagestore_commit_log::{Coverage, LogError, LogPayload, LogRecovery, LogState};
-use pagestore_layers::MemoryLayer;
+use pagestore_layers::{MemoryLayer, validate_descriptors};
 use pagestore_manifest::{
     CasOutcome, LayerCatalog, LayerDescriptor, Manifest, ManifestError, Ownership, StoredManifest,
     read_manifest, replace_manifest,
@@ -141,6 +141,8 @@ impl Takeover {
         let load_catalog = async { Ok(LayerCatalog::load(bucket, previous).await?) };
         let (catalog, entries) =
             tokio::try_join!(biased; load_catalog, self.read_log_entries(previous))?;
+        validate_descriptors(previous, catalog.iter_layers(previous).map(Arc::as_ref))
+            .map_err(|error| AttemptError::Suspect(error.to_string()))?;
         let layers: Vec<_> = catalog
             .iter_layers(previous)
             .map(|d| Layer::new(store, LayerDescriptor::clone(d), true))

@@ -51,7 +51,7 @@ fn create_pool(capacity_bytes: u64, typical_entry_bytes: u64) -> Pool {
 }
 
 fn get_block_key(layer_id: LayerId, address: BlockAddress) -> BaseKey {
-    BaseKey { layer_id, page: BLOCK_MARKER, position: address.extent.offset }
+    BaseKey { layer_id, page: BLOCK_MARKER, position: address.get_cache_key() }
 }
 
 pub(crate) struct BlockCache {
@@ -125,7 +125,7 @@ impl BlockCache {
             || self.pages.weight() + descriptor.byte_count <= capacity / 8 * 7;
         let is_selected = |address| has_space || is_small(address);
         let insert = |address, block| self.insert(descriptor.name.id, address, block);
-        visit_blocks(content, descriptor.summary, page_size, is_selected, insert)
+        visit_blocks(content, BlockAddress::for_summary(descriptor), page_size, is_selected, insert)
     }
 
     /// Lets pages use what remains of `capacity_bytes` after the small blocks.
@@ -148,6 +148,6 @@ fn is_small(address: BlockAddress) -> bool {
         BlockKind::Chunk { has_image, is_compressed } => {
             !has_image && !is_compressed && address.extent.length <= MAX_SMALL_CHUNK_BYTES
         }
-        BlockKind::Summary | BlockKind::Index | BlockKind::Commits => true,
+        BlockKind::Summary { .. } | BlockKind::Index | BlockKind::Commits => true,
     }
 }

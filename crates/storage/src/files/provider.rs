@@ -78,7 +78,7 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
     #[inline]
     fn get_block(&mut self, layer: &Arc<Layer>, address: BlockAddress) -> Option<Block> {
         let Some(pinned) = self.pinned else { return self.provider.get_cached(layer, address) };
-        let block = pinned.get(&(layer.get_id(), address.extent.offset)).cloned();
+        let block = pinned.get(&(layer.get_id(), address.get_cache_key())).cloned();
         let block = block.or_else(|| self.provider.get_cached(layer, address));
         if block.is_none() {
             self.missing.push((layer.clone(), address));
@@ -134,7 +134,7 @@ impl BlockProvider for CacheProvider<'_> {
 }
 
 async fn fetch_block((layer, address): BlockRequest) -> Result<((LayerId, u64), Block)> {
-    Ok(((layer.get_id(), address.extent.offset), layer.fetch_block(address).await?))
+    Ok(((layer.get_id(), address.get_cache_key()), layer.fetch_block(address).await?))
 }
 
 /// Serves a job that reads layers in page order. It reads ahead, and leaves the pages in the
@@ -202,7 +202,7 @@ impl BlockProvider for ScanProvider<'_> {
                 Some(block) => block,
                 None => self.read_window(&layer, address).await?,
             };
-            pinned.insert((layer.get_id(), address.extent.offset), block);
+            pinned.insert((layer.get_id(), address.get_cache_key()), block);
         }
         Ok(())
     }

@@ -1,0 +1,115 @@
+//! Opens a database of which one object is damaged, reads from it and plans its maintenance.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use pagestore_layers::{
+    BaseKey, Block, BlockAddress, BlockKind, BlockSource, CompactionPolicy, LayerMap,
+    describe_layer_file, validate_descriptors,
+};
+use pagestore_manifest::{LayerDescriptor, LayerId, LayerList, Manifest};
+use pagestore_types::{Lsn, PageSize, compute_checksum, envelope::StoredFormat};
+
+use crate::{checksums::repair_envelope, corpus::CORPUS};
+
+const POLICY: CompactionPolicy =
+    CompactionPolicy { target_layer_bytes: 4096, merge_run_count: 2, image_run_count: 2 };
+
+/// Returns whether the database could be opened and every block that a read needed was valid.
+pub fn read_database(damaged_key: &str, damaged_content: Bytes) -> bool {
+    let _ = describe_layer_file(&damaged_content);
+    let directory = damaged_key.split_inclusive('/').take(2).collect();
+    let objects = Objects { directory, damaged_key, damaged_content };
+    let Some(map) = objects.load_map() else { return false };
+    let mut source = RepairingSource {
+        objects,
+        page_size: map.page_size,
+        cache: BTreeMap::new(),
+        is_valid: true,
+    };
+    let boundary_lsns = map.iter_files().flat_map(|layer| [layer.start_lsn, layer.end_lsn]);
+    let lsns = boundary_lsns.flat_map(|lsn| [lsn, Lsn(lsn.0.saturating_sub(1))]).take(24);
+    for lsn in lsns.map(|lsn| lsn.clamp(map.oldest_lsn, map.flushed.lsn)) {
+        map.get_min_page_count(lsn);
+        map.find_commit(&mut source, |commit_lsn, _| commit_lsn <= lsn);
+        map.find_changes(&mut source, lsn, map.flushed, 1000);
+        for page in [0, 1, 2, 3, 7, u64::MAX - 1] {
+            if let Some(content) = map.reconstruct_page(&mut source, page, lsn) {
+                assert_eq!(content.len(), map.page_size.as_usize());
+            }
+        }
+    }
+    map.find_commit(&mut source, |_, time| time < map.flushed.time);
+    map.find_retention_lsn(&mut source, map.flushed.time);
+    map.list_garbage();
+    map.plan_retention_image(true);
+    POLICY.plan_job(&map, None);
+    POLICY.plan_job(&map, Some(map.flushed.lsn));
+    source.is_valid
+}
+
+struct Objects<'a> {
+    /// `databases/<id>/`
+    directory: String,
+    damaged_key: &'a str,
+    damaged_content: Bytes,
+}
+
+impl Objects<'_> {
+    fn get_object(&self, name: &str) -> Option<&Bytes> {
+        let key = format!("{}{name}", self.directory);
+        if key == self.damaged_key { Some(&self.damaged_content) } else { CORPUS.get(&key) }
+    }
+
+    fn decode_object<T: StoredFormat>(&self, name: &str) -> Option<T> {
+        T::decode(&repair_envelope(self.get_object(name)?)).ok()
+    }
+
+    fn load_map(&self) -> Option<LayerMap<LayerDescriptor>> {
+        let manifest: Manifest = self.decode_object("manifest")?;
+        let mut layers = manifest.layers.clone();
+        for name in &manifest.layer_lists {
+            layers.extend(self.decode_object::<LayerList>(&format!("layers/{name}.list"))?.layers);
+        }
+        validate_descriptors(&manifest, layers.iter().map(Arc::as_ref)).ok()?;
+        let mut map = LayerMap::new(manifest.page_size, manifest.flushed, manifest.oldest_lsn);
+        map.insert_files(layers);
+        Some(map)
+    }
+}
+
+/// Treats every checksum as correct, and caches blocks under the key that the server uses.
+struct RepairingSource<'a> {
+    objects: Objects<'a>,
+    page_size: PageSize,
+    cache: BTreeMap<(LayerId, u64), Block>,
+    is_valid: bool,
+}
+
+impl RepairingSource<'_> {
+    fn decode_block(&self, layer: &LayerDescriptor, mut address: BlockAddress) -> Option<Block> {
+        let file = self.objects.get_object(&format!("layers/{}", layer.get_file_name()))?;
+        let range = address.extent.get_range();
+        let mut stored = file.slice_ref(file.get(range.start as usize..range.end as usize)?);
+        if matches!(address.kind, BlockKind::Summary { .. }) {
+            stored = repair_envelope(&stored);
+        }
+        address.extent.checksum = compute_checksum(&stored);
+        Block::decode(address, &stored, self.page_size).ok()
+    }
+}
+
+impl BlockSource<LayerDescriptor> for RepairingSource<'_> {
+    fn get_block(&mut self, layer: &Arc<LayerDescriptor>, address: BlockAddress) -> Option<Block> {
+        let key = (layer.name.id, address.get_cache_key());
+        let block = self.cache.get(&key).cloned().or_else(|| self.decode_block(layer, address));
+        self.is_valid &= block.is_some();
+        block.inspect(|block| drop(self.cache.insert(key, block.clone())))
+    }
+
+    fn get_base(&mut self, _key: BaseKey) -> Option<Bytes> {
+        None
+    }
+
+    fn put_base(&mut self, _key: BaseKey, _page: &[u8]) {}
+}
