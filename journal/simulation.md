@@ -1,0 +1,60 @@
+# Deterministic simulation
+
+## Problem
+
+Shutdown, moves and failover fail in rare orders of events. Process-level fault tests reach few of them and cannot repeat
+one.
+
+## Choices
+
+- **One runtime for all processes.** A runtime per process, as in turmoil, gives real crashes and pauses, but tokio does not
+  expose its next timer, so the runtimes must be stepped in fixed ticks. I did not build it: a run lasts 30 simulated
+  seconds on average, which is 30,000 ticks per process. With one paused runtime, idle time is free. The price is that a killed
+  process's tasks are only cut off, and a paused one's timers still fire.
+- **`--cfg tokio_unstable`.** Biased `select!` and ordered maps are not enough: `watch` spreads its receivers over eight
+  `Notify` values with tokio's own generator. With `rng_seed`, 2,600 seeds run twice gave equal digests.
+- **Checks at each reply, not a search of the history.** Only a writer that knows its epoch can submit, so the durable log is
+  always a prefix of one known sequence.
+- **A random subset of faults per seed**, so that kills do not keep every run from reaching deep compaction states.
+
+The profile is flat (no function above 4%), at about 0.1 s of CPU time per seed.
+
+## Does it detect anything?
+
+The first 2,300 seeds passed, which proved nothing. I removed one protection at a time and ran seeds 0 to 999.
+
+| Removed protection | Failing seeds, first version | With split-brain and 40 s stuck tasks |
+|---|---|---|
+| Wait for durability before the acknowledgement | 213 | 255 |
+| Confirm ownership before reporting an LSN | **0** | 5 |
+| Stop at a seal | 13 | 7 |
+| Final freeze | 535 | 532 |
+| Replay writer epochs | 122 | 110 |
+| Cover log entries only after the manifest CAS | 1 | 2 |
+| Delete layers only after the manifest CAS | 315 | 301 |
+| Sweep no later generation | 1 | 7 |
+| Delete segments only after the header CAS | 20 | 34 |
+| Keep pending packs | 488 | 457 |
+| Cancel maintenance and close the gate | 807 | 804 |
+| Timeout of the final flush | **0** | 4 |
+| Write seal objects | 231 | 202 |
+
+A stale owner was nearly unobservable, because its next log write fenced it; the split-brain fault stalls those writes. No
+fault lasted 30 s, so no shutdown could. Five of the rows fail in under 1% of the seeds, so the 48 seeds of the test suite
+are a smoke test: run thousands after a change to a protocol.
+
+## What it found
+
+No lost commit or wrong page.
+
+1. Garbage collection dropped an expired empty delta from between two recent deltas. Their merge then panicked on the gap
+   in the commit tables, which ends compaction for that attachment. It appeared once, on a later commit than the 100,100
+   seeds that had passed.
+2. Log objects that landed after the only trim of their log stayed forever (2% of seeds).
+3. The recovery flush of an attach that lost the race has the winner's generation, which the sweep skipped.
+4. A retried layer PUT could land after the layer's deletion.
+5. Shutdown could cancel a manifest update after its upload without setting `may_have_orphans`.
+
+Two of 100,100 seeds failed through the harness: the final verification read 40 pages with a 1 s request timeout, no memory
+cache and a 32 KiB disk. It now uses the client's default timeout. They did show that the uncached pages of one request
+share few of their store round trips.
