@@ -1,7 +1,7 @@
 //! Starts and stops the nodes of a cluster in dependency order.
 
 use std::{
-    fs::{self, File},
+    fs,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::{
     CertificateAuthority, CertificateFiles, ClusterConfig, ClusterDescription, ClusterError, Node,
     Role, Secrets,
-    files::{create_directory, ignore_not_found, lock_directory, write_json_file},
+    files::{DirectoryLock, create_directory, ignore_not_found, lock_directory, write_json_file},
     minio::replace_with_minio,
     node_options::SharedOptions,
     ports::PortReservation,
@@ -27,7 +27,7 @@ pub struct LocalCluster {
     secrets: Secrets,
     certificate: Option<CertificateFiles>,
     data_directory: PathBuf,
-    _directory_lock: File,
+    _directory_lock: DirectoryLock,
 }
 
 impl LocalCluster {

@@ -48,12 +48,21 @@ pub(crate) fn create_directory(path: &Path) -> Result<PathBuf, ClusterError> {
         .map_err(ClusterError::for_file("create the directory", path))
 }
 
-/// Excludes other launchers from `directory` until the returned file is closed.
-pub(crate) fn lock_directory(directory: &Path) -> Result<File, ClusterError> {
+/// Excludes other launchers from a directory until it is dropped.
+pub(crate) struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing is not enough, because a child that is being spawned shares the file until `exec`.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
+pub(crate) fn lock_directory(directory: &Path) -> Result<DirectoryLock, ClusterError> {
     let path = directory.join("cluster.lock");
     let file = File::create(&path).map_err(ClusterError::for_file("create", &path))?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(DirectoryLock(file)),
         Err(TryLockError::WouldBlock) => Err(ClusterError::DirectoryInUse(directory.to_owned())),
         Err(TryLockError::Error(cause)) => Err(ClusterError::for_file("lock", path)(cause)),
     }

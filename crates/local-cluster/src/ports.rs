@@ -6,9 +6,11 @@
 //! connection takes one while its node is down.
 
 use std::{
-    net::{Ipv4Addr, TcpListener, UdpSocket},
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
     ops::Range,
 };
+
+use tokio::net::TcpSocket;
 
 use crate::ClusterError;
 
@@ -44,10 +46,16 @@ impl PortReservation {
     }
 
     fn reserve_port(port: u16) -> Result<Self, ClusterError> {
-        let address = (Ipv4Addr::LOCALHOST, port);
-        UdpSocket::bind(address)
-            .and_then(|lock| TcpListener::bind(address).map(|_| Self { port, _lock: lock }))
-            .map_err(|cause| ClusterError::PortUnavailable { port, cause })
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+        let reserve = || {
+            let lock = UdpSocket::bind(address)?;
+            // The probe does not listen. A child that another thread is spawning inherits it until
+            // `exec`, and a listening socket would keep the node from binding during that time.
+            let probe = TcpSocket::new_v4()?;
+            probe.set_reuseaddr(true)?;
+            probe.bind(address).map(|()| Self { port, _lock: lock })
+        };
+        reserve().map_err(|cause| ClusterError::PortUnavailable { port, cause })
     }
 
     pub(crate) fn get_address(&self) -> String {
@@ -57,6 +65,8 @@ impl PortReservation {
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
     use super::*;
 
     #[test]
@@ -65,6 +75,13 @@ mod tests {
         let second_attempt = PortReservation::reserve_port(reservation.port);
         assert!(matches!(second_attempt, Err(ClusterError::PortUnavailable { .. })));
         TcpListener::bind(reservation.get_address()).unwrap();
+    }
+
+    #[test]
+    fn port_with_a_listener_is_refused() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let result = PortReservation::reserve_port(listener.local_addr().unwrap().port());
+        assert!(matches!(result, Err(ClusterError::PortUnavailable { .. })));
     }
 
     #[test]
