@@ -24,13 +24,20 @@ use zerocopy::{
 pub(crate) const MAX_CHUNK_BYTES: usize = 1 << 20;
 const HAS_IMAGE_FLAG: u32 = 1 << 31;
 const COMPRESSED_FLAG: u32 = 1 << 30;
+const FINAL_IMAGE_FLAG: u32 = 1 << 29;
+const LENGTH_MASK: u32 = FINAL_IMAGE_FLAG - 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BlockKind {
     Summary { needs_commit_table: bool },
     Index,
     Commits,
-    Chunk { has_image: bool, is_compressed: bool },
+    Chunk {
+        has_image: bool,
+        is_compressed: bool,
+        /// The page, if the chunk is only an image and the last one of that page in its file.
+        final_page: Option<u64>,
+    },
 }
 
 /// Everything needed to fetch and decode one block of a known layer.
@@ -93,7 +100,7 @@ impl Block {
             }
             BlockKind::Index => Self::Index(decode_array(stored)?),
             BlockKind::Commits => Self::Commits(decode_array(stored)?),
-            BlockKind::Chunk { has_image, is_compressed } => {
+            BlockKind::Chunk { has_image, is_compressed, .. } => {
                 let image_length = if has_image { page_size.as_usize() } else { 0 };
                 let chunk = if is_compressed {
                     Chunk::decode(&decompress(stored)?, image_length, page_size)
@@ -103,6 +110,14 @@ impl Block {
                 Self::Chunk(chunk?)
             }
         })
+    }
+
+    #[inline]
+    pub fn into_image(self) -> Option<Bytes> {
+        match self {
+            Self::Chunk(Chunk { image, .. }) if !image.is_empty() => Some(image),
+            _ => None,
+        }
     }
 
     /// Returns the heap memory that the block occupies.
@@ -228,6 +243,10 @@ impl IndexEntry {
         }
     }
 
+    pub(crate) fn mark_as_final_image(&mut self) {
+        self.length_and_flags |= FINAL_IMAGE_FLAG;
+    }
+
     #[inline]
     pub fn get_page(&self) -> u64 {
         self.page.get()
@@ -247,11 +266,12 @@ impl IndexEntry {
     pub fn get_address(&self) -> BlockAddress {
         let length_and_flags = self.length_and_flags.get();
         let is_compressed = length_and_flags & COMPRESSED_FLAG != 0;
+        let final_page = (length_and_flags & FINAL_IMAGE_FLAG != 0).then(|| self.get_page());
         BlockAddress {
-            kind: BlockKind::Chunk { has_image: self.has_image(), is_compressed },
+            kind: BlockKind::Chunk { has_image: self.has_image(), is_compressed, final_page },
             extent: Extent {
                 offset: self.offset.get(),
-                length: length_and_flags & !(HAS_IMAGE_FLAG | COMPRESSED_FLAG),
+                length: length_and_flags & LENGTH_MASK,
                 checksum: self.checksum.get(),
             },
         }
@@ -312,10 +332,6 @@ impl Chunk {
 
     pub fn get_image(&self) -> Option<&Bytes> {
         (!self.image.is_empty()).then_some(&self.image)
-    }
-
-    pub fn into_image(self) -> Option<Bytes> {
-        (!self.image.is_empty()).then_some(self.image)
     }
 
     /// Returns the records that follow the image. `first_lsn` comes from the index entry.

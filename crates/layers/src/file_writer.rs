@@ -98,7 +98,7 @@ impl LayerFileWriter {
                 chunk.page == page && !is_full
             });
         if !continues_chunk {
-            self.end_chunk();
+            self.end_chunk(Some(page));
         }
         let chunk = self.open_chunk.get_or_insert(OpenChunk {
             page,
@@ -145,14 +145,19 @@ impl LayerFileWriter {
         Some((open_chunk.first_lsn, page.into()))
     }
 
-    fn end_chunk(&mut self) {
+    fn end_chunk(&mut self, next_page: Option<u64>) {
         let Some(OpenChunk { page, first_lsn, offset, image_length, .. }) = self.open_chunk.take()
         else {
             return;
         };
+        let is_final_image = self.content.len() - offset == image_length && next_page != Some(page);
         let is_compressed = self.compress_from(offset);
         let extent = self.get_extent_from(offset);
-        self.index.push(IndexEntry::new(page, first_lsn, extent, image_length > 0, is_compressed));
+        let mut entry = IndexEntry::new(page, first_lsn, extent, image_length > 0, is_compressed);
+        if is_final_image {
+            entry.mark_as_final_image();
+        }
+        self.index.push(entry);
     }
 
     /// Compresses the content after `offset` in place if that saves an eighth of it.
@@ -197,7 +202,7 @@ impl LayerFileWriter {
         (start_lsn, end_lsn): (Lsn, Lsn),
         commit_table: &CommitTable,
     ) -> (LayerDescriptor, Bytes) {
-        self.end_chunk();
+        self.end_chunk(None);
         let index = std::mem::take(&mut self.index);
         let index_blocks = index
             .chunks(ENTRIES_PER_BLOCK)

@@ -11,10 +11,16 @@ use smallvec::SmallVec;
 
 use crate::{BaseKey, BlockSource, Chunk, LayerHandle, LayerMap, MemoryLayer};
 
-/// A read that replays a page's records in memory leaves a base after every so many of them.
-const MEMORY_BASE_INTERVAL: usize = 32;
-/// A read that needs this many chunks leaves a base in front of the newest one.
-const MIN_CHUNK_COUNT_FOR_BASE: usize = 3;
+/// In a memory layer, a page can have a base after every so many records. A read leaves the last
+/// one that it passes, for the next read of the latest version.
+const MEMORY_BASE_INTERVAL: usize = 8;
+/// It also leaves one after every so many records, which bounds the replay at any other LSN.
+const MEMORY_HISTORY_INTERVAL: usize = 64;
+/// A read that has done this much work on files leaves the result as a base. A base occupies as
+/// much memory as a page that needs a disk read, so it is not worth making for less.
+const MIN_WORK_FOR_BASE: usize = 24;
+/// The work of finding a chunk, where that of applying a record is 1.
+const CHUNK_WORK: usize = 10;
 
 static ZEROS: [u8; 65_536] = [0; 65_536];
 
@@ -26,7 +32,8 @@ struct MemoryStep<'a> {
 struct ChunkStep {
     chunk: Chunk,
     first_lsn: Lsn,
-    base_key: BaseKey,
+    /// Set if the page is in its final state of the file after this step.
+    base_key: Option<BaseKey>,
 }
 
 /// The search for the changes to `page` above `floor_lsn` through `lsn`. Steps are newest first.
@@ -107,7 +114,7 @@ impl<'a> Search<'a> {
                 self.base = content.get_image(record, map.page_size);
             } else if start % MEMORY_BASE_INTERVAL == 0 {
                 let key = BaseKey { layer_id: layer.id, page: self.page, position: start as u64 };
-                self.base = source.get_base(key);
+                self.base = source.get_base(None, key);
             }
             if self.base.is_some() {
                 self.has_ended = true;
@@ -134,19 +141,30 @@ impl<'a> Search<'a> {
         {
             return;
         }
-        let outcome = source.visit_chunks(layer, page, self.lsn, |source, entry| {
-            let first_lsn = entry.get_first_lsn();
-            let base_key = BaseKey { layer_id, page, position: entry.get_address().extent.offset };
-            let chunk = source.get_chunk(layer, entry);
-            if first_lsn > floor_lsn {
-                self.base = match entry.has_image() {
-                    true => chunk.as_ref().and_then(Chunk::get_image).cloned(),
-                    false => source.get_base(base_key),
-                };
-                self.has_ended = entry.has_image() || self.base.is_some();
+        let Some(summary) = source.get_summary(layer) else {
+            self.is_incomplete = true;
+            return;
+        };
+        if !summary.page_filter.may_contain(page) {
+            return;
+        }
+        let is_wholly_applied = floor_lsn <= descriptor.start_lsn && descriptor.end_lsn <= self.lsn;
+        let mut base_key = is_wholly_applied.then(|| BaseKey::for_file(layer_id, page));
+        self.base = base_key.and_then(|key| source.get_base(Some(layer), key));
+        if self.base.is_some() {
+            self.has_ended = true;
+            return;
+        }
+        let outcome = source.visit_chunks(layer, &summary, page, self.lsn, |source, entry| {
+            let (first_lsn, chunk) = (entry.get_first_lsn(), source.get_chunk(layer, entry));
+            if entry.has_image() && first_lsn > floor_lsn {
+                self.base = chunk.as_ref().and_then(Chunk::get_image).cloned();
+                self.has_ended = true;
             }
             match chunk {
-                Some(chunk) => self.chunk_steps.push(ChunkStep { chunk, first_lsn, base_key }),
+                Some(chunk) => {
+                    self.chunk_steps.push(ChunkStep { chunk, first_lsn, base_key: base_key.take() })
+                }
                 None => self.is_incomplete = true,
             }
             !self.has_ended && first_lsn > floor_lsn
@@ -157,25 +175,35 @@ impl<'a> Search<'a> {
     fn replay<L: LayerHandle>(self, page_size: usize, source: &mut impl BlockSource<L>) -> Bytes {
         let base = self.base.unwrap_or(Bytes::from_static(&ZEROS[..page_size]));
         let mut page = PageBuffer { base, copy: Vec::new() };
+        let newest_base_index = self.chunk_steps.iter().position(|step| step.base_key.is_some());
+        let mut work = 0;
         for (index, step) in self.chunk_steps.iter().enumerate().rev() {
-            if index == 0 && self.chunk_steps.len() >= MIN_CHUNK_COUNT_FOR_BASE {
-                source.put_base(step.base_key, page.as_slice());
-            }
             let records = step.chunk.iter_records(step.first_lsn);
             let records = records.skip_while(|&(lsn, _)| lsn <= self.floor_lsn);
             for (_, operation) in records.take_while(|&(lsn, _)| lsn <= self.lsn) {
                 page.apply(operation);
+                work += 1;
+            }
+            work += CHUNK_WORK;
+            if let Some(key) = step.base_key.filter(|_| Some(index) == newest_base_index)
+                && work >= MIN_WORK_FOR_BASE
+            {
+                source.put_base(key, page.as_slice());
             }
         }
         for MemoryStep { layer, record_indexes } in self.memory_steps.into_iter().rev() {
             let content = layer.lock_content();
             let records = content.get_records(self.page);
             content.load_records(&records[record_indexes.clone()]);
+            let last_base_position = record_indexes.end - record_indexes.end % MEMORY_BASE_INTERVAL;
+            // A page that its sender replaces now and then has short chains anyway.
+            let has_image_base =
+                records[..record_indexes.start].last().is_some_and(|record| record.is_image());
             for index in record_indexes.clone() {
                 page.apply(content.get_operation(&records[index]));
                 let position = index + 1;
-                if position % MEMORY_BASE_INTERVAL == 0
-                    && position - record_indexes.start >= MEMORY_BASE_INTERVAL / 2
+                if position % MEMORY_HISTORY_INTERVAL == 0
+                    || (position == last_base_position && !has_image_base)
                 {
                     let key =
                         BaseKey { layer_id: layer.id, page: self.page, position: position as u64 };

@@ -14,8 +14,17 @@ use crate::{Block, BlockAddress, Chunk, IndexEntry, LayerHandle, Summary, block:
 pub struct BaseKey {
     pub layer_id: LayerId,
     pub page: u64,
-    /// In a file: the offset of the chunk that comes next. In memory: the count of records applied.
+    /// In a memory layer: the count of the page's records that are applied.
     pub position: u64,
+}
+
+impl BaseKey {
+    /// Identifies a page after its last change in a file. A chunk with a `final_page` is that
+    /// state, so a cache should keep it under this key.
+    #[inline]
+    pub fn for_file(layer_id: LayerId, page: u64) -> Self {
+        Self { layer_id, page, position: u64::MAX }
+    }
 }
 
 /// Provides the blocks that are available without waiting.
@@ -25,8 +34,9 @@ pub struct BaseKey {
 pub trait BlockSource<L: LayerHandle> {
     fn get_block(&mut self, layer: &Arc<L>, address: BlockAddress) -> Option<Block>;
 
-    /// Returns a page that an earlier read passed to [`Self::put_base`], if it was kept.
-    fn get_base(&mut self, key: BaseKey) -> Option<Bytes>;
+    /// Returns a page that an earlier read passed to [`Self::put_base`], if it was kept. `file` is
+    /// the layer of `key`, unless that is in memory.
+    fn get_base(&mut self, file: Option<&L>, key: BaseKey) -> Option<Bytes>;
 
     /// Offers a reconstructed page that would shorten later reads.
     fn put_base(&mut self, key: BaseKey, page: &[u8]);
@@ -87,14 +97,11 @@ pub trait BlockSource<L: LayerHandle> {
     fn visit_chunks(
         &mut self,
         layer: &Arc<L>,
+        summary: &Summary,
         page: u64,
         lsn: Lsn,
         mut visit: impl FnMut(&mut Self, &IndexEntry) -> bool,
     ) -> Option<()> {
-        let summary = self.get_summary(layer)?;
-        if !summary.page_filter.may_contain(page) {
-            return Some(());
-        }
         let blocks = &summary.index_blocks;
         let block_count =
             blocks.partition_point(|block| (block.first_page, block.first_lsn) <= (page, lsn));

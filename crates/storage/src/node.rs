@@ -70,6 +70,8 @@ pub(crate) struct Node {
     pub withheld_cache_bytes: AtomicU64,
     pub compaction_permits: Semaphore,
     pub download_permits: Semaphore,
+    /// Bounds the connections and buffers of reads from object storage.
+    pub remote_read_permits: Semaphore,
     pub counters: Counters,
     file_buffer_permits: Semaphore,
     foreground: Handle,
@@ -90,6 +92,9 @@ impl Node {
             withheld_cache_bytes: AtomicU64::new(0),
             compaction_permits: Semaphore::new(config.max_concurrent_compactions.max(1)),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
+            remote_read_permits: Semaphore::new(
+                (config.file_buffer_bytes >> 19).clamp(32, 512) as usize
+            ),
             counters: Counters::default(),
             file_buffer_permits: Semaphore::new(FILE_BUFFER_PERMIT_COUNT as usize),
             foreground: services.foreground.clone(),

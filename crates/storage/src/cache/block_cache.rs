@@ -51,7 +51,10 @@ fn create_pool(capacity_bytes: u64, typical_entry_bytes: u64) -> Pool {
 }
 
 fn get_block_key(layer_id: LayerId, address: BlockAddress) -> BaseKey {
-    BaseKey { layer_id, page: BLOCK_MARKER, position: address.get_cache_key() }
+    match address.kind {
+        BlockKind::Chunk { final_page: Some(page), .. } => BaseKey::for_file(layer_id, page),
+        _ => BaseKey { layer_id, page: BLOCK_MARKER, position: address.get_cache_key() },
+    }
 }
 
 pub(crate) struct BlockCache {
@@ -95,10 +98,12 @@ impl BlockCache {
 
     #[inline]
     pub fn get_base(&self, key: BaseKey) -> Option<Bytes> {
-        match self.is_page_cache_enabled.then(|| self.pages.get(&key))?? {
-            Block::Chunk(chunk) => chunk.into_image(),
-            _ => None,
-        }
+        self.pages.get(&key)?.into_image()
+    }
+
+    /// Like [`Self::get_base`], but does not count as a use of the page.
+    pub fn peek_base(&self, key: BaseKey) -> Option<Bytes> {
+        self.pages.peek(&key)?.into_image()
     }
 
     pub fn insert_base(&self, key: BaseKey, page: &[u8]) {
@@ -145,7 +150,7 @@ impl BlockCache {
 #[inline]
 fn is_small(address: BlockAddress) -> bool {
     match address.kind {
-        BlockKind::Chunk { has_image, is_compressed } => {
+        BlockKind::Chunk { has_image, is_compressed, .. } => {
             !has_image && !is_compressed && address.extent.length <= MAX_SMALL_CHUNK_BYTES
         }
         BlockKind::Summary { .. } | BlockKind::Index | BlockKind::Commits => true,

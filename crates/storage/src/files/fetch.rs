@@ -74,6 +74,10 @@ impl Layer {
         let mut is_retry = false;
         let problem = loop {
             store.reach_failpoint("download.before_request").await?;
+            let _permit = match priority {
+                Priority::Foreground => Some(store.node.remote_read_permits.acquire().await),
+                Priority::Background => None,
+            };
             let (bucket, _guard) = store.enter_bucket(priority, "read object")?;
             match bucket.get_range(&key, range.clone()).await.map(&decode) {
                 Ok(Ok(value)) => return Ok(value),

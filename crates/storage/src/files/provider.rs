@@ -26,8 +26,6 @@ type PinnedBlocks = FxHashMap<(LayerId, u64), Block>;
 
 /// Supplies the blocks of layers.
 pub(crate) trait BlockProvider: Sized + Send + Sync {
-    fn get_node(&self) -> &Node;
-
     /// Returns a block if that needs no I/O.
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block>;
 
@@ -36,6 +34,8 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
         requests: Vec<BlockRequest>,
         pinned: &mut PinnedBlocks,
     ) -> impl Future<Output = Result<()>> + Send;
+
+    fn get_base(&self, file: Option<&Layer>, key: BaseKey) -> Option<Bytes>;
 
     fn put_base(&self, key: BaseKey, page: &[u8]);
 
@@ -87,8 +87,8 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
     }
 
     #[inline]
-    fn get_base(&mut self, key: BaseKey) -> Option<Bytes> {
-        self.provider.get_node().block_cache.get_base(key)
+    fn get_base(&mut self, file: Option<&Layer>, key: BaseKey) -> Option<Bytes> {
+        self.provider.get_base(file, key)
     }
 
     fn put_base(&mut self, key: BaseKey, page: &[u8]) {
@@ -101,8 +101,9 @@ pub(crate) struct CacheProvider<'a>(pub &'a Node);
 
 impl BlockProvider for CacheProvider<'_> {
     #[inline]
-    fn get_node(&self) -> &Node {
-        self.0
+    fn get_base(&self, file: Option<&Layer>, key: BaseKey) -> Option<Bytes> {
+        file.inspect(|layer| layer.record_access(self.0.disk_cache.get_clock_s()));
+        self.0.block_cache.get_base(key)
     }
 
     #[inline]
@@ -178,8 +179,8 @@ impl<'a> ScanProvider<'a> {
 }
 
 impl BlockProvider for ScanProvider<'_> {
-    fn get_node(&self) -> &Node {
-        self.node
+    fn get_base(&self, _file: Option<&Layer>, key: BaseKey) -> Option<Bytes> {
+        self.node.block_cache.peek_base(key)
     }
 
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
