@@ -25,5 +25,7 @@ mod servers;
 
 pub use catalog::{CatalogError, describe_catalog_object};
 pub use config::{ControllerConfig, ControllerOptions};
-pub use node::{Controller, ControllerError, ControllerServices, RouterContext, start};
+pub use node::{
+    Controller, ControllerError, ControllerServices, LocalCatalog, RouterContext, start,
+};
 pub use process::run;

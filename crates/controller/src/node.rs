@@ -3,10 +3,15 @@
 use std::{io, sync::Arc, time::Duration};
 
 use axum::Router;
+use futures::FutureExt;
 use pagestore_bucket::{Bucket, ConfigError, VerificationError};
 use pagestore_node::{Acceptor, AuthenticatedConnection, create_monitoring_router};
 use pagestore_platform::Environment;
-use pagestore_protocol::{Authenticator, ConnectionLimits, serve_requests};
+use pagestore_protocol::{
+    Authenticator, ConnectionLimits,
+    control::{DatabaseInfo, DatabaseSelector},
+    serve_requests,
+};
 use pagestore_types::ApiError;
 use tokio::{runtime::Handle, sync::watch, time::timeout};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -49,6 +54,20 @@ pub struct RouterContext {
     pub authenticator: Authenticator,
     /// The `host:port` that the controller listens on.
     pub local_address: String,
+    pub catalog: LocalCatalog,
+}
+
+/// Lookups for code in the controller's process, without a network round trip.
+pub struct LocalCatalog(Arc<Node>);
+
+impl LocalCatalog {
+    /// Returns what a `GetDatabase` request would, if that succeeds without waiting. The caller
+    /// must authorize the result.
+    pub fn find_database(&self, selector: &DatabaseSelector) -> Option<DatabaseInfo> {
+        let leader = self.0.get_leader().ok()?;
+        leader.catalog.wait_for_lease().now_or_never()?;
+        leader.get_database(selector).now_or_never()?.ok()
+    }
 }
 
 pub struct Node {
@@ -100,6 +119,7 @@ pub async fn start(
         environment: environment.clone(),
         authenticator: authenticator.clone(),
         local_address: local_address.clone(),
+        catalog: LocalCatalog(node.clone()),
     });
     let acceptor = Acceptor {
         environment,

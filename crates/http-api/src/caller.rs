@@ -6,12 +6,12 @@ use axum::{
     extract::FromRequestParts,
     http::{HeaderMap, header, request::Parts},
 };
-use pagestore_client::{Client, ClientConfig};
-use pagestore_protocol::Authenticator;
+use pagestore_client::{Client, ClientConfig, Database, DatabaseSelector};
+use pagestore_protocol::{Authenticator, Principal};
 use pagestore_types::ApiError;
 use quick_cache::sync::Cache;
 
-use crate::{ApiState, error::HttpError};
+use crate::{ApiState, LocalLookup, error::HttpError};
 
 /// Each client holds a connection to the controller and to the servers that it has used.
 const MAX_CLIENT_COUNT: usize = 256;
@@ -38,17 +38,37 @@ impl ClientCache {
         Self { config, authenticator, clients: Cache::new(MAX_CLIENT_COUNT) }
     }
 
-    fn get_client(&self, token: &str) -> Result<Client, ApiError> {
+    fn get_client(&self, token: &str) -> Result<(Client, Principal), ApiError> {
         // An invalid token is refused here, before it can cost a connection or a request body.
-        self.authenticator.authenticate(token, &self.config.environment)?;
-        self.clients.get_or_insert_with(&blake3::hash(token.as_bytes()), || {
+        let principal = self.authenticator.authenticate(token, &self.config.environment)?;
+        let client = self.clients.get_or_insert_with(&blake3::hash(token.as_bytes()), || {
             Client::new(ClientConfig { token: token.into(), ..self.config.clone() })
-        })
+        })?;
+        Ok((client, principal))
     }
 }
 
 /// A client with the privileges of the request's token.
-pub(crate) struct Caller(pub Client);
+pub(crate) struct Caller {
+    pub client: Client,
+    principal: Principal,
+    local_lookup: LocalLookup,
+}
+
+impl Caller {
+    /// Every refusal comes from the controller's own request handler.
+    pub(crate) async fn open_database(
+        &self,
+        selector: DatabaseSelector,
+    ) -> Result<Database, ApiError> {
+        match (self.local_lookup)(&selector) {
+            Some(info) if self.principal.authorize_lookup(info.id).is_ok() => {
+                Ok(self.client.open_database_from_info(info))
+            }
+            _ => self.client.open_database(selector).await,
+        }
+    }
+}
 
 impl FromRequestParts<ApiState> for Caller {
     type Rejection = HttpError;
@@ -57,7 +77,8 @@ impl FromRequestParts<ApiState> for Caller {
         let token = get_bearer_token(&parts.headers).ok_or_else(|| {
             ApiError::unauthenticated("the request needs the header `Authorization: Bearer TOKEN`")
         })?;
-        Ok(Self(state.clients.get_client(token)?))
+        let (client, principal) = state.clients.get_client(token)?;
+        Ok(Self { client, principal, local_lookup: state.local_lookup.clone() })
     }
 }
 

@@ -17,13 +17,16 @@ use std::sync::Arc;
 use axum::{Router, extract::FromRef};
 pub use body::MAX_COMMIT_BODY_BYTES;
 pub use error::HttpError;
-use pagestore_client::ClientConfig;
+use pagestore_client::{ClientConfig, DatabaseInfo, DatabaseSelector};
 use pagestore_protocol::Authenticator;
 
 use crate::{body::BodyBudget, caller::ClientCache};
 
+type LocalLookup = Arc<dyn Fn(&DatabaseSelector) -> Option<DatabaseInfo> + Send + Sync>;
+
 #[derive(Clone)]
 struct ApiState {
+    local_lookup: LocalLookup,
     clients: Arc<ClientCache>,
     body_budget: BodyBudget,
 }
@@ -36,10 +39,16 @@ impl FromRef<ApiState> for BodyBudget {
 
 /// Returns every route except `/health` and `/metrics`, which each node serves itself.
 /// `client_config` reaches the controller; its token is replaced by that of each caller.
-pub fn create_router(client_config: ClientConfig, authenticator: Authenticator) -> Router {
+/// `local_lookup` saves the lookup's round trip whenever it returns the current catalog entry.
+pub fn create_router(
+    client_config: ClientConfig,
+    authenticator: Authenticator,
+    local_lookup: impl Fn(&DatabaseSelector) -> Option<DatabaseInfo> + Send + Sync + 'static,
+) -> Router {
+    let local_lookup = Arc::new(local_lookup);
     let clients = Arc::new(ClientCache::new(client_config, authenticator));
     routes::create_router()
-        .with_state(ApiState { clients, body_budget: BodyBudget::default() })
+        .with_state(ApiState { local_lookup, clients, body_budget: BodyBudget::default() })
         .merge(status_page::create_router())
         .method_not_allowed_fallback(error::refuse_unknown_method)
         .fallback(error::refuse_unknown_route)

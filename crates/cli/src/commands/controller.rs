@@ -39,7 +39,8 @@ pub fn run_controller(arguments: ControllerArguments) -> Result<()> {
             _ if listen.ends_with(":0") => context.local_address,
             _ => listen,
         };
-        pagestore_http_api::create_router(create_config(&urls), context.authenticator)
+        let lookup = move |selector: &_| context.catalog.find_database(selector);
+        pagestore_http_api::create_router(create_config(&urls), context.authenticator, lookup)
     };
     Ok(pagestore_controller::run(options, create_router)?)
 }

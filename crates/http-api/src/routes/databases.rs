@@ -31,7 +31,7 @@ use crate::{
     responses((status = OK, description = "One page of the catalog", body = DatabaseListing))
 )]
 pub(super) async fn list_databases(
-    Caller(client): Caller,
+    Caller { client, .. }: Caller,
     mut parameters: Parameters,
 ) -> HttpResult<Json<DatabaseListing>> {
     let cursor = parameters.take_optional::<String>("cursor")?.filter(|text| !text.is_empty());
@@ -62,7 +62,7 @@ pub(super) struct CreateRequest {
     responses((status = OK, description = "The database", body = DatabaseDetails))
 )]
 pub(super) async fn create_database(
-    Caller(client): Caller,
+    Caller { client, .. }: Caller,
     parameters: Parameters,
     JsonBody { value: request, .. }: JsonBody<CreateRequest>,
 ) -> HttpResult<Json<DatabaseDetails>> {
@@ -142,7 +142,7 @@ fn deserialize_present<'de, D: Deserializer<'de>>(
     responses((status = OK, description = "The database", body = DatabaseDetails))
 )]
 pub(super) async fn update_database(
-    Caller(client): Caller,
+    Caller { client, .. }: Caller,
     parameters: Parameters,
     JsonBody { value: request, .. }: JsonBody<UpdateRequest>,
 ) -> HttpResult<Json<DatabaseDetails>> {
@@ -162,7 +162,7 @@ pub(super) async fn update_database(
     responses((status = OK, description = "Done", body = Empty))
 )]
 pub(super) async fn delete_database(
-    Caller(client): Caller,
+    Caller { client, .. }: Caller,
     parameters: Parameters,
 ) -> HttpResult<Json<Empty>> {
     client.delete_database(parameters.into_database()?).await?;
@@ -183,7 +183,7 @@ pub(super) struct MoveRequest {
     responses((status = OK, description = "The catalog entry", body = DatabaseSummary))
 )]
 pub(super) async fn move_database(
-    Caller(client): Caller,
+    Caller { client, .. }: Caller,
     parameters: Parameters,
     JsonBody { value: request, .. }: JsonBody<MoveRequest>,
 ) -> HttpResult<Json<DatabaseSummary>> {
@@ -207,7 +207,7 @@ pub(super) struct TokenRequest {
     responses((status = OK, description = "The token", body = Token))
 )]
 pub(super) async fn issue_token(
-    Caller(client): Caller,
+    Caller { client, .. }: Caller,
     parameters: Parameters,
     JsonBody { value: request, .. }: JsonBody<TokenRequest>,
 ) -> HttpResult<Json<Token>> {
@@ -268,8 +268,8 @@ pub(super) async fn evict_database(
 
 /// Resolves the name anew for each request, so that a recreated database is never mistaken.
 pub(super) async fn open_database(
-    Caller(client): Caller,
+    caller: Caller,
     parameters: Parameters,
 ) -> Result<Database, ApiError> {
-    client.open_database(parameters.into_database()?).await
+    caller.open_database(parameters.into_database()?).await
 }

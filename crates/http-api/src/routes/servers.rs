@@ -19,7 +19,7 @@ use crate::{
     get, path = "/v1/servers",
     responses((status = OK, description = "The servers", body = ServerListing))
 )]
-pub(super) async fn list_servers(Caller(client): Caller) -> HttpResult<Json<ServerListing>> {
+pub(super) async fn list_servers(Caller { client, .. }: Caller) -> HttpResult<Json<ServerListing>> {
     Ok(Json(client.list_servers().await?.into()))
 }
 
@@ -29,7 +29,7 @@ pub(super) async fn list_servers(Caller(client): Caller) -> HttpResult<Json<Serv
     responses((status = OK, description = "The server", body = Server))
 )]
 pub(super) async fn drain_server(
-    Caller(client): Caller,
+    Caller { client, .. }: Caller,
     parameters: Parameters,
 ) -> HttpResult<Json<Server>> {
     Ok(Json(client.drain_server(parameters.into_server()?).await?.into()))
@@ -41,7 +41,7 @@ pub(super) async fn drain_server(
     responses((status = OK, description = "The server", body = Server))
 )]
 pub(super) async fn activate_server(
-    Caller(client): Caller,
+    Caller { client, .. }: Caller,
     parameters: Parameters,
 ) -> HttpResult<Json<Server>> {
     Ok(Json(client.activate_server(parameters.into_server()?).await?.into()))
@@ -53,7 +53,7 @@ pub(super) async fn activate_server(
     responses((status = OK, description = "Done", body = Empty))
 )]
 pub(super) async fn remove_server(
-    Caller(client): Caller,
+    Caller { client, .. }: Caller,
     parameters: Parameters,
 ) -> HttpResult<Json<Empty>> {
     client.remove_server(parameters.into_server()?).await?;
@@ -65,7 +65,7 @@ pub(super) async fn remove_server(
     get, path = "/v1/cluster",
     responses((status = OK, description = "The cluster", body = Object))
 )]
-pub(super) async fn get_cluster(Caller(client): Caller) -> HttpResult<Json<ClusterInfo>> {
+pub(super) async fn get_cluster(Caller { client, .. }: Caller) -> HttpResult<Json<ClusterInfo>> {
     Ok(Json(client.get_cluster().await?))
 }
 
@@ -81,7 +81,7 @@ pub(super) struct ClusterUpdate {
     responses((status = OK, description = "The cluster", body = Object))
 )]
 pub(super) async fn update_cluster(
-    Caller(client): Caller,
+    Caller { client, .. }: Caller,
     JsonBody { value: update, .. }: JsonBody<ClusterUpdate>,
 ) -> HttpResult<Json<ClusterInfo>> {
     Ok(Json(client.set_rebalance_paused(update.is_rebalance_paused).await?))
