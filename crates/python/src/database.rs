@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagestore_client::{self as api, Lsn, ReadOptions, Timestamp, VersionQuery};
+use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_client::{
+    self as api, Lsn, MAX_PAGES_PER_READ, ReadOptions, Timestamp, VersionQuery,
+};
 use pyo3::{prelude::*, types::PyBytes};
 
 use crate::{
@@ -11,6 +14,8 @@ use crate::{
     executor::Executor,
     writer::Writer,
 };
+
+const MAX_CONCURRENT_READS: usize = 8;
 
 #[pyclass(frozen, module = "pagestore._native")]
 pub struct Database {
@@ -32,22 +37,21 @@ impl Database {
         }
     }
 
-    fn fetch_pages(
+    /// Returns the LSN of a read, by default the durable one, and its options.
+    fn prepare_read(
         &self,
         python: Python<'_>,
-        pages: &[u64],
         lsn: Option<u64>,
         timeout_s: Option<f64>,
-    ) -> Result<api::Pages> {
+    ) -> Result<(Lsn, ReadOptions)> {
         let lsn_timeout = timeout_s.map(|value| parse_duration("timeout_s", value)).transpose()?;
-        let options = ReadOptions { lsn_timeout, ..ReadOptions::default() };
-        self.read_executor.run_future(python, async {
-            let lsn = match lsn {
-                Some(lsn) => Lsn(lsn),
-                None => self.read_database.get_status().await?.durable_lsn,
-            };
-            self.read_database.read_pages_with_options(pages, lsn, options).await
-        })
+        let lsn = match lsn {
+            Some(lsn) => Lsn(lsn),
+            None => {
+                self.read_executor.run_future(python, self.read_database.get_status())?.durable_lsn
+            }
+        };
+        Ok((lsn, ReadOptions { lsn_timeout, ..ReadOptions::default() }))
     }
 }
 
@@ -64,7 +68,9 @@ impl Database {
         lsn: Option<u64>,
         timeout_s: Option<f64>,
     ) -> Result<Bound<'py, PyBytes>> {
-        Ok(PyBytes::new(python, &self.fetch_pages(python, &[page], lsn, timeout_s)?.content))
+        let (pages, (lsn, options)) = ([page], self.prepare_read(python, lsn, timeout_s)?);
+        let read = self.read_database.read_pages_with_options(&pages, lsn, options);
+        Ok(PyBytes::new(python, &self.read_executor.run_future(python, read)?.content))
     }
 
     fn read_pages<'py>(
@@ -74,11 +80,16 @@ impl Database {
         lsn: Option<u64>,
         timeout_s: Option<f64>,
     ) -> Result<Vec<Bound<'py, PyBytes>>> {
-        if pages.is_empty() {
-            return Ok(Vec::new());
+        let (lsn, options) = self.prepare_read(python, lsn, timeout_s)?;
+        // Converting each response as it arrives avoids a buffer for all pages.
+        let mut responses = stream::iter(pages.chunks(MAX_PAGES_PER_READ))
+            .map(|pages| self.read_database.read_pages_with_options(pages, lsn, options))
+            .buffered(MAX_CONCURRENT_READS);
+        let mut contents = Vec::with_capacity(pages.len());
+        while let Some(response) = self.read_executor.run_future(python, responses.try_next())? {
+            contents.extend(response.iter().map(|page| PyBytes::new(python, page)));
         }
-        let pages = self.fetch_pages(python, &pages, lsn, timeout_s)?;
-        Ok(pages.iter().map(|page| PyBytes::new(python, page)).collect())
+        Ok(contents)
     }
 
     fn get_status(&self, python: Python<'_>) -> Result<String> {

@@ -71,10 +71,10 @@ impl Executor {
         let runtime = self.get_runtime()?;
         let mut future = pin!(future);
         loop {
+            python.check_signals()?;
             let interval = async { tokio::time::timeout(SIGNAL_CHECK_INTERVAL, &mut future).await };
-            match python.detach(|| runtime.block_on(interval)) {
-                Ok(result) => return Ok(result?),
-                Err(_) => python.check_signals()?,
+            if let Ok(result) = python.detach(|| runtime.block_on(interval)) {
+                return Ok(result?);
             }
         }
     }
