@@ -46,6 +46,8 @@ pub struct ControllerServices {
     pub environment: Environment,
     pub bucket: Bucket,
     pub authenticator: Authenticator,
+    /// The runtimes that serve connections. Must not be empty.
+    pub reactors: Vec<Handle>,
 }
 
 /// What the builder of the HTTP API needs.
@@ -97,7 +99,7 @@ pub async fn start(
     services: ControllerServices,
     create_router: impl FnOnce(RouterContext) -> Router,
 ) -> Result<Controller, ControllerError> {
-    let ControllerServices { environment, bucket, authenticator } = services;
+    let ControllerServices { environment, bucket, authenticator, reactors } = services;
     let listener = (environment.network.listen(&config.listen).await)
         .map_err(|source| ControllerError::Listen { address: config.listen.clone(), source })?;
     let local_address = listener.get_local_address();
@@ -126,7 +128,7 @@ pub async fn start(
         authenticator,
         limits: ConnectionLimits::default(),
         max_connections: node.config.max_connections,
-        runtimes: vec![Handle::current()],
+        runtimes: reactors,
         router: router.merge(monitoring_router),
     };
     let connection_node = node.clone();

@@ -3,13 +3,13 @@
 use axum::Router;
 use pagestore_bucket::{Bucket, verify_cluster};
 use pagestore_node::ProcessSignals;
-use pagestore_platform::raise_descriptor_limit;
-use tokio::{net::lookup_host, runtime};
+use pagestore_platform::{RuntimeConfig, Runtimes, raise_descriptor_limit};
+use tokio::net::lookup_host;
 
 use crate::{ControllerError, ControllerOptions, ControllerServices, RouterContext, start};
 
-/// The controller's own work needs one thread. The others serve the HTTP API.
-const MAX_THREAD_COUNT: usize = 8;
+/// A connection stays on one reactor, so an HTTP read wakes no other thread of this process.
+const MAX_REACTOR_COUNT: usize = 8;
 
 /// Blocks until SIGTERM or SIGINT.
 pub fn run(
@@ -19,10 +19,13 @@ pub fn run(
     let ControllerOptions { config, security, bucket } = options;
     let authenticator = security.load_authenticator()?;
     raise_descriptor_limit()?;
-    let thread_count = std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT);
-    let runtime =
-        runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
-    runtime.block_on(async {
+    let runtimes = Runtimes::start(RuntimeConfig {
+        reactor_count: RuntimeConfig::default().reactor_count.min(MAX_REACTOR_COUNT),
+        foreground_thread_count: 2,
+        background_thread_count: 1,
+    })?;
+    let reactors = runtimes.get_reactors().to_vec();
+    runtimes.block_on(async {
         let mut addresses = (lookup_host(config.listen.clone()).await)
             .map_err(|source| ControllerError::Listen { address: config.listen.clone(), source })?;
         addresses.try_for_each(|address| security.check_listen_address(address))?;
@@ -31,7 +34,7 @@ pub fn run(
         let cluster_id = verify_cluster(&bucket, &environment).await?;
 
         let mut signals = ProcessSignals::install()?;
-        let services = ControllerServices { environment, bucket, authenticator };
+        let services = ControllerServices { environment, bucket, authenticator, reactors };
         let controller = start(config, services, create_router).await?;
         tracing::info!(%cluster_id, address = controller.get_local_address(), "controller started");
         controller.run_until(signals.wait_for_termination()).await

@@ -1,6 +1,9 @@
 //! Maps the bearer token of a request to a client that presents it.
 
-use std::time::Duration;
+use std::{
+    thread::{self, ThreadId},
+    time::Duration,
+};
 
 use axum::{
     extract::FromRequestParts,
@@ -14,7 +17,7 @@ use quick_cache::sync::Cache;
 use crate::{ApiState, LocalLookup, error::HttpError};
 
 /// Each client holds a connection to the controller and to the servers that it has used.
-const MAX_CLIENT_COUNT: usize = 256;
+const MAX_CLIENT_COUNT: usize = 1024;
 /// How long a call is retried before the caller receives the retryable error.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each request opens its own database handle. When this many share a connection, the client opens
@@ -24,8 +27,8 @@ const REQUESTS_PER_CONNECTION: usize = 256;
 pub(crate) struct ClientCache {
     config: ClientConfig,
     authenticator: Authenticator,
-    /// The key is the hash of the token.
-    clients: Cache<blake3::Hash, Client>,
+    /// The key has the hash of the token. A client per thread keeps a call's I/O on that thread.
+    clients: Cache<(blake3::Hash, ThreadId), Client>,
 }
 
 impl ClientCache {
@@ -41,7 +44,8 @@ impl ClientCache {
     fn get_client(&self, token: &str) -> Result<(Client, Principal), ApiError> {
         // An invalid token is refused here, before it can cost a connection or a request body.
         let principal = self.authenticator.authenticate(token, &self.config.environment)?;
-        let client = self.clients.get_or_insert_with(&blake3::hash(token.as_bytes()), || {
+        let key = (blake3::hash(token.as_bytes()), thread::current().id());
+        let client = self.clients.get_or_insert_with(&key, || {
             Client::new(ClientConfig { token: token.into(), ..self.config.clone() })
         })?;
         Ok((client, principal))

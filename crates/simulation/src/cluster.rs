@@ -265,6 +265,7 @@ async fn run_controller(
         ..ControllerConfig::new(address)
     };
     let services = ControllerServices {
+        reactors: vec![tokio::runtime::Handle::current()],
         environment: process.environment.clone(),
         bucket,
         authenticator: Authenticator::parse(ADMIN_TOKEN)?,

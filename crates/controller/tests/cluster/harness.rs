@@ -112,6 +112,7 @@ impl Cluster {
             ..ControllerConfig::new(format!("{host}:1"))
         };
         let services = ControllerServices {
+            reactors: vec![tokio::runtime::Handle::current()],
             environment: environment.clone(),
             bucket: self.store.connect_as(host),
             authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),

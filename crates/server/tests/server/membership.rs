@@ -26,6 +26,7 @@ impl Cluster {
 
     async fn start_controller(&self) -> Controller {
         let services = ControllerServices {
+            reactors: vec![tokio::runtime::Handle::current()],
             environment: Environment::simulated(&self.network, "controller"),
             bucket: self.store.connect(),
             authenticator: create_authenticator(),
