@@ -3,7 +3,7 @@
 //! The timing here affects only availability. A takeover is a CAS on the catalog head, and so is
 //! every commit, so a former leader cannot change the catalog however long it was paused.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use pagestore_bucket::Bucket;
 use pagestore_platform::{Backoff, Environment};
@@ -32,6 +32,13 @@ impl Candidate {
         Self { bucket, environment, identity, has_been_leader: false }
     }
 
+    /// Two processes cannot listen on one address, unless it is a wildcard on different machines.
+    fn is_successor_of(&self, leader: &LeaderIdentity) -> bool {
+        let address = &self.identity.address;
+        let is_wildcard = address.parse().is_ok_and(|it: SocketAddr| it.ip().is_unspecified());
+        !self.has_been_leader && !is_wildcard && leader.address == *address
+    }
+
     /// Waits as a standby until this process has taken over. Fails only on an unreadable catalog.
     pub async fn wait_for_leadership(
         &mut self,
@@ -44,10 +51,8 @@ impl Candidate {
                 let version = stored.head.version;
                 let is_unchanged = observed_version.replace(version) == Some(version);
                 unchanged_poll_count = if is_unchanged { unchanged_poll_count + 1 } else { 0 };
-                let is_vacant = stored.head.leader.as_ref().is_none_or(|leader| {
-                    // A leader with this address is the process that this one replaces.
-                    !self.has_been_leader && leader.address == self.identity.address
-                });
+                let is_vacant =
+                    stored.head.leader.as_ref().is_none_or(|it| self.is_successor_of(it));
                 if !is_vacant && unchanged_poll_count < TAKEOVER_POLL_COUNT {
                     return Ok(None);
                 }

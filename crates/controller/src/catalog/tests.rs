@@ -171,3 +171,14 @@ fn format_version_1_stays_readable() {
     assert_eq!(description[0]["PutDatabase"]["name"], "database-1000000");
     assert_eq!(describe_catalog_object(b"another format"), None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_specific_listen_address_identifies_the_successor_of_a_leader() {
+    for (address, is_takeover_expected) in [("10.0.0.1:1", true), ("0.0.0.0:1", false)] {
+        let store = MemoryStore::new();
+        let _leader = open_catalog(&store, address).await;
+        let mut candidate = create_candidate(&store, address);
+        let takeover = timeout(Duration::from_secs(10), candidate.wait_for_leadership()).await;
+        assert_eq!(takeover.is_ok(), is_takeover_expected, "{address}");
+    }
+}
