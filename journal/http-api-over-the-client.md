@@ -26,6 +26,7 @@ Costs:
 
 - Each call makes a name lookup and one more hop. Names are not cached, because a cached name could reach a deleted database's id
   after the name is reused.
-- Clients are cached per token (256). The signature is verified before the cache is used, so invalid tokens cannot evict anything.
+- Clients are cached per token and thread (1,024). The signature is verified before the cache is used, so invalid tokens cannot evict
+  anything.
 - Commit bodies are buffered in the controller, hence the limits of 128 MiB each and 384 MiB in all.
 - With TLS the controller connects to itself, so it must know a name that its certificate has: the option `controller`.
