@@ -3,6 +3,7 @@
 //! [`Server::start`] runs a server on injected services, for tests and the simulation. [`run`]
 //! supplies the real ones and handles signals.
 
+mod balancer;
 mod buffer_budget;
 mod busy_poll;
 mod connection;
@@ -12,6 +13,7 @@ mod failpoint_control;
 mod membership;
 mod metrics;
 mod process;
+mod reactor;
 mod server;
 mod settings;
 mod state;

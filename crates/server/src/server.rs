@@ -19,12 +19,12 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     ServerError, ServerServices, ServerSettings, StorageResources,
     buffer_budget::BufferBudget,
-    busy_poll::poll_after_activity,
     connection::serve_connection,
     control::MAX_CONTROL_OPERATIONS,
     failpoint_control::FailpointControl,
     membership::{ControllerLink, LoadReport, Membership, sample_load},
     metrics::{MetricSources, RequestMetrics, encode_metrics},
+    reactor::start_reactors,
     settings::MAX_DRAIN_TIMEOUT,
     state::ServerState,
 };
@@ -77,11 +77,6 @@ impl Server {
             ControllerLink::new(environment.clone(), token, settings.controller_addresses.clone());
         let membership = Arc::new(Membership::new(address.clone(), log.clone(), link));
         let mut tasks = JoinSet::new();
-        let mut reactor_activities = Vec::new();
-        for reactor in reactors.iter().filter(|_| !settings.busy_poll.is_zero()) {
-            let activity = reactor_activities.push_mut(Arc::default());
-            tasks.spawn_on(poll_after_activity(Arc::clone(activity), settings.busy_poll), reactor);
-        }
         let failpoints = settings.enable_failpoints.then(|| environment.failpoints.clone());
         let state = Arc::new(ServerState {
             limits: ConnectionLimits {
@@ -92,7 +87,7 @@ impl Server {
             control_permits: Arc::new(Semaphore::new(MAX_CONTROL_OPERATIONS)),
             failpoint_control: FailpointControl::new(failpoints),
             request_metrics: RequestMetrics::new(reactors.len()),
-            reactor_activities,
+            reactors: start_reactors(&reactors, &settings, &mut tasks),
             settings,
             environment,
             engine,

@@ -36,6 +36,9 @@ pub struct ServerSettings {
     pub buffer_memory_bytes: usize,
     /// How long a reactor keeps polling its sockets after a request. Zero disables that.
     pub busy_poll: Duration,
+    /// The difference between two reactors, as a fraction of a CPU, from which connections move to
+    /// the less busy one. `None` disables that; `run` enables it by default.
+    pub balance_threshold: Option<f64>,
     /// Whether an administrator may arm failpoints through control messages.
     pub enable_failpoints: bool,
     pub storage: StorageConfig,
@@ -55,6 +58,7 @@ impl ServerSettings {
             drain_timeout: MAX_DRAIN_TIMEOUT,
             buffer_memory_bytes: (memory_bytes / BUFFER_MEMORY_DIVISOR) as usize,
             busy_poll: Duration::ZERO,
+            balance_threshold: None,
             enable_failpoints: false,
             storage: StorageConfig::new(memory_bytes, local_disk_bytes),
             log: LogConfig::default(),

@@ -6,15 +6,11 @@ use pagestore_platform::Environment;
 use pagestore_protocol::ConnectionLimits;
 use pagestore_storage::{AttachMode, Attachment, StorageEngine};
 use pagestore_types::{ApiError, DatabaseId};
-use tokio::{
-    runtime::Handle,
-    sync::{Notify, Semaphore},
-    time::timeout,
-};
+use tokio::{runtime::Handle, sync::Semaphore, time::timeout};
 
 use crate::{
     ServerSettings, buffer_budget::BufferBudget, failpoint_control::FailpointControl,
-    metrics::RequestMetrics,
+    metrics::RequestMetrics, reactor::Reactor,
 };
 
 /// How long a request without a timeout of its own waits for its database to attach.
@@ -30,8 +26,7 @@ pub(crate) struct ServerState {
     /// Bounds the administrative operations, which outlive their connections.
     pub control_permits: Arc<Semaphore>,
     pub failpoint_control: FailpointControl,
-    /// One per reactor if the reactors busy-poll, otherwise empty.
-    pub reactor_activities: Vec<Arc<Notify>>,
+    pub reactors: Vec<Reactor>,
     pub request_metrics: RequestMetrics,
 }
 

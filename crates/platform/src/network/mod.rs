@@ -1,5 +1,6 @@
 //! Reliable byte streams between processes.
 
+mod migrating_stream;
 mod tcp;
 
 use std::io;
@@ -40,6 +41,6 @@ pub trait Listener: Send {
 /// A connection that is not yet bound to a runtime, so that it can move to another thread.
 #[async_trait]
 pub trait AcceptedConnection: Send {
-    /// Registers the connection with the calling runtime.
+    /// Registers the connection with the calling runtime. The stream may later move to another.
     async fn into_stream(self: Box<Self>) -> io::Result<Box<dyn Stream>>;
 }

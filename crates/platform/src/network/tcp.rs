@@ -5,7 +5,7 @@ use std::{io, net::SocketAddr};
 use async_trait::async_trait;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
-use super::{AcceptedConnection, Listener, Network, Stream};
+use super::{AcceptedConnection, Listener, Network, Stream, migrating_stream::MigratingStream};
 
 /// Large enough for the clients of a failed server to reconnect at once. The kernel caps it at
 /// `net.core.somaxconn`.
@@ -18,7 +18,7 @@ pub struct TcpNetwork;
 #[async_trait]
 impl Network for TcpNetwork {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        configure_stream(TcpStream::connect(address).await?)
+        Ok(Box::new(configure_stream(TcpStream::connect(address).await?)?))
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
@@ -36,9 +36,9 @@ impl Network for TcpNetwork {
     }
 }
 
-fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
+fn configure_stream(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
-    Ok(Box::new(stream))
+    Ok(stream)
 }
 
 struct BoundListener {
@@ -61,6 +61,6 @@ impl Listener for BoundListener {
 #[async_trait]
 impl AcceptedConnection for std::net::TcpStream {
     async fn into_stream(self: Box<Self>) -> io::Result<Box<dyn Stream>> {
-        configure_stream(TcpStream::from_std(*self)?)
+        Ok(Box::new(MigratingStream::new(configure_stream(TcpStream::from_std(*self)?)?)))
     }
 }

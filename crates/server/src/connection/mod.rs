@@ -26,7 +26,7 @@ mod writes;
 
 use std::{
     future::poll_fn,
-    ops::ControlFlow,
+    ops::{ControlFlow, RangeInclusive},
     sync::Arc,
     task::{Context, Poll, ready},
 };
@@ -38,7 +38,8 @@ use pagestore_protocol::{
     Response,
 };
 use pagestore_types::{ApiError, DatabaseId};
-use tokio::{sync::Notify, task::yield_now, time::Instant};
+use tokio::{task::yield_now, time::Instant};
+use tokio_util::task::AbortOnDropHandle;
 
 use self::{
     attachment_cache::AttachmentCache,
@@ -49,6 +50,7 @@ use self::{
     writes::{WriteEvent, WriteState},
 };
 use crate::{
+    balancer::ConnectionLoad,
     buffer_budget::BufferAccount,
     control::start_control_request,
     metrics::ReactorMetrics,
@@ -58,9 +60,10 @@ use crate::{
 /// The work of a turn after the connection has waited, in bytes of requests and pages. A burst of
 /// 32 pages of 8 KiB fits. `journal/network-runtime.md` has the measurements for both quanta.
 const BURST_QUANTUM_BYTES: usize = 320 << 10;
-/// The work of a turn that continues an unfinished one. It bounds how long a connection that
-/// floods, scans or bulk-loads delays the others on its reactor.
-const BACKLOG_QUANTUM_BYTES: usize = 64 << 10;
+/// The work of a turn that continues an unfinished one: one byte per nanosecond that the connection
+/// waited for it, within this range. On a quiet reactor, a connection that floods, scans or
+/// bulk-loads delays the others by one short turn. On a busy one it keeps its share of the time.
+const BACKLOG_QUANTUM_BYTES: RangeInclusive<usize> = 64 << 10..=512 << 10;
 /// A larger frame needs buffer memory beyond the free allowance of its connection.
 const MAX_READ_BYTES: usize = 64 << 10;
 /// The fixed cost of a request, in the unit of a quantum.
@@ -73,11 +76,19 @@ enum Event {
     Response(RequestId, Result<Response, ApiError>),
 }
 
+/// Why a turn does not simply wait for the next event.
+enum TurnOutcome {
+    Backlog,
+    /// The connection must move to the reactor with this index.
+    Migration(usize),
+    Closed,
+}
+
 struct Connection {
     server: Arc<ServerState>,
     metrics: Arc<ReactorMetrics>,
-    /// Notified in each turn if the reactor busy-polls.
-    reactor_activity: Option<Arc<Notify>>,
+    reactor_index: usize,
+    load: ConnectionLoad,
     principal: Principal,
     stream: MeteredStream,
     input: FrameReader,
@@ -95,6 +106,8 @@ struct Connection {
     turn_start: Instant,
     turn_cost_bytes: usize,
     quantum_bytes: usize,
+    /// When the previous turn ended, if it left work unfinished.
+    backlog_time: Option<Instant>,
 }
 
 /// Serves `connection` until the client closes it, it fails or it times out.
@@ -102,26 +115,24 @@ pub(crate) async fn serve_connection(
     server: Arc<ServerState>,
     connection: AuthenticatedConnection,
 ) {
-    let mut connection = Connection::new(server, connection);
-    let metrics = connection.metrics.clone();
+    let metrics = server.request_metrics.get_reactor(connection.runtime_index);
     let _open_connection = metrics.count_connection();
-    loop {
-        match poll_fn(|context| connection.poll_turn(context)).await {
-            Ok(ControlFlow::Continue(())) => yield_now().await,
-            Ok(ControlFlow::Break(())) => return,
-            Err(error) => {
-                tracing::debug!(%error, principal = %connection.principal, "closing a connection");
-                return Box::pin(connection.close(error)).await;
-            }
-        }
+    let mut migration = Box::new(Connection::new(server, connection)).serve_on_reactor().await;
+    // This task stays behind, so that aborting it still ends the connection.
+    while let Some(connection) = migration {
+        let runtime = connection.server.reactors[connection.reactor_index].runtime.clone();
+        let task = AbortOnDropHandle::new(runtime.spawn(connection.serve_on_reactor()));
+        migration = task.await.ok().flatten();
     }
 }
 
 impl Connection {
     fn new(server: Arc<ServerState>, connection: AuthenticatedConnection) -> Self {
+        let reactor_index = connection.runtime_index;
         Self {
-            metrics: server.request_metrics.get_reactor(connection.runtime_index),
-            reactor_activity: server.reactor_activities.get(connection.runtime_index).cloned(),
+            metrics: server.request_metrics.get_reactor(reactor_index),
+            reactor_index,
+            load: ConnectionLoad::new(server.reactors[reactor_index].load.clone(), false),
             principal: connection.principal,
             stream: MeteredStream::new(connection.stream),
             input: FrameReader::new(MAX_REQUEST_FRAME_BYTES).with_max_read_bytes(MAX_READ_BYTES),
@@ -137,8 +148,38 @@ impl Connection {
             turn_start: Instant::now(),
             turn_cost_bytes: 0,
             quantum_bytes: BURST_QUANTUM_BYTES,
+            backlog_time: None,
             server,
         }
+    }
+
+    /// Runs turns until the connection ends, or returns it if it must move to another reactor.
+    async fn serve_on_reactor(mut self: Box<Self>) -> Option<Box<Self>> {
+        self.activity.restart_timer();
+        loop {
+            match poll_fn(|context| self.poll_turn(context)).await {
+                Ok(TurnOutcome::Backlog) => yield_now().await,
+                Ok(TurnOutcome::Migration(reactor_index)) => {
+                    self.assign_reactor(reactor_index);
+                    return Some(self);
+                }
+                Ok(TurnOutcome::Closed) => return None,
+                Err(error) => {
+                    tracing::debug!(%error, principal = %self.principal, "closing a connection");
+                    Box::pin(self.close(error)).await;
+                    return None;
+                }
+            }
+        }
+    }
+
+    /// The socket registers itself with the new reactor in the next turn. The timers and disk reads
+    /// of pending requests stay on the old one, and wake the new task from there.
+    fn assign_reactor(&mut self, reactor_index: usize) {
+        self.metrics.count_migration();
+        self.reactor_index = reactor_index;
+        self.metrics = self.server.request_metrics.get_reactor(reactor_index);
+        self.load = ConnectionLoad::new(self.server.reactors[reactor_index].load.clone(), true);
     }
 
     /// Abandons the requests in flight at once, and returns the future that reports `error`.
@@ -147,38 +188,40 @@ impl Connection {
         async move { close_with_error(stream.into_inner(), output, &error).await }
     }
 
-    /// Runs one turn. `Continue` means that work remains, and `Break` that the client has closed.
-    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<Result<ControlFlow<()>, ApiError>> {
+    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<Result<TurnOutcome, ApiError>> {
         self.turn_start = Instant::now();
         self.turn_cost_bytes = 0;
+        self.quantum_bytes = self.backlog_time.map_or(BURST_QUANTUM_BYTES, |backlog_time| {
+            let wait_ns = (self.turn_start - backlog_time).as_nanos() as usize;
+            wait_ns.clamp(*BACKLOG_QUANTUM_BYTES.start(), *BACKLOG_QUANTUM_BYTES.end())
+        });
         self.stream.reset_quota(self.quantum_bytes);
         // Earlier requests go first, so that a stream of new ones cannot starve them.
         self.start_fetches();
         let input_state = self.poll_input(context)?;
         self.poll_pending(context);
         let output_state = self.poll_output(context)?;
-        self.record_cached_reads();
-        if let Some(activity) = &self.reactor_activity {
+        let turn_end = Instant::now();
+        self.record_cached_reads(turn_end);
+        if let Some(activity) = &self.server.reactors[self.reactor_index].activity {
             activity.notify_one();
         }
         self.buffer_account.set_usage(self.get_retained_bytes());
         self.poll_timeouts(context)?;
         let has_backlog = match input_state {
             Poll::Ready(ControlFlow::Break(())) if output_state.is_ready() => {
-                return Poll::Ready(Ok(ControlFlow::Break(())));
+                return Poll::Ready(Ok(TurnOutcome::Closed));
             }
             _ if self.stream.has_deferred_io() => true,
             _ => output_state.is_ready() && (input_state.is_ready() || self.can_start_fetch()),
         };
-        if has_backlog {
-            self.quantum_bytes = BACKLOG_QUANTUM_BYTES;
-            return Poll::Ready(Ok(ControlFlow::Continue(())));
-        }
         // A full socket does not end a backlog.
-        if output_state.is_ready() {
-            self.quantum_bytes = BURST_QUANTUM_BYTES;
+        self.backlog_time = (has_backlog || output_state.is_pending()).then_some(turn_end);
+        match self.load.record_turn(self.turn_start, turn_end) {
+            Some(reactor_index) => Poll::Ready(Ok(TurnOutcome::Migration(reactor_index))),
+            None if has_backlog => Poll::Ready(Ok(TurnOutcome::Backlog)),
+            None => Poll::Pending,
         }
-        Poll::Pending
     }
 
     fn has_quantum_left(&self) -> bool {

@@ -152,10 +152,10 @@ impl Connection {
     }
 
     /// Records the reads that this turn answered from memory, with one clock read for all.
-    pub(super) fn record_cached_reads(&mut self) {
+    pub(super) fn record_cached_reads(&mut self, turn_end: Instant) {
         let read_count = std::mem::take(&mut self.reads.cached_read_count);
         if read_count > 0 {
-            self.metrics.cached_read_latency.record(self.turn_start.elapsed(), read_count);
+            self.metrics.cached_read_latency.record(turn_end - self.turn_start, read_count);
         }
     }
 }

@@ -27,6 +27,11 @@ impl ActivityMonitor {
         Self { timer, check_interval, last_progress: Instant::now() }
     }
 
+    /// Replaces the timer with one of the current runtime.
+    pub fn restart_timer(&mut self) {
+        self.timer.set(sleep(self.check_interval));
+    }
+
     /// Moves the next check forward to `deadline`, which also starts a turn.
     pub fn schedule_wakeup(&mut self, deadline: Instant) {
         self.timer.as_mut().reset(deadline);

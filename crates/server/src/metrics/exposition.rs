@@ -88,6 +88,9 @@ fn encode_request_metrics(
         let labels = [("code", code.as_str())];
         metric.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&count, None)?;
     }
+    let migration_count = metrics.sum_counters(|reactor| &reactor.migration_count);
+    let help = "Moves of a connection to a less busy reactor.";
+    encode_counter(encoder, "connection_migrations", help, migration_count)?;
     let connection_count = metrics.sum_counters(|reactor| &reactor.connection_count);
     encode_gauge(encoder, "connections", "Authenticated connections.", connection_count)
 }

@@ -18,7 +18,9 @@ pub(crate) struct ReactorMetrics {
     /// Reads that waited for an attach, an LSN, the disk or object storage.
     pub uncached_read_latency: LatencyHistogram,
     pub commit_latency: LatencyHistogram,
+    /// The connections that this reactor accepted, wherever they run now.
     pub connection_count: AtomicU64,
+    pub migration_count: AtomicU64,
     /// Indexed by `ErrorCode as usize`.
     pub error_counts: [AtomicU64; ErrorCode::ALL.len()],
 }
@@ -26,6 +28,10 @@ pub(crate) struct ReactorMetrics {
 impl ReactorMetrics {
     pub fn count_error(&self, code: ErrorCode) {
         self.error_counts[code as usize].fetch_add(1, Relaxed);
+    }
+
+    pub fn count_migration(&self) {
+        self.migration_count.fetch_add(1, Relaxed);
     }
 
     /// Counts one open connection until the result is dropped.

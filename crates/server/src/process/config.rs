@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     ServerError, ServerSettings,
+    balancer::DEFAULT_BALANCE_THRESHOLD,
     settings::{DEFAULT_MAX_CONNECTIONS, MAX_DRAIN_TIMEOUT},
 };
 
@@ -60,6 +61,10 @@ pub struct ServerConfig {
     /// median latency, but keeps the thread's CPU busy.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "0s")]
     pub busy_poll: Duration,
+
+    /// Move connections from busy network threads to idle ones.
+    #[arg(long, value_name = "BOOL", action = clap::ArgAction::Set, default_value_t = true)]
+    pub balance_connections: bool,
 
     /// The most open connections. It is reduced to fit the limit on file descriptors.
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_CONNECTIONS)]
@@ -135,6 +140,7 @@ impl ServerConfig {
             idle_timeout: self.idle_timeout,
             drain_timeout: self.drain_timeout,
             busy_poll: self.busy_poll,
+            balance_threshold: self.balance_connections.then_some(DEFAULT_BALANCE_THRESHOLD),
             enable_failpoints: self.enable_failpoints,
             ..ServerSettings::new(self.id.clone(), memory_bytes, disk_bytes)
         };

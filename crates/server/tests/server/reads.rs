@@ -80,3 +80,28 @@ async fn stuck_fetch_delays_no_cached_read_and_no_ping() {
         assert_pages(client.receive(request_id).await, 2, 0..128);
     }
 }
+
+#[tokio::test]
+async fn requests_in_flight_survive_the_migration_of_their_connection() {
+    let node = TestServer::start(|settings| settings.balance_threshold = Some(1e-9)).await;
+    let id = node.create_manifest().await;
+    // Connections alternate between the two reactors, so the first and third share one.
+    let mut clients = [node.connect().await, node.connect().await, node.connect().await];
+    clients[0].call(create_open_writer(id)).await.unwrap();
+    clients[0].call(create_commit(id, 1, 128)).await.unwrap();
+    let mut waiting_ids = Vec::new();
+    for client in &mut clients {
+        waiting_ids.push(client.send(create_read(id, 2, [7])).await);
+    }
+    while node.get_metric("connection_migrations_total").await == 0 {
+        for client in clients.iter_mut().step_by(2) {
+            for request_id in client.send_all((0..200).map(|_| create_read(id, 1, [3]))).await {
+                assert_pages(client.receive(request_id).await, 1, [3]);
+            }
+        }
+    }
+    clients[1].call(create_commit(id, 2, 128)).await.unwrap();
+    for (client, request_id) in clients.iter_mut().zip(waiting_ids) {
+        assert_pages(client.receive(request_id).await, 2, [7]);
+    }
+}

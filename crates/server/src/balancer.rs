@@ -1,0 +1,182 @@
+//! Moves connections from busy reactors to idle ones.
+//!
+//! Traffic is skewed, so equal connection counts are not equal load. Every [`BALANCE_INTERVAL`] the
+//! balancer pairs the busiest reactors with the least busy ones, and orders each of the former to
+//! shed half the difference. Connections claim parts of an order at the end of their turns, so no
+//! list of connections is needed. A *load* is the fraction of time spent in turns.
+//!
+//! Three rules prevent oscillation: a small difference is left alone, an order expires with its
+//! interval, and a connection that has moved stays for [`MIGRATION_COOLDOWN`].
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
+const MIGRATION_COOLDOWN: Duration = Duration::from_secs(2);
+/// The smallest difference in load between two reactors that starts a migration.
+pub(crate) const DEFAULT_BALANCE_THRESHOLD: f64 = 0.1;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct MigrationOrder {
+    target_index: usize,
+    /// The load that is still to be moved.
+    remaining_load: f64,
+    /// A connection with up to this load may move even if that overshoots the order.
+    forced_load: f64,
+    is_claimed: bool,
+}
+
+/// What the connections of one reactor share with the balancer.
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct ReactorLoad {
+    busy_ns: AtomicU64,
+    /// A hint that `order` is set, so that a turn normally takes no lock.
+    has_order: AtomicBool,
+    order: Mutex<Option<MigrationOrder>>,
+}
+
+impl ReactorLoad {
+    fn replace_order(&self, order: Option<MigrationOrder>) -> Option<MigrationOrder> {
+        self.has_order.store(order.is_some(), Relaxed);
+        std::mem::replace(&mut self.order.lock(), order)
+    }
+
+    /// Returns the reactor to which a connection with `load` must move, if any.
+    fn claim_migration(&self, load: f64) -> Option<usize> {
+        let mut slot = self.order.lock();
+        // Moving up to twice `remaining_load` lowers the higher load of the pair.
+        let order = slot.as_mut().filter(|order| {
+            order.remaining_load > 0.0 && load <= order.forced_load.max(1.5 * order.remaining_load)
+        })?;
+        order.remaining_load -= load;
+        order.is_claimed = true;
+        self.has_order.store(order.remaining_load > 0.0, Relaxed);
+        Some(order.target_index)
+    }
+}
+
+/// Measures the load of one connection on its current reactor.
+pub(crate) struct ConnectionLoad {
+    reactor: Arc<ReactorLoad>,
+    earliest_migration: Instant,
+    window_start: Instant,
+    busy_time: Duration,
+}
+
+impl ConnectionLoad {
+    pub fn new(reactor: Arc<ReactorLoad>, has_migrated: bool) -> Self {
+        let now = Instant::now();
+        let delay = if has_migrated { MIGRATION_COOLDOWN } else { BALANCE_INTERVAL };
+        Self {
+            reactor,
+            earliest_migration: now + delay,
+            window_start: now,
+            busy_time: Duration::ZERO,
+        }
+    }
+
+    /// Records a turn. Returns the index of the reactor to which the connection must move, if any.
+    #[inline]
+    pub fn record_turn(&mut self, start: Instant, end: Instant) -> Option<usize> {
+        let duration = end - start;
+        self.reactor.busy_ns.fetch_add(duration.as_nanos() as u64, Relaxed);
+        let mut window = end - self.window_start;
+        if window > 2 * BALANCE_INTERVAL {
+            // Shrinking the window and its content alike makes older turns count less.
+            self.busy_time = self.busy_time.mul_f64(BALANCE_INTERVAL.div_duration_f64(window));
+            (window, self.window_start) = (BALANCE_INTERVAL, end - BALANCE_INTERVAL);
+        }
+        self.busy_time += duration;
+        if !self.reactor.has_order.load(Relaxed) || end < self.earliest_migration {
+            return None;
+        }
+        self.reactor.claim_migration(self.busy_time.div_duration_f64(window))
+    }
+}
+
+/// Issues migration orders. It never returns.
+pub(crate) async fn balance_reactors(reactors: Vec<Arc<ReactorLoad>>, threshold: f64) {
+    loop {
+        let start_time = Instant::now();
+        sleep(BALANCE_INTERVAL).await;
+        let elapsed_ns = start_time.elapsed().as_nanos() as f64;
+        let measure_load = |it: &Arc<ReactorLoad>| it.busy_ns.swap(0, Relaxed) as f64 / elapsed_ns;
+        issue_orders(&reactors, &reactors.iter().map(measure_load).collect::<Vec<_>>(), threshold);
+    }
+}
+
+fn issue_orders(reactors: &[Arc<ReactorLoad>], loads: &[f64], threshold: f64) {
+    let expired_orders: Vec<_> = reactors.iter().map(|it| it.replace_order(None)).collect();
+    let mut indexes: Vec<_> = (0..loads.len()).collect();
+    indexes.sort_by(|&left, &right| loads[left].total_cmp(&loads[right]));
+    for (&source_index, &target_index) in indexes.iter().rev().zip(&indexes) {
+        let difference = loads[source_index] - loads[target_index];
+        if difference < threshold {
+            return;
+        }
+        // Only large connections are left. One of two may move although that does not help at
+        // once, because its new reactor can then shed its small ones.
+        let is_stuck = expired_orders[source_index].is_some_and(|order| !order.is_claimed);
+        reactors[source_index].replace_order(Some(MigrationOrder {
+            target_index,
+            remaining_load: difference / 2.0,
+            forced_load: if is_stuck { loads[source_index] / 2.0 } else { 0.0 },
+            is_claimed: false,
+        }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs 10 intervals. Returns the highest reactor load and the last interval with a migration.
+    fn simulate_balancing(mut connections: Vec<(usize, f64)>) -> (f64, Option<usize>) {
+        let reactors: Vec<Arc<ReactorLoad>> = (0..4).map(|_| Arc::default()).collect();
+        let (mut loads, mut last_migration) = ([0.0; 4], None);
+        for interval in 0..10 {
+            loads = [0.0; 4];
+            connections.iter().for_each(|&(index, load)| loads[index] += load);
+            issue_orders(&reactors, &loads, DEFAULT_BALANCE_THRESHOLD);
+            for (index, load) in connections.iter_mut().rev() {
+                if let Some(target_index) = reactors[*index].claim_migration(*load) {
+                    (*index, last_migration) = (target_index, Some(interval));
+                }
+            }
+        }
+        (loads.into_iter().fold(0.0, f64::max), last_migration)
+    }
+
+    #[test]
+    fn two_large_connections_are_separated_and_migrations_end() {
+        let small_connections = (0..1000).map(|index| (index % 4, 0.0012));
+        let connections = [(0, 0.4), (0, 0.4)].into_iter().chain(small_connections);
+        let (max_load, last_migration) = simulate_balancing(connections.collect());
+        assert!(max_load < 0.6, "{max_load}");
+        assert!(last_migration < Some(8), "{last_migration:?}");
+    }
+
+    #[test]
+    fn sole_connection_stays_on_its_reactor() {
+        assert_eq!(simulate_balancing(vec![(2, 0.9)]), (0.9, None));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connection_does_not_move_during_its_cooldown() {
+        let reactors: Vec<Arc<ReactorLoad>> = vec![Arc::default(), Arc::default()];
+        issue_orders(&reactors, &[0.9, 0.1], DEFAULT_BALANCE_THRESHOLD);
+        let (mut load, now) = (ConnectionLoad::new(reactors[0].clone(), true), Instant::now());
+        let early_time = now + MIGRATION_COOLDOWN / 2;
+        assert_eq!(load.record_turn(early_time, early_time), None);
+        assert_eq!(load.record_turn(now + MIGRATION_COOLDOWN, now + MIGRATION_COOLDOWN), Some(1));
+    }
+}

@@ -1,0 +1,39 @@
+//! What a connection knows about the reactor that polls it.
+
+use std::sync::Arc;
+
+use tokio::{runtime::Handle, sync::Notify, task::JoinSet};
+
+use crate::{
+    ServerSettings,
+    balancer::{ReactorLoad, balance_reactors},
+    busy_poll::poll_after_activity,
+};
+
+pub(crate) struct Reactor {
+    pub runtime: Handle,
+    pub load: Arc<ReactorLoad>,
+    /// To be notified in each turn. `None` unless the reactor busy-polls.
+    pub activity: Option<Arc<Notify>>,
+}
+
+/// Describes `runtimes`, and spawns the tasks that `settings` enable for them into `tasks`.
+pub(crate) fn start_reactors(
+    runtimes: &[Handle],
+    settings: &ServerSettings,
+    tasks: &mut JoinSet<()>,
+) -> Vec<Reactor> {
+    let mut reactors = Vec::new();
+    for runtime in runtimes {
+        let activity = (!settings.busy_poll.is_zero()).then(Arc::<Notify>::default);
+        if let Some(activity) = &activity {
+            tasks.spawn_on(poll_after_activity(activity.clone(), settings.busy_poll), runtime);
+        }
+        reactors.push(Reactor { runtime: runtime.clone(), load: Arc::default(), activity });
+    }
+    if let Some(threshold) = settings.balance_threshold {
+        let loads = reactors.iter().map(|reactor| reactor.load.clone()).collect();
+        tasks.spawn(balance_reactors(loads, threshold));
+    }
+    reactors
+}
