@@ -26,7 +26,8 @@ const CLEANUP_TIMEOUT: Duration = Duration::from_secs(150);
 /// nodes, and one io_uring per reactor, are opened on first use.
 const IDLE_ALLOWANCE: u64 = 12;
 
-/// The task and descriptor counts of the servers and controllers.
+/// The highest task and descriptor counts of each role. Either controller may be the active one,
+/// which has more tasks, so a count cannot be compared with that of the same node.
 pub(crate) struct ResourceCounts(BTreeMap<String, u64>);
 
 impl ResourceCounts {
@@ -34,10 +35,13 @@ impl ResourceCounts {
         let mut counts = BTreeMap::new();
         let cluster = &testbed.cluster;
         for node in cluster.list_nodes(Role::Server).chain(cluster.list_nodes(Role::Controller)) {
-            let (id, role) = (node.get_id(), node.get_role());
+            let role = node.get_role();
             let task_count = fetch_metric(node, &format!("pagestore_{role}_tasks")).await?;
-            counts.insert(format!("tasks of {id}"), task_count);
-            counts.insert(format!("descriptors of {id}"), list_descriptors(node)?.len() as u64);
+            let descriptor_count = list_descriptors(node)?.len() as u64;
+            for (resource, count) in [("tasks", task_count), ("descriptors", descriptor_count)] {
+                let max_count = counts.entry(format!("{resource} of a {role}")).or_default();
+                *max_count = count.max(*max_count);
+            }
         }
         Ok(Self(counts))
     }

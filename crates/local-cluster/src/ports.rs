@@ -14,7 +14,8 @@ use tokio::net::TcpSocket;
 
 use crate::ClusterError;
 
-const FREE_PORT_RANGE: Range<u16> = 10_000..32_000;
+/// Linux starts its ephemeral range at 32,768 by default, and some sandboxes at 16,000.
+const FREE_PORT_RANGE: Range<u16> = 10_000..16_000;
 const MAX_ATTEMPT_COUNT: usize = 1000;
 
 pub(crate) struct PortReservation {
