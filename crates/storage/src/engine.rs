@@ -339,9 +339,7 @@ impl StorageEngine {
         let bucket = takeover.resources.get_bucket(Priority::Foreground);
         write_tombstone(bucket, database_id, ensure_owner_stopped).await?;
         takeover.node.log.mark_covered(database_id, Generation(u64::MAX), Coverage::All);
-        if let Some(spare) = takeover.node.disk_cache.take_spare_directory(database_id) {
-            takeover.node.disk_cache.remove_directory(&spare.path).await;
-        }
+        takeover.node.disk_cache.remove_spare_directory(database_id).await;
         Ok(())
     }
 

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use pagestore_types::ErrorCode;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Attachment, StorageEngine, node::Node};
@@ -16,10 +17,12 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
 /// How often every attachment is examined while memory is not short.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the requests for spare directories, of which a restart leaves one per database.
+const MAX_SPARE_CHECKS_PER_SCAN: usize = 32;
 
 pub(crate) async fn run_housekeeping(engine: Arc<StorageEngine>) {
     let node = &engine.takeover.node;
-    tokio::join!(biased; manage_databases(&engine), manage_disk(node));
+    tokio::join!(biased; manage_databases(&engine), manage_disk(node), remove_deleted_spares(&engine));
 }
 
 async fn manage_disk(node: &Node) {
@@ -28,6 +31,20 @@ async fn manage_disk(node: &Node) {
         node.disk_cache.set_clock_s(start_time.elapsed().as_secs() as u32);
         node.disk_cache.free_space().await;
         sleep(SCAN_INTERVAL / 4).await;
+    }
+}
+
+/// Removes the spare directories of databases that were deleted through another server.
+async fn remove_deleted_spares(engine: &StorageEngine) {
+    let disk_cache = &engine.takeover.node.disk_cache;
+    loop {
+        for database_id in disk_cache.select_spares_to_check(MAX_SPARE_CHECKS_PER_SCAN) {
+            let result = engine.takeover.read_live_manifest(database_id).await;
+            if result.is_err_and(|error| error.code == ErrorCode::DatabaseNotFound) {
+                disk_cache.remove_spare_directory(database_id).await;
+            }
+        }
+        sleep(SCAN_INTERVAL).await;
     }
 }
 

@@ -38,6 +38,8 @@ const FILE_BLOCK_BYTES: u64 = 4096;
 /// How long a writer waits for eviction before it does without a local copy.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SPARE_AGE: Duration = Duration::from_secs(600);
+/// How often the database of a spare directory is checked for deletion.
+const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Layer files that a former process, an earlier attachment or a prefetch left for the next
 /// attachment of their database.
@@ -46,6 +48,7 @@ pub(crate) struct SpareDirectory {
     pub files: Vec<DirectoryEntry>,
     reservation: Reservation,
     creation_time: Instant,
+    check_time: Instant,
 }
 
 pub(crate) struct DiskCache {
@@ -201,7 +204,9 @@ impl DiskCache {
         let Ok(files) = self.disk.list_directory(&path).await else { return };
         let sizes = files.iter().map(|file| file.byte_count.next_multiple_of(FILE_BLOCK_BYTES));
         let reservation = self.budget.reserve(sizes.sum());
-        let spare = SpareDirectory { path, files, reservation, creation_time: Instant::now() };
+        let now = Instant::now();
+        let spare =
+            SpareDirectory { path, files, reservation, creation_time: now, check_time: now };
         let redundant = {
             let mut spares = self.spare_directories.lock();
             let size = spare.reservation.get_byte_count();
@@ -217,6 +222,29 @@ impl DiskCache {
 
     pub fn take_spare_directory(&self, database_id: DatabaseId) -> Option<SpareDirectory> {
         self.spare_directories.lock().remove(&database_id)
+    }
+
+    /// Returns the databases of up to `max_count` spare directories whose check is due, the most
+    /// overdue first, and schedules their next check.
+    pub fn select_spares_to_check(&self, max_count: usize) -> Vec<DatabaseId> {
+        let now = Instant::now();
+        let mut spares = self.spare_directories.lock();
+        let mut due_spares: Vec<_> = spares
+            .iter_mut()
+            .filter(|(_, spare)| now >= spare.check_time + SPARE_CHECK_INTERVAL)
+            .collect();
+        due_spares.sort_by_key(|(_, spare)| spare.check_time);
+        let schedule_check = |(database_id, spare): (&DatabaseId, &mut SpareDirectory)| {
+            spare.check_time = now;
+            *database_id
+        };
+        due_spares.into_iter().take(max_count).map(schedule_check).collect()
+    }
+
+    pub async fn remove_spare_directory(&self, database_id: DatabaseId) {
+        if let Some(spare) = self.take_spare_directory(database_id) {
+            self.remove_directory(&spare.path).await;
+        }
     }
 
     /// Removes a directory that no attachment uses.
