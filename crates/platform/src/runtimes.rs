@@ -64,10 +64,10 @@ impl Runtimes {
         let reactors = (0..config.reactor_count)
             .map(|index| start_reactor(index, reactor_lifetime.subscribe()))
             .collect::<io::Result<_>>()?;
-        let foreground = configure_builder(&mut Builder::new_multi_thread(), "foreground")
+        let foreground = configure_builder(&mut create_pool_builder(), "foreground")
             .worker_threads(config.foreground_thread_count)
             .build()?;
-        let background = configure_builder(&mut Builder::new_multi_thread(), "background")
+        let background = configure_builder(&mut create_pool_builder(), "background")
             .worker_threads(config.background_thread_count)
             .on_thread_start(lower_thread_priority)
             .build()?;
@@ -97,6 +97,18 @@ impl Runtimes {
         self.foreground.shutdown_timeout(timeout);
         self.background.shutdown_timeout(deadline.saturating_duration_since(Instant::now()));
     }
+}
+
+/// Returns a builder for a runtime in which a task that occupies its thread delays no other task.
+///
+/// By default, the last task that it woke stays in its worker's LIFO slot, which other workers
+/// cannot steal from, and nobody polls timers and sockets if that worker was the one to do so.
+fn create_pool_builder() -> Builder {
+    #[cfg_attr(not(tokio_unstable), expect(unused_mut))]
+    let mut builder = Builder::new_multi_thread();
+    #[cfg(tokio_unstable)]
+    builder.disable_lifo_slot().enable_eager_driver_handoff();
+    builder
 }
 
 fn configure_builder<'a>(builder: &'a mut Builder, thread_name: &str) -> &'a mut Builder {

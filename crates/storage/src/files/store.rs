@@ -145,6 +145,7 @@ impl LayerStore {
     }
 
     /// Runs `task` to completion even if the caller stops polling, and returns its result.
+    /// Cancelling `scope` refuses the caller at once, even if `task` is stuck and cannot be dropped.
     pub async fn run_task<T: Send + 'static>(
         &self,
         scope: &TaskScope,
@@ -152,7 +153,12 @@ impl LayerStore {
         name: &'static str,
         task: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        self.spawn(scope, priority, name, task)?.await.map_err(|_| self.create_refusal())?
+        let handle = self.spawn(scope, priority, name, task)?;
+        tokio::select! {
+            biased;
+            result = handle => result.map_err(|_| self.create_refusal())?,
+            () = scope.cancelled() => Err(self.create_refusal()),
+        }
     }
 
     pub async fn reach_failpoint(&self, name: &'static str) -> Result<()> {

@@ -1,0 +1,31 @@
+use std::time::Duration;
+
+use clap::ValueEnum;
+use pagestore_fault_runner::{FaultKind, LoadConfig, RunConfig, run_with_faults};
+
+use crate::support::EXECUTABLE;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn process_faults_under_load_break_no_promise_and_leak_nothing() {
+    let mut directory = tempfile::tempdir().unwrap();
+    // The history and the logs are the only record of a failed run.
+    directory.disable_cleanup(true);
+    println!("the history and the logs are in {}", directory.path().display());
+    let config = RunConfig {
+        executable: EXECUTABLE.into(),
+        directory: directory.path().to_owned(),
+        seed: 0,
+        fault_count: FaultKind::value_variants().len(),
+        fault_kinds: Vec::new(),
+        fault_concurrency: 3,
+        max_fault_duration: Duration::from_secs(3),
+        load: LoadConfig { database_count: 8 },
+    };
+    let report = run_with_faults(&config).await.unwrap();
+    println!("{report}");
+    assert!(report.violations.is_empty());
+    for request in ["commit", "read", "move", "delete"] {
+        assert!(report.success_counts.contains_key(request), "no {request} succeeded");
+    }
+    directory.disable_cleanup(false);
+}
