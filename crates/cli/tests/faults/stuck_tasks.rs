@@ -128,19 +128,13 @@ impl Scenario {
     /// reach `failpoint`.
     async fn prepare_database(&self, name: &str, failpoint: &str) -> (Database, Request) {
         let database = self.cluster.create_database(name).await;
-        for _ in 0..2 {
-            append_commit(&database).await;
-            database.flush().await.unwrap();
-        }
         let database_id = database.get_id();
-        if failpoint == DOWNLOAD {
-            // A final flush leaves its layer in no cache. The next flush creates the directory.
-            append_commit(&database).await;
-            self.call_server(&database, ServerRequest::Release { successor: None }).await.unwrap();
-            self.call_server(&database, ServerRequest::Attach).await.unwrap();
-            append_commit(&database).await;
-            database.flush().await.unwrap();
-        }
+        // A final flush leaves its layer in no cache, so a read at LSN 1 needs a download.
+        append_commit(&database).await;
+        self.call_server(&database, ServerRequest::Release { successor: None }).await.unwrap();
+        self.call_server(&database, ServerRequest::Attach).await.unwrap();
+        append_commit(&database).await;
+        database.flush().await.unwrap();
         let lsn = append_commit(&database).await;
         let create_control = |request| Request::Server { database_id, request: Box::new(request) };
         let request = match failpoint {
@@ -154,7 +148,7 @@ impl Scenario {
             FLUSH => create_control(ServerRequest::Flush),
             COMPACTION => create_control(ServerRequest::Compact),
             EVICTION => create_control(ServerRequest::Evict),
-            _ => create_read(&database, Lsn(3), 1),
+            _ => create_read(&database, Lsn(1), 1),
         };
         (database, request)
     }
@@ -191,6 +185,7 @@ impl Scenario {
 
         self.call_server(&database, ServerRequest::Attach).await.unwrap();
         assert_content(&database, database.get_status().await.unwrap().durable_lsn).await;
+        self.call_server(&database, ServerRequest::Release { successor: None }).await.unwrap();
     }
 
     async fn check_client_that_never_reads(&self) {
