@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Commits are encoded in submission order, and so are the other requests. One that exceeds the
 //!   credit window waits in its queue, which is separate so that reads pass blocked commits.
+//! - The two queues take turns at returned credit, so a backlog in one cannot starve the other.
 //! - A sent request holds its credit and its slot until its response arrives, even if the caller
 //!   has stopped waiting, because the server still counts it.
 //! - A request that times out or is dropped while it is blocked is never sent.
@@ -65,6 +66,8 @@ pub(crate) struct RequestTable {
     slots: Slab<Slot>,
     /// Requests other than commits, then commits.
     blocked_queues: [VecDeque<(usize, Request)>; 2],
+    /// The queue that was first offered the credit returned last.
+    preferred_queue_index: usize,
     sent_request_count: usize,
     sent_record_bytes: usize,
     /// Encoded frames that the connection's task has not taken yet.
@@ -77,6 +80,7 @@ impl RequestTable {
             limits,
             slots: Slab::new(),
             blocked_queues: Default::default(),
+            preferred_queue_index: 0,
             sent_request_count: 0,
             sent_record_bytes: 0,
             output: FrameWriter::new(),
@@ -149,7 +153,8 @@ impl RequestTable {
     }
 
     fn send_blocked_requests(&mut self) {
-        for queue_index in 0..self.blocked_queues.len() {
+        self.preferred_queue_index ^= 1;
+        for queue_index in [self.preferred_queue_index, self.preferred_queue_index ^ 1] {
             self.send_blocked_queue(queue_index);
         }
     }
@@ -233,5 +238,36 @@ impl RequestTable {
             slot.progress = Progress::Finished;
             !matches!(slot.caller, Caller::Gone)
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_types::{Commit, DatabaseId, Lsn, WriterEpoch};
+
+    use super::*;
+    use crate::CommitRequest;
+
+    #[test]
+    fn commits_and_other_requests_share_returned_credit() {
+        let (database_id, deadline) = (DatabaseId(1), Instant::now());
+        let commit = Request::Commit(CommitRequest {
+            database_id,
+            epoch: WriterEpoch(1),
+            is_pipelined: false,
+            part_count: 0,
+            commit: Commit { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 0, batches: vec![] },
+        });
+        let limits = ConnectionLimits { max_requests_in_flight: 1, ..Default::default() };
+        let mut table = RequestTable::new(limits);
+        for request in [Request::GetStatus { database_id }, commit] {
+            for _ in 0..3 {
+                table.insert_request(&request, deadline);
+            }
+        }
+        // Completing a request that has not been sent fails.
+        for request_id in [1, 4, 2, 5, 3, 6] {
+            table.complete_request(RequestId(request_id), Ok(Response::Pong)).unwrap();
+        }
     }
 }
