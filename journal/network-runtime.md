@@ -47,8 +47,24 @@ loaded machine its p50 was 1.2 to 1.4 ms against 0.08 to 0.11 ms. The likely cau
 worker at a time polls the sockets for all. It also rules out a per-thread io_uring for disk reads.
 The variant is the commit "Serve all connections on one work-stealing runtime".
 
-Its cost: connections are balanced by count and never migrate, so one connection can use at most
-one core, and two busy ones can share a reactor while another is idle.
+## Balancing connections
+
+Thread per core has a cost that these uniform workloads hide. Connections were first balanced only
+by count, and under skewed traffic a reactor with two busy databases saturated while others were
+idle. Now each reactor sums the duration of its turns, and every 250 ms the busiest ones shed
+connections to the least busy. The socket registers itself with whichever runtime polls it, below
+TLS, so nothing else has to know.
+
+400 databases with Zipf exponent 1, 350,000 reads/s, 5 reactors, `chrt -r 1`, three runs each:
+
+| | Without | With |
+|---|---|---|
+| p50 in µs | 71, 73, 81 | 69, 68, 58 |
+| Median of the windows' p99 in ms | 0.28, 0.35, 2.6 | 0.21, 0.20, 0.16 |
+| Migrations in 4 s | 0 | 68, 64, 51 |
+
+A turn is timed by the wall clock, so a preempted reactor also looks busy: a uniform load had 0 to
+233 migrations per run. One connection can still use at most one core.
 
 ## Reactor count and busy polling
 
@@ -95,6 +111,12 @@ Without a quantum a flood or a scan raises the others' p99 eight to twelve times
 three the rise is within the noise, which is too large to rank them; 64 KiB is the middle value. A
 bulk load was worse than both in every variant (0.8 to 34 ms). That was not separated from the
 effects of real-time priority on the ingest threads, and it is unresolved.
+
+A fixed backlog quantum was a mistake. It gives a connection 7 reads per round of its reactor, and
+in the reference workload a database with 16,000 reads/s fell behind for good. The quantum now
+grows with the time since the connection's previous turn, up to 512 KiB. The table predates that
+change, and its effect was not measured by itself. The commits of that database starved for another
+reason: the client gave all returned credit to reads.
 
 A turn must end with `yield_now`, which makes the runtime poll its sockets first. A task that wakes
 itself is polled again up to 61 times before the runtime looks for other requests.
