@@ -65,7 +65,7 @@ impl Metrics {
     }
 
     /// `cluster` is `None` on a standby.
-    pub fn encode(&self, cluster: Option<ClusterInfo>) -> String {
+    pub fn encode(&self, cluster: Option<ClusterInfo>, task_count: usize) -> String {
         let mut registry = Registry::with_prefix("pagestore_controller");
         registry.register("requests", "Control messages", self.requests.clone());
         registry.register(
@@ -86,7 +86,6 @@ impl Metrics {
         registry.register("failovers", "Servers declared failed", self.failovers.clone());
         let is_active = ConstGauge::new(i64::from(cluster.is_some()));
         registry.register("is_active", "1 if this is the active controller", is_active);
-        let task_count = tokio::runtime::Handle::current().metrics().num_alive_tasks();
         registry.register("tasks", "Asynchronous tasks", ConstGauge::new(task_count as i64));
         if let Some(cluster) = cluster {
             register_cluster_gauges(&mut registry, &cluster);

@@ -78,6 +78,7 @@ pub struct Node {
     pub bucket: Bucket,
     pub authenticator: Authenticator,
     pub metrics: Arc<Metrics>,
+    runtimes: Vec<Handle>,
     /// `None` on a standby.
     leader: watch::Sender<Option<Arc<Leader>>>,
 }
@@ -109,6 +110,7 @@ pub async fn start(
         bucket,
         authenticator: authenticator.clone(),
         metrics: Arc::new(Metrics::new()),
+        runtimes: [&reactors[..], &[Handle::current()]].concat(),
         leader: watch::Sender::new(None),
     });
 
@@ -183,7 +185,9 @@ impl Node {
     }
 
     fn encode_metrics(&self) -> String {
-        self.metrics.encode(self.get_leader().ok().map(|leader| leader.describe_cluster()))
+        let task_count = self.runtimes.iter().map(|it| it.metrics().num_alive_tasks()).sum();
+        let cluster = self.get_leader().ok().map(|leader| leader.describe_cluster());
+        self.metrics.encode(cluster, task_count)
     }
 
     async fn serve(self: Arc<Self>, connection: AuthenticatedConnection) {

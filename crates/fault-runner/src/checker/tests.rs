@@ -1,5 +1,6 @@
 //! Plants violations in a valid history, one at a time.
 
+use pagestore_reference::Operation;
 use pagestore_types::{ApiError, DatabaseId, Lsn};
 
 use super::*;
@@ -21,9 +22,20 @@ fn create_call(start_us: u64, request: Request, result: Result<Reply, ApiError>)
     Call { interval, database_id: DATABASE_ID, mode: CallMode::Routed, request, result }
 }
 
+/// Returns a commit with one `add` record, so that omitting or repeating it changes the page.
 fn specify_commit(epoch: u64, lsn: u64) -> CommitSpecification {
-    let seed = epoch * 100 + lsn;
-    CommitSpecification { previous_lsn: lsn - 10, lsn, page_count: 1, record_count: 4, seed }
+    let seeds = (epoch * 100 + lsn) << 32..;
+    let mut commits = seeds.map(|seed| CommitSpecification {
+        previous_lsn: lsn - 10,
+        lsn,
+        page_count: 1,
+        record_count: 1,
+        seed,
+    });
+    let is_addition = |commit: &CommitSpecification| {
+        matches!(commit.to_reference(PAGE_SIZE).records[0].operation, Operation::Add { .. })
+    };
+    commits.find(is_addition).unwrap()
 }
 
 fn create_commit(start_us: u64, epoch: u64, lsn: u64, error: Option<ApiError>) -> Call {
@@ -100,7 +112,7 @@ fn checker_finds_each_planted_reply() {
     let final_read = create_failed_read(100, ApiError::unavailable(""));
     let cases = [
         ("backward status", Promise::P1, create_status(100, 20, 1)),
-        ("backward epoch start", Promise::P1, create_opening(100, 3, 25)),
+        ("epoch start above the log", Promise::P1, create_opening(100, 3, 35)),
         ("status between commits", Promise::P1, create_status(47, 25, 1)),
         ("status of an unsent commit", Promise::P1, create_status(11, 10, 1)),
         ("lost commit of a fenced writer", Promise::P1, create_commit(100, 1, 40, None)),
@@ -130,6 +142,9 @@ fn checker_finds_each_planted_reply() {
 fn checker_finds_an_acknowledged_commit_that_the_next_writer_lacks() {
     let calls = [create_commit(100, 2, 40, None), create_opening(102, 3, 30)];
     assert_eq!(list_broken_promises(calls.map(Event::Call)), [Promise::P1]);
+    // This epoch discards a commit that has been read, so those reads are reported too.
+    let backward_opening = Event::Call(create_opening(100, 3, 20));
+    assert_eq!(list_broken_promises([backward_opening]), [Promise::P1, Promise::P2, Promise::P1]);
 }
 
 #[test]

@@ -1,0 +1,42 @@
+# Faults in real processes
+
+The simulation cannot show what real threads, sockets and disks do. The fault runner and the stuck-task
+tests cover those. [docs/testing.md](../docs/testing.md) has the method and the current results.
+
+## Decisions
+
+| Problem | Choice | Rejected |
+|---|---|---|
+| Partitions on one machine | A proxy per link | Network namespaces and packet filters need privileges that CI may lack. |
+| A full disk | `RLIMIT_FSIZE` on the running server | A small tmpfs needs a mount. |
+| Clock jumps | An offset behind `--enable-failpoints` | libfaketime is another dependency. The offset misses request signing, so the run on separate machines steps the system clock. |
+| Which unacknowledged commits were stored | The next epoch's start LSN decides, so there is one log and no search | A general linearizability checker |
+| The client hides refusals and follows routes | Add single attempts at random servers | A second client without retries |
+
+## What the tests found
+
+- **Files of deleted databases stayed for ten minutes**, in 13 of 13 runs of 38 faults. A restart or an
+  abandoned move leaves a spare directory, and the delete went to another server. A server now reads the
+  manifests of its spare directories, at most 32 per second.
+- **A spinning ingest task stalled another task.** The test hung in the first CPU-loop case on the
+  foreground runtime. Tokio keeps the task that was woken last in a LIFO slot that other workers cannot
+  steal from, and the failpoint had just woken the request that waited for it. With `disable_lifo_slot` and
+  `enable_eager_driver_handoff` the case passes. They were enabled together, and their effect on commit
+  latency was not measured.
+- **A request that waited for a stuck task was not refused by the shutdown.** `run_task` awaited only the
+  task, which cannot be dropped while it occupies a thread. It now also awaits the cancellation.
+
+No run found a lost commit, a wrong page or a backward durable LSN.
+
+## Mistakes in the tests
+
+- The leak check compared each controller with itself, so a standby that became active looked like a leak
+  (6 to 20 tasks). It now compares the highest count of each role.
+- One set of 14 runs (1,330 faults) is void: the executable was replaced after about 185 s by one with
+  another layer format under the same version number. It gave 3,923 `data_corrupt` errors, none before
+  187 s, and no wrong page. The same seeds then ran clean on one executable.
+- The controller's task gauge at first counted only the runtime that served `/metrics`, so the large run
+  says nothing about controller tasks. It now sums all runtimes.
+- A check of a history that is still being written reports `database_not_found` without a cause, because a
+  delete is recorded when it returns.
+- Ports up to 32,000 collided with the ephemeral range of a sandbox.
