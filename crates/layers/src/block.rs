@@ -29,7 +29,9 @@ const LENGTH_MASK: u32 = FINAL_IMAGE_FLAG - 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BlockKind {
-    Summary { needs_commit_table: bool },
+    Summary {
+        needs_commit_table: bool,
+    },
     Index,
     Commits,
     Chunk {
