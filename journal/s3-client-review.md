@@ -20,6 +20,10 @@ writes. Paging, listing order and size limits were checked only against the libr
 | S3 Express | The library creates its session at Amazon's zonal endpoint, whatever endpoint is configured. | Correct on Amazon only. Untested. |
 | Proxies | The HTTP client applies `HTTP_PROXY` to loopback addresses too. | **A defect:** with that variable set, a local server never became ready. Fixed, with a test that failed before. |
 
+The review missed one defect, which a black-box check found: every 404 other than `NoSuchBucket` counted as an absent key, so a
+reverse proxy's own 404 made a live database answer `database_not_found`. Only `NoSuchKey` means absent now, and a 404 without an S3
+error code is retried.
+
 ## End to end
 
 `scripts/test-minio` ran 24 process-level tests against MinIO 2025-01-20, including SIGKILL of every node, failover, an outage and a

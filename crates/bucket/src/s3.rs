@@ -134,7 +134,7 @@ impl Backend for S3Backend {
             Err(error) => error,
         };
         match find_error_response(&error) {
-            Some((404, body)) if !body.contains("NoSuchBucket") => Ok(None),
+            Some((404, body)) if body.contains("<Code>NoSuchKey</Code>") => Ok(None),
             // The range starts at or after the end. Ranged reads do not use the version.
             Some((416, _)) => Ok(Some(Download {
                 version: ObjectVersion(Arc::default()),
@@ -214,6 +214,8 @@ fn classify_error(error: object_store::Error) -> RequestError {
         Some((400, body)) => {
             !["RequestTimeout", "IncompleteBody", "ExpiredToken"].iter().any(|it| body.contains(it))
         }
+        // A 404 without an S3 error code comes from a proxy that has no route to the store.
+        Some((404, body)) => body.contains("<Code>NoSuchBucket</Code>"),
         Some((408 | 429, _)) | None => false,
         Some((status, _)) => status < 500 || status == 501,
     };
