@@ -58,3 +58,8 @@ No lost commit or wrong page.
 Two of 100,100 seeds failed through the harness: the final verification read 40 pages with a 1 s request timeout, no memory
 cache and a 32 KiB disk. It now uses the client's default timeout. They did show that the uncached pages of one request
 share few of their store round trips.
+
+A model that did not make that change compared the two versions. The pages and versions that are read, their comparison with the
+reference and the 180 s limit of the check are the same, and the clients that run during the faults keep the scenario's timeout of
+1 to 30 s. So the check of correctness is as strict as before. One implicit condition is gone: that a single request for every
+page completes within the scenario's timeout. No document promises that, and `docs/client.md` has the 30 s default.

@@ -66,3 +66,8 @@ apart to share many windows.
   `Environment::system` now reads the operating system's generator.
 - **`evict` does not make a server cold.** It keeps the memory cache, so the first "cold" scans ran at 1,040 MB/s. The benchmark now
   restarts the server with an empty disk.
+- **The bank test miscounted the commits of its setup.** `PRAGMA auto_vacuum = 1` or `2` on an empty file commits by
+  itself, and `0` does not, so the test now makes that first commit explicitly for `0`. A model that did not write the test checked
+  it: SQLite 3.40.1 on a local file has change counter 1 after modes 1 and 2, and an empty file after mode 0. The assertion is an
+  exact equality for every database, LSN = transfers + 2, so a lost or doubled commit still fails it. The earlier version was never
+  committed, so the review is of the present test, not of a diff.
