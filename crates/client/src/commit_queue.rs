@@ -26,9 +26,9 @@ use crate::retry::describe_timeout;
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_FRAME_BYTES / 2;
 
-/// Validates a commit, and splits batches that would not fit in a frame.
+/// Validates the records of a commit, and splits batches that would not fit in a frame.
 pub(crate) fn prepare_commit(mut commit: Commit, page_size: PageSize) -> Result<Commit, ApiError> {
-    commit.validate(page_size)?;
+    commit.validate_records(page_size)?;
     if commit.batches.iter().any(|batch| batch.0.len() > MAX_BATCH_BYTES) {
         let mut builder = RecordBatchBuilder::default();
         for Record { page, operation } in

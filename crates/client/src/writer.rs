@@ -59,6 +59,7 @@ impl Writer {
     /// After an error, nothing has been queued. The error is `throttled` while the buffer is full;
     /// see [`Self::wait_for_capacity`].
     pub fn submit_commit(&self, commit: Commit) -> Result<CommitAcknowledgement, ApiError> {
+        commit.validate_lsns()?;
         let commit = prepare_commit(commit, self.0.database.get_page_size())?;
         let mut queue = self.0.queue.lock();
         if let Some(failure) = &queue.failure {

@@ -27,6 +27,11 @@ impl Commit {
     /// Checks everything that does not depend on earlier commits, so that replay cannot fail.
     /// Returns the record count.
     pub fn validate(&self, page_size: PageSize) -> Result<usize, ApiError> {
+        self.validate_lsns()?;
+        self.validate_records(page_size)
+    }
+
+    pub fn validate_lsns(&self) -> Result<(), ApiError> {
         if self.lsn <= self.previous_lsn || self.lsn > Lsn::MAX {
             return Err(ApiError::invalid_argument(format!(
                 "lsn {} must be above previous_lsn {} and at most {}",
@@ -35,6 +40,11 @@ impl Commit {
                 Lsn::MAX
             )));
         }
+        Ok(())
+    }
+
+    /// Returns the record count.
+    pub fn validate_records(&self, page_size: PageSize) -> Result<usize, ApiError> {
         let mut record_count = 0;
         for record in self.batches.iter().flat_map(RecordBatch::iter) {
             record.and_then(|record| record.validate(page_size, self.page_count)).map_err(

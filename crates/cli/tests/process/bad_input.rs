@@ -111,7 +111,8 @@ async fn commit_with_one_invalid_record_is_refused_as_a_whole() {
         reply.expect_invalid_argument("records[1]");
         reply.expect_invalid_argument(expected_text);
     }
-    for (field, value) in [("lsn", json!(1)), ("lsn", json!(1_u64 << 63)), ("epoch", json!(9))] {
+    let cases = [("previous_lsn", json!(2)), ("lsn", json!(1_u64 << 63)), ("epoch", json!(9))];
+    for (field, value) in cases {
         let mut commit = create_increment(2);
         commit[field] = value;
         cluster.send(COMMIT, &commit).await.expect_invalid_argument(field);

@@ -140,7 +140,7 @@ async fn retried_commit_applies_nothing_and_other_commits_conflict() {
     for lsn in [3, 1] {
         assert_eq!(cluster.call(COMMIT, create_increment(lsn)).await, json!({"durable_lsn": 3}));
     }
-    for (previous_lsn, lsn) in [(0, 2), (2, 4), (4, 5)] {
+    for (previous_lsn, lsn) in [(0, 2), (2, 4), (4, 5), (3, 3), (3, 2)] {
         let commit = json!({"epoch": 1, "previous_lsn": previous_lsn, "lsn": lsn, "page_count": 1, "records": []});
         cluster.send(COMMIT, &commit).await.expect_error(ErrorCode::LsnConflict);
     }

@@ -98,7 +98,12 @@ impl Attachment {
             let message = format!("the commit has {byte_count} bytes; the limit is {max_bytes}");
             return Err(ApiError::too_large(message));
         }
-        let record_count = commit.validate(self.get_page_size())?;
+        // Such a commit is a resend or a conflict, even if its `lsn` is not above `previous_lsn`.
+        let is_within_log = commit.lsn <= self.get_durable_lsn();
+        if !is_within_log {
+            commit.validate_lsns()?;
+        }
+        let record_count = commit.validate_records(self.get_page_size())?;
         let memory_bytes = MemoryLayer::estimate_bytes(&commit, record_count as u64);
         let wall_time = node.environment.get_wall_time();
 
@@ -106,7 +111,8 @@ impl Attachment {
         if admission.is_closed || !self.is_active() {
             return Err(self.store.create_refusal());
         }
-        if epoch == WriterEpoch::ZERO
+        if is_within_log
+            || epoch == WriterEpoch::ZERO
             || epoch != get_last_epoch(&admission.writer_epochs)
             || commit.previous_lsn != admission.last_lsn
         {
@@ -152,7 +158,7 @@ impl Attachment {
         let end_lsn = barrier.await?;
         let durable = self.confirm_durable_state().await?;
         let epoch_start = durable.check_epoch(epoch)?;
-        if previous_lsn >= epoch_start.start_lsn && lsn <= durable.commit.lsn {
+        if (epoch_start.start_lsn..lsn).contains(&previous_lsn) && lsn <= durable.commit.lsn {
             let find_commit_lsn =
                 async |lsn| match self.search_version(VersionQuery::Lsn(lsn)).await {
                     Ok(commit) => Ok(Some(commit.lsn)),
@@ -170,8 +176,8 @@ impl Attachment {
             }
         }
         Err(ApiError::lsn_conflict(format!(
-            "previous_lsn {previous_lsn} is not the end of the log, which is {end_lsn}, and epoch \
-             {epoch} has no commit from it to lsn {lsn}"
+            "the commit from previous_lsn {previous_lsn} to lsn {lsn} does not continue the log, \
+             which ends at {end_lsn}, and is not a stored commit of epoch {epoch}"
         )))
     }
 }

@@ -27,7 +27,9 @@ async fn only_an_exact_resend_succeeds_and_it_applies_nothing() {
     for _ in 0..2 {
         assert_eq!(submit(&database, 1, 10, 20).await, Ok(Lsn(30)));
         assert_eq!(submit(&database, 1, 0, 10).await, Ok(Lsn(30)));
-        for (previous_lsn, lsn) in [(10, 30), (10, 15), (15, 20), (20, 40), (31, 40)] {
+        let misaligned_lsns = [(10, 30), (10, 15), (15, 20), (20, 40), (31, 40)];
+        let unordered_lsns = [(30, 30), (30, 25), (20, 20), (40, 30), (0, 0)];
+        for (previous_lsn, lsn) in misaligned_lsns.into_iter().chain(unordered_lsns) {
             let error = submit(&database, 1, previous_lsn, lsn).await.unwrap_err();
             assert_eq!(error.code, ErrorCode::LsnConflict, "{previous_lsn} to {lsn}");
         }
@@ -63,11 +65,11 @@ async fn an_invalid_commit_changes_nothing() {
     let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
     database.commit_additions(2).await;
     for commit in [
-        create_additions(2, 2, [0, 2]),
-        create_additions(1, 2, [0]),
-        create_additions(1 << 63, 2, [0]),
+        encode_commit(1, &create_additions(2, 2, [0, 2])),
+        encode_commit(2, &create_additions(2, 2, [0])),
+        encode_commit(1, &create_additions(1 << 63, 2, [0])),
     ] {
-        let error = database.attachment.submit_commit(database.epoch, encode_commit(1, &commit));
+        let error = database.attachment.submit_commit(database.epoch, commit);
         assert_eq!(error.unwrap_err().code, ErrorCode::InvalidArgument);
     }
     database.commit_additions(2).await;
