@@ -30,6 +30,8 @@ pub enum FailpointAction {
     Block,
     /// Returns [`InjectedFailure`].
     Fail,
+    /// Panics, as a defect in the caller would.
+    Panic,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -122,6 +124,7 @@ impl Failpoints {
         failpoint.hit_count.send_modify(|hit_count| *hit_count += 1);
         match failpoint.action {
             FailpointAction::Fail => return Err(InjectedFailure { name }),
+            FailpointAction::Panic => panic!("{}", InjectedFailure { name }),
             FailpointAction::Pause => {
                 // The wait cannot fail, because `failpoint` owns the sender.
                 let _ = failpoint.is_released.subscribe().wait_for(|released| *released).await;

@@ -351,9 +351,7 @@ impl StorageEngine {
         let is_own_shutdown = *attachment.start_shutdown(mode.clone()) == mode;
         let outcome = attachment.wait_for_shutdown().await;
         if outcome.is_err() {
-            let runtime = self.takeover.node.get_runtime(Priority::Foreground);
-            let recovery = self.clone().recover_database(attachment.get_id());
-            let _ = self.scope.spawn(runtime, "recovery", recovery);
+            self.start_recovery(attachment.get_id());
         }
         outcome?;
         if is_own_shutdown {
@@ -363,8 +361,19 @@ impl StorageEngine {
         }
     }
 
-    /// Attaches a database again after a failed handover. Until this succeeds, or finds that the
-    /// handover took effect after all, the database's commits pin the commit log.
+    /// Starts to attach the databases again that were abandoned after a panic.
+    pub(crate) fn recover_failed_databases(self: &Arc<Self>) {
+        let database_ids = std::mem::take(&mut *self.takeover.node.failed_database_ids.lock());
+        database_ids.into_iter().for_each(|database_id| self.start_recovery(database_id));
+    }
+
+    fn start_recovery(self: &Arc<Self>, database_id: DatabaseId) {
+        let runtime = self.takeover.node.get_runtime(Priority::Foreground);
+        let _ = self.scope.spawn(runtime, "recovery", self.clone().recover_database(database_id));
+    }
+
+    /// Attaches a database again after a shutdown without a handover. Until this succeeds, or finds
+    /// that a handover took effect after all, the database's commits pin the commit log.
     async fn recover_database(self: Arc<Self>, database_id: DatabaseId) {
         let environment = &self.takeover.node.environment;
         let mut backoff =

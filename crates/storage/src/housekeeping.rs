@@ -60,6 +60,7 @@ async fn manage_databases(engine: &Arc<StorageEngine>) {
             if is_scan_due {
                 next_scan_time = Instant::now() + SCAN_INTERVAL;
                 attachments.iter().for_each(Attachment::check_maintenance);
+                engine.recover_failed_databases();
                 engine.remove_unused_slots();
             }
         }

@@ -10,6 +10,7 @@ use pagestore_commit_log::CommitLog;
 use pagestore_manifest::LayerId;
 use pagestore_platform::{Disk, Environment};
 use pagestore_types::{ApiError, DatabaseId};
+use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{Notify, Semaphore, SemaphorePermit},
@@ -73,6 +74,8 @@ pub(crate) struct Node {
     /// Bounds the connections and buffers of reads from object storage.
     pub remote_read_permits: Semaphore,
     pub counters: Counters,
+    /// The databases that were abandoned after a panic, and are to be attached again.
+    pub failed_database_ids: Mutex<Vec<DatabaseId>>,
     file_buffer_permits: Semaphore,
     foreground: Handle,
     background: Handle,
@@ -96,6 +99,7 @@ impl Node {
                 (config.file_buffer_bytes >> 19).clamp(32, 512) as usize
             ),
             counters: Counters::default(),
+            failed_database_ids: Mutex::default(),
             file_buffer_permits: Semaphore::new(FILE_BUFFER_PERMIT_COUNT as usize),
             foreground: services.foreground.clone(),
             background: services.background.clone(),

@@ -60,7 +60,7 @@ impl Attachment {
             attachment.schedule_flush();
             outcome
         };
-        self.store.run_task(&self.scopes.flush, Priority::Background, "flush", flush).await
+        self.run_task(&self.scopes.flush, Priority::Background, "flush", flush).await
     }
 
     async fn flush_through(self: &Arc<Self>, target: &DurableState) -> Result<()> {
@@ -89,7 +89,7 @@ impl Attachment {
     pub(super) fn schedule_flush(self: &Arc<Self>) {
         if !self.is_flush_scheduled.swap(true, Ordering::SeqCst) {
             let task = self.clone().run_flushes();
-            let _ = self.store.spawn(&self.scopes.flush, Priority::Background, "flush", task);
+            self.spawn_task(&self.scopes.flush, Priority::Background, "flush", task);
         }
     }
 

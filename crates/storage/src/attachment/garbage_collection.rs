@@ -101,8 +101,7 @@ impl Attachment {
         let update = async move {
             attachment.update_manifest(Priority::Foreground, Vec::new(), Vec::new(), change).await
         };
-        self.store
-            .run_task(&self.scopes.maintenance, Priority::Foreground, "settings update", update)
+        self.run_task(&self.scopes.maintenance, Priority::Foreground, "settings update", update)
             .await
     }
 

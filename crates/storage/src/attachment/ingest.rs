@@ -177,7 +177,7 @@ impl Attachment {
         if admission.queue.len() == 1 {
             // If the gate is closed, shutdown is about to disown the queue.
             let task = self.clone().run_ingest();
-            let _ = self.store.spawn(&self.scopes.ingest, Priority::Foreground, "ingest", task);
+            self.spawn_task(&self.scopes.ingest, Priority::Foreground, "ingest", task);
         }
         ticket
     }

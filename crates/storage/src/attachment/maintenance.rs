@@ -59,8 +59,7 @@ impl Attachment {
             let flushed_lsn = attachment.load_map()?.flushed.lsn;
             attachment.run_maintenance_steps(Some(flushed_lsn)).await
         };
-        self.store
-            .run_task(&self.scopes.maintenance, Priority::Background, "compaction", compaction)
+        self.run_task(&self.scopes.maintenance, Priority::Background, "compaction", compaction)
             .await
     }
 
@@ -73,9 +72,7 @@ impl Attachment {
             stream::iter(layers).for_each_concurrent(EVICTION_CONCURRENCY, evict).await;
             Ok(())
         };
-        self.store
-            .run_task(&self.scopes.maintenance, Priority::Background, "eviction", eviction)
-            .await
+        self.run_task(&self.scopes.maintenance, Priority::Background, "eviction", eviction).await
     }
 
     pub(super) fn update_read_depth(&self) {
@@ -101,12 +98,7 @@ impl Attachment {
         self.maintenance.is_requested.store(true, Ordering::SeqCst);
         if !self.maintenance.is_running.swap(true, Ordering::SeqCst) {
             let task = self.clone().run_maintenance();
-            let _ = self.store.spawn(
-                &self.scopes.maintenance,
-                Priority::Background,
-                "compaction",
-                task,
-            );
+            self.spawn_task(&self.scopes.maintenance, Priority::Background, "compaction", task);
         }
     }
 

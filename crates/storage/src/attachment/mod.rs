@@ -20,6 +20,7 @@ mod manifest_update;
 mod read;
 mod reservation;
 mod shutdown;
+mod tasks;
 mod writer;
 
 use std::sync::{

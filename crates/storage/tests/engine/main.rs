@@ -8,6 +8,7 @@ mod compaction_races;
 mod flush_races;
 mod local_files;
 mod ownership_races;
+mod panics;
 mod random_histories;
 mod shutdown_races;
 mod support;

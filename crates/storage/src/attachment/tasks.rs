@@ -1,0 +1,57 @@
+//! Spawns the tasks that change an attachment's state.
+//!
+//! A panic may leave that state half updated, for example with a flush marked as running. The
+//! attachment is therefore abandoned, and the engine attaches the database again from its manifest
+//! and the commit log.
+
+use std::{
+    panic::{AssertUnwindSafe, resume_unwind},
+    sync::Arc,
+};
+
+use futures::FutureExt;
+use pagestore_lifecycle::TaskScope;
+
+use super::{Attachment, ShutdownMode};
+use crate::{Result, node::Priority};
+
+impl Attachment {
+    /// Runs `task` in the background. If the gate is closed, shutdown takes over its work.
+    pub(super) fn spawn_task(
+        self: &Arc<Self>,
+        scope: &TaskScope,
+        priority: Priority,
+        name: &'static str,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let _ = self.store.spawn(scope, priority, name, self.clone().supervise_task(name, task));
+    }
+
+    /// Runs `task` to completion even if the caller stops polling, and returns its result.
+    pub(super) async fn run_task<T: Send + 'static>(
+        self: &Arc<Self>,
+        scope: &TaskScope,
+        priority: Priority,
+        name: &'static str,
+        task: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.store.run_task(scope, priority, name, self.clone().supervise_task(name, task)).await
+    }
+
+    fn supervise_task<T>(
+        self: Arc<Self>,
+        name: &'static str,
+        task: impl Future<Output = T>,
+    ) -> impl Future<Output = T> {
+        AssertUnwindSafe(task).catch_unwind().map(move |outcome| {
+            outcome.unwrap_or_else(|panic| {
+                let (node, database_id) = (self.get_node(), self.get_id());
+                tracing::error!(%database_id, task = name, "attaching again after a panic");
+                node.counters.background_errors.add(1);
+                self.start_shutdown(ShutdownMode::Abandon);
+                node.failed_database_ids.lock().push(database_id);
+                resume_unwind(panic)
+            })
+        })
+    }
+}
