@@ -6,13 +6,15 @@
 //! - A task may be dropped at any await, and a request that it sent may arrive arbitrarily late.
 //!   Every step therefore starts from the manifest, and only CAS and seals provide safety.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::LogRecovery;
 use pagestore_platform::{Backoff, Environment};
 use pagestore_types::{ApiError, DatabaseId};
 use parking_lot::Mutex;
+use tokio::time::sleep;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
@@ -24,6 +26,8 @@ use crate::{
     operations::OperationProgress,
     routes::RouteCheckQueue,
 };
+
+const TASK_RESTART_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Leader {
     pub environment: Environment,
@@ -67,26 +71,39 @@ impl Leader {
     ) -> Result<(), CatalogError> {
         let _end_term = self.term_ended.drop_guard_ref();
         let _tasks = [
-            tokio::spawn(self.clone().supervise_operations()),
-            tokio::spawn(self.clone().supervise_migrations()),
-            tokio::spawn(self.clone().supervise_retired_logs()),
-            tokio::spawn(self.clone().run_failure_detector()),
-            tokio::spawn(self.clone().run_orphan_log_scans()),
-            tokio::spawn(self.clone().run_log_sweeps()),
-            tokio::spawn(self.clone().run_route_checks()),
-            tokio::spawn(self.clone().run_purges()),
-            tokio::spawn(self.clone().run_rebalancer()),
-        ]
-        .map(AbortOnDropHandle::new);
+            self.spawn_task(Self::supervise_operations),
+            self.spawn_task(Self::supervise_migrations),
+            self.spawn_task(Self::supervise_retired_logs),
+            self.spawn_task(Self::run_failure_detector),
+            self.spawn_task(Self::run_orphan_log_scans),
+            self.spawn_task(Self::run_log_sweeps),
+            self.spawn_task(Self::run_route_checks),
+            self.spawn_task(Self::run_purges),
+            self.spawn_task(Self::run_rebalancer),
+        ];
         self.catalog.run_commits(store, stop).await
+    }
+
+    /// Runs the task that `create_task` returns, and starts it again after a panic.
+    fn spawn_task<F: Future<Output = ()> + Send>(
+        self: &Arc<Self>,
+        create_task: impl Fn(Arc<Self>) -> F + Send + 'static,
+    ) -> AbortOnDropHandle<()> {
+        let leader = self.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            while AssertUnwindSafe(create_task(leader.clone())).catch_unwind().await.is_err() {
+                tracing::error!("starting a task again after a panic");
+                sleep(TASK_RESTART_DELAY).await;
+            }
+        }))
     }
 
     /// Keeps one task running for each key that `list_keys` derives from the committed catalog.
     /// The task is aborted when its key disappears.
-    pub async fn supervise<K: Ord + Clone, F: Future<Output = ()> + Send + 'static>(
+    pub async fn supervise_tasks<K: Ord + Clone + Send + 'static, F: Future<Output = ()> + Send>(
         self: Arc<Self>,
         list_keys: impl Fn(&CatalogState) -> Vec<K>,
-        run_task: impl Fn(Arc<Self>, K) -> F,
+        run_task: impl Fn(Arc<Self>, K) -> F + Copy + Send + 'static,
     ) {
         let mut receiver = self.catalog.subscribe();
         let mut tasks = BTreeMap::new();
@@ -95,7 +112,8 @@ impl Leader {
             let mut previous_tasks = std::mem::take(&mut tasks);
             for key in list_keys(&state) {
                 let task = previous_tasks.remove(&key).unwrap_or_else(|| {
-                    AbortOnDropHandle::new(tokio::spawn(run_task(self.clone(), key.clone())))
+                    let key = key.clone();
+                    self.spawn_task(move |leader| run_task(leader, key.clone()))
                 });
                 tasks.insert(key, task);
             }

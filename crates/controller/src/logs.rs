@@ -35,7 +35,7 @@ impl Leader {
 
     pub async fn supervise_retired_logs(self: Arc<Self>) {
         let list_logs = |state: &CatalogState| state.retired_logs.iter().copied().collect();
-        self.supervise(list_logs, Self::run_log_recovery).await;
+        self.supervise_tasks(list_logs, Self::run_log_recovery).await;
     }
 
     async fn run_log_recovery(self: Arc<Self>, log_id: LogId) {

@@ -50,7 +50,7 @@ impl Leader {
             tokio::select! {
                 biased;
                 _ = self.catalog.wait_until(|state| !state.has_schedulable_server()) => {}
-                () = self.clone().supervise(list_migrations, run_task) => {}
+                () = self.clone().supervise_tasks(list_migrations, run_task) => {}
             }
         }
     }

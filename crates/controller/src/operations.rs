@@ -40,7 +40,7 @@ impl Leader {
                 |id: &DatabaseId| Some((*id, state.databases[id].operation.clone()?));
             state.busy_databases.iter().filter_map(get_operation).collect()
         };
-        self.supervise(list_operations, |leader, (id, operation)| {
+        self.supervise_tasks(list_operations, |leader, (id, operation)| {
             leader.run_operation(id, operation)
         })
         .await;

@@ -186,6 +186,20 @@ async fn move_resumes_after_a_crash_at_every_step() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn move_resumes_after_a_panic_at_every_step() {
+    for step in MOVE_FAILPOINTS {
+        let cluster = Cluster::start(2).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        let failpoint = cluster.panic_at(step);
+        cluster.run_until_failpoint(request_move(&counter, 1), &failpoint).await;
+        failpoint.release();
+        cluster.wait_until_settled().await;
+        cluster.assert_served_by(&counter, 1).await;
+        counter.verify().await;
+    }
+}
+
 /// F26.
 #[tokio::test(start_paused = true)]
 async fn delete_resumes_after_a_crash_at_every_step() {

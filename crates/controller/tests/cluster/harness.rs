@@ -147,6 +147,10 @@ impl Cluster {
         )
     }
 
+    pub fn panic_at(&self, failpoint: &str) -> FailpointHandle {
+        self.controllers[CONTROLLER].1.failpoints.arm(failpoint, None, FailpointAction::Panic)
+    }
+
     /// Starts a server with an empty disk. Like a real one, it restarts itself when it is fenced.
     pub fn start_server(&mut self, index: usize) {
         let terminate = CancellationToken::new();
