@@ -4,7 +4,7 @@
 //! gigabytes. Each page's records are regenerated and replayed once, whatever its sample count.
 
 use pagestore_reference as reference;
-use pagestore_types::{Lsn, Operation};
+use pagestore_types::Lsn;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{sender_log::SenderLog, workload::PAGE_BYTES};
@@ -38,7 +38,7 @@ pub fn find_mismatches(log: &SenderLog, mut samples: Vec<PageSample>) -> Vec<Pag
             .take_while(|record| record.0 == page)
             .map(|&(_, record_index)| {
                 let (lsn, operation) = log.regenerate_record(record_index, &mut buffer);
-                (lsn, convert_operation(operation))
+                (lsn, reference::Operation::from(operation))
             })
             .peekable();
         let mut content = [0; PAGE_BYTES];
@@ -52,23 +52,6 @@ pub fn find_mismatches(log: &SenderLog, mut samples: Vec<PageSample>) -> Vec<Pag
         }
     }
     mismatches
-}
-
-fn convert_operation(operation: Operation<'_>) -> reference::Operation {
-    match operation {
-        Operation::Image { data } => reference::Operation::Image { data: data.to_vec() },
-        Operation::Write { offset, data } => {
-            reference::Operation::Write { offset: offset as usize, data: data.to_vec() }
-        }
-        Operation::Copy { source, destination, length } => reference::Operation::Copy {
-            source: source as usize,
-            destination: destination as usize,
-            length: length as usize,
-        },
-        Operation::Add { offset, value } => {
-            reference::Operation::Add { offset: offset as usize, value }
-        }
-    }
 }
 
 #[cfg(test)]

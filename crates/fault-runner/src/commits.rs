@@ -1,7 +1,7 @@
 //! Commits whose records follow from a seed, so that the history stays small.
 
 use pagestore_reference as reference;
-use pagestore_types::{Commit, Lsn, Operation, RecordBatchBuilder};
+use pagestore_types::{Commit, Lsn};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
 
@@ -26,15 +26,11 @@ impl CommitSpecification {
     }
 
     pub fn to_commit(&self, page_size: usize) -> Commit {
-        let mut builder = RecordBatchBuilder::default();
-        for record in self.to_reference(page_size).records {
-            builder.push(record.page, convert_operation(&record.operation));
-        }
         Commit {
             previous_lsn: Lsn(self.previous_lsn),
             lsn: Lsn(self.lsn),
             page_count: self.page_count,
-            batches: builder.finish(),
+            batches: reference::encode_records(&self.to_reference(page_size).records),
         }
     }
 }
@@ -53,22 +49,5 @@ fn generate_operation(random: &mut StdRng, page_size: usize) -> reference::Opera
         1..4 => reference::Operation::Write { offset, data: generate_data(random, length) },
         4 => reference::Operation::Copy { source, destination: offset, length },
         _ => reference::Operation::Add { offset, value: random.random() },
-    }
-}
-
-fn convert_operation(operation: &reference::Operation) -> Operation<'_> {
-    match *operation {
-        reference::Operation::Image { ref data } => Operation::Image { data },
-        reference::Operation::Write { offset, ref data } => {
-            Operation::Write { offset: offset as u32, data }
-        }
-        reference::Operation::Copy { source, destination, length } => Operation::Copy {
-            source: source as u32,
-            destination: destination as u32,
-            length: length as u32,
-        },
-        reference::Operation::Add { offset, value } => {
-            Operation::Add { offset: offset as u32, value }
-        }
     }
 }

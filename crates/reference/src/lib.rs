@@ -1,8 +1,12 @@
 //! The reference replay: what a read of page P at LSN L must return.
 //!
-//! Tests and benchmarks compare the server with this crate, so it depends on no other pagestore
-//! crate, and it prefers obvious code to fast code. Invalid input is a bug in the caller and
-//! panics.
+//! Tests and benchmarks compare the server with this crate, so the replay in this file uses no
+//! code of the product, and it prefers obvious code to fast code. Invalid input is a bug in the
+//! caller and panics.
+
+mod conversion;
+
+pub use conversion::encode_records;
 
 /// A change to one page.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! Random commits, in the types of the reference replay and of the product.
 
 use pagestore_reference as reference;
-use pagestore_types::{Operation, RecordBatch, RecordBatchBuilder};
+use pagestore_types::{RecordBatch, RecordBatchBuilder};
 
 use crate::context::Context;
 
@@ -53,29 +53,5 @@ fn generate_operation(Context { random, scenario, .. }: &Context) -> reference::
 
 /// Encodes `records` in batches of at most `batch_length` records.
 pub fn encode_records(records: &[reference::Record], batch_length: usize) -> Vec<RecordBatch> {
-    let encode_batch = |records: &[reference::Record]| {
-        let mut builder = RecordBatchBuilder::default();
-        records
-            .iter()
-            .for_each(|record| builder.push(record.page, convert_operation(&record.operation)));
-        builder.finish()
-    };
-    records.chunks(batch_length).flat_map(encode_batch).collect()
-}
-
-fn convert_operation(operation: &reference::Operation) -> Operation<'_> {
-    match *operation {
-        reference::Operation::Image { ref data } => Operation::Image { data },
-        reference::Operation::Write { offset, ref data } => {
-            Operation::Write { offset: offset as u32, data }
-        }
-        reference::Operation::Copy { source, destination, length } => Operation::Copy {
-            source: source as u32,
-            destination: destination as u32,
-            length: length as u32,
-        },
-        reference::Operation::Add { offset, value } => {
-            Operation::Add { offset: offset as u32, value }
-        }
-    }
+    records.chunks(batch_length).flat_map(reference::encode_records).collect()
 }

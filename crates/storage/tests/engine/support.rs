@@ -17,8 +17,8 @@ use pagestore_storage::{
     AttachMode, Attachment, CommitTicket, StorageConfig, StorageEngine, StorageServices,
 };
 use pagestore_types::{
-    ApiError, Commit, DatabaseId, ErrorCode, Lsn, Operation, PageSize, RecordBatchBuilder,
-    ServerAddress, VersionQuery, WriterEpoch, WriterToken,
+    ApiError, Commit, DatabaseId, ErrorCode, Lsn, PageSize, ServerAddress, VersionQuery,
+    WriterEpoch, WriterToken,
 };
 use tokio::{
     runtime::Handle,
@@ -234,26 +234,9 @@ pub struct Database {
 }
 
 pub fn encode_commit(previous_lsn: u64, commit: &reference::Commit) -> Commit {
-    let mut builder = RecordBatchBuilder::default();
-    for record in &commit.records {
-        let operation = match record.operation {
-            reference::Operation::Image { ref data } => Operation::Image { data },
-            reference::Operation::Write { offset, ref data } => {
-                Operation::Write { offset: offset as u32, data }
-            }
-            reference::Operation::Copy { source, destination, length } => Operation::Copy {
-                source: source as u32,
-                destination: destination as u32,
-                length: length as u32,
-            },
-            reference::Operation::Add { offset, value } => {
-                Operation::Add { offset: offset as u32, value }
-            }
-        };
-        builder.push(record.page, operation);
-    }
     let (previous_lsn, lsn) = (Lsn(previous_lsn), Lsn(commit.lsn));
-    Commit { previous_lsn, lsn, page_count: commit.page_count, batches: builder.finish() }
+    let batches = reference::encode_records(&commit.records);
+    Commit { previous_lsn, lsn, page_count: commit.page_count, batches }
 }
 
 /// Returns a commit that adds its LSN to each of `pages`, so a doubled or missing one shows.
