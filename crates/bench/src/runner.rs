@@ -164,7 +164,7 @@ impl Phases<'_> {
         self.context.clock.start();
         let observe_action = |event: &Event, sample: &ActionSample| {
             if options.narrate {
-                narrate_action(event, sample);
+                print_action(event, sample);
             }
         };
         let (stream_result, actions, ()) = tokio::join!(
@@ -258,7 +258,7 @@ fn list_notes(workload: &Workload, layout: &CpuLayout) -> Vec<String> {
     notes
 }
 
-fn narrate_action(event: &Event, sample: &ActionSample) {
+fn print_action(event: &Event, sample: &ActionSample) {
     let outcome = match sample.outcome {
         ActionOutcome::Completed => format!("took {:.0} ms", sample.action_ms),
         ActionOutcome::Skipped => "was skipped: nothing is eligible".to_owned(),

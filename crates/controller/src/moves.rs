@@ -113,7 +113,7 @@ impl Leader {
         });
         // The warm-up is an optimization, so neither a timeout nor an error stops the move.
         if let Ok(Err(error)) =
-            timeout(warm_up_timeout, self.warm_up(id, source, destination)).await
+            timeout(warm_up_timeout, self.prefetch_to_destination(id, source, destination)).await
         {
             tracing::debug!(%id, %error, "the destination could not be warmed up");
         }
@@ -127,7 +127,7 @@ impl Leader {
         self.call_server(source, id, ServerRequest::Release { successor: Some(successor) }).await
     }
 
-    async fn warm_up(
+    async fn prefetch_to_destination(
         &self,
         id: DatabaseId,
         source: &ServerRecord,

@@ -203,13 +203,6 @@ impl<L: LayerHandle> LayerMap<L> {
         image.into_iter().chain(deltas).chain(recent_deltas).cloned().collect()
     }
 
-    /// Returns the files from which every page can be reconstructed at the flushed LSN. A file
-    /// that overlaps several partitions is repeated.
-    pub fn iter_current_files(&self) -> impl Iterator<Item = Arc<L>> {
-        self.iter_partitions(0..=u64::MAX)
-            .flat_map(|(pages, _)| self.list_visible_files(&pages, self.flushed.lsn))
-    }
-
     /// Panics if an invariant of this module does not hold. It takes O(n) time.
     pub fn check_invariants(&self) {
         let mut end_lsn = None;

@@ -150,7 +150,7 @@ impl Cluster {
         })
     }
 
-    pub fn iterate_hosts(&self) -> impl Iterator<Item = &Rc<Host>> {
+    pub fn iter_hosts(&self) -> impl Iterator<Item = &Rc<Host>> {
         self.servers.iter().chain(&self.controllers)
     }
 }

@@ -182,7 +182,7 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
             network.heal_host(name);
         }
         Fault::Partition => {
-            let peers = cluster.iterate_hosts().map(|host| host.name.as_str()).chain(CLIENT_HOSTS);
+            let peers = cluster.iter_hosts().map(|host| host.name.as_str()).chain(CLIENT_HOSTS);
             let peer = random.choose_one(&peers.collect::<Vec<_>>());
             match random.generate_in_range(0..3) {
                 0 => network.block_link(name, peer),

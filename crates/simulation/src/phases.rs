@@ -45,7 +45,7 @@ pub async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
     if context.random.generate_bool(0.5) {
         let (mode, disk, downtime) = (StopMode::Kill, DiskOutcome::Empty, Duration::ZERO);
         cluster
-            .iterate_hosts()
+            .iter_hosts()
             .for_each(|host| host.request_stop(StopRequest { mode, disk, downtime }));
     }
     run_check(context, "catalog is exact", check_catalog(context, &workload)).await?;

@@ -219,12 +219,12 @@ impl DiskState {
     }
 
     /// Iterates over `root` and all entries below it.
-    fn iterate_subtree(&self, root: &Path) -> impl Iterator<Item = (&PathBuf, &Entry)> {
+    fn iter_subtree(&self, root: &Path) -> impl Iterator<Item = (&PathBuf, &Entry)> {
         self.entries.range(root.to_owned()..).take_while(move |(path, _)| path.starts_with(root))
     }
 
     fn remove_subtree(&mut self, root: &Path) -> Vec<(PathBuf, Entry)> {
-        let paths: Vec<_> = self.iterate_subtree(root).map(|(path, _)| path.clone()).collect();
+        let paths: Vec<_> = self.iter_subtree(root).map(|(path, _)| path.clone()).collect();
         paths.iter().filter_map(|path| self.entries.remove_entry(path)).collect()
     }
 
@@ -238,7 +238,7 @@ impl DiskState {
             (Some(Entry::Directory), Some(Entry::File(_))) => {
                 return Err(ErrorKind::NotADirectory.into());
             }
-            (Some(Entry::Directory), _) if self.iterate_subtree(to).count() > 1 => {
+            (Some(Entry::Directory), _) if self.iter_subtree(to).count() > 1 => {
                 return Err(ErrorKind::DirectoryNotEmpty.into());
             }
             _ => {}
@@ -331,7 +331,7 @@ impl Disk for MemoryDisk {
         self.run_operation(DiskOperationKind::ListDirectory, path, |state| {
             state.require_directory(path)?;
             let children =
-                state.iterate_subtree(path).filter(|(child, _)| child.parent() == Some(path));
+                state.iter_subtree(path).filter(|(child, _)| child.parent() == Some(path));
             let entries = children.map(|(child, entry)| DirectoryEntry {
                 name: child.file_name().unwrap_or_default().to_string_lossy().into_owned(),
                 byte_count: entry.get_byte_count(),
