@@ -107,7 +107,7 @@ impl BlockSource<LayerDescriptor> for RepairingSource<'_> {
         block.inspect(|block| drop(self.cache.insert(key, block.clone())))
     }
 
-    fn get_base(&mut self, _key: BaseKey) -> Option<Bytes> {
+    fn get_base(&mut self, _file: Option<&LayerDescriptor>, _key: BaseKey) -> Option<Bytes> {
         None
     }
 
