@@ -14,8 +14,8 @@ use crate::{
 };
 
 /// A warm-up round that took longer than this is repeated, because the source has ingested more.
-const SHORT_WARM_UP_ROUND: Duration = Duration::from_millis(100);
-const MAX_WARM_UP_ROUND_COUNT: usize = 4;
+const SHORT_PREFETCH_ROUND: Duration = Duration::from_millis(100);
+const MAX_PREFETCH_ROUND_COUNT: usize = 4;
 
 impl Leader {
     /// Waits until the database is idle, moves it to the server that `plan` returns, if any, and
@@ -133,11 +133,11 @@ impl Leader {
         source: &ServerRecord,
         destination: &ServerRecord,
     ) -> Result<(), ApiError> {
-        for _ in 0..MAX_WARM_UP_ROUND_COUNT {
+        for _ in 0..MAX_PREFETCH_ROUND_COUNT {
             let start_time = Instant::now();
             let hot_set = self.call_server(source, id, ServerRequest::PrepareMove).await?;
             self.call_server::<()>(destination, id, ServerRequest::Prefetch { hot_set }).await?;
-            if start_time.elapsed() <= SHORT_WARM_UP_ROUND {
+            if start_time.elapsed() <= SHORT_PREFETCH_ROUND {
                 break;
             }
         }

@@ -26,21 +26,27 @@ const CLEANUP_TIMEOUT: Duration = Duration::from_secs(150);
 /// nodes, and one io_uring per reactor, are opened on first use.
 const IDLE_ALLOWANCE: u64 = 12;
 
-/// The highest task and descriptor counts of each role. Either controller may be the active one,
-/// which has more tasks, so a count cannot be compared with that of the same node.
+/// The task and descriptor counts of every node. Either controller may be the active one, which has
+/// more tasks, so a controller is identified by the rank of its count instead of its id.
 pub(crate) struct ResourceCounts(BTreeMap<String, u64>);
 
 impl ResourceCounts {
     pub async fn measure(testbed: &Testbed) -> Result<Self> {
         let mut counts = BTreeMap::new();
-        let cluster = &testbed.cluster;
-        for node in cluster.list_nodes(Role::Server).chain(cluster.list_nodes(Role::Controller)) {
-            let role = node.get_role();
-            let task_count = fetch_metric(node, &format!("pagestore_{role}_tasks")).await?;
-            let descriptor_count = list_descriptors(node)?.len() as u64;
-            for (resource, count) in [("tasks", task_count), ("descriptors", descriptor_count)] {
-                let max_count = counts.entry(format!("{resource} of a {role}")).or_default();
-                *max_count = count.max(*max_count);
+        for role in [Role::Server, Role::Controller] {
+            let (mut task_counts, mut descriptor_counts) = (Vec::new(), Vec::new());
+            for node in testbed.cluster.list_nodes(role) {
+                task_counts.push(fetch_metric(node, &format!("pagestore_{role}_tasks")).await?);
+                descriptor_counts.push(list_descriptors(node)?.len() as u64);
+            }
+            if role == Role::Controller {
+                task_counts.sort_unstable();
+                descriptor_counts.sort_unstable();
+            }
+            for (resource, values) in [("tasks", task_counts), ("descriptors", descriptor_counts)] {
+                for (index, count) in values.into_iter().enumerate() {
+                    counts.insert(format!("{resource} of {role} {index}"), count);
+                }
             }
         }
         Ok(Self(counts))
