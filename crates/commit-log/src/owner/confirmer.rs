@@ -40,13 +40,18 @@ impl Confirmer {
 async fn serve_requests(shared: &SharedState, mut requests: mpsc::Receiver<Reply>) {
     let mut replies = Vec::new();
     while requests.recv_many(&mut replies, MAX_QUEUED_REQUESTS).await > 0 {
-        let result = StoredHeader::read(&shared.bucket, shared.log_id).await;
-        if result.as_ref().is_ok_and(|stored| stored.header.state != LogState::Open) {
-            return shared.fence("the header is no longer open");
-        }
-        let result = result.map(drop);
+        let result = ensure_header_open(shared).await;
         for reply in replies.drain(..) {
             _ = reply.send(result.clone());
         }
     }
+}
+
+/// Reads the header, and fences the log if it is no longer open.
+pub(super) async fn ensure_header_open(shared: &SharedState) -> Result<(), LogError> {
+    if StoredHeader::read(&shared.bucket, shared.log_id).await?.header.state == LogState::Open {
+        return Ok(());
+    }
+    shared.fence("the header is no longer open");
+    Err(LogClosed.into())
 }

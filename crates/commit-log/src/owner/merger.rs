@@ -11,6 +11,7 @@ use std::{
 use tokio::time::{Instant, timeout_at};
 
 use super::{
+    confirmer::ensure_header_open,
     ledger::{CheckpointDemand, PackInfo},
     rewrite::{TARGET_RUN_BYTES, rewrite_runs},
     shared::SharedState,
@@ -82,6 +83,13 @@ async fn merge_packs(
 ) {
     let is_selected = |run: &Run| run.get_pack_sequence().is_some_and(|id| sources.contains(&id));
     let result = rewrite_runs(shared, runs, is_selected, group).await;
+    if matches!(result, Err(LogError::Corrupt { .. })) {
+        // A pack is also missing if another process has sealed and trimmed the log.
+        let confirmation = shared.stopped.run_until_cancelled(ensure_header_open(shared)).await;
+        if matches!(confirmation, None | Some(Err(LogError::Closed(_)))) {
+            return;
+        }
+    }
     let mut ledger = shared.ledger.lock();
     ledger.request_checkpoint(CheckpointDemand::AfterInterval);
     match result {

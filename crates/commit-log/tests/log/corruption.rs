@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use pagestore_commit_log::{LogError, LogPayload, describe_object, is_log_object};
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_commit_log::{LogConfig, LogError, LogPayload, describe_object, is_log_object};
 use pagestore_types::{ApiError, ErrorCode};
 use tokio::time::sleep;
+use tracing::Level;
+use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::fixture::*;
 
@@ -98,4 +101,41 @@ async fn every_object_can_be_described() {
     assert_eq!(segment["runs"][0]["fragments"][0]["writer_epoch"]["epoch"], 1);
     assert_eq!(seal["kind"]["seal"]["position"], 2);
     assert_eq!(header["state"]["sealed"]["end"], 2);
+}
+
+/// Removes the packs that a merge is about to read, and returns the errors that the owner logs.
+async fn remove_packs_during_merge(is_sealed: bool) -> String {
+    let log_file = tempfile::NamedTempFile::new().unwrap();
+    let subscriber = tracing_subscriber::fmt().with_max_level(Level::ERROR);
+    let _guard = subscriber.with_writer(log_file.reopen().unwrap()).finish().set_default();
+    let fixture =
+        Fixture::with_config(LogConfig { min_merge_width: 2, ..LogConfig::default() }, 0).await;
+    let filter = RequestFilter::new(RequestKind::Get, ".pack").with_client("owner");
+    let stall = fixture.store.intercept_requests(filter, Interception::Stall);
+    let write_packs = async {
+        for lsn in 1..=10 {
+            fixture.write_commits(FIRST, lsn..=lsn).await;
+            advance_until_idle().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = stall.wait_until_reached() => {}
+        () = write_packs => panic!("no merge has started"),
+    }
+    if is_sealed {
+        fixture.create_recovery().seal(fixture.log.get_id()).await.unwrap();
+    }
+    for key in fixture.list_keys(".pack") {
+        fixture.store.remove_object(&key);
+    }
+    drop(stall);
+    advance_until_idle().await;
+    std::fs::read_to_string(log_file.path()).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_reports_a_missing_pack_only_while_the_log_is_open() {
+    assert!(remove_packs_during_merge(false).await.contains("corrupt"));
+    assert_eq!(remove_packs_during_merge(true).await, "");
 }
