@@ -1,4 +1,4 @@
-//! A store with one open log, and helpers that build entries.
+//! A store with one open log, and functions that build entries.
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 

@@ -1,11 +1,14 @@
-//! The registry of a server's databases, and the operations that change their ownership.
+//! The registry of a server's databases, which attaches them. [`detach`] has the operations that
+//! end an attachment.
 //!
 //! Invariants:
 //! - The attaches, releases and deletions of one database run one at a time, under the lock of its
 //!   slot, in a task that outlives its caller. No lock of one database is needed by another.
 //! - A database is attached only after its previous attachment has finished shutting down.
 //! - A slot is removed only while nothing else refers to it.
-//! - Once `stopping` is set, no attachment stays active.
+//! - Once `scope` is cancelled, no attachment stays active.
+
+mod detach;
 
 use std::{
     sync::{
@@ -16,13 +19,11 @@ use std::{
 };
 
 use arc_swap::ArcSwapOption;
-use futures::future::join_all;
 use pagestore_bucket::Bucket;
-use pagestore_commit_log::{CommitLog, Coverage, LogRecovery};
+use pagestore_commit_log::{CommitLog, LogRecovery};
 use pagestore_lifecycle::{Gate, TaskScope};
-use pagestore_manifest::{CasOutcome, Ownership, replace_manifest, write_tombstone};
-use pagestore_platform::{Backoff, Disk, Environment};
-use pagestore_types::{ApiError, DatabaseId, Generation, ServerAddress};
+use pagestore_platform::{Disk, Environment};
+use pagestore_types::{ApiError, DatabaseId, ServerAddress};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::{runtime::Handle, sync::Semaphore, time::timeout};
@@ -159,7 +160,7 @@ impl StorageEngine {
         ApiError::unavailable(format!("server {} is shutting down", self.takeover.server.id))
     }
 
-    /// Runs an operation on the slot of a database to its end, even if the caller gives up.
+    /// Runs an operation on the slot of a database to its end, even if the caller stops polling.
     async fn run_operation<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         self: &Arc<Self>,
         database_id: DatabaseId,
@@ -258,153 +259,6 @@ impl StorageEngine {
         task.map_err(|_| self.create_stopping_error())?
             .await
             .map_err(|_| self.create_stopping_error())?
-    }
-
-    /// Flushes a database and gives it up, so that `successor` can attach it. It succeeds at once
-    /// if `successor` has the database already, and fails with the owner if a third server has.
-    pub async fn release(
-        self: &Arc<Self>,
-        database_id: DatabaseId,
-        successor: Option<ServerAddress>,
-    ) -> Result<()> {
-        self.run_operation(database_id, "release", |engine, slot| async move {
-            let _operation = slot.operation_lock.lock().await;
-            let attachment = match slot.get_settled_attachment().await {
-                Some(attachment) => attachment,
-                None if engine.release_unattached(database_id, &successor).await? => return Ok(()),
-                None => engine.attach_locked(database_id, &slot, AttachMode::OnDemand).await?,
-            };
-            let keeps_local_files = engine.keeps_released_files.load(Ordering::Relaxed);
-            let mode = ShutdownMode::Release { successor, keeps_local_files };
-            engine.shut_down_attachment(&attachment, mode).await
-        })
-        .await
-    }
-
-    /// Keeps the local files of the databases that are released from now on, because they will
-    /// return to the next process of this server.
-    pub fn prepare_restart(&self) {
-        self.keeps_released_files.store(true, Ordering::Relaxed);
-    }
-
-    /// Releases a database without attaching it. Returns `false` if it has to be attached first,
-    /// because a log of this server may have commits of it.
-    async fn release_unattached(
-        &self,
-        database_id: DatabaseId,
-        successor: &Option<ServerAddress>,
-    ) -> Result<bool> {
-        let own_id = &self.takeover.server.id;
-        loop {
-            let stored = self.takeover.read_live_manifest(database_id).await?;
-            let ownership = &stored.manifest.ownership;
-            let named_id = ownership.get_server().map(|server| &server.id);
-            let is_owned = matches!(ownership, Ownership::Owned { .. });
-            if is_owned && named_id == Some(own_id) {
-                return Ok(false);
-            }
-            if named_id == successor.as_ref().map(|server| &server.id) {
-                return Ok(true);
-            }
-            if named_id.is_some_and(|id| id != own_id) {
-                return Err(create_not_owner_error(database_id, ownership.get_server().cloned()));
-            }
-            let mut manifest = stored.manifest.clone();
-            manifest.ownership = Ownership::Released { successor: successor.clone() };
-            let bucket = self.takeover.resources.get_bucket(Priority::Foreground);
-            if let CasOutcome::Written(_) = replace_manifest(bucket, &stored, manifest).await? {
-                return Ok(true);
-            }
-        }
-    }
-
-    /// Deletes a database. It fails with the owner if that is another server with an open log.
-    pub async fn delete(self: &Arc<Self>, database_id: DatabaseId) -> Result<()> {
-        self.run_operation(database_id, "delete", |engine, slot| async move {
-            let _operation = slot.operation_lock.lock().await;
-            match slot.get_settled_attachment().await {
-                Some(attachment) => {
-                    engine.shut_down_attachment(&attachment, ShutdownMode::Delete).await
-                }
-                None => engine.delete_unattached(database_id).await,
-            }
-        })
-        .await
-    }
-
-    async fn delete_unattached(&self, database_id: DatabaseId) -> Result<()> {
-        let takeover = &self.takeover;
-        let ensure_owner_stopped =
-            |owner, log_id| takeover.ensure_owner_stopped(database_id, owner, log_id);
-        let bucket = takeover.resources.get_bucket(Priority::Foreground);
-        write_tombstone(bucket, database_id, ensure_owner_stopped).await?;
-        takeover.node.log.mark_covered(database_id, Generation(u64::MAX), Coverage::All);
-        takeover.node.disk_cache.remove_spare_directory(database_id).await;
-        Ok(())
-    }
-
-    async fn shut_down_attachment(
-        self: &Arc<Self>,
-        attachment: &Arc<Attachment>,
-        mode: ShutdownMode,
-    ) -> Result<()> {
-        let is_own_shutdown = *attachment.start_shutdown(mode.clone()) == mode;
-        let outcome = attachment.wait_for_shutdown().await;
-        if outcome.is_err() {
-            self.start_recovery(attachment.get_id());
-        }
-        outcome?;
-        if is_own_shutdown {
-            Ok(())
-        } else {
-            Err(create_not_owner_error(attachment.get_id(), None))
-        }
-    }
-
-    /// Starts to attach the databases again that were abandoned after a panic.
-    pub(crate) fn recover_failed_databases(self: &Arc<Self>) {
-        let database_ids = std::mem::take(&mut *self.takeover.node.failed_database_ids.lock());
-        database_ids.into_iter().for_each(|database_id| self.start_recovery(database_id));
-    }
-
-    fn start_recovery(self: &Arc<Self>, database_id: DatabaseId) {
-        let runtime = self.takeover.node.get_runtime(Priority::Foreground);
-        let _ = self.scope.spawn(runtime, "recovery", self.clone().recover_database(database_id));
-    }
-
-    /// Attaches a database again after a shutdown without a handover. Until this succeeds, or finds
-    /// that a handover took effect after all, the database's commits pin the commit log.
-    async fn recover_database(self: Arc<Self>, database_id: DatabaseId) {
-        let environment = &self.takeover.node.environment;
-        let mut backoff =
-            Backoff::new(environment, Duration::from_millis(200), Duration::from_secs(10));
-        loop {
-            backoff.sleep().await;
-            match self.attach(database_id, AttachMode::OnDemand).await {
-                Err(error) if error.is_retryable() && !self.is_handed_over(database_id).await => {}
-                _ => return,
-            }
-        }
-    }
-
-    async fn is_handed_over(&self, database_id: DatabaseId) -> bool {
-        let own_log_id = self.takeover.node.log.get_id();
-        self.takeover.read_live_manifest(database_id).await.is_ok_and(|stored| {
-            !matches!(stored.manifest.ownership, Ownership::Owned { log_id, .. } if log_id == own_log_id)
-        })
-    }
-
-    /// Releases every database concurrently, to this server's next process, within 20 s.
-    pub async fn shut_down(&self) {
-        self.scope.cancel();
-        let attachments: Vec<_> =
-            self.slots.read().values().filter_map(|slot| slot.attachment.load_full()).collect();
-        let successor = Some(self.takeover.server.clone());
-        for attachment in &attachments {
-            let successor = successor.clone();
-            attachment.start_shutdown(ShutdownMode::Release { successor, keeps_local_files: true });
-        }
-        join_all(attachments.iter().map(|attachment| attachment.wait_for_shutdown())).await;
     }
 
     /// Reserves memory for one part of a commit that is still arriving.
