@@ -75,7 +75,7 @@ impl EndpointPool {
         self.endpoints.lock().entry(address.to_owned()).or_insert_with(create_endpoint).clone()
     }
 
-    /// Gives up one reference, and closes the connection if no other database uses it.
+    /// Releases one reference, and closes the connection if no other database uses it.
     pub fn release_endpoint(&self, endpoint: Arc<Endpoint>) {
         let mut endpoints = self.endpoints.lock();
         if Arc::strong_count(&endpoint) == 2 {

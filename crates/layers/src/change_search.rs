@@ -4,7 +4,7 @@ use pagestore_types::{ChangeSet, CommitInfo, Lsn};
 
 use crate::{BlockSource, LayerHandle, LayerMap, commit_search::get_commit_range};
 
-/// The search gives up after examining this many times more records than it may return pages.
+/// The search stops after examining this many times more records than it may return pages.
 const MAX_WORK_FACTOR: usize = 4;
 
 impl<L: LayerHandle> LayerMap<L> {

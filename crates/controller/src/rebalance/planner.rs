@@ -9,7 +9,7 @@ use std::{array, collections::BTreeMap};
 use pagestore_protocol::control::LoadRates;
 use pagestore_types::{DatabaseId, ServerId};
 
-/// A server gives up databases only while some resource is this far above the mean.
+/// Databases leave a server only while some resource is this far above the mean.
 const OVERLOAD_RATIO: f64 = 1.2;
 const MIN_IMBALANCE_REDUCTION: f64 = 0.002;
 /// Lower means count as these values, so that a lightly loaded cluster is left alone.

@@ -298,7 +298,7 @@ pub fn create_client(network: &SimulatedNetwork, token: &str) -> Client {
     Client::new(ClientConfig { environment, ..ClientConfig::new(&urls, token) }).unwrap()
 }
 
-/// Cuts the leftover tasks of a server off from the network and the store when it is dropped.
+/// Disconnects the remaining tasks of a server from the network and the store when it is dropped.
 struct ProcessGuard<'a> {
     network: &'a SimulatedNetwork,
     store: &'a MemoryStore,
