@@ -80,6 +80,10 @@ pub struct LaunchOptions {
     #[arg(long, conflicts_with = "controller")]
     pub tls: bool,
 
+    /// Do not pass --pin-threads to servers that have their CPUs to themselves
+    #[arg(long)]
+    pub no_pin_threads: bool,
+
     /// The `pagestore` executable that the nodes run [default: this one]
     #[arg(long, value_name = "FILE")]
     pub node_binary: Option<PathBuf>,

@@ -45,15 +45,15 @@ impl Default for LogConfig {
     fn default() -> Self {
         Self {
             segment_policy: BatchPolicy {
-                min_interval: Duration::from_millis(2),
+                min_interval: Duration::from_micros(1250),
                 target_bytes: 1 << 20,
                 max_in_flight_count: 32,
                 hedge_factor: Some(2.0),
             },
             bulk_policy: BatchPolicy {
-                min_interval: Duration::from_millis(10),
-                target_bytes: 4 << 20,
-                max_in_flight_count: 16,
+                min_interval: Duration::from_millis(5),
+                target_bytes: 1 << 20,
+                max_in_flight_count: 48,
                 hedge_factor: Some(3.0),
             },
             max_inline_backlog_bytes: 64 << 10,

@@ -21,6 +21,7 @@ pub fn run(
     raise_descriptor_limit()?;
     let runtimes = Runtimes::start(RuntimeConfig {
         reactor_count: RuntimeConfig::default().reactor_count.min(MAX_REACTOR_COUNT),
+        pins_threads: false,
         foreground_thread_count: 2,
         background_thread_count: 1,
     })?;

@@ -4,6 +4,8 @@
 //! on the operating system and in a seeded single-threaded simulation.
 
 mod backoff;
+mod cpu_plan;
+mod cpu_pool;
 mod disk;
 mod environment;
 mod failpoints;
@@ -12,6 +14,8 @@ mod runtimes;
 mod simulated;
 
 pub use backoff::Backoff;
+pub use cpu_plan::list_allowed_cpus;
+pub use cpu_pool::create_cpu_set;
 pub use disk::{
     DirectoryEntry, Disk, DiskFile, DiskOperation, DiskOperationKind, DiskOptions, MemoryDisk,
     OperationGuard, SystemDisk,

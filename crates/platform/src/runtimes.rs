@@ -3,6 +3,7 @@
 use std::{
     io,
     num::NonZeroUsize,
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -11,6 +12,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setpriority_process, setrlimi
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::watch,
+};
+
+use crate::{
+    cpu_plan::{CpuPlan, list_allowed_cpus},
+    cpu_pool::CpuPool,
 };
 
 /// About a tenth of the CPU share of a reactor, so that flushes still advance on a saturated core.
@@ -24,6 +30,8 @@ pub struct RuntimeConfig {
     pub reactor_count: usize,
     pub foreground_thread_count: usize,
     pub background_thread_count: usize,
+    /// Assigns threads to CPUs. Only for a process that has its CPUs to itself.
+    pub pins_threads: bool,
 }
 
 impl Default for RuntimeConfig {
@@ -34,6 +42,7 @@ impl Default for RuntimeConfig {
             reactor_count: cpu_count,
             foreground_thread_count: (cpu_count / 4).clamp(2, 8),
             background_thread_count: (cpu_count / 2).clamp(2, 16),
+            pins_threads: false,
         }
     }
 }
@@ -47,6 +56,7 @@ pub struct Runtimes {
     reactors: Vec<Handle>,
     /// Dropping the sender stops the reactor threads.
     _reactor_lifetime: watch::Sender<()>,
+    reserve_reactor_count: usize,
     foreground: Runtime,
     background: Runtime,
 }
@@ -60,18 +70,38 @@ impl Runtimes {
             let message = format!("every thread count must be at least 1 in {config:?}");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
+        let plan = if config.pins_threads { CpuPlan::new(list_allowed_cpus()?) } else { None };
+        let plan = plan.map(Arc::new);
         let reactor_lifetime = watch::Sender::new(());
-        let reactors = (0..config.reactor_count)
-            .map(|index| start_reactor(index, reactor_lifetime.subscribe()))
+        let reactors: Vec<_> = (0..config.reactor_count)
+            .map(|index| start_reactor(index, plan.clone(), reactor_lifetime.subscribe()))
             .collect::<io::Result<_>>()?;
-        let foreground = configure_builder(&mut create_pool_builder(), "foreground")
+        let pool = plan.as_ref().map(|plan| &plan.foreground);
+        let foreground = configure_builder(&mut create_pool_builder(pool, || {}), "foreground")
             .worker_threads(config.foreground_thread_count)
             .build()?;
-        let background = configure_builder(&mut create_pool_builder(), "background")
-            .worker_threads(config.background_thread_count)
-            .on_thread_start(lower_thread_priority)
-            .build()?;
-        Ok(Self { reactors, _reactor_lifetime: reactor_lifetime, foreground, background })
+        let pool = plan.as_ref().map(|plan| &plan.background);
+        let background =
+            configure_builder(&mut create_pool_builder(pool, lower_thread_priority), "background")
+                .worker_threads(config.background_thread_count)
+                .build()?;
+        let mut reserve_reactor_count = 0;
+        if let Some(plan) = plan {
+            reserve_reactor_count = reactors.len().saturating_sub(plan.count_exclusive_cpus());
+            foreground.spawn(plan.lend_idle_cpus(reactors.clone()));
+        }
+        Ok(Self {
+            reactors,
+            _reactor_lifetime: reactor_lifetime,
+            reserve_reactor_count,
+            foreground,
+            background,
+        })
+    }
+
+    /// Returns how many of the last reactors share their CPU with the other runtimes.
+    pub fn get_reserve_reactor_count(&self) -> usize {
+        self.reserve_reactor_count
     }
 
     pub fn get_reactors(&self) -> &[Handle] {
@@ -103,11 +133,19 @@ impl Runtimes {
 ///
 /// By default, the last task that it woke stays in its worker's LIFO slot, which other workers
 /// cannot steal from, and nobody polls timers and sockets if that worker was the one to do so.
-fn create_pool_builder() -> Builder {
-    #[cfg_attr(not(tokio_unstable), expect(unused_mut))]
+fn create_pool_builder(pool: Option<&Arc<CpuPool>>, prepare_thread: fn()) -> Builder {
     let mut builder = Builder::new_multi_thread();
     #[cfg(tokio_unstable)]
     builder.disable_lifo_slot().enable_eager_driver_handoff();
+    let add_thread = create_hook(pool, CpuPool::add_current_thread);
+    builder
+        .on_thread_start(move || {
+            prepare_thread();
+            add_thread();
+        })
+        .on_thread_stop(create_hook(pool, CpuPool::remove_current_thread))
+        .on_thread_unpark(create_hook(pool, CpuPool::take_turn))
+        .on_thread_park(create_hook(pool, CpuPool::return_turn));
     builder
 }
 
@@ -115,10 +153,24 @@ fn configure_builder<'a>(builder: &'a mut Builder, thread_name: &str) -> &'a mut
     builder.enable_all().thread_name(thread_name).max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
 }
 
-fn start_reactor(index: usize, mut lifetime: watch::Receiver<()>) -> io::Result<Handle> {
-    let runtime = configure_builder(&mut Builder::new_current_thread(), "reactor-io").build()?;
+fn create_hook(pool: Option<&Arc<CpuPool>>, action: fn(&CpuPool)) -> impl Fn() + use<> {
+    let pool = pool.cloned();
+    move || pool.as_deref().into_iter().for_each(action)
+}
+
+fn start_reactor(
+    index: usize,
+    plan: Option<Arc<CpuPlan>>,
+    mut lifetime: watch::Receiver<()>,
+) -> io::Result<Handle> {
+    let pool = plan.as_ref().map(|plan| &plan.foreground);
+    let runtime = configure_builder(&mut Builder::new_current_thread(), "reactor-io")
+        .on_thread_start(create_hook(pool, CpuPool::add_current_thread))
+        .on_thread_stop(create_hook(pool, CpuPool::remove_current_thread))
+        .build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(format!("reactor-{index}")).spawn(move || {
+        plan.inspect(|plan| plan.pin_reactor_thread(index));
         // Nothing is ever sent, so `changed` returns when the sender is dropped.
         let _ = runtime.block_on(lifetime.changed());
         runtime.shutdown_background();

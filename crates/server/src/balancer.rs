@@ -21,6 +21,8 @@ use tokio::time::{Instant, sleep};
 
 const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 const MIGRATION_COOLDOWN: Duration = Duration::from_secs(2);
+/// At this mean load of the other reactors, the reserve ones take a full share.
+const SATURATION_LOAD: f64 = 0.9;
 /// The smallest difference in load between two reactors that starts a migration.
 pub(crate) const DEFAULT_BALANCE_THRESHOLD: f64 = 0.1;
 
@@ -104,14 +106,32 @@ impl ConnectionLoad {
 }
 
 /// Issues migration orders. It never returns.
-pub(crate) async fn balance_reactors(reactors: Vec<Arc<ReactorLoad>>, threshold: f64) {
+pub(crate) async fn balance_reactors(
+    reactors: Vec<Arc<ReactorLoad>>,
+    reserve_count: usize,
+    threshold: f64,
+) {
     loop {
         let start_time = Instant::now();
         sleep(BALANCE_INTERVAL).await;
         let elapsed_ns = start_time.elapsed().as_nanos() as f64;
         let measure_load = |it: &Arc<ReactorLoad>| it.busy_ns.swap(0, Relaxed) as f64 / elapsed_ns;
-        issue_orders(&reactors, &reactors.iter().map(measure_load).collect::<Vec<_>>(), threshold);
+        let mut loads: Vec<_> = reactors.iter().map(measure_load).collect();
+        add_reserve_penalty(&mut loads, reserve_count);
+        issue_orders(&reactors[..loads.len()], &loads, threshold);
     }
+}
+
+/// Makes the last `reserve_count` reactors look busy, so that they shed their connections, unless
+/// the others are close to saturation. Unused ones are left out.
+fn add_reserve_penalty(loads: &mut Vec<f64>, reserve_count: usize) {
+    let primary_count = loads.len() - reserve_count;
+    let demand = loads[..primary_count].iter().sum::<f64>() / primary_count as f64;
+    let penalty = ((SATURATION_LOAD - demand) * 12.0).clamp(0.0, 1.0);
+    if penalty > demand && loads[primary_count..].iter().all(|&load| load == 0.0) {
+        loads.truncate(primary_count);
+    }
+    loads[primary_count..].iter_mut().for_each(|load| *load += penalty);
 }
 
 fn issue_orders(reactors: &[Arc<ReactorLoad>], loads: &[f64], threshold: f64) {
@@ -163,6 +183,17 @@ mod tests {
         let (max_load, last_migration) = simulate_balancing(connections.collect());
         assert!(max_load < 0.6, "{max_load}");
         assert!(last_migration < Some(8), "{last_migration:?}");
+    }
+
+    #[test]
+    fn reserve_reactors_attract_connections_only_near_saturation() {
+        let adjust = |mut loads: Vec<f64>| {
+            add_reserve_penalty(&mut loads, 1);
+            loads
+        };
+        assert_eq!(adjust(vec![0.5, 0.5, 0.0]), [0.5, 0.5]);
+        assert_eq!(adjust(vec![0.25, 0.25, 0.25]), [0.25, 0.25, 1.25]);
+        assert_eq!(adjust(vec![0.9, 0.9, 0.0]), [0.9, 0.9, 0.0]);
     }
 
     #[test]

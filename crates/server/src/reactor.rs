@@ -33,7 +33,7 @@ pub(crate) fn start_reactors(
     }
     if let Some(threshold) = settings.balance_threshold {
         let loads = reactors.iter().map(|reactor| reactor.load.clone()).collect();
-        tasks.spawn(balance_reactors(loads, threshold));
+        tasks.spawn(balance_reactors(loads, settings.reserve_reactor_count, threshold));
     }
     reactors
 }

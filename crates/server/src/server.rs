@@ -56,6 +56,7 @@ impl Server {
         services: ServerServices,
     ) -> Result<Self, ServerError> {
         let ServerServices { environment, authenticator, listener, reactors, storage } = services;
+        let primary_reactor_count = reactors.len() - settings.reserve_reactor_count;
         let advertised = settings.advertise_address.clone();
         let address = ServerAddress {
             id: settings.id.clone(),
@@ -108,7 +109,7 @@ impl Server {
             authenticator,
             limits: state.limits,
             max_connections: state.settings.max_connections,
-            runtimes: reactors,
+            runtimes: reactors[..primary_reactor_count].to_vec(),
             router: create_monitoring_router(
                 move || health.check_health(),
                 move || encode_metrics(&sources),

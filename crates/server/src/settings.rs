@@ -39,6 +39,8 @@ pub struct ServerSettings {
     /// The difference between two reactors, as a fraction of a CPU, from which connections move to
     /// the less busy one. `None` disables that; `run` enables it by default.
     pub balance_threshold: Option<f64>,
+    /// The last so many reactors share their CPUs, and get connections only under overload.
+    pub reserve_reactor_count: usize,
     /// Whether an administrator may arm failpoints through control messages.
     pub enable_failpoints: bool,
     pub storage: StorageConfig,
@@ -59,6 +61,7 @@ impl ServerSettings {
             buffer_memory_bytes: (memory_bytes / BUFFER_MEMORY_DIVISOR) as usize,
             busy_poll: Duration::ZERO,
             balance_threshold: None,
+            reserve_reactor_count: 0,
             enable_failpoints: false,
             storage: StorageConfig::new(memory_bytes, local_disk_bytes),
             log: LogConfig::default(),

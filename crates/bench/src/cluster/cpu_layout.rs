@@ -1,6 +1,7 @@
 //! Divides the CPUs among the servers, the generator and the other nodes.
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+pub use pagestore_platform::{create_cpu_set, list_allowed_cpus};
+use rustix::thread::sched_setaffinity;
 use serde::{Deserialize, Serialize};
 
 /// With fewer CPUs than this, reserving some would only slow everything down.
@@ -54,18 +55,6 @@ impl CpuLayout {
     pub fn count_server_cpus(&self) -> usize {
         std::collections::BTreeSet::from_iter(self.servers.concat()).len()
     }
-}
-
-/// Lists the CPUs on which the calling thread may run.
-pub fn list_allowed_cpus() -> std::io::Result<Vec<usize>> {
-    let set = sched_getaffinity(None)?;
-    Ok((0..CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect())
-}
-
-pub fn create_cpu_set(cpus: &[usize]) -> CpuSet {
-    let mut set = CpuSet::new();
-    cpus.iter().for_each(|&cpu| set.set(cpu));
-    set
 }
 
 /// Restricts the calling thread, and the threads and processes that it starts, to `cpus`.

@@ -56,6 +56,12 @@ impl LaunchedCluster {
             Duration::from_secs_f64(settings.object_store_latency_ms / 1e3);
         config.tls = options.tls;
         config.rebalance = settings.rebalance;
+        let mut extra_arguments = options.server_args.clone();
+        let has_exclusive_cpus = layout.is_generator_exclusive
+            && layout.count_server_cpus() == layout.servers.concat().len();
+        if has_exclusive_cpus && !options.no_pin_threads {
+            extra_arguments.push("--pin-threads".to_owned());
+        }
         for (index, cpus) in layout.servers.iter().enumerate() {
             let process_list = cgroups.as_ref().ok().map(|set| set.open_process_list(index));
             let process_list =
@@ -63,7 +69,7 @@ impl LaunchedCluster {
             config.servers.push(NodeConfig {
                 memory_bytes: Some(memory_bytes),
                 local_disk_bytes: Some(settings.local_disk_mib << 20),
-                extra_arguments: options.server_args.clone(),
+                extra_arguments: extra_arguments.clone(),
                 pre_exec_hook: Some(create_limit_hook(cpus, process_list)),
                 ..NodeConfig::default()
             });

@@ -1,5 +1,6 @@
 //! The load generator: one thread per CPU, each with its own runtime, client and databases.
 
+mod arena;
 mod assignment;
 mod database;
 pub mod pacer;

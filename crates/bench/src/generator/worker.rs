@@ -60,6 +60,7 @@ struct Worker {
 /// Serves commands until [`Command::Finish`], or until the channel is closed.
 pub fn run_worker(config: WorkerConfig, mut commands: mpsc::Receiver<Command>) -> io::Result<()> {
     pin_current_thread(&config.cpus)?;
+    super::arena::use_private_arena();
     let runtime =
         runtime::Builder::new_current_thread().enable_all().build_local(Default::default())?;
     let context = config.context.clone();

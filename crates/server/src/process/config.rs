@@ -57,6 +57,11 @@ pub struct ServerConfig {
     #[arg(long, value_name = "COUNT")]
     pub reactor_count: Option<NonZeroUsize>,
 
+    /// Give each network thread a CPU of its own, which lowers p99 several times. Only for a server
+    /// that has its CPUs to itself.
+    #[arg(long)]
+    pub pin_threads: bool,
+
     /// How long a network thread keeps polling after a request, such as 200us. It lowers the
     /// median latency, but keeps the thread's CPU busy.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "0s")]
@@ -100,7 +105,7 @@ impl ServerConfig {
     pub(super) fn create_runtime_config(&self) -> RuntimeConfig {
         let defaults = RuntimeConfig::default();
         let reactor_count = self.reactor_count.map_or(defaults.reactor_count, NonZeroUsize::get);
-        RuntimeConfig { reactor_count, ..defaults }
+        RuntimeConfig { reactor_count, pins_threads: self.pin_threads, ..defaults }
     }
 
     pub(super) fn create_disk_options(&self) -> DiskOptions {

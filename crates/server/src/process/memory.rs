@@ -1,63 +1,104 @@
 //! Keeps the process within its memory limit, and page faults off the threads that serve requests.
 //!
 //! The first touch of a huge page takes up to milliseconds in a virtual machine, and the kernel may
-//! not preempt it. A server therefore keeps the memory that it frees, and a background thread
-//! touches more before it is needed. The engine's budgets count allocated bytes only, so another
+//! not preempt it. A server therefore keeps the memory that it frees, and background threads
+//! touch more before it is needed. The engine's budgets count allocated bytes only, so another
 //! thread watches the resident size and takes any excess out of the cache.
 //!
 //! The executable must use jemalloc with [`ALLOCATOR_OPTIONS`]. See `journal/heap.md`.
 
-use std::{ffi::CStr, fs, io, ptr, sync::Weak, thread, time::Duration};
+use std::{
+    ffi::CStr,
+    fs, io, ptr,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
 
 use pagestore_platform::lower_thread_priority;
 use pagestore_storage::StorageEngine;
-use rustix::param::page_size;
+use rustix::{
+    mm::{Advice, madvise},
+    param::page_size,
+};
 
-/// One arena, so that any thread reuses what any other has freed, whatever the sizes.
+/// One arena, so that any thread reuses what any other has freed, whatever the sizes. Pages have
+/// sharded bins of 64 KiB slabs, so that most of their allocations take no shared lock.
 pub const ALLOCATOR_OPTIONS: &CStr = c"narenas:1,oversize_threshold:0,lg_extent_max_active_fit:40,\
-    dirty_decay_ms:60000,muzzy_decay_ms:0,thp:always,metadata_thp:auto,cache_oblivious:false";
+    dirty_decay_ms:60000,muzzy_decay_ms:0,thp:always,metadata_thp:auto,cache_oblivious:false,\
+    slab_sizes:8192-8192:16,bin_shards:8192-8192:16";
 
-const INTERVAL: Duration = Duration::from_millis(50);
+const INTERVAL: Duration = Duration::from_millis(10);
 const MIB: u64 = 1 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-const MAX_POPULATED_BYTES: u64 = 256 * MIB;
+/// One thread faults in about 330 MB/s in a virtual machine, which a bulk load outruns.
+const POPULATING_THREAD_COUNT: usize = 6;
+
+/// The range from whose start the allocator takes new memory.
+struct Heap {
+    start_address: usize,
+    byte_count: usize,
+    populated_bytes: AtomicUsize,
+}
+
+impl Heap {
+    /// Allocates and frees one untouched block. The allocator keeps it, and prefers it to a new
+    /// mapping.
+    fn reserve(byte_count: usize) -> Option<Self> {
+        let mut block = Vec::<u8>::new();
+        block.try_reserve_exact(byte_count).ok()?;
+        let start_address = std::hint::black_box(block.as_ptr()).expose_provenance();
+        Some(Self { start_address, byte_count, populated_bytes: AtomicUsize::new(0) })
+    }
+
+    /// Faults in one more huge page, unless `target_bytes` are populated. Returns whether it did.
+    fn populate_next_page(&self, target_bytes: usize) -> bool {
+        let limit = target_bytes.min(self.byte_count);
+        let advance = |offset: usize| Some(offset + HUGE_PAGE_BYTES).filter(|&end| end <= limit);
+        self.populated_bytes.fetch_update(Relaxed, Relaxed, advance).is_ok_and(|offset| {
+            let address = ptr::with_exposed_provenance_mut(self.start_address + offset);
+            // SAFETY: this advice changes no content, whoever owns the range by now.
+            unsafe { madvise(address, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) }.is_ok()
+        })
+    }
+}
 
 /// Starts the threads that manage memory until `engine` is dropped.
 pub(super) fn start_memory_manager(
     engine: Weak<StorageEngine>,
+
     limit_bytes: u64,
 ) -> io::Result<()> {
     // The kernel charges the rest to the process for sockets, page tables and files.
     let max_resident_bytes = limit_bytes - (limit_bytes / 64 + 96 * MIB).min(limit_bytes / 4);
     set_purge_delay_ms(-1);
-    let populated_engine = engine.clone();
-    let populate = move || keep_memory_populated(&populated_engine, max_resident_bytes);
-    thread::Builder::new().name("populate".into()).spawn(populate)?;
+    let heap_bytes = max_resident_bytes - (max_resident_bytes / 32 + 96 * MIB).min(limit_bytes / 4);
+    if let Some(heap) = Heap::reserve(heap_bytes as usize).map(Arc::new) {
+        for _ in 0..POPULATING_THREAD_COUNT {
+            let (engine, heap) = (engine.clone(), heap.clone());
+            thread::Builder::new()
+                .name("populate".into())
+                .spawn(move || populate_heap(&engine, &heap))?;
+        }
+    }
     let enforce = move || enforce_limit(&engine, max_resident_bytes);
     thread::Builder::new().name("memory".into()).spawn(enforce).map(drop)
 }
 
-fn keep_memory_populated(engine: &Weak<StorageEngine>, max_resident_bytes: u64) {
+/// Stays well ahead of what the engine uses, but in proportion, so that an idle server stays small.
+fn populate_heap(engine: &Weak<StorageEngine>, heap: &Heap) {
     lower_thread_priority();
-    while let Some(used_bytes) = engine.upgrade().map(|engine| engine.get_used_memory_bytes())
-        && let Ok(resident_bytes) = get_resident_bytes()
+    while heap.populated_bytes.load(Relaxed) + HUGE_PAGE_BYTES <= heap.byte_count
+        && let Some(used_bytes) = engine.upgrade().map(|engine| engine.get_used_memory_bytes())
     {
-        // The amount grows with the use, so that an idle server stays small.
-        let byte_count = (used_bytes / 4).min(MAX_POPULATED_BYTES);
-        let byte_count = byte_count.min(max_resident_bytes.saturating_sub(resident_bytes) / 4);
-        if byte_count >= 4 * HUGE_PAGE_BYTES as u64 {
-            populate_free_memory(byte_count as usize);
+        if heap.populate_next_page((used_bytes * 5 / 2) as usize) {
+            thread::yield_now();
+        } else {
+            thread::sleep(10 * INTERVAL);
         }
-        thread::sleep(INTERVAL);
-    }
-}
-
-/// Makes sure that the allocator has a free range of `byte_count` bytes that is faulted in. If it
-/// has one already, this gets that range and finds nothing to do.
-fn populate_free_memory(byte_count: usize) {
-    let mut buffer = Vec::<u8>::with_capacity(byte_count);
-    for huge_page in buffer.spare_capacity_mut().chunks_mut(HUGE_PAGE_BYTES) {
-        std::hint::black_box(huge_page[0].write(0));
     }
 }
 
@@ -75,7 +116,7 @@ fn enforce_limit(engine: &Weak<StorageEngine>, max_resident_bytes: u64) {
         }
         engine.withhold_cache_memory(withheld_bytes);
         drop(engine);
-        thread::sleep(INTERVAL / 5);
+        thread::sleep(INTERVAL);
     }
 }
 

@@ -89,7 +89,10 @@ async fn start_server(
     let disk = SystemDisk::open(&config.data_dir, config.create_disk_options())
         .map_err(|cause| ServerError::DataDirectory { path: config.data_dir.clone(), cause })?;
     tracing::info!(options = ?disk.get_options(), "opened the local cache");
-    let settings = config.resolve_settings(&*environment.network, descriptor_limit)?;
+    let mut settings = config.resolve_settings(&*environment.network, descriptor_limit)?;
+    if settings.balance_threshold.is_some() {
+        settings.reserve_reactor_count = runtimes.get_reserve_reactor_count();
+    }
     let memory_bytes = config.resolve_memory_limit()?;
     let listener = open_listener(config, &*environment.network).await?;
     let services = ServerServices {
