@@ -17,7 +17,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    runtime::Handle,
+    time::{Instant, sleep},
+};
 
 const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 const MIGRATION_COOLDOWN: Duration = Duration::from_secs(2);
@@ -105,28 +108,34 @@ impl ConnectionLoad {
     }
 }
 
-/// Issues migration orders. It never returns.
+/// Issues migration orders. The reactors beyond `primary_runtimes` are a reserve. It never returns.
 pub(crate) async fn balance_reactors(
     reactors: Vec<Arc<ReactorLoad>>,
-    reserve_count: usize,
+    primary_runtimes: Vec<Handle>,
     threshold: f64,
 ) {
+    // Unlike a load, this includes work outside turns, such as submitting disk reads.
+    let sum_busy_times = || -> Duration {
+        primary_runtimes.iter().map(|it| it.metrics().worker_total_busy_duration(0)).sum()
+    };
     loop {
-        let start_time = Instant::now();
+        let (start_time, start_busy_time) = (Instant::now(), sum_busy_times());
         sleep(BALANCE_INTERVAL).await;
         let elapsed_ns = start_time.elapsed().as_nanos() as f64;
         let measure_load = |it: &Arc<ReactorLoad>| it.busy_ns.swap(0, Relaxed) as f64 / elapsed_ns;
         let mut loads: Vec<_> = reactors.iter().map(measure_load).collect();
-        add_reserve_penalty(&mut loads, reserve_count);
+        let primary_count = primary_runtimes.len();
+        let demand = (sum_busy_times() - start_busy_time).as_nanos() as f64
+            / elapsed_ns
+            / primary_count as f64;
+        add_reserve_penalty(&mut loads, primary_count, demand);
         issue_orders(&reactors[..loads.len()], &loads, threshold);
     }
 }
 
-/// Makes the last `reserve_count` reactors look busy, so that they shed their connections, unless
-/// the others are close to saturation. Unused ones are left out.
-fn add_reserve_penalty(loads: &mut Vec<f64>, reserve_count: usize) {
-    let primary_count = loads.len() - reserve_count;
-    let demand = loads[..primary_count].iter().sum::<f64>() / primary_count as f64;
+/// Makes the reserve reactors look busy, so that they shed their connections, unless the mean busy
+/// fraction of the others, `demand`, is close to saturation. Unused ones are left out.
+fn add_reserve_penalty(loads: &mut Vec<f64>, primary_count: usize, demand: f64) {
     let penalty = ((SATURATION_LOAD - demand) * 12.0).clamp(0.0, 1.0);
     if penalty > demand && loads[primary_count..].iter().all(|&load| load == 0.0) {
         loads.truncate(primary_count);
@@ -188,7 +197,8 @@ mod tests {
     #[test]
     fn reserve_reactors_attract_connections_only_near_saturation() {
         let adjust = |mut loads: Vec<f64>| {
-            add_reserve_penalty(&mut loads, 1);
+            let demand = loads[0];
+            add_reserve_penalty(&mut loads, 2, demand);
             loads
         };
         assert_eq!(adjust(vec![0.5, 0.5, 0.0]), [0.5, 0.5]);

@@ -32,8 +32,9 @@ pub(crate) fn start_reactors(
         reactors.push(Reactor { runtime: runtime.clone(), load: Arc::default(), activity });
     }
     if let Some(threshold) = settings.balance_threshold {
+        let primary_count = runtimes.len() - settings.reserve_reactor_count;
         let loads = reactors.iter().map(|reactor| reactor.load.clone()).collect();
-        tasks.spawn(balance_reactors(loads, settings.reserve_reactor_count, threshold));
+        tasks.spawn(balance_reactors(loads, runtimes[..primary_count].to_vec(), threshold));
     }
     reactors
 }

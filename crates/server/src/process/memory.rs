@@ -109,10 +109,12 @@ fn enforce_limit(engine: &Weak<StorageEngine>, max_resident_bytes: u64) {
             // A delay of zero purges at once.
             set_purge_delay_ms(0);
             set_purge_delay_ms(-1);
-            let excess_bytes = resident_bytes - max_resident_bytes + max_resident_bytes / 128;
+            let target_bytes = max_resident_bytes - max_resident_bytes / 64;
+            let excess_bytes =
+                get_resident_bytes().unwrap_or(resident_bytes).saturating_sub(target_bytes);
             withheld_bytes = (withheld_bytes + excess_bytes).min(max_resident_bytes);
         } else {
-            withheld_bytes -= withheld_bytes.div_ceil(4096);
+            withheld_bytes -= withheld_bytes.div_ceil(1024);
         }
         engine.withhold_cache_memory(withheld_bytes);
         drop(engine);
