@@ -23,6 +23,8 @@ use crate::{
     statistics::Counters,
 };
 
+const MAX_CONCURRENT_RELEASES: usize = 256;
+const MAX_CONCURRENT_ORPHAN_LISTINGS: usize = 16;
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
 const FILE_BUFFER_PERMIT_COUNT: u32 = 64;
 
@@ -73,6 +75,9 @@ pub(crate) struct Node {
     pub download_permits: Semaphore,
     /// Bounds the connections and buffers of reads from object storage.
     pub remote_read_permits: Semaphore,
+    /// Bound the connections to object storage when thousands of databases do this at once.
+    pub release_permits: Semaphore,
+    pub orphan_listing_permits: Semaphore,
     pub counters: Counters,
     /// The databases that were abandoned after a panic, and are to be attached again.
     pub failed_database_ids: Mutex<Vec<DatabaseId>>,
@@ -98,6 +103,8 @@ impl Node {
             remote_read_permits: Semaphore::new(
                 (config.file_buffer_bytes >> 19).clamp(32, 512) as usize
             ),
+            release_permits: Semaphore::new(MAX_CONCURRENT_RELEASES),
+            orphan_listing_permits: Semaphore::new(MAX_CONCURRENT_ORPHAN_LISTINGS),
             counters: Counters::default(),
             failed_database_ids: Mutex::default(),
             file_buffer_permits: Semaphore::new(FILE_BUFFER_PERMIT_COUNT as usize),

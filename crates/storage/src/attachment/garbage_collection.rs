@@ -172,6 +172,7 @@ impl Attachment {
     pub(super) async fn sweep_orphans(self: &Arc<Self>) -> Result<()> {
         let (store, start_time) = (&self.store, Instant::now());
         let objects = {
+            let _permit = store.node.orphan_listing_permits.acquire().await;
             let (bucket, _guard) = store.enter_bucket(Priority::Background, "list objects")?;
             bucket.list(&get_layer_prefix(store.database_id)).await?
         };

@@ -11,7 +11,7 @@
 //! 5. Cancel everything else, close the gate and wait for it.
 //! 6. Revoke the handle, and report what is stuck (I7).
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use pagestore_commit_log::Coverage;
 use pagestore_manifest::{CasOutcome, Ownership, replace_manifest, write_tombstone};
@@ -31,6 +31,8 @@ use crate::{
 const INGEST_TIMEOUT: Duration = Duration::from_secs(3);
 const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(11);
+/// A slow or stuck release gives up its permit after this long, so that it delays no other.
+const RELEASE_PERMIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A final flush of more than this would delay other databases' commits in the foreground.
 const MAX_FOREGROUND_FLUSH_BYTES: u64 = 1 << 20;
 
@@ -184,7 +186,14 @@ impl Attachment {
                 let (map, successor) = (self.load_map()?, successor.clone());
                 let release =
                     async move { attachment.release(options, &map, frozen, successor).await };
-                store.run_task(&store.scope, priority, "final flush", release).await
+                let permit = self.get_node().release_permits.acquire().await;
+                let mut task = pin!(store.run_task(&store.scope, priority, "final flush", release));
+                let outcome = timeout(RELEASE_PERMIT_TIMEOUT, &mut task).await;
+                drop(permit);
+                match outcome {
+                    Ok(outcome) => outcome,
+                    Err(_) => task.await,
+                }
             }
             (ShutdownMode::Delete, _) => {
                 let deletion = async move { attachment.write_tombstone().await };

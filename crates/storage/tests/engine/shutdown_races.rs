@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagestore_bucket::{Interception, RequestKind};
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_platform::FailpointAction;
 use pagestore_storage::AttachMode;
 use pagestore_types::{ErrorCode, Lsn, VersionQuery, WriterToken};
@@ -243,4 +243,20 @@ async fn shutdown_ends_during_an_outage_and_loses_nothing() {
     expect_timely(a.engine.shut_down()).await;
     assert_retryable(ticket.unwrap().await);
     cluster.verify_after_crash(&a, &mut database).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_shutdown_paces_its_releases_and_outlasts_stuck_ones() {
+    let (cluster, a, _, _) = start_cluster(create_manual_config()).await;
+    join_all((1..300).map(|_| cluster.create_database(&a))).await;
+    let filter = RequestFilter::for_keys("/manifest");
+    let stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    let observe_releases = async {
+        sleep(Duration::from_millis(400)).await;
+        assert_eq!(stall.get_match_count(), 256);
+        sleep(Duration::from_millis(400)).await;
+        assert_eq!(stall.get_match_count(), 300);
+        stall.release();
+    };
+    tokio::join!(expect_timely(a.engine.shut_down()), observe_releases);
 }
