@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use pagestore_manifest::{Ownership, read_manifest};
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, DatabaseId, ServerAddress, ServerId};
+use serde::de::IgnoredAny;
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -15,7 +16,12 @@ use crate::{
 
 /// A warm-up round that took longer than this is repeated, because the source has ingested more.
 const SHORT_PREFETCH_ROUND: Duration = Duration::from_millis(100);
-const MAX_PREFETCH_ROUND_COUNT: usize = 4;
+const MAX_PREFETCH_ROUND_COUNT: usize = 2;
+/// Bounds a warm-up that must not delay the shutdown or recovery of thousands of databases.
+const BRIEF_WARM_UP_TIMEOUT: Duration = Duration::from_millis(150);
+/// The flushes between the warm-up and the release end with one that is this short.
+const SHORT_FLUSH: Duration = Duration::from_millis(50);
+const BACKLOG_FLUSH_TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Leader {
     /// Waits until the database is idle, moves it to the server that `plan` returns, if any, and
@@ -105,17 +111,25 @@ impl Leader {
         reason: MoveReason,
     ) -> Result<(), ApiError> {
         self.reach_failpoint("move.before_prefetch", id).await?;
-        let warm_up_timeout = Duration::from_millis(match reason {
-            MoveReason::Request => 10_000,
-            MoveReason::Drain | MoveReason::Refill | MoveReason::Rebalance => 3_000,
-            MoveReason::Shutdown if self.health.lock().is_among_busiest(&source.id, id) => 1_500,
-            MoveReason::Shutdown | MoveReason::Recovery => 150,
-        });
-        // The warm-up is an optimization, so neither a timeout nor an error stops the move.
-        if let Ok(Err(error)) =
-            timeout(warm_up_timeout, self.prefetch_to_destination(id, source, destination)).await
+        let warm_up_timeout = match reason {
+            MoveReason::Request => Duration::from_secs(10),
+            MoveReason::Drain | MoveReason::Refill | MoveReason::Rebalance => {
+                Duration::from_secs(3)
+            }
+            MoveReason::Shutdown if self.health.lock().is_among_busiest(&source.id, id) => {
+                Duration::from_secs(1)
+            }
+            MoveReason::Shutdown | MoveReason::Recovery => BRIEF_WARM_UP_TIMEOUT,
+        };
+        // Both steps are optimizations, so neither a timeout nor an error stops the move.
+        match timeout(warm_up_timeout, self.prefetch_to_destination(id, source, destination)).await
         {
-            tracing::debug!(%id, %error, "the destination could not be warmed up");
+            Ok(Err(error)) => {
+                tracing::debug!(%id, %error, "the destination could not be warmed up")
+            }
+            Ok(Ok(last_round)) if last_round <= SHORT_PREFETCH_ROUND => {}
+            _ if warm_up_timeout == BRIEF_WARM_UP_TIMEOUT => {}
+            _ => _ = timeout(BACKLOG_FLUSH_TIMEOUT, self.flush_backlog(id, source)).await,
         }
         self.reach_failpoint("move.before_release", id).await?;
         let state = self.catalog.get_state();
@@ -127,21 +141,39 @@ impl Leader {
         self.call_server(source, id, ServerRequest::Release { successor: Some(successor) }).await
     }
 
+    /// Returns the duration of the last round.
     async fn prefetch_to_destination(
         &self,
         id: DatabaseId,
         source: &ServerRecord,
         destination: &ServerRecord,
-    ) -> Result<(), ApiError> {
+    ) -> Result<Duration, ApiError> {
+        let mut duration = Duration::ZERO;
         for _ in 0..MAX_PREFETCH_ROUND_COUNT {
             let start_time = Instant::now();
             let hot_set = self.call_server(source, id, ServerRequest::PrepareMove).await?;
             self.call_server::<()>(destination, id, ServerRequest::Prefetch { hot_set }).await?;
-            if start_time.elapsed() <= SHORT_PREFETCH_ROUND {
+            duration = start_time.elapsed();
+            if duration <= SHORT_PREFETCH_ROUND {
                 break;
             }
         }
-        Ok(())
+        Ok(duration)
+    }
+
+    /// Flushes until the flushes are short. The release pauses the database for as long as it takes
+    /// to flush the rest, and rounds with a prefetch can be too slow to catch up with a sender.
+    async fn flush_backlog(&self, id: DatabaseId, source: &ServerRecord) -> Result<(), ApiError> {
+        let mut previous_duration = None;
+        loop {
+            let start_time = Instant::now();
+            self.call_server::<IgnoredAny>(source, id, ServerRequest::PrepareMove).await?;
+            let duration = start_time.elapsed();
+            let is_shrinking = previous_duration.replace(duration).is_none_or(|it| duration < it);
+            if duration <= SHORT_FLUSH || !is_shrinking {
+                return Ok(());
+            }
+        }
     }
 }
 
