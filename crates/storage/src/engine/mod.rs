@@ -37,7 +37,8 @@ use crate::{
     takeover::{Takeover, create_not_found_error, create_not_owner_error},
 };
 
-const MAX_CONCURRENT_ON_DEMAND_ATTACHES: usize = 512;
+/// More are no faster, and their new connections delay the commit log. See journal/fleet-runs.md.
+const MAX_CONCURRENT_ON_DEMAND_ATTACHES: usize = 128;
 const MAX_CONCURRENT_ORDERED_ATTACHES: usize = 256;
 /// How long a request waits for a release in progress, so that its refusal can name the successor.
 const HANDOVER_WAIT: Duration = Duration::from_millis(250);
