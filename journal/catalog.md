@@ -40,3 +40,7 @@ CPU use at this churn misses the target of one core. A profile is flat: a third 
 mostly thread wakeups, and no function of the controller is above 2%. The churn causes about 5,000
 object store requests a second, of which the catalog makes 200; the rest are manifests and purge
 listings. Updating only the changed indexes made no difference above the noise.
+
+On an otherwise idle machine with 4 vCPUs for the controller, and two threads for its own tasks, the
+same churn took 0.72 to 1.02 cores. The p99 was 85, 84 and 1,300 ms for creates in three runs; the
+cause of the third was not found.
