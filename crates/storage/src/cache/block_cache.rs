@@ -4,6 +4,9 @@
 //! dropped layer or database just stop being hit. Metadata and small chunks have a cache of their
 //! own. Each of them saves a disk read, as a page does, for a fraction of the memory, and the
 //! replacement policy alone would not favor them.
+//!
+//! A read never waits for a shard's lock, whose holder may have been preempted. It treats the entry
+//! as missing, which costs that one read an I/O instead of stalling its whole reactor.
 
 use std::sync::Arc;
 
@@ -84,7 +87,7 @@ impl BlockCache {
 
     #[inline]
     pub fn get(&self, layer_id: LayerId, address: BlockAddress) -> Option<Block> {
-        self.select_pool(address).get(&get_block_key(layer_id, address))
+        self.select_pool(address).try_get(&get_block_key(layer_id, address)).ok()?
     }
 
     /// Like [`Self::get`], but does not count as a use of the block.
@@ -93,12 +96,12 @@ impl BlockCache {
     }
 
     pub fn insert(&self, layer_id: LayerId, address: BlockAddress, block: Block) {
-        self.select_pool(address).insert(get_block_key(layer_id, address), block);
+        let _ = self.select_pool(address).try_insert(get_block_key(layer_id, address), block);
     }
 
     #[inline]
     pub fn get_base(&self, key: BaseKey) -> Option<Bytes> {
-        self.pages.get(&key)?.into_image()
+        self.pages.try_get(&key).ok()??.into_image()
     }
 
     /// Like [`Self::get_base`], but does not count as a use of the page.
@@ -108,7 +111,8 @@ impl BlockCache {
 
     pub fn insert_base(&self, key: BaseKey, page: &[u8]) {
         if self.is_page_cache_enabled {
-            self.pages.insert(key, Block::Chunk(Chunk::from_image(Bytes::copy_from_slice(page))));
+            let block = Block::Chunk(Chunk::from_image(Bytes::copy_from_slice(page)));
+            let _ = self.pages.try_insert(key, block);
         }
     }
 
@@ -129,13 +133,19 @@ impl BlockCache {
         let has_space = descriptor.byte_count <= capacity / 256
             || self.pages.weight() + descriptor.byte_count <= capacity / 8 * 7;
         let is_selected = |address| has_space || is_small(address);
-        let insert = |address, block| self.insert(descriptor.name.id, address, block);
+        let insert = |address, block| {
+            self.select_pool(address).insert(get_block_key(descriptor.name.id, address), block);
+        };
         visit_blocks(content, BlockAddress::for_summary(descriptor), page_size, is_selected, insert)
     }
 
     /// Lets pages use what remains of `capacity_bytes` after the small blocks.
     pub fn set_capacity(&self, capacity_bytes: u64) {
-        self.pages.set_capacity(capacity_bytes.saturating_sub(self.get_metadata_bytes()));
+        let capacity = capacity_bytes.saturating_sub(self.get_metadata_bytes());
+        // A change locks every shard, so small ones are skipped.
+        if capacity.abs_diff(self.pages.capacity()) > capacity / 256 {
+            self.pages.set_capacity(capacity);
+        }
     }
 
     pub fn get_used_bytes(&self) -> u64 {
