@@ -18,7 +18,7 @@ pub use cpu_plan::list_allowed_cpus;
 pub use cpu_pool::create_cpu_set;
 pub use disk::{
     DirectoryEntry, Disk, DiskFile, DiskOperation, DiskOperationKind, DiskOptions, MemoryDisk,
-    OperationGuard, SystemDisk,
+    OperationGuard, SystemDisk, shrink_file_gradually,
 };
 pub use environment::Environment;
 pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};

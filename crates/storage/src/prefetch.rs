@@ -18,7 +18,8 @@ use crate::{
     node::{Node, Priority, Resources},
 };
 
-const MAX_HOT_SET_BYTES: u64 = 1 << 30;
+/// More would lengthen the move and load both disks, for layers that are read less and less.
+const MAX_HOT_SET_BYTES: u64 = 384 << 20;
 const MAX_HOT_LAYER_COUNT: usize = 1024;
 const DOWNLOAD_CONCURRENCY: usize = 8;
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(20);

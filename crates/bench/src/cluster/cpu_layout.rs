@@ -31,7 +31,9 @@ impl CpuLayout {
         let min_other_count = (cpus.len() / 4).max(2);
         let (server_cpus, other_cpus) =
             cpus.split_at((server_count * cpus_per_server).min(cpus.len() - min_other_count));
-        let (support, generator) = other_cpus.split_at((other_cpus.len() / 3).clamp(1, 8));
+        // A single-queue disk usually interrupts the last CPU, which would delay the generator.
+        let support_count = (other_cpus.len() / 3).clamp(1, 8);
+        let (generator, support) = other_cpus.split_at(other_cpus.len() - support_count);
         Self {
             servers: distribute(server_cpus),
             generator: generator.to_vec(),

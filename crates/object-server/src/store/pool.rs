@@ -113,7 +113,10 @@ impl SharedPool {
         if capacity == 0 {
             return self.directory.remove_file(id);
         }
-        let result = self.directory.open_file(id).and_then(|file| file.set_len(0));
+        let result = self
+            .directory
+            .open_file(id)
+            .and_then(|file| pagestore_platform::shrink_file_gradually(&file, 0));
         self.state.lock().release_file(if result.is_ok() { 0 } else { capacity }, id);
         result
     }

@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 pub use memory::{DiskOperation, DiskOperationKind, MemoryDisk};
-pub use system::{DiskOptions, SystemDisk};
+pub use system::{DiskOptions, SystemDisk, shrink_file_gradually};
 
 /// A value, usually a gate guard, that lives until an operation's system calls have finished, even
 /// if the operation's future is dropped earlier.
@@ -43,7 +43,8 @@ pub trait Disk: Send + Sync {
         guard: OperationGuard,
     ) -> io::Result<()>;
 
-    /// Opens a file for reading. It stays readable after it has been renamed or removed.
+    /// Opens a file for reading. It stays readable after it has been renamed. After it has been
+    /// removed, reads may fail.
     async fn open_file(&self, path: &Path, guard: OperationGuard) -> io::Result<Arc<dyn DiskFile>>;
 
     /// Renames a file, replacing any file at `to`, or a directory.

@@ -11,6 +11,7 @@ mod write;
 use std::{
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -23,6 +24,7 @@ use super::{DirectoryEntry, Disk, DiskFile, OperationGuard, validate_path};
 
 /// Files written with `O_DIRECT` are padded to a multiple of this, the largest supported alignment.
 const MAX_ALIGNMENT: usize = 4096;
+const SHRINK_STEP_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskOptions {
@@ -44,6 +46,8 @@ pub struct SystemDisk {
     /// The alignment that `O_DIRECT` requires, or `None` for buffered I/O.
     direct_alignment: Option<usize>,
     uses_io_uring: bool,
+    /// Lets one removed file at a time release its blocks.
+    shrink_lock: tokio::sync::Mutex<()>,
     _root_lock: File,
 }
 
@@ -63,7 +67,13 @@ impl SystemDisk {
         let direct_alignment =
             if options.direct_io { detect_direct_alignment(&root)? } else { None };
         let uses_io_uring = options.io_uring && ring::is_supported();
-        let disk = Self { root, direct_alignment, uses_io_uring, _root_lock: root_lock };
+        let disk = Self {
+            root,
+            direct_alignment,
+            uses_io_uring,
+            shrink_lock: Default::default(),
+            _root_lock: root_lock,
+        };
         if disk.get_options() != options {
             let effective = disk.get_options();
             tracing::warn!(requested = ?options, ?effective, "some disk options are unsupported");
@@ -79,6 +89,24 @@ impl SystemDisk {
     fn resolve_path(&self, path: &Path) -> io::Result<PathBuf> {
         validate_path(path)?;
         Ok(self.root.join(path))
+    }
+}
+
+/// Releases the blocks of `file` down to `min_length`, a megabyte at a time. On a file system that
+/// is mounted with `discard`, releasing many at once stalls the device for tens of milliseconds.
+pub fn shrink_file_gradually(file: &File, min_length: u64) -> io::Result<()> {
+    let mut length = file.metadata()?.len();
+    while length > min_length {
+        length = length.saturating_sub(SHRINK_STEP_BYTES).max(min_length);
+        file.set_len(length)?;
+    }
+    Ok(())
+}
+
+fn shrink_unlinked_file(file: &File) -> io::Result<()> {
+    match file.metadata()?.nlink() {
+        0 => shrink_file_gradually(file, SHRINK_STEP_BYTES),
+        _ => Ok(()),
     }
 }
 
@@ -130,7 +158,15 @@ impl Disk for SystemDisk {
 
     async fn remove_file(&self, path: &Path, guard: OperationGuard) -> io::Result<()> {
         let path = self.resolve_path(path)?;
-        run_blocking(guard, move || fs::remove_file(path)).await
+        let unlink = move || {
+            let file = File::options().write(true).open(&path);
+            fs::remove_file(path).map(|()| file)
+        };
+        if let Ok(file) = run_blocking(guard, unlink).await? {
+            let _permit = self.shrink_lock.lock().await;
+            run_blocking(Box::new(()), move || shrink_unlinked_file(&file)).await?;
+        }
+        Ok(())
     }
 
     async fn create_directory(&self, path: &Path, guard: OperationGuard) -> io::Result<()> {

@@ -25,8 +25,10 @@ use tokio::{
 
 use super::read::ReadOperation;
 
-/// The limit on submitted reads, and separately on queued reads, per runtime.
-const QUEUE_DEPTH: usize = 256;
+/// The limit on submitted reads per runtime. All reactors together must stay below the device's
+/// request count, commonly 256: a submission beyond it blocks the thread, and every cached read.
+const QUEUE_DEPTH: usize = 28;
+const MAX_QUEUED_READ_COUNT: usize = 256;
 
 type ReadQueue = mpsc::Sender<ReadOperation>;
 
@@ -70,7 +72,7 @@ fn start_driver(runtime: &Handle) -> Option<ReadQueue> {
         })
         .inspect_err(|error| tracing::warn!(%error, "cannot create an io_uring; using pread"))
         .ok()?;
-    let (sender, queue) = mpsc::channel(QUEUE_DEPTH);
+    let (sender, queue) = mpsc::channel(MAX_QUEUED_READ_COUNT);
     let mut driver = Driver { ring, queue, batch: Vec::new(), in_flight: Slab::new() };
     runtime.spawn(poll_fn(move |context| driver.poll_operations(context)));
     Some(sender)
