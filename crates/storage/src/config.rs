@@ -24,7 +24,9 @@ pub struct StorageConfig {
     pub compaction: CompactionPolicy,
     /// Zero disables background compaction; [`crate::Attachment::compact`] still works.
     pub max_concurrent_compactions: usize,
-    /// Compresses the chunks of layer files with LZ4.
+    /// Compresses the chunks of layer files with LZ4, which saves storage and disk traffic. Off
+    /// because the reference load is also short of CPU; turn it on for data that compresses well.
+    /// See `journal/read-cache.md`.
     pub is_compression_enabled: bool,
     /// Keeps reconstructed pages in the cache, as bases for later reads.
     pub is_page_cache_enabled: bool,

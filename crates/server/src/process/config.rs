@@ -59,11 +59,15 @@ pub struct ServerConfig {
 
     /// Give each network thread a CPU of its own, which lowers p99 several times. Only for a server
     /// that has its CPUs to itself.
+    // Off because servers that share CPUs would crowd onto the same ones. See
+    // `journal/thread-placement.md`.
     #[arg(long)]
     pub pin_threads: bool,
 
     /// How long a network thread keeps polling after a request, such as 200us. It lowers the
     /// median latency, but keeps the thread's CPU busy.
+    // It nearly halves the median. Off because it leaves no CPU for flushes; turn it on for a
+    // server with spare CPUs. See `journal/network-runtime.md`.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "0s")]
     pub busy_poll: Duration,
 
@@ -84,6 +88,8 @@ pub struct ServerConfig {
     pub drain_timeout: Duration,
 
     /// Use the kernel page cache for the local cache, instead of direct I/O.
+    // Off because pages would be cached twice within one memory limit. It is for file systems on
+    // which direct I/O is slow; no gain has been measured. See `journal/disk-io.md`.
     #[arg(long)]
     pub buffered_io: bool,
 
