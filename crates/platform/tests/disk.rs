@@ -200,3 +200,17 @@ async fn memory_disk_injects_faults() {
     disk.set_failing(true);
     assert!(file.read_range(0, 1, create_guard()).await.is_err());
 }
+
+#[tokio::test]
+async fn removal_shrinks_a_large_file_unless_it_has_another_name() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = SystemDisk::open(directory.path(), DiskOptions::default()).unwrap();
+    let (first, second) = (Path::new("first"), Path::new("second"));
+    disk.write_file(first, generate_content(4 << 20), create_guard()).await.unwrap();
+    disk.hard_link(first, second, create_guard()).await.unwrap();
+    let file = std::fs::File::open(directory.path().join(first)).unwrap();
+    disk.remove_file(first, create_guard()).await.unwrap();
+    assert_eq!(file.metadata().unwrap().len(), 4 << 20);
+    disk.remove_file(second, create_guard()).await.unwrap();
+    assert_eq!(file.metadata().unwrap().len(), 1 << 20);
+}

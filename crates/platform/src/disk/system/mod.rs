@@ -162,9 +162,10 @@ impl Disk for SystemDisk {
             let file = File::options().write(true).open(&path);
             fs::remove_file(path).map(|()| file)
         };
-        if let Ok(file) = run_blocking(guard, unlink).await? {
+        let guard = Arc::new(parking_lot::Mutex::new(guard));
+        if let Ok(file) = run_blocking(Box::new(guard.clone()), unlink).await? {
             let _permit = self.shrink_lock.lock().await;
-            run_blocking(Box::new(()), move || shrink_unlinked_file(&file)).await?;
+            run_blocking(Box::new(guard), move || shrink_unlinked_file(&file)).await?;
         }
         Ok(())
     }
