@@ -42,4 +42,7 @@ No run found a lost commit, a wrong page or a backward durable LSN.
   says nothing about controller tasks. It now sums all runtimes.
 - A check of a history that is still being written reports `database_not_found` without a cause, because a
   delete is recorded when it returns.
+- `kill(SIGSTOP)` returns before the process has stopped. Once, with three test suites on seven CPUs, a
+  "stopped" server acknowledged the next commit, so the failover that the test waited for never came. The
+  cause is inferred from the logs, which show no failover. The launcher now waits for the stop.
 - Ports up to 32,000 collided with the ephemeral range of a sandbox.

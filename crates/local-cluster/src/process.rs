@@ -70,13 +70,20 @@ impl Process {
         *self.exit_status.borrow()
     }
 
-    /// Does nothing if the process has exited.
+    /// Does nothing if the process has exited. For SIGSTOP it waits until every thread has stopped:
+    /// until one of them is scheduled to handle the signal, the others keep serving requests.
     pub(crate) fn send_signal(&self, signal: Signal) -> io::Result<()> {
         // The borrow holds the lock under which the child is reaped.
-        match *self.exit_status.borrow() {
-            None => Ok(system::kill_process(self.pid, signal)?),
-            Some(_) => Ok(()),
+        let exit_status = self.exit_status.borrow();
+        if exit_status.is_some() {
+            return Ok(());
         }
+        system::kill_process(self.pid, signal)?;
+        if signal == Signal::STOP {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            retry_on_intr(|| system::waitid(WaitId::Pid(self.pid), options))?;
+        }
+        Ok(())
     }
 
     pub(crate) fn wait_for_exit(&self) -> impl Future<Output = ExitStatus> + use<> {
@@ -102,6 +109,19 @@ mod tests {
     use std::os::unix::process::ExitStatusExt;
 
     use super::*;
+
+    #[test]
+    fn sigstop_returns_after_the_child_has_stopped() {
+        let mut command = Command::new("sleep");
+        command.arg("600");
+        let process = Process::spawn(command, None).unwrap();
+        for _ in 0..100 {
+            process.send_signal(Signal::STOP).unwrap();
+            let status = std::fs::read_to_string(format!("/proc/{}/status", process.get_pid()));
+            assert!(status.unwrap().contains("State:\tT"));
+            process.send_signal(Signal::CONT).unwrap();
+        }
+    }
 
     #[tokio::test]
     async fn child_survives_the_spawning_thread_and_dies_with_its_handle() {
