@@ -64,17 +64,15 @@ async fn check_names(disk: &dyn Disk) {
     assert_eq!(write_file("a/b/temporary").await, Ok(()));
     assert_eq!(write_file("a/b/temporary").await, Err(ErrorKind::AlreadyExists));
 
-    let (layer, link) = (Path::new("a/b/layer"), Path::new("a/link"));
+    let layer = Path::new("a/b/layer");
     disk.rename(Path::new("a/b/temporary"), layer, create_guard()).await.unwrap();
-    disk.hard_link(layer, link, create_guard()).await.unwrap();
-    let error = disk.hard_link(layer, link, create_guard()).await.unwrap_err();
-    assert_eq!(error.kind(), ErrorKind::AlreadyExists);
+    assert_eq!(write_file("a/other").await, Ok(()));
     disk.rename(Path::new("a/b"), Path::new("a/c"), create_guard()).await.unwrap();
-    assert_eq!(list_names(disk, "a").await, ["c", "link"]);
+    assert_eq!(list_names(disk, "a").await, ["c", "other"]);
     assert_eq!(list_names(disk, "a/c").await, ["layer"]);
 
     disk.remove_directory(Path::new("a/c"), create_guard()).await.unwrap();
-    let file = disk.open_file(link, create_guard()).await.unwrap();
+    let file = disk.open_file(Path::new("a/other"), create_guard()).await.unwrap();
     assert_eq!(file.read_range(0, 10, create_guard()).await.unwrap(), generate_content(10));
     disk.remove_directory(Path::new("a"), create_guard()).await.unwrap();
     assert!(list_names(disk, "").await.is_empty());
@@ -207,7 +205,7 @@ async fn removal_shrinks_a_large_file_unless_it_has_another_name() {
     let disk = SystemDisk::open(directory.path(), DiskOptions::default()).unwrap();
     let (first, second) = (Path::new("first"), Path::new("second"));
     disk.write_file(first, generate_content(4 << 20), create_guard()).await.unwrap();
-    disk.hard_link(first, second, create_guard()).await.unwrap();
+    std::fs::hard_link(directory.path().join(first), directory.path().join(second)).unwrap();
     let file = std::fs::File::open(directory.path().join(first)).unwrap();
     disk.remove_file(first, create_guard()).await.unwrap();
     assert_eq!(file.metadata().unwrap().len(), 4 << 20);

@@ -34,14 +34,13 @@ pub enum DiskOperationKind {
     OpenFile,
     ReadRange,
     Rename,
-    HardLink,
     RemoveFile,
     CreateDirectory,
     RemoveDirectory,
     ListDirectory,
 }
 
-/// An attempted operation. For a rename or a link, `path` is the destination.
+/// An attempted operation. For a rename, `path` is the destination.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DiskOperation {
     pub kind: DiskOperationKind,
@@ -129,8 +128,7 @@ impl MemoryDisk {
         Ok(())
     }
 
-    /// Returns an independent disk with the current files and no injected faults. Hard links
-    /// become separate files.
+    /// Returns an independent disk with the current files and no injected faults.
     #[must_use]
     pub fn create_snapshot(&self) -> Self {
         let mut snapshot = DiskState::default();
@@ -284,16 +282,6 @@ impl Disk for MemoryDisk {
 
     async fn rename(&self, from: &Path, to: &Path, _guard: OperationGuard) -> io::Result<()> {
         self.run_operation(DiskOperationKind::Rename, to, |state| state.rename(from, to)).await
-    }
-
-    async fn hard_link(&self, from: &Path, to: &Path, _guard: OperationGuard) -> io::Result<()> {
-        self.run_operation(DiskOperationKind::HardLink, to, |state| {
-            let inode = state.get_inode(from)?;
-            state.require_unused_name(to)?;
-            state.entries.insert(to.to_owned(), Entry::File(inode));
-            Ok(())
-        })
-        .await
     }
 
     async fn remove_file(&self, path: &Path, _guard: OperationGuard) -> io::Result<()> {

@@ -50,9 +50,6 @@ pub trait Disk: Send + Sync {
     /// Renames a file, replacing any file at `to`, or a directory.
     async fn rename(&self, from: &Path, to: &Path, guard: OperationGuard) -> io::Result<()>;
 
-    /// Gives the file `from` the additional name `to`, which must not exist.
-    async fn hard_link(&self, from: &Path, to: &Path, guard: OperationGuard) -> io::Result<()>;
-
     async fn remove_file(&self, path: &Path, guard: OperationGuard) -> io::Result<()>;
 
     /// Creates a directory and its missing parents. Succeeds if it exists.

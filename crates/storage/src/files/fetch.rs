@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use pagestore_bucket::BucketError;
-use pagestore_layers::{Block, BlockAddress};
+use pagestore_layers::{Block, BlockAddress, BlockKind};
 use pagestore_manifest::read_manifest;
 use pagestore_types::{ApiError, envelope::FormatError};
 
@@ -110,8 +110,7 @@ impl Layer {
             if self.remote_read_count.fetch_add(1, Ordering::Relaxed) == 0 {
                 node.counters.remote_block_reads.add(1);
                 let content = self.read_whole_object(Priority::Foreground).await?;
-                let stored = content.get(range.start as usize..range.end as usize);
-                let block = Block::decode(address, stored.unwrap_or_default(), page_size);
+                let block = self.decode_block(0, &content, address);
                 let layer = self.clone();
                 let write = async move { layer.write_local_file(content).await };
                 self.store.spawn(&self.store.scope, Priority::Background, "download", write)?;
@@ -122,19 +121,59 @@ impl Layer {
         }
         self.count_remote_read();
         node.counters.remote_block_reads.add(1);
+
         let decode = |stored: Bytes| Block::decode(address, &stored, page_size);
         let role = self.shared_windows.enter_window(&range, byte_count);
         if let WindowRole::Follower(window) = &role {
             let read_window = || self.read_remote(Priority::Foreground, window.range.clone(), Ok);
             let content = window.content.get_or_init(read_window).await.clone()?;
-            let start = (range.start - window.range.start) as usize;
+
             // A block that fails its checksum is read again by itself.
-            let stored = content.get(start..start + address.extent.length as usize);
-            if let Ok(block) = Block::decode(address, stored.unwrap_or_default(), page_size) {
+            if let Ok(block) = self.decode_block(window.range.start, &content, address) {
                 return Ok(block);
             }
         }
-        self.read_remote(Priority::Foreground, range, decode).await
+        match address.kind {
+            BlockKind::Summary { .. } => self.fetch_remote_summary(address).await,
+            _ => self.read_remote(Priority::Foreground, range, decode).await,
+        }
+    }
+
+    /// Reads the summary together with the index and commit blocks that lie just before it, which
+    /// saves a cold read one round trip.
+    async fn fetch_remote_summary(&self, address: BlockAddress) -> Result<Block> {
+        let summary_range = address.extent.get_range();
+        let start = summary_range.start.saturating_sub(REQUEST_EQUIVALENT_BYTES);
+
+        let decode = |content: Bytes| {
+            self.decode_block(start, &content, address).map(|block| (block, content))
+        };
+        let (block, content) =
+            self.read_remote(Priority::Foreground, start..summary_range.end, decode).await?;
+        if let Block::Summary(summary) = &block {
+            let index_addresses = summary.index_blocks.iter().map(|block| block.get_address());
+            let commit_addresses = summary.commit_blocks.iter().map(|block| block.get_address());
+            for address in index_addresses.chain(commit_addresses) {
+                if let Ok(block) = self.decode_block(start, &content, address) {
+                    self.store.node.block_cache.insert(self.get_id(), address, block);
+                }
+            }
+        }
+        Ok(block)
+    }
+
+    /// Decodes a block from `content`, the bytes of this layer from `offset` on.
+    pub(super) fn decode_block(
+        &self,
+        offset: u64,
+        content: &[u8],
+        address: BlockAddress,
+    ) -> Result<Block, FormatError> {
+        let start = address.extent.offset.checked_sub(offset).ok_or(FormatError::Truncated)?;
+        let stored = content
+            .get(start as usize..)
+            .and_then(|rest| rest.get(..address.extent.length as usize));
+        Block::decode(address, stored.ok_or(FormatError::Truncated)?, self.store.page_size)
     }
 
     /// Starts a download once single reads have shown the layer to be in use. If that evicts

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_layers::{BaseKey, Block, BlockAddress, BlockKind, BlockSource};
 use pagestore_manifest::LayerId;
-use pagestore_types::envelope::FormatError;
+
 use rustc_hash::FxHashMap;
 
 use super::Layer;
@@ -146,16 +146,6 @@ pub(crate) struct ScanProvider<'a> {
     windows: FxHashMap<LayerId, (u64, Bytes)>,
 }
 
-fn decode_from_window(
-    layer: &Layer,
-    (offset, content): &(u64, Bytes),
-    address: BlockAddress,
-) -> Result<Block, FormatError> {
-    let start = address.extent.offset.checked_sub(*offset).ok_or(FormatError::Truncated)? as usize;
-    let stored = content.get(start..start + address.extent.length as usize);
-    Block::decode(address, stored.ok_or(FormatError::Truncated)?, layer.store.page_size)
-}
-
 impl<'a> ScanProvider<'a> {
     pub fn new(node: &'a Node) -> Self {
         Self { node, windows: FxHashMap::default() }
@@ -164,9 +154,8 @@ impl<'a> ScanProvider<'a> {
     async fn read_window(&mut self, layer: &Layer, address: BlockAddress) -> Result<Block> {
         let Range { start, end } = address.extent.get_range();
         let end = end.max((start + SCAN_WINDOW_BYTES).min(layer.descriptor.byte_count));
-        let decode = |content| {
-            let window = (start, content);
-            decode_from_window(layer, &window, address).map(|block| (block, window))
+        let decode = |content: Bytes| {
+            layer.decode_block(start, &content, address).map(|block| (block, (start, content)))
         };
         let (block, window) = match layer.read_local(start..end, decode).await {
             Some(result) => result,
@@ -184,8 +173,10 @@ impl BlockProvider for ScanProvider<'_> {
     }
 
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
-        (self.node.block_cache.peek(layer.get_id(), address))
-            .or_else(|| decode_from_window(layer, self.windows.get(&layer.get_id())?, address).ok())
+        (self.node.block_cache.peek(layer.get_id(), address)).or_else(|| {
+            let (offset, content) = self.windows.get(&layer.get_id())?;
+            layer.decode_block(*offset, content, address).ok()
+        })
     }
 
     async fn fetch_blocks(

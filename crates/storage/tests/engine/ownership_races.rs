@@ -205,4 +205,9 @@ async fn a_cold_read_takes_at_most_five_round_trips() {
     database.attach(&b).await;
     database.check_read(777, 2, database.attachment.read_page(777, Lsn(2)).await);
     assert!(start_time.elapsed() < 6 * round_trip, "{:?}", start_time.elapsed());
+
+    // The end of the index came with the summary.
+    let start_time = tokio::time::Instant::now();
+    database.check_read(19_000, 2, database.attachment.read_page(19_000, Lsn(2)).await);
+    assert!(start_time.elapsed() < 2 * round_trip, "{:?}", start_time.elapsed());
 }

@@ -151,11 +151,6 @@ impl Disk for SystemDisk {
         run_blocking(guard, move || fs::rename(from, to)).await
     }
 
-    async fn hard_link(&self, from: &Path, to: &Path, guard: OperationGuard) -> io::Result<()> {
-        let (from, to) = (self.resolve_path(from)?, self.resolve_path(to)?);
-        run_blocking(guard, move || fs::hard_link(from, to)).await
-    }
-
     async fn remove_file(&self, path: &Path, guard: OperationGuard) -> io::Result<()> {
         let path = self.resolve_path(path)?;
         let unlink = move || {
