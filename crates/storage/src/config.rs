@@ -41,7 +41,7 @@ impl StorageConfig {
     /// Divides the memory of the whole process, leaving room for connections and the allocator.
     pub fn new(memory_bytes: u64, local_disk_bytes: u64) -> Self {
         let file_buffer_bytes = (memory_bytes / 12).min(512 * MIB);
-        let headroom_bytes = (memory_bytes / 10 + 320 * MIB).min(memory_bytes / 2);
+        let headroom_bytes = (memory_bytes / 5 + 116 * MIB).min(memory_bytes / 2);
         let shared_memory_bytes = memory_bytes - file_buffer_bytes - headroom_bytes;
         Self {
             shared_memory_bytes,

@@ -73,9 +73,9 @@ pub(super) fn start_memory_manager(
     limit_bytes: u64,
 ) -> io::Result<()> {
     // The kernel charges the rest to the process for sockets, page tables and files.
-    let max_resident_bytes = limit_bytes - (limit_bytes / 64 + 96 * MIB).min(limit_bytes / 4);
+    let max_resident_bytes = limit_bytes - (limit_bytes / 32 + 64 * MIB).min(limit_bytes / 4);
     set_purge_delay_ms(-1);
-    let heap_bytes = max_resident_bytes - (max_resident_bytes / 32 + 96 * MIB).min(limit_bytes / 4);
+    let heap_bytes = max_resident_bytes - (max_resident_bytes / 16 + 36 * MIB).min(limit_bytes / 4);
     if let Some(heap) = Heap::reserve(heap_bytes as usize).map(Arc::new) {
         for _ in 0..POPULATING_THREAD_COUNT {
             let (engine, heap) = (engine.clone(), heap.clone());
