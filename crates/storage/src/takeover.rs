@@ -10,7 +10,7 @@ use pagestore_commit_log::{Coverage, LogError, LogPayload, LogRecovery, LogState
 use pagestore_layers::{MemoryLayer, validate_descriptors};
 use pagestore_manifest::{
     CasOutcome, LayerCatalog, LayerDescriptor, Manifest, ManifestError, Ownership, StoredManifest,
-    read_manifest, replace_manifest,
+    get_layer_prefix, read_manifest, replace_manifest,
 };
 use pagestore_types::{ApiError, DatabaseId, LogId, ServerAddress};
 
@@ -159,8 +159,23 @@ impl Takeover {
         self.replay_entries(store, &mut manifest, &mut map, entries).await?;
 
         store.reach_failpoint("attach.before_manifest").await?;
-        let CasOutcome::Written(stored) = replace_manifest(bucket, current, manifest).await? else {
-            return Err(AttemptError::Conflict);
+        let replayed_layers = manifest.layers[previous.layers.len()..].to_vec();
+        let stored = match replace_manifest(bucket, current, manifest).await? {
+            CasOutcome::Written(stored) => stored,
+            CasOutcome::Conflict(winner) => {
+                // This CAS can no longer land. Had it landed, its layers would stay in the manifest until a
+                // later generation. A winner that is a late release does not know of them, so no sweep will.
+                let is_unlisted = |layer| !winner.manifest.layers.contains(layer);
+                if winner.manifest.generation <= store.generation
+                    && replayed_layers.first().is_some_and(is_unlisted)
+                {
+                    let prefix = get_layer_prefix(store.database_id);
+                    let keys =
+                        replayed_layers.iter().map(|layer| prefix.clone() + &layer.get_file_name());
+                    bucket.delete(&keys.collect::<Vec<_>>()).await.map_err(ApiError::from)?;
+                }
+                return Err(AttemptError::Conflict);
+            }
         };
         self.node.log.mark_covered(store.database_id, previous.generation, Coverage::All);
         self.node.counters.attaches.add(1);

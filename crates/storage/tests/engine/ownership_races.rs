@@ -211,3 +211,25 @@ async fn a_cold_read_takes_at_most_five_round_trips() {
     database.check_read(19_000, 2, database.attachment.read_page(19_000, Lsn(2)).await);
     assert!(start_time.elapsed() < 2 * round_trip, "{:?}", start_time.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_attach_that_loses_to_a_late_release_leaves_no_object() {
+    let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.commit_additions(4).await;
+    let late_release = a.pause_at("shutdown.before_release", &database);
+    let release = a.start_release(&database, &b);
+    late_release.wait_until_reached().await;
+    cluster.seal_log(&a).await;
+    let pause = b.pause_at("attach.before_manifest", &database);
+    let (engine, id) = (b.engine.clone(), database.id);
+    let attach = tokio::spawn(async move { engine.attach(id, AttachMode::Ordered).await });
+    pause.wait_until_reached().await;
+    assert_eq!(cluster.list_layer_keys(&database).len(), 2);
+    late_release.release();
+    release.await.unwrap().unwrap();
+    pause.release();
+    database.attachment = attach.await.unwrap().unwrap();
+    wait_for_background_work().await;
+    assert_eq!(cluster.list_layer_keys(&database).len(), 1);
+    cluster.verify_after_crash(&b, &mut database).await;
+}
