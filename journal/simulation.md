@@ -54,6 +54,7 @@ No lost commit or wrong page.
 3. The recovery flush of an attach that lost the race has the winner's generation, which the sweep skipped.
 4. A retried layer PUT could land after the layer's deletion.
 5. Shutdown could cancel a manifest update after its upload without setting `may_have_orphans`.
+6. An attach that lost to a late release left its replayed layer behind (seed 259095, one of 100,000).
 
 Two of 100,100 seeds failed through the harness: the final verification read 40 pages with a 1 s request timeout, no memory
 cache and a 32 KiB disk. It now uses the client's default timeout. They did show that the uncached pages of one request
