@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::ValueEnum;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -27,13 +27,19 @@ pub struct RunConfig {
     /// A new directory for the cluster's data and logs, and for history.jsonl
     #[arg(long)]
     pub directory: PathBuf,
+    /// A MinIO executable to run in place of the object server
+    #[arg(long)]
+    pub minio_executable: Option<PathBuf>,
+    /// An additional argument for every server, such as --pin-threads. Repeatable
+    #[arg(long = "server-argument", value_name = "ARGUMENT", allow_hyphen_values = true)]
+    pub server_arguments: Vec<String>,
     /// Selects the faults. The load and the timing differ between runs
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     /// The number of faults to attempt
     #[arg(long, default_value_t = 100)]
     pub fault_count: usize,
-    /// The kinds of faults, separated by commas. The default is all
+    /// The kinds of faults, separated by commas. The default is all that the object store supports
     #[arg(long, value_delimiter = ',')]
     pub fault_kinds: Vec<FaultKind>,
     /// The most faults at a time
@@ -46,17 +52,32 @@ pub struct RunConfig {
     pub load: LoadConfig,
 }
 
+impl RunConfig {
+    fn select_fault_kinds(&self) -> Result<Vec<FaultKind>> {
+        let is_supported =
+            |kind: &FaultKind| self.minio_executable.is_none() || !kind.requires_object_server();
+        if self.fault_kinds.is_empty() {
+            return Ok(FaultKind::value_variants().iter().copied().filter(is_supported).collect());
+        }
+        if let Some(kind) = self.fault_kinds.iter().find(|kind| !is_supported(kind)) {
+            bail!("{kind:?} in --fault-kinds requires the object server, not --minio-executable");
+        }
+        Ok(self.fault_kinds.clone())
+    }
+}
+
 pub async fn run_with_faults(config: &RunConfig) -> Result<Report> {
+    let fault_kinds = config.select_fault_kinds()?;
     fs::create_dir_all(&config.directory)?;
     let history_path = config.directory.join("history.jsonl");
     let recorder = Arc::new(Recorder::create(&history_path)?);
-    let testbed = Testbed::start(&config.executable, &config.directory).await?;
+    let testbed = Testbed::start(config).await?;
     let baseline = ResourceCounts::measure(&testbed).await?;
 
     let load = Load::connect(testbed.create_client_config(), recorder.clone()).await?;
     let stop_signal = CancellationToken::new();
     let faults = async {
-        inject_faults(config, &testbed, &recorder).await?;
+        inject_faults(config, fault_kinds, &testbed, &recorder).await?;
         stop_signal.cancel();
         Ok(())
     };
@@ -71,12 +92,13 @@ pub async fn run_with_faults(config: &RunConfig) -> Result<Report> {
 }
 
 /// Runs the kinds in shuffled rounds, so that even a short run has each of them.
-async fn inject_faults(config: &RunConfig, testbed: &Testbed, recorder: &Recorder) -> Result<()> {
+async fn inject_faults(
+    config: &RunConfig,
+    mut kinds: Vec<FaultKind>,
+    testbed: &Testbed,
+    recorder: &Recorder,
+) -> Result<()> {
     let mut random = StdRng::seed_from_u64(config.seed);
-    let mut kinds = match config.fault_kinds[..] {
-        [] => FaultKind::value_variants().to_vec(),
-        _ => config.fault_kinds.clone(),
-    };
     let mut schedule = Vec::new();
     while schedule.len() < config.fault_count {
         kinds.shuffle(&mut random);

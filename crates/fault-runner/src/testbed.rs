@@ -1,6 +1,6 @@
 //! A local cluster in which every link of a server or controller passes through a proxy.
 
-use std::{path::Path, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::Result;
 use pagestore_bucket::{Bucket, BucketConfig};
@@ -8,7 +8,7 @@ use pagestore_client::ClientConfig;
 use pagestore_local_cluster::{ClusterConfig, Link, LocalCluster, NodeConfig, PreExecHook, Role};
 use parking_lot::Mutex;
 
-use crate::proxy::Proxy;
+use crate::{RunConfig, proxy::Proxy};
 
 const SERVER_COUNT: usize = 3;
 const CONTROLLER_COUNT: usize = 2;
@@ -21,9 +21,13 @@ pub(crate) struct Testbed {
 }
 
 impl Testbed {
-    pub async fn start(executable: &Path, directory: &Path) -> Result<Self> {
-        let mut config = ClusterConfig::new(executable, directory, 0);
+    pub async fn start(run_config: &RunConfig) -> Result<Self> {
+        let mut config = ClusterConfig::new(&run_config.executable, &run_config.directory, 0);
+        config.minio_executable = run_config.minio_executable.clone();
         config.servers = (0..SERVER_COUNT).map(create_server_config).collect();
+        for server in &mut config.servers {
+            server.extra_arguments.extend_from_slice(&run_config.server_arguments);
+        }
         config.controllers = vec![NodeConfig::default(); CONTROLLER_COUNT];
         // Pooled connections then close soon after the load, so they do not look like leaks.
         config.object_servers[0].extra_arguments.push("--idle-timeout=10s".to_owned());

@@ -3,7 +3,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use pagestore_fault_runner::{FaultKind, LoadConfig, RunConfig, run_with_faults};
 
-use crate::support::EXECUTABLE;
+use crate::support::{EXECUTABLE, get_server_arguments};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn process_faults_under_load_break_no_promise_and_leak_nothing() {
@@ -14,6 +14,8 @@ async fn process_faults_under_load_break_no_promise_and_leak_nothing() {
     let config = RunConfig {
         executable: EXECUTABLE.into(),
         directory: directory.path().to_owned(),
+        minio_executable: std::env::var_os("MINIO").map(Into::into),
+        server_arguments: get_server_arguments(),
         seed: 0,
         fault_count: FaultKind::value_variants().len(),
         fault_kinds: Vec::new(),

@@ -16,6 +16,12 @@ pub const HANG_TIMEOUT: Duration = Duration::from_secs(120);
 /// The limit of P4.
 pub const SHUTDOWN_LIMIT: Duration = Duration::from_secs(30);
 
+/// Returns the words of `$SERVER_ARGUMENTS`, such as `--pin-threads`.
+pub fn get_server_arguments() -> Vec<String> {
+    let arguments = std::env::var("SERVER_ARGUMENTS").unwrap_or_default();
+    arguments.split_whitespace().map(String::from).collect()
+}
+
 pub struct TestCluster {
     pub processes: LocalCluster,
     pub client: Client,
@@ -27,6 +33,7 @@ impl TestCluster {
         let directory = tempfile::tempdir().unwrap();
         let mut config = ClusterConfig::new(EXECUTABLE, directory.path(), 1);
         config.servers[0].extra_arguments.push("--reactor-count=2".to_owned());
+        config.servers[0].extra_arguments.extend(get_server_arguments());
         adjust(&mut config);
         let processes = LocalCluster::start(config).await.unwrap_or_else(|error| panic!("{error}"));
         let config = ClientConfig {

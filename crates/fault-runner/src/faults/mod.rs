@@ -54,6 +54,14 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
+    /// Returns whether the fault uses the fault injection API of the built-in object server.
+    pub(crate) fn requires_object_server(self) -> bool {
+        matches!(
+            self,
+            Self::ObjectStoreOutage | Self::ObjectStoreSlowness | Self::ObjectStoreErrors
+        )
+    }
+
     fn get_role(self) -> Role {
         match self {
             Self::KillControllerDuringMove
