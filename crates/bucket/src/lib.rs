@@ -18,7 +18,9 @@ mod statistics;
 
 pub use backend::RequestKind;
 pub use bucket::Bucket;
-pub use cluster::{CLUSTER_KEY, ClusterMarker, StorePosition, VerificationError, verify_cluster};
+pub use cluster::{
+    CLUSTER_KEY, ClusterMarker, StorePosition, VerificationError, verify_cluster, wait_for_cluster,
+};
 pub use config::{BucketConfig, ConfigError, Secret};
 pub use error::{BucketError, Result};
 pub use memory::{

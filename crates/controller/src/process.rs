@@ -1,7 +1,7 @@
 //! Runs a controller as an operating system process.
 
 use axum::Router;
-use pagestore_bucket::{Bucket, verify_cluster};
+use pagestore_bucket::{Bucket, wait_for_cluster};
 use pagestore_node::ProcessSignals;
 use pagestore_platform::{RuntimeConfig, Runtimes, raise_descriptor_limit};
 use tokio::net::lookup_host;
@@ -32,7 +32,7 @@ pub fn run(
         addresses.try_for_each(|address| security.check_listen_address(address))?;
         let environment = security.create_environment()?;
         let bucket = Bucket::connect(&bucket)?;
-        let cluster_id = verify_cluster(&bucket, &environment).await?;
+        let cluster_id = wait_for_cluster(&bucket, &environment).await?;
 
         let mut signals = ProcessSignals::install()?;
         let services = ControllerServices { environment, bucket, authenticator, reactors };

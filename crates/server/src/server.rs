@@ -2,10 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagestore_bucket::{Bucket, BucketError, VerificationError, verify_cluster};
+use pagestore_bucket::wait_for_cluster;
 use pagestore_commit_log::{BackgroundServices, CommitLog, LogRecovery};
 use pagestore_node::{Acceptor, create_monitoring_router};
-use pagestore_platform::{Backoff, Environment};
+use pagestore_platform::Environment;
 use pagestore_protocol::ConnectionLimits;
 use pagestore_storage::{StorageEngine, StorageServices};
 use pagestore_types::{LogId, ServerAddress};
@@ -178,7 +178,7 @@ async fn start_storage(
     resources: StorageResources,
 ) -> Result<(CommitLog, Arc<StorageEngine>), ServerError> {
     let StorageResources { bucket, background_bucket, disk, foreground, background } = resources;
-    wait_for_object_store(&bucket, &environment).await?;
+    wait_for_cluster(&bucket, &environment).await?;
     let log = CommitLog::create_with_background(
         bucket.clone(),
         environment.clone(),
@@ -200,20 +200,4 @@ async fn start_storage(
     };
     let engine = StorageEngine::start(settings.storage, services).await;
     Ok((log, engine.map_err(ServerError::Engine)?))
-}
-
-async fn wait_for_object_store(
-    bucket: &Bucket,
-    environment: &Environment,
-) -> Result<(), VerificationError> {
-    let mut backoff = Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(1));
-    loop {
-        match verify_cluster(bucket, environment).await {
-            Err(VerificationError::Bucket(error @ BucketError::Unavailable { .. })) => {
-                tracing::warn!(%error, "waiting for the object store");
-                backoff.sleep().await;
-            }
-            result => return result.map(drop),
-        }
-    }
 }

@@ -8,9 +8,9 @@
 #[cfg(test)]
 mod tests;
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
-use pagestore_platform::Environment;
+use pagestore_platform::{Backoff, Environment};
 use pagestore_types::{
     ClusterId,
     envelope::{FormatError, StoredFormat},
@@ -121,6 +121,20 @@ pub async fn verify_cluster(bucket: &Bucket, environment: &Environment) -> Resul
         let _ = first_store.bucket.replace(CLUSTER_KEY, &first_version, content).await?;
     }
     Ok(expected)
+}
+
+/// Repeats [`verify_cluster`] for as long as the object storage is unavailable.
+pub async fn wait_for_cluster(bucket: &Bucket, environment: &Environment) -> Result<ClusterId> {
+    let mut backoff = Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(1));
+    loop {
+        match verify_cluster(bucket, environment).await {
+            Err(VerificationError::Bucket(error @ BucketError::Unavailable { .. })) => {
+                tracing::warn!(%error, "waiting for the object store");
+                backoff.sleep().await;
+            }
+            result => return result,
+        }
+    }
 }
 
 struct Store<'a> {

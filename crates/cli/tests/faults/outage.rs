@@ -1,12 +1,15 @@
-//! A server while the object store answers nothing.
+//! Servers and controllers while the object store answers nothing.
 
-use std::{fs, time::Instant};
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use futures::future::join_all;
 use pagestore_client::{Lsn, Operation, RecordBatchBuilder, Writer};
 use pagestore_fault_runner::observation::connect_to_object_server;
-use pagestore_local_cluster::Node;
-use tokio::time::timeout;
+use pagestore_local_cluster::{Node, Role};
+use tokio::time::{sleep, timeout};
 
 use crate::support::{
     HANG_TIMEOUT, PAGE_SIZE, SHUTDOWN_LIMIT, TestCluster, append_commit, assert_content,
@@ -91,4 +94,26 @@ async fn sigterm_during_an_outage_ends_the_server_in_time_and_loses_nothing() {
     object_server.set_outage(false).await.unwrap();
     assert_content(&database, acknowledgement.await.unwrap()).await;
     assert_content(&database, acknowledged_lsn).await;
+}
+
+#[tokio::test]
+async fn controller_that_starts_during_an_outage_waits_for_the_object_store() {
+    let cluster = TestCluster::start(|_| {}).await;
+    let controller = cluster.processes.get_node(Role::Controller, 0);
+    let object_server = cluster.processes.get_node(Role::ObjectServer, 0);
+    controller.kill().await.unwrap();
+    object_server.kill().await.unwrap();
+
+    controller.spawn_process().unwrap();
+    let polling = async {
+        while !controller.read_log_tail().contains("waiting for the object store") {
+            assert!(controller.is_running(), "{}", controller.read_log_tail());
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(HANG_TIMEOUT, polling).await.unwrap();
+
+    object_server.start().await.unwrap();
+    let database = cluster.create_database("a").await;
+    assert_content(&database, append_commit(&database).await).await;
 }
