@@ -60,6 +60,9 @@ improves the measurement, not the server.
 
 ## What remains
 
+- The 0.23 ms did not reproduce. Six full runs on a quiet machine had a read p99 of 11 to 32 ms, against
+  5.3 and 9.4 ms for `baseline`, and a small-commit p99 of 310 to 907 ms, against 53 and 65 ms. The disk was
+  slow for parts of those runs. The cause has not been profiled.
 - Pinning is a flag. Two pinned servers on the same CPUs would both crowd onto the same ones.
 - Small commits miss 12 ms. The foreground pool's one CPU is 60% busy, and also builds bulk packs.
 - On `reference-disk`, reactors and the disk are both saturated, and placement changes little.
