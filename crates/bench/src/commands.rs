@@ -56,6 +56,7 @@ fn run_subcommand(command: &BenchCommand) -> Result<bool, BenchError> {
         BenchCommand::Plot(command) => {
             let (svg, output) = match command {
                 PlotCommand::Timeline { report, output } => (plot::plot_timeline(report)?, output),
+                PlotCommand::Trends { report, output } => (plot::plot_trends(report)?, output),
                 PlotCommand::Load { reports, output } => (plot::plot_load(reports)?, output),
             };
             OutputFile::create(Some(output))?.write(|| svg.into())?;

@@ -83,6 +83,7 @@ pub enum ViolationKind {
     FailedAction,
     SlowShutdown,
     LimitExceeded,
+    FailedClientCommand,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -7,6 +7,7 @@
 
 mod actions;
 mod arrivals;
+mod client_command;
 mod cluster;
 mod commands;
 mod context;
@@ -20,6 +21,7 @@ mod plot;
 mod random;
 mod records;
 mod report;
+mod resources;
 mod roofline;
 mod run_record;
 mod runner;

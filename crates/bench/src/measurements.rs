@@ -3,6 +3,8 @@
 use pagestore_types::DatabaseId;
 use serde::{Deserialize, Serialize};
 
+use crate::resources::ResourceSample;
+
 const TICKS_PER_SECOND: f64 = 10_000.0;
 
 /// One operation that gave a sample.
@@ -129,6 +131,7 @@ pub struct Measurements {
     pub unsampled_counts: Vec<UnsampledCounts>,
     pub actions: Vec<ActionSample>,
     pub cluster_samples: Vec<ClusterSample>,
+    pub resource_samples: Vec<ResourceSample>,
 }
 
 impl Measurements {

@@ -76,6 +76,10 @@ pub struct LaunchOptions {
     #[arg(long = "server-arg", value_name = "ARGUMENT", allow_hyphen_values = true)]
     pub server_args: Vec<String>,
 
+    /// A shell command to run repeatedly beside the streams, with PAGESTORE_URL and PAGESTORE_TOKEN
+    #[arg(long, value_name = "COMMAND", conflicts_with = "controller")]
+    pub client_command: Option<String>,
+
     /// Use TLS on every connection
     #[arg(long, conflicts_with = "controller")]
     pub tls: bool,
@@ -184,6 +188,14 @@ pub enum BenchCommand {
 pub enum PlotCommand {
     /// Latency and throughput per second of one run
     Timeline {
+        /// A JSON report
+        report: PathBuf,
+        /// The SVG file
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Memory, descriptors, disk space, objects and p99 over a run with a `[resources]` table
+    Trends {
         /// A JSON report
         report: PathBuf,
         /// The SVG file

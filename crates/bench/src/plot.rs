@@ -32,6 +32,8 @@ const COLORS: [RGBColor; 6] = [
 const FONT: (&str, u32) = ("sans-serif", 16);
 const WIDTH: u32 = 960;
 const PANEL_HEIGHT: u32 = 280;
+/// A longer series is drawn as a line only.
+const MAX_MARKED_POINT_COUNT: usize = 200;
 
 type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
 type DrawingResult = Result<(), DrawingAreaErrorKind<std::io::Error>>;
@@ -44,6 +46,15 @@ struct ReportData {
     reads: OperationData,
     commits: OperationData,
     events: Vec<EventData>,
+    #[serde(default)]
+    trends: Vec<TrendData>,
+}
+
+#[derive(Deserialize)]
+struct TrendData {
+    quantity: String,
+    subject: String,
+    points: Vec<(f64, f64)>,
 }
 
 #[derive(Deserialize)]
@@ -70,9 +81,9 @@ struct ActionData {
     end_s: f64,
 }
 
-struct Panel {
-    x_label: &'static str,
-    y_label: &'static str,
+struct Panel<'a> {
+    x_label: &'a str,
+    y_label: &'a str,
     is_logarithmic: bool,
     series: Vec<(String, Vec<(f64, f64)>)>,
     /// Ranges of x with a grey background.
@@ -113,6 +124,19 @@ pub fn plot_timeline(report_path: &Path) -> Result<String, BenchError> {
     ];
     let suffix = if shaded_ranges.is_empty() { "" } else { " (grey: server actions and outages)" };
     Ok(render_panels(&format!("{}{suffix}", report.workload), &panels))
+}
+
+/// Plots each quantity of the report's trends in a panel.
+pub fn plot_trends(report_path: &Path) -> Result<String, BenchError> {
+    let report = read_report(report_path)?;
+    let panels = report.trends.chunk_by(|a, b| a.quantity == b.quantity).map(|trends| Panel {
+        x_label: "time, s",
+        y_label: &trends[0].quantity,
+        is_logarithmic: trends[0].quantity.ends_with(", ms"),
+        series: trends.iter().map(|trend| (trend.subject.clone(), trend.points.clone())).collect(),
+        shaded_ranges: Vec::new(),
+    });
+    Ok(render_panels(&report.workload, &Vec::from_iter(panels)))
 }
 
 /// Plots latency against the read rate, with one point per report. The reports in one directory
@@ -156,7 +180,7 @@ fn read_report(path: &Path) -> Result<ReportData, BenchError> {
 }
 
 /// Stacks the panels that have points.
-fn render_panels(title: &str, panels: &[Panel]) -> String {
+fn render_panels(title: &str, panels: &[Panel<'_>]) -> String {
     let panels = Vec::from_iter(panels.iter().filter(|panel| panel.list_points().next().is_some()));
     let mut svg = String::new();
     let draw = |root: Area<'_>| -> DrawingResult {
@@ -180,7 +204,7 @@ fn render_panels(title: &str, panels: &[Panel]) -> String {
     svg
 }
 
-impl Panel {
+impl Panel<'_> {
     fn list_points(&self) -> impl Iterator<Item = (f64, f64)> {
         self.series.iter().flat_map(|(_, points)| points.iter().copied())
     }
@@ -221,7 +245,8 @@ impl Panel {
             let line = LineSeries::new(points.iter().copied(), color.filled().stroke_width(2));
             let draw_sample =
                 move |(x, y)| PathElement::new([(x, y), (x + 20, y)], color.stroke_width(2));
-            chart.draw_series(line.point_size(2))?.label(name).legend(draw_sample);
+            let point_size = if points.len() <= MAX_MARKED_POINT_COUNT { 2 } else { 0 };
+            chart.draw_series(line.point_size(point_size))?.label(name).legend(draw_sample);
         }
         (chart.configure_series_labels().position(SeriesLabelPosition::UpperRight).label_font(FONT))
             .background_style(WHITE.mix(0.8))

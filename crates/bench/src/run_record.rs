@@ -12,7 +12,7 @@ use crate::{
     shard::Shard,
 };
 
-const FILE_HEADER: &[u8] = b"pagestore bench samples 1\n";
+const FILE_HEADER: &[u8] = b"pagestore bench samples 2\n";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RunRecord {

@@ -5,12 +5,14 @@ use std::{
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
+use futures::future::OptionFuture;
 use pagestore_client::Client;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     BenchError, BenchOptions, Report, Workload,
     actions::ActionRunner,
+    client_command::repeat_client_command,
     cluster::{
         Cluster,
         cpu_layout::{CpuLayout, list_allowed_cpus, pin_current_thread},
@@ -21,6 +23,7 @@ use crate::{
     monitor::Monitor,
     plan::Plan,
     report::{RunConditions, statistics::Summary},
+    resources::sample_resources,
     run_record::RunRecord,
     workload::{Event, InitialState, OperationKind, PAGE_BYTES, format_variant},
 };
@@ -83,11 +86,17 @@ async fn run_on_cluster(
     let generator = GeneratorPool::start(&context, layout, thread_count)?;
     let client = Client::connect(context.create_client_config()).await;
     let client = client.map_err(BenchError::for_request("reach the controller"))?;
-    let actions = ActionRunner::new(&context, &cluster, &generator, client);
+    let actions = ActionRunner::new(&context, &cluster, &generator, client.clone());
     let mut monitor = Monitor::new(&context, &cluster);
 
-    let phases =
-        Phases { context: &context, cluster: &cluster, generator: &generator, actions: &actions };
+    let phases = Phases {
+        context: &context,
+        cluster: &cluster,
+        generator: &generator,
+        actions: &actions,
+        client: &client,
+        layout,
+    };
     let result = tokio::select! {
         biased;
         () = stop.cancelled() => Err(BenchError::Interrupted),
@@ -135,6 +144,8 @@ struct Phases<'a> {
     cluster: &'a Cluster,
     generator: &'a GeneratorPool,
     actions: &'a ActionRunner<'a>,
+    client: &'a Client,
+    layout: &'a CpuLayout,
 }
 
 impl Phases<'_> {
@@ -167,10 +178,19 @@ impl Phases<'_> {
                 print_action(event, sample);
             }
         };
-        let (stream_result, actions, ()) = tokio::join!(
+        let (context, nodes) = (self.context, self.cluster.launched.as_ref().map(|it| &it.nodes));
+        let sampling =
+            nodes.zip(context.plan.workload.resources.as_ref()).map(|(nodes, settings)| {
+                sample_resources(context, nodes, self.client, settings.interval_s)
+            });
+        let client_command = (nodes.zip(options.launch.client_command.as_deref()))
+            .map(|(nodes, command)| repeat_client_command(context, nodes, self.layout, command));
+        let (stream_result, actions, (), resource_samples, _) = tokio::join!(
             self.generator.run_streams(),
             self.actions.run_events(&observe_action),
             monitor.observe_run(self.generator),
+            OptionFuture::from(sampling),
+            OptionFuture::from(client_command),
         );
         stream_result?;
         monitor.totals.add(&self.generator.take_statistics());
@@ -185,7 +205,11 @@ impl Phases<'_> {
             }
         }
         let cluster_samples = std::mem::take(&mut monitor.samples);
-        Ok((initial_load_s, Measurements { actions, cluster_samples, ..measurements }))
+        let resource_samples = resource_samples.unwrap_or_default();
+        Ok((
+            initial_load_s,
+            Measurements { actions, cluster_samples, resource_samples, ..measurements },
+        ))
     }
 
     async fn load_initial_databases(&self) -> Result<(), BenchError> {

@@ -316,7 +316,8 @@ impl<'a> ActionRunner<'a> {
         sample: &mut ActionSample,
     ) -> Result<ActionOutcome, BenchError> {
         let first_index = event.server_index.expect("a server action has a server_index");
-        let server_index = (first_index + index) % self.cluster.servers.len();
+        let server_index =
+            (first_index + index * event.server_step.unwrap_or(1)) % self.cluster.servers.len();
         let _lock = self.server_locks[server_index].lock().await;
         let id = self.cluster.get_server_id(server_index);
         let databases = self.client.list_all_databases(false).await;

@@ -99,6 +99,9 @@ impl Cluster {
         let admin_token = options.token.as_deref();
         let admin_token =
             admin_token.ok_or_else(|| refuse("--controller needs PAGESTORE_TOKEN"))?;
+        if workload.resources.is_some() {
+            return Err(refuse("a workload with [resources] cannot use --controller"));
+        }
         check_node_control(workload, options).map_err(refuse)?;
 
         let ca_file = options.tls_ca_file.as_deref();

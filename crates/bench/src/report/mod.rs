@@ -4,6 +4,7 @@ mod impact;
 pub mod statistics;
 pub mod table;
 mod thresholds;
+mod trends;
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,7 @@ use self::{
         partition_latencies,
     },
     thresholds::{ThresholdResult, evaluate_threshold},
+    trends::{Trend, list_trends},
 };
 use crate::{
     cluster::cpu_layout::CpuLayout,
@@ -32,12 +34,13 @@ pub struct Report {
     pub workload: String,
     pub seed: i64,
     pub duration_s: f64,
-    /// True if there is no violation, no deviation, and every threshold holds.
+    /// True if there is no violation, no deviation, and every threshold and trend holds.
     pub passed: bool,
     pub violations: BTreeMap<ViolationKind, ViolationSummary>,
     #[serde(flatten)]
     pub conditions: RunConditions,
     pub thresholds: Vec<ThresholdResult>,
+    pub trends: Vec<Trend>,
     pub reads: OperationReport,
     pub commits: OperationReport,
     pub streams: Vec<OperationReport>,
@@ -132,6 +135,7 @@ impl Report {
         let thresholds: Vec<_> = (workload.thresholds.iter())
             .map(|threshold| evaluate_threshold(plan, measurements, threshold))
             .collect();
+        let trends = list_trends(workload, measurements, &conditions.servers, [&reads, &commits]);
         let cpu_s: f64 = conditions.servers.iter().map(|server| server.cpu_s).sum();
         let operation_count = reads.latency_ms.count + commits.latency_ms.count;
         Self {
@@ -140,10 +144,12 @@ impl Report {
             duration_s: workload.duration_s,
             passed: violations.is_empty()
                 && conditions.deviations.is_empty()
-                && thresholds.iter().all(|threshold| threshold.holds),
+                && thresholds.iter().all(|threshold| threshold.holds)
+                && trends.iter().all(|trend| trend.holds != Some(false)),
             violations,
             conditions,
             thresholds,
+            trends,
             reads,
             commits,
             streams: (workload.streams.iter().enumerate())

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use comfy_table::{CellAlignment, Table, presets};
 
-use super::{EventReport, OperationReport, Report, thresholds::ThresholdResult};
+use super::{EventReport, OperationReport, Report, thresholds::ThresholdResult, trends::Trend};
 use crate::{
     measurements::ActionOutcome,
     monitor::ServerUsage,
@@ -68,6 +68,11 @@ impl Display for Report {
         )?;
         write_table(
             formatter,
+            ["median in each sixth", "1", "2", "3", "4", "5", "6", "peak", "growth", "result"],
+            self.trends.iter().map(format_trend),
+        )?;
+        write_table(
+            formatter,
             ["threshold", "window, s", "samples", "value", "limit", "result"],
             self.thresholds.iter().map(|result| format_threshold(result, self.duration_s)),
         )?;
@@ -94,10 +99,12 @@ impl Display for Report {
             summary.examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))?;
         }
         let failed_count = self.thresholds.iter().filter(|result| !result.holds).count();
-        let verdict = match (self.passed, failed_count == 0 && self.violations.is_empty()) {
+        let has_growth = self.trends.iter().any(|trend| trend.holds == Some(false));
+        let has_failure = failed_count > 0 || has_growth || !self.violations.is_empty();
+        let verdict = match (self.passed, has_failure) {
             (true, _) => "PASS",
-            (false, true) => "NOT A PASS, because of deviations only",
-            (false, false) => "FAIL",
+            (false, false) => "NOT A PASS, because of deviations only",
+            (false, true) => "FAIL",
         };
         writeln!(
             formatter,
@@ -195,6 +202,13 @@ fn format_server(server: &ServerUsage, duration_s: f64) -> [String; 8] {
         format_number(Some(server.disk_written_mib)),
         format_number(server.shutdown_ms),
     ]
+}
+
+fn format_trend(trend: &Trend) -> [String; 10] {
+    let mut row = vec![format!("{}: {}", trend.quantity, trend.subject)];
+    row.extend(trend.medians.into_iter().chain([trend.peak, trend.growth]).map(format_number));
+    row.push(trend.holds.map_or("-", |holds| if holds { "ok" } else { "FAIL" }).to_owned());
+    row.try_into().expect("the row has a cell for each column")
 }
 
 fn format_threshold(result: &ThresholdResult, duration_s: f64) -> [String; 6] {

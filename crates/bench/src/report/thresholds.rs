@@ -97,6 +97,10 @@ fn collect_values(
         Metric::ObjectStoreRequestsPerS => cluster_samples
             .filter_map(|sample| Some(sample.object_store_requests_per_s? as f32))
             .collect(),
+        Metric::ReclaimDelayS => (measurements.resource_samples.iter())
+            .filter(|sample| (*start_s..=end_s).contains(&sample.time_s))
+            .map(|sample| sample.reclaim_delay_s as f32)
+            .collect(),
     }
 }
 

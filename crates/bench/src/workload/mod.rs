@@ -31,6 +31,7 @@ pub struct Workload {
     pub request_timeout_s: f64,
     pub databases_per_connection: usize,
     pub cluster: ClusterSettings,
+    pub resources: Option<ResourceSettings>,
     #[serde(default, rename = "group")]
     pub groups: Vec<Group>,
     #[serde(default, rename = "stream")]
@@ -91,6 +92,14 @@ pub struct ClusterSettings {
     pub object_store_latency_ms: f64,
     #[serde(default)]
     pub rebalance: bool,
+}
+
+/// The `[resources]` table, which enables the sampling of all nodes and the listing of all objects.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct ResourceSettings {
+    pub interval_s: f64,
+    pub max_growth: Option<f64>,
 }
 
 /// A set of databases.
@@ -218,6 +227,7 @@ pub struct Event {
     pub group: Option<String>,
     pub selection: Option<Selection>,
     pub server_index: Option<usize>,
+    pub server_step: Option<usize>,
     pub downtime_s: Option<f64>,
 }
 
@@ -289,6 +299,7 @@ pub enum Metric {
     PauseMs,
     ObjectStoreMib,
     ObjectStoreRequestsPerS,
+    ReclaimDelayS,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]

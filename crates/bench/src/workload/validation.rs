@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt::Debug, ops::RangeInclusive};
 
 use super::{
     Action, ClusterSettings, Event, Group, Metric, OperationKind, PAGE_BYTES, PagePattern,
-    Partitioning, Stream, Threshold, Workload, WorkloadError, format_variant,
+    Partitioning, ResourceSettings, Stream, Threshold, Workload, WorkloadError, format_variant,
 };
 
 /// Samples hold their time as a 32-bit count of 0.1 ms.
@@ -22,6 +22,9 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<(), WorkloadError
     };
     locate("top level".into(), check_top_level(workload))?;
     locate("[cluster]".into(), check_cluster(&workload.cluster))?;
+    if let Some(settings) = &workload.resources {
+        locate("[resources]".into(), check_resources(settings))?;
+    }
     for group in &workload.groups {
         locate(format!("group {:?}", group.name), check_group(workload, group))?;
     }
@@ -58,6 +61,11 @@ fn check_cluster(cluster: &ClusterSettings) -> Check {
     check_value("local_disk_mib", Some(cluster.local_disk_mib), 1..=1 << 40)?;
     check_value("history_retention_s", Some(cluster.history_retention_s), NUMBERS)?;
     check_value("object_store_latency_ms", Some(cluster.object_store_latency_ms), TIMES)
+}
+
+fn check_resources(settings: &ResourceSettings) -> Check {
+    check_value("interval_s", Some(settings.interval_s), 0.1..=MAX_TIME_S)?;
+    check_value("max_growth", settings.max_growth, NUMBERS)
 }
 
 fn check_group(workload: &Workload, group: &Group) -> Check {
@@ -107,6 +115,7 @@ fn check_event(workload: &Workload, event: &Event) -> Check {
     check_value("start_s", Some(event.start_s), TIMES)?;
     check_value("count", Some(event.count), 0..=MAX_COUNT as usize)?;
     check_value("interval_s", Some(event.interval_s), TIMES)?;
+    check_value("server_step", event.server_step, 0..=workload.cluster.server_count)?;
     check_value("downtime_s", event.downtime_s, TIMES)?;
 
     let action = event.action;
@@ -121,6 +130,7 @@ fn check_event(workload: &Workload, event: &Event) -> Check {
             action.is_server_action(),
             action == Action::Move,
         ),
+        ("server_step", event.server_step.is_some(), false, action.is_server_action()),
         (
             "selection",
             event.selection.is_some(),
@@ -146,7 +156,7 @@ fn check_threshold(workload: &Workload, threshold: &Threshold) -> Check {
         Metric::ActionMs | Metric::PauseMs => {
             (workload.find_event(source).is_some(), "the name of an event")
         }
-        Metric::ObjectStoreMib | Metric::ObjectStoreRequestsPerS => {
+        Metric::ObjectStoreMib | Metric::ObjectStoreRequestsPerS | Metric::ReclaimDelayS => {
             (source == "cluster", "\"cluster\"")
         }
     };
@@ -154,6 +164,8 @@ fn check_threshold(workload: &Workload, threshold: &Threshold) -> Check {
     require(is_valid_source, || {
         format!("source is {source:?}; {context} needs {expected_source}")
     })?;
+    let needs_resources = threshold.metric == Metric::ReclaimDelayS;
+    check_required("[resources]", workload.resources.is_some(), needs_resources, &context)?;
     let has_limit = threshold.max_value.is_some() || threshold.min_value.is_some();
     require(has_limit, || "max_value or min_value is required".into())?;
     check_value("max_value", threshold.max_value, 0.0..=f64::INFINITY)?;

@@ -18,8 +18,8 @@ fn get_counter(connection: &Connection) -> i64 {
 fn test_connection_pairs(test: impl Fn(&Connection, &Connection)) {
     let cluster = TestCluster::start(1);
     for (name, open_connection) in [
-        ("shared", TestCluster::open_connection as fn(&_, &_, &_) -> _),
-        ("isolated", TestCluster::open_isolated_connection),
+        ("shared", ClusterAccess::open_connection as fn(&_, &_, &_) -> _),
+        ("isolated", ClusterAccess::open_isolated_connection),
     ] {
         let [first, second] = [(); 2].map(|()| open_connection(&cluster, name, ""));
         first.execute_batch(SCHEMA).unwrap();

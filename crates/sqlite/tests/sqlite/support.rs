@@ -2,6 +2,7 @@
 
 use std::{
     env,
+    ops::Deref,
     path::PathBuf,
     sync::{
         Once,
@@ -16,11 +17,27 @@ use rusqlite::{Connection, types::FromSql};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
+/// A cluster that the test has started.
 pub struct TestCluster {
     pub processes: LocalCluster,
+    access: ClusterAccess,
+}
+
+/// What a client of any cluster has.
+pub struct ClusterAccess {
+    pub url: String,
+    pub admin_token: String,
     pub client: Client,
     pub runtime: Runtime,
     pub directory: TempDir,
+}
+
+impl Deref for TestCluster {
+    type Target = ClusterAccess;
+
+    fn deref(&self) -> &ClusterAccess {
+        &self.access
+    }
 }
 
 /// Returns the directory in which Cargo has put this executable and the shared library.
@@ -38,6 +55,27 @@ impl TestCluster {
     }
 
     pub fn start_with(server_count: usize, adjust: impl FnOnce(&mut ClusterConfig)) -> Self {
+        let executable = get_dependency_directory().with_file_name("pagestore");
+        assert!(executable.exists(), "{executable:?} is missing; build the package `pagestore`");
+        let directory = tempfile::tempdir().unwrap();
+        let mut config = ClusterConfig::new(executable, directory.path(), server_count);
+        for server in &mut config.servers {
+            server.extra_arguments.push("--reactor-count=2".to_owned());
+        }
+        adjust(&mut config);
+        let runtime = create_runtime();
+        let processes = runtime.block_on(LocalCluster::start(config)).unwrap();
+        let (url, token) = (processes.get_controller_url(), processes.get_admin_token().to_owned());
+        Self { processes, access: ClusterAccess::new(url, token, runtime, directory) }
+    }
+}
+
+fn create_runtime() -> Runtime {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+}
+
+impl ClusterAccess {
+    fn new(url: String, admin_token: String, runtime: Runtime, directory: TempDir) -> Self {
         static LOAD: Once = Once::new();
         LOAD.call_once(|| {
             let connection = Connection::open_in_memory().unwrap();
@@ -47,30 +85,24 @@ impl TestCluster {
                 connection.load_extension(get_library_path(), None::<&str>).unwrap();
             }
         });
-        let executable = get_dependency_directory().with_file_name("pagestore");
-        assert!(executable.exists(), "{executable:?} is missing; build the package `pagestore`");
-        let directory = tempfile::tempdir().unwrap();
-        let mut config = ClusterConfig::new(executable, directory.path(), server_count);
-        for server in &mut config.servers {
-            server.extra_arguments.push("--reactor-count=2".to_owned());
-        }
-        adjust(&mut config);
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(1).enable_all().build().unwrap();
-        let processes = runtime.block_on(LocalCluster::start(config)).unwrap();
-        let (url, token) = (processes.get_controller_url(), processes.get_admin_token().to_owned());
-        let client = Client::new(ClientConfig::new(&url, token)).unwrap();
-        Self { processes, client, runtime, directory }
+        let client = Client::new(ClientConfig::new(&url, admin_token.as_str())).unwrap();
+        Self { url, admin_token, client, runtime, directory }
+    }
+
+    /// Uses the cluster that `PAGESTORE_URL` and `PAGESTORE_TOKEN` name.
+    pub fn from_environment() -> Self {
+        let [url, token] =
+            ["PAGESTORE_URL", "PAGESTORE_TOKEN"].map(|name| env::var(name).expect(name));
+        Self::new(url, token, create_runtime(), tempfile::tempdir().unwrap())
     }
 
     /// `parameters` is empty or starts with `&`.
     pub fn create_uri(&self, name: &str, parameters: &str) -> String {
-        self.create_uri_with_token(name, self.processes.get_admin_token(), parameters)
+        self.create_uri_with_token(name, &self.admin_token, parameters)
     }
 
     pub fn create_uri_with_token(&self, name: &str, token: &str, parameters: &str) -> String {
-        let url = self.processes.get_controller_url();
-        format!("file:{name}?vfs=pagestore&url={url}&token={token}{parameters}")
+        format!("file:{name}?vfs=pagestore&url={}&token={token}{parameters}", self.url)
     }
 
     /// Opens a connection without a busy timeout.

@@ -10,6 +10,7 @@ use std::{
 };
 
 use pagestore_client::ServerId;
+use pagestore_local_cluster::LocalCluster;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -38,8 +39,8 @@ struct Acknowledgement {
     lsn: u64,
 }
 
-struct Bank {
-    cluster: TestCluster,
+struct Bank<'a> {
+    cluster: &'a ClusterAccess,
     scale: Scale,
     shells: Vec<Mutex<Option<Child>>>,
     next_transfer_id: AtomicI64,
@@ -62,7 +63,7 @@ fn format_name(database_index: usize) -> String {
     format!("bank-{database_index}")
 }
 
-impl Bank {
+impl Bank<'_> {
     /// Prefers low indexes, so that shells contend for some databases.
     fn choose_database(&self, random: &mut StdRng) -> usize {
         (random.random::<f64>().powi(3) * self.scale.database_count as f64) as usize
@@ -89,7 +90,7 @@ impl Bank {
 
     /// Runs transfers in one shell until it exits.
     fn run_shell(&self, shell_index: usize, random: &mut StdRng) {
-        let mut command = create_command(&self.cluster, "sqlite3");
+        let mut command = create_command(self.cluster, "sqlite3");
         command.args(["-bail", "-cmd", &format!(".load {}", get_library_path().display())]);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut shell = command.spawn().unwrap();
@@ -147,8 +148,8 @@ impl Bank {
         assert!(result.is_some(), "the transfers have stopped: {:?}", self.errors.lock().first());
     }
 
-    fn inject_faults(&self, random: &mut StdRng) {
-        let TestCluster { processes, client, runtime, .. } = &self.cluster;
+    fn inject_faults(&self, processes: &LocalCluster, random: &mut StdRng) {
+        let ClusterAccess { client, runtime, .. } = self.cluster;
         for round in 0..self.scale.server_kill_count {
             for move_index in 0..self.scale.moves_per_server_kill {
                 self.wait_for_transfers();
@@ -215,9 +216,19 @@ impl Bank {
     }
 }
 
-fn run_bank(scale: Scale) {
+fn run_bank_with_faults(scale: Scale) {
+    let cluster = TestCluster::start(3);
+    run_bank(&cluster, scale, |bank, random| bank.inject_faults(&cluster.processes, random));
+}
+
+/// The shells run until `control_run` returns.
+fn run_bank(
+    cluster: &ClusterAccess,
+    scale: Scale,
+    control_run: impl FnOnce(&Bank<'_>, &mut StdRng),
+) {
     let bank = &Bank {
-        cluster: TestCluster::start(3),
+        cluster,
         shells: (0..scale.shell_count).map(|_| Mutex::default()).collect(),
         scale,
         next_transfer_id: AtomicI64::new(0),
@@ -238,7 +249,7 @@ fn run_bank(scale: Scale) {
                 }
             });
         }
-        bank.inject_faults(&mut random);
+        control_run(bank, &mut random);
     });
 
     // A move or a restart drops a reservation, so two shells can race, and one is then fenced.
@@ -263,7 +274,7 @@ fn run_bank(scale: Scale) {
 #[test]
 #[ignore = "requires sqlite3"]
 fn transfers_survive_faults() {
-    run_bank(Scale {
+    run_bank_with_faults(Scale {
         database_count: 8,
         shell_count: 4,
         server_kill_count: 2,
@@ -276,7 +287,7 @@ fn transfers_survive_faults() {
 #[test]
 #[ignore = "requires sqlite3, and takes minutes"]
 fn transfers_survive_faults_at_full_size() {
-    run_bank(Scale {
+    run_bank_with_faults(Scale {
         database_count: 200,
         shell_count: 16,
         server_kill_count: 10,
@@ -284,4 +295,25 @@ fn transfers_survive_faults_at_full_size() {
         transfers_per_move: 200,
         version_count: 1000,
     });
+}
+
+/// One round of the soak test, whose runner restarts the servers.
+#[test]
+#[ignore = "requires sqlite3, and a cluster in PAGESTORE_URL and PAGESTORE_TOKEN"]
+fn transfers_survive_on_an_existing_cluster() {
+    let cluster = ClusterAccess::from_environment();
+    let database_count = 8;
+    let scale = Scale {
+        database_count,
+        shell_count: 4,
+        server_kill_count: 0,
+        moves_per_server_kill: 0,
+        transfers_per_move: 2000,
+        version_count: 50,
+    };
+    run_bank(&cluster, scale, |bank, _| bank.wait_for_transfers());
+    for database_index in 0..database_count {
+        let id = cluster.open_database(&format_name(database_index)).get_id();
+        cluster.runtime.block_on(cluster.client.delete_database(id)).unwrap();
+    }
 }

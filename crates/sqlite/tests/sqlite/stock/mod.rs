@@ -10,10 +10,10 @@ use std::{
 
 use crate::support::*;
 
-fn create_command(cluster: &TestCluster, program: &str) -> Command {
+fn create_command(cluster: &ClusterAccess, program: &str) -> Command {
     let mut command = Command::new(program);
-    command.env("PAGESTORE_URL", cluster.processes.get_controller_url());
-    command.env("PAGESTORE_TOKEN", cluster.processes.get_admin_token());
+    command.env("PAGESTORE_URL", &cluster.url);
+    command.env("PAGESTORE_TOKEN", &cluster.admin_token);
     command.env("PAGESTORE_SQLITE_LIBRARY", get_library_path());
     command.env_remove("PAGESTORE_CA_FILE").env_remove("PAGESTORE_SQLITE_QUIET");
     command.current_dir(cluster.directory.path());
