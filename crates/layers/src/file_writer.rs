@@ -257,6 +257,7 @@ impl LayerFileWriter {
             summary,
             commits,
         };
+        self.content.shrink_to_fit();
         (descriptor, self.content.into())
     }
 }

@@ -16,6 +16,8 @@ pub struct StorageConfig {
     pub max_open_layer_bytes: u64,
     /// The memory for layer files that are being written or downloaded.
     pub file_buffer_bytes: u64,
+    /// The part of the shared memory that whole files of volatile databases may occupy.
+    pub buffer_cache_bytes: u64,
     pub max_commit_bytes: u64,
     pub local_disk_bytes: u64,
     pub max_open_file_count: usize,
@@ -48,6 +50,8 @@ impl StorageConfig {
             max_unflushed_bytes: (shared_memory_bytes / 4).min(1024 * MIB),
             max_open_layer_bytes: (shared_memory_bytes / 8).min(256 * MIB),
             file_buffer_bytes,
+            // With little memory, files would leave it before an image supersedes them.
+            buffer_cache_bytes: (shared_memory_bytes * 9 / 20).saturating_sub(768 * MIB),
             max_commit_bytes: (shared_memory_bytes / 2).min(1024 * MIB),
             local_disk_bytes,
             max_open_file_count: 8192,

@@ -29,6 +29,7 @@ async fn manage_disk(node: &Node) {
     let start_time = Instant::now();
     loop {
         node.disk_cache.set_clock_s(start_time.elapsed().as_secs() as u32);
+        node.buffer_cache.free_space(node.disk_cache.get_clock_s());
         node.disk_cache.free_space().await;
         sleep(SCAN_INTERVAL / 4).await;
     }
@@ -67,6 +68,7 @@ async fn manage_databases(engine: &Arc<StorageEngine>) {
         // The cache always leaves room for the usual memory layers: the scattered blocks that it
         // would free on demand are of little use to an allocator.
         let reserved_bytes = unflushed_bytes.max(node.config.max_unflushed_bytes)
+            + node.buffer_cache.get_used_bytes()
             + node.withheld_cache_bytes.load(Ordering::Relaxed)
             + node.partial_commit_memory.get_used_bytes();
         node.block_cache

@@ -18,7 +18,7 @@ use tokio::{
 
 use crate::{
     Result, StorageConfig, StorageServices,
-    cache::{BlockCache, DiskCache},
+    cache::{BlockCache, BufferCache, DiskCache},
     memory_budget::ByteBudget,
     statistics::Counters,
 };
@@ -65,6 +65,7 @@ pub(crate) struct Node {
     pub environment: Environment,
     pub log: CommitLog,
     pub block_cache: BlockCache,
+    pub buffer_cache: BufferCache,
     pub disk_cache: DiskCache,
     pub unflushed_memory: Arc<ByteBudget>,
     pub partial_commit_memory: Arc<ByteBudget>,
@@ -93,6 +94,7 @@ impl Node {
             environment: services.environment.clone(),
             log: services.log.clone(),
             block_cache: BlockCache::new(&config),
+            buffer_cache: BufferCache::new(&config),
             disk_cache: DiskCache::new(&config, services.disk.clone()),
             unflushed_memory: Arc::default(),
             partial_commit_memory: Arc::default(),
@@ -120,6 +122,10 @@ impl Node {
             Priority::Foreground => &self.foreground,
             Priority::Background => &self.background,
         }
+    }
+
+    pub fn get_cache_bytes(&self) -> u64 {
+        self.block_cache.get_used_bytes() + self.buffer_cache.get_used_bytes()
     }
 
     /// Returns an id that no other layer, file or directory in the cluster has.

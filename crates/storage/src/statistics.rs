@@ -79,7 +79,7 @@ define_statistics! {
     gauges {
         attachment_count: "Attached databases.",
         unflushed_bytes: "Memory occupied by commits that are not flushed.",
-        cache_bytes: "Memory occupied by cached blocks and pages.",
+        cache_bytes: "Memory occupied by cached blocks, pages and files.",
         local_disk_bytes: "Local disk space occupied by layer files.",
     }
 }

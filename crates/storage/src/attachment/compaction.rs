@@ -31,17 +31,25 @@ impl Attachment {
         let map = self.load_map()?;
         let Some(job) = plan(&map) else { return Ok(false) };
         self.store.reach_failpoint("compaction.before_upload").await?;
+        let mut superseded = Vec::new();
         let (added, removed, counter) = match job {
             CompactionJob::Merge { inputs } => {
                 (self.merge_deltas(&map, &inputs).await?, inputs, &node.counters.merges)
             }
             CompactionJob::Image { pages, lsn } => {
+                superseded = map.list_visible_files(&pages, lsn);
+                superseded.retain(|layer| {
+                    layer.descriptor.end_lsn <= lsn
+                        && pages.contains(&layer.descriptor.first_page)
+                        && pages.contains(&layer.descriptor.last_page)
+                });
                 (self.create_images(&map, pages, lsn).await?, Vec::new(), &node.counters.images)
             }
         };
         drop(map);
         self.store.reach_failpoint("compaction.before_manifest").await?;
         self.update_manifest(Priority::Background, added, removed, |_| Ok(())).await?;
+        superseded.iter().for_each(|layer| layer.mark_as_superseded());
         counter.add(1);
         self.update_read_depth();
         Ok(true)

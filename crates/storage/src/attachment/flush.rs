@@ -14,7 +14,7 @@ use std::{
 use pagestore_layers::MemoryContent;
 use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
-use pagestore_types::Lsn;
+use pagestore_types::{CommitInfo, Lsn, PageSize};
 use tokio::time::Instant;
 
 use super::{Attachment, DurableState};
@@ -23,6 +23,8 @@ use crate::{
     files::{FileMap, OutputOptions, RunWriter},
     node::Priority,
 };
+
+const MAX_VOLATILE_REWRITE_TIME: Duration = Duration::from_secs(10);
 
 impl DurableState {
     pub(super) fn is_covered_by(&self, manifest: &Manifest) -> bool {
@@ -42,6 +44,17 @@ pub(super) fn iter_frozen_contents(
         .iter()
         .filter(move |layer| (start_lsn..end_lsn).contains(&layer.start_lsn));
     layers.map(|layer| layer.get_frozen_content())
+}
+
+/// Returns whether the commits from `start` to `end`, of `byte_count` bytes, mostly change existing
+/// pages, at a rate that rewrites the whole database within [`MAX_VOLATILE_REWRITE_TIME`].
+fn is_volatile(start: CommitInfo, end: CommitInfo, byte_count: u64, page_size: PageSize) -> bool {
+    let count_bytes = |commit: CommitInfo| commit.page_count as f64 * u64::from(page_size) as f64;
+    let duration = Duration::from_micros(end.time.0.saturating_sub(start.time.0));
+    let flush_count_per_rewrite = (count_bytes(end) / byte_count as f64).max(1.0);
+    count_bytes(end) - count_bytes(start) < byte_count as f64 / 2.0
+        && duration.as_secs_f64() * flush_count_per_rewrite
+            <= MAX_VOLATILE_REWRITE_TIME.as_secs_f64()
 }
 
 impl Attachment {
@@ -129,6 +142,8 @@ impl Attachment {
             }
         }
         let flushed = contents.last().map_or(map.flushed, |content| content.get_last_commit());
+
+        self.store.set_volatile(is_volatile(map.flushed, flushed, byte_count, map.page_size));
 
         let buffer = node.acquire_file_buffer(byte_count).await;
         self.store.reach_failpoint("flush.before_upload").await?;

@@ -1,7 +1,9 @@
 //! The server-wide caches in front of object storage: memory and the local disk.
 
 mod block_cache;
+mod buffer_cache;
 mod disk_cache;
 
 pub(crate) use block_cache::BlockCache;
+pub(crate) use buffer_cache::BufferCache;
 pub(crate) use disk_cache::{DiskCache, SpareDirectory};

@@ -278,7 +278,7 @@ impl StorageEngine {
     /// Returns the memory that caches and unflushed commits occupy.
     pub fn get_used_memory_bytes(&self) -> u64 {
         let node = &self.takeover.node;
-        node.block_cache.get_used_bytes() + node.unflushed_memory.get_used_bytes()
+        node.get_cache_bytes() + node.unflushed_memory.get_used_bytes()
     }
 
     /// Makes the cache smaller than its share by `byte_count`, for a process that is near its limit.
@@ -291,7 +291,7 @@ impl StorageEngine {
         EngineStatistics {
             attachment_count: self.list_attachments().len() as u64,
             unflushed_bytes: node.unflushed_memory.get_used_bytes(),
-            cache_bytes: node.block_cache.get_used_bytes(),
+            cache_bytes: node.get_cache_bytes(),
             local_disk_bytes: node.disk_cache.get_used_bytes(),
             ..node.counters.take_snapshot()
         }

@@ -15,13 +15,17 @@ use arc_swap::ArcSwapOption;
 use pagestore_layers::{Block, LayerHandle, Summary};
 use pagestore_manifest::{LayerDescriptor, LayerId, get_layer_prefix};
 
-use super::{LayerStore, local_file::LocalFile, shared_window::SharedWindows};
+use super::{LayerStore, buffer::LayerBuffer, local_file::LocalFile, shared_window::SharedWindows};
 use crate::{memory_budget::Reservation, node::Priority};
+
+/// A superseded layer that has not been read for this long is obsolete.
+const OBSOLETE_IDLE_S: u32 = 3;
 
 pub(crate) struct Layer {
     pub descriptor: LayerDescriptor,
     summary: OnceLock<(Arc<Summary>, Reservation)>,
     pub store: Arc<LayerStore>,
+    pub(super) buffer: ArcSwapOption<LayerBuffer>,
     pub(super) local_file: ArcSwapOption<LocalFile>,
     /// Held while the whole object is read, so that it is read once.
     pub(super) download_lock: tokio::sync::Mutex<()>,
@@ -30,6 +34,8 @@ pub(crate) struct Layer {
     pub(super) remote_read_count: AtomicU32,
     last_access_s: AtomicU32,
     is_listed: AtomicBool,
+    /// A newer image covers all its pages, so only reads of history need it.
+    is_superseded: AtomicBool,
 }
 
 impl LayerHandle for Layer {
@@ -51,12 +57,14 @@ impl Layer {
             descriptor,
             summary: OnceLock::new(),
             store: store.clone(),
+            buffer: ArcSwapOption::empty(),
             local_file: ArcSwapOption::empty(),
             download_lock: tokio::sync::Mutex::new(()),
             shared_windows: SharedWindows::default(),
             remote_read_count: AtomicU32::new(0),
             last_access_s: AtomicU32::new(0),
             is_listed: AtomicBool::new(is_listed),
+            is_superseded: AtomicBool::new(false),
         })
     }
 
@@ -74,7 +82,17 @@ impl Layer {
     }
 
     pub fn is_local(&self) -> bool {
-        self.local_file.load().is_some()
+        self.local_file.load().is_some() || self.buffer.load().is_some()
+    }
+
+    pub fn mark_as_superseded(&self) {
+        self.is_superseded.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether the layer is history that nobody is reading.
+    pub fn is_obsolete(&self, clock_s: u32) -> bool {
+        self.is_superseded.load(Ordering::Relaxed)
+            && clock_s >= self.get_last_access_s() + OBSOLETE_IDLE_S
     }
 
     pub fn get_last_access_s(&self) -> u32 {
@@ -99,8 +117,9 @@ impl Layer {
         }
     }
 
-    /// Drops the local copy. Reads in progress keep the file until they finish.
+    /// Drops the local copies. Reads in progress keep the file until they finish.
     pub async fn evict(&self) {
+        self.buffer.store(None);
         if self.store.reach_failpoint("eviction.after_selection").await.is_ok()
             && let Some(file) = self.local_file.swap(None)
         {

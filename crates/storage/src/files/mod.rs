@@ -1,5 +1,6 @@
 //! The layer files of one attachment: their handles, and how they are read and written.
 
+mod buffer;
 mod fetch;
 mod layer;
 mod local_file;

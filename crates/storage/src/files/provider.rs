@@ -109,7 +109,17 @@ impl BlockProvider for CacheProvider<'_> {
     #[inline]
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
         layer.record_access(self.0.disk_cache.get_clock_s());
-        self.0.block_cache.get(layer.get_id(), address).inspect(|block| layer.pin_summary(block))
+        let block_cache = &self.0.block_cache;
+        let block = block_cache.get(layer.get_id(), address).or_else(|| {
+            // A chunk is cheap to decode again, and unlikely to be read often before it is superseded.
+            let is_chunk = matches!(address.kind, BlockKind::Chunk { .. });
+            let block = layer.read_buffer(address)?;
+            if !is_chunk {
+                block_cache.insert(layer.get_id(), address, block.clone());
+            }
+            Some(block)
+        });
+        block.inspect(|block| layer.pin_summary(block))
     }
 
     async fn fetch_blocks(
@@ -173,7 +183,8 @@ impl BlockProvider for ScanProvider<'_> {
     }
 
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
-        (self.node.block_cache.peek(layer.get_id(), address)).or_else(|| {
+        let block = self.node.block_cache.peek(layer.get_id(), address);
+        block.or_else(|| layer.read_buffer(address)).or_else(|| {
             let (offset, content) = self.windows.get(&layer.get_id())?;
             layer.decode_block(*offset, content, address).ok()
         })

@@ -81,10 +81,7 @@ async fn upload_layer(
     };
     let cache = async {
         if is_cached {
-            layer.write_local_file(content.clone()).await;
-            let outcome =
-                store.node.block_cache.insert_file(&layer.descriptor, &content, store.page_size);
-            outcome.expect("a file that was just built is valid");
+            layer.cache_content(content.clone()).await;
         }
         Ok(())
     };

@@ -59,6 +59,7 @@ pub(crate) struct LayerStore {
     pub directory: PathBuf,
     pub has_directory: AtomicBool,
     pub objects: Mutex<ObjectTracker>,
+    is_volatile: AtomicBool,
     handle: RevocableHandle<Arc<Resources>>,
 }
 
@@ -79,6 +80,7 @@ impl LayerStore {
             directory: DiskCache::get_directory_path(database_id, node.allocate_id()),
             has_directory: AtomicBool::new(false),
             objects: Mutex::default(),
+            is_volatile: AtomicBool::new(false),
             handle: RevocableHandle::new(gate, resources),
             node,
         })
@@ -86,6 +88,15 @@ impl LayerStore {
 
     pub fn allocate_name(&self) -> ObjectName {
         ObjectName { generation: self.generation, id: self.node.allocate_id() }
+    }
+
+    /// Returns whether the database rewrites itself so quickly that its new files are soon superseded.
+    pub fn is_volatile(&self) -> bool {
+        self.is_volatile.load(Ordering::Relaxed)
+    }
+
+    pub fn set_volatile(&self, is_volatile: bool) {
+        self.is_volatile.store(is_volatile, Ordering::Relaxed);
     }
 
     pub fn create_refusal(&self) -> ApiError {

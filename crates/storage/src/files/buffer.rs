@@ -1,0 +1,60 @@
+//! The copy of a whole layer in memory, and the choice between it and the other caches.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagestore_layers::{Block, BlockAddress};
+
+use super::Layer;
+use crate::{memory_budget::Reservation, node::Priority};
+
+pub(super) struct LayerBuffer {
+    content: Bytes,
+    _reservation: Reservation,
+}
+
+impl Layer {
+    /// Makes a layer that was just built readable without object storage.
+    pub(super) async fn cache_content(self: &Arc<Self>, content: Bytes) {
+        let node = &self.store.node;
+        if self.store.is_volatile()
+            && let Some(reservation) = node.buffer_cache.try_reserve(content.len() as u64)
+        {
+            let clock_s = node.disk_cache.get_clock_s();
+            self.record_access(clock_s);
+            self.buffer.store(Some(Arc::new(LayerBuffer { content, _reservation: reservation })));
+            node.buffer_cache.register(self, clock_s);
+        } else {
+            self.fill_disk_and_block_cache(content).await;
+        }
+    }
+
+    async fn fill_disk_and_block_cache(self: &Arc<Self>, content: Bytes) {
+        let store = &self.store;
+        self.write_local_file(content.clone()).await;
+        let outcome =
+            store.node.block_cache.insert_file(&self.descriptor, &content, store.page_size);
+        outcome.expect("a file that this process has built is valid");
+    }
+
+    /// Returns `None` if the layer has no buffer.
+    #[inline]
+    pub(super) fn read_buffer(&self, address: BlockAddress) -> Option<Block> {
+        self.decode_block(0, &self.buffer.load().as_ref()?.content, address).ok()
+    }
+
+    /// Drops the buffer. Unless only reads of older history need the layer, the other caches get
+    /// it first.
+    pub fn start_demotion(self: Arc<Self>) {
+        let store = self.store.clone();
+        let demotion = async move {
+            if let Some(buffer) = self.buffer.load_full()
+                && !self.is_obsolete(self.store.node.disk_cache.get_clock_s())
+            {
+                self.fill_disk_and_block_cache(buffer.content.clone()).await;
+            }
+            self.buffer.store(None);
+        };
+        let _ = store.spawn(&store.scope, Priority::Background, "eviction", demotion);
+    }
+}
