@@ -20,7 +20,7 @@ pub struct CompactionPolicy {
     pub target_layer_bytes: u64,
     /// This many small runs of similar size are merged.
     pub merge_run_count: usize,
-    /// This many runs above an image get a new image, if they are twice as large as it will be.
+    /// This many runs above an image get a new image, if they are three times its size.
     /// Three times as many get one regardless.
     pub image_run_count: usize,
 }
@@ -65,7 +65,7 @@ impl CompactionPolicy {
                 let image_bytes = estimate_page_count(layers, &pages) * u64::from(map.page_size);
                 let is_due = run_count >= 3 * self.image_run_count
                     || (run_count >= self.image_run_count
-                        && sum_bytes(deltas.iter().copied()) >= 2 * image_bytes)
+                        && sum_bytes(deltas.iter().copied()) >= 3 * image_bytes)
                     || is_forced;
                 let is_new = image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn);
                 (is_due && is_new && image_lsn >= map.oldest_lsn)

@@ -23,5 +23,5 @@ pub use disk::{
 pub use environment::Environment;
 pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};
 pub use network::{AcceptedConnection, Listener, Network, Stream, TcpNetwork};
-pub use runtimes::{RuntimeConfig, Runtimes, lower_thread_priority, raise_descriptor_limit};
+pub use runtimes::{RuntimeConfig, Runtimes, raise_descriptor_limit, set_idle_thread_priority};
 pub use simulated::SimulatedNetwork;

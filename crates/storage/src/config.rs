@@ -26,9 +26,7 @@ pub struct StorageConfig {
     pub compaction: CompactionPolicy,
     /// Zero disables background compaction; [`crate::Attachment::compact`] still works.
     pub max_concurrent_compactions: usize,
-    /// Compresses the chunks of layer files with LZ4, which saves storage and disk traffic. Off
-    /// because the reference load is also short of CPU; turn it on for data that compresses well.
-    /// See `journal/read-cache.md`.
+    /// Compresses the chunks of layer files with LZ4, which saves storage and disk traffic.
     pub is_compression_enabled: bool,
     /// Keeps reconstructed pages in the cache, as bases for later reads.
     pub is_page_cache_enabled: bool,
@@ -62,7 +60,7 @@ impl StorageConfig {
                 image_run_count: 8,
             },
             max_concurrent_compactions: 3,
-            is_compression_enabled: false,
+            is_compression_enabled: true,
             is_page_cache_enabled: true,
             layer_list_length: 256,
             orphan_sweep_delay: Duration::from_secs(15),

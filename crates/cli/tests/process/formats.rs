@@ -70,7 +70,7 @@ async fn append_commit(cluster: &TestCluster, name: &str, epoch: u64, lsn: u64) 
 /// Writes a fixture in the formats of this build.
 async fn write_fixture(directory: &Path) {
     let cluster = TestCluster::start_with(2, |config| {
-        config.servers[1].extra_arguments.push("--compression=true".to_owned());
+        config.servers[1].extra_arguments.push("--compression=false".to_owned());
     })
     .await;
     let bucket = connect_to_bucket(&cluster);

@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-use pagestore_platform::lower_thread_priority;
+use pagestore_platform::set_idle_thread_priority;
 use pagestore_storage::StorageEngine;
 use rustix::{
     mm::{Advice, madvise},
@@ -42,6 +42,8 @@ struct Heap {
     start_address: usize,
     byte_count: usize,
     populated_bytes: AtomicUsize,
+    /// How much should be populated.
+    target_bytes: AtomicUsize,
 }
 
 impl Heap {
@@ -51,12 +53,17 @@ impl Heap {
         let mut block = Vec::<u8>::new();
         block.try_reserve_exact(byte_count).ok()?;
         let start_address = std::hint::black_box(block.as_ptr()).expose_provenance();
-        Some(Self { start_address, byte_count, populated_bytes: AtomicUsize::new(0) })
+        Some(Self {
+            start_address,
+            byte_count,
+            populated_bytes: AtomicUsize::new(0),
+            target_bytes: AtomicUsize::new(0),
+        })
     }
 
     /// Faults in one more huge page, unless `target_bytes` are populated. Returns whether it did.
-    fn populate_next_page(&self, target_bytes: usize) -> bool {
-        let limit = target_bytes.min(self.byte_count);
+    fn populate_next_page(&self) -> bool {
+        let limit = self.target_bytes.load(Relaxed).min(self.byte_count);
         let advance = |offset: usize| Some(offset + HUGE_PAGE_BYTES).filter(|&end| end <= limit);
         self.populated_bytes.fetch_update(Relaxed, Relaxed, advance).is_ok_and(|offset| {
             let address = ptr::with_exposed_provenance_mut(self.start_address + offset);
@@ -69,40 +76,34 @@ impl Heap {
 /// Starts the threads that manage memory until `engine` is dropped.
 pub(super) fn start_memory_manager(
     engine: Weak<StorageEngine>,
-
     limit_bytes: u64,
 ) -> io::Result<()> {
     // The kernel charges the rest to the process for sockets, page tables and files.
     let max_resident_bytes = limit_bytes - (limit_bytes / 32 + 64 * MIB).min(limit_bytes / 4);
     set_purge_delay_ms(-1);
     let heap_bytes = max_resident_bytes - (max_resident_bytes / 16 + 36 * MIB).min(limit_bytes / 4);
-    if let Some(heap) = Heap::reserve(heap_bytes as usize).map(Arc::new) {
-        for _ in 0..POPULATING_THREAD_COUNT {
-            let (engine, heap) = (engine.clone(), heap.clone());
-            thread::Builder::new()
-                .name("populate".into())
-                .spawn(move || populate_heap(&engine, &heap))?;
-        }
+    let heap = Heap::reserve(heap_bytes as usize).map(Arc::new);
+    for heap in std::iter::repeat_n(heap.as_ref(), POPULATING_THREAD_COUNT).flatten() {
+        let heap = Arc::downgrade(heap);
+        thread::Builder::new().name("populate".into()).spawn(move || populate_heap(&heap))?;
     }
-    let enforce = move || enforce_limit(&engine, max_resident_bytes);
-    thread::Builder::new().name("memory".into()).spawn(enforce).map(drop)
+    let manage = move || manage_memory(&engine, heap.as_deref(), max_resident_bytes);
+    thread::Builder::new().name("memory".into()).spawn(manage).map(drop)
 }
 
-/// Stays well ahead of what the engine uses, but in proportion, so that an idle server stays small.
-fn populate_heap(engine: &Weak<StorageEngine>, heap: &Heap) {
-    lower_thread_priority();
-    while heap.populated_bytes.load(Relaxed) + HUGE_PAGE_BYTES <= heap.byte_count
-        && let Some(used_bytes) = engine.upgrade().map(|engine| engine.get_used_memory_bytes())
+/// Runs only on CPUs that are otherwise idle, and therefore takes no lock of the engine.
+fn populate_heap(heap: &Weak<Heap>) {
+    set_idle_thread_priority();
+    while let Some(heap) = heap.upgrade()
+        && heap.populated_bytes.load(Relaxed) + HUGE_PAGE_BYTES <= heap.byte_count
     {
-        if heap.populate_next_page((used_bytes * 5 / 2) as usize) {
-            thread::yield_now();
-        } else {
+        if !heap.populate_next_page() {
             thread::sleep(10 * INTERVAL);
         }
     }
 }
 
-fn enforce_limit(engine: &Weak<StorageEngine>, max_resident_bytes: u64) {
+fn manage_memory(engine: &Weak<StorageEngine>, heap: Option<&Heap>, max_resident_bytes: u64) {
     let mut withheld_bytes: u64 = 0;
     while let (Some(engine), Ok(resident_bytes)) = (engine.upgrade(), get_resident_bytes()) {
         if resident_bytes > max_resident_bytes {
@@ -117,6 +118,10 @@ fn enforce_limit(engine: &Weak<StorageEngine>, max_resident_bytes: u64) {
             withheld_bytes -= withheld_bytes.div_ceil(1024);
         }
         engine.withhold_cache_memory(withheld_bytes);
+        if let Some(heap) = heap {
+            // Well ahead of what the engine uses, but in proportion, so that an idle server stays small.
+            heap.target_bytes.store((engine.get_used_memory_bytes() * 5 / 2) as usize, Relaxed);
+        }
         drop(engine);
         thread::sleep(INTERVAL);
     }

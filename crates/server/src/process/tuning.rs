@@ -31,7 +31,7 @@ pub struct StorageTuning {
     #[arg(long, value_name = "COUNT")]
     pub max_concurrent_compactions: Option<u8>,
 
-    /// Compress layer files with LZ4 [default: false].
+    /// Compress layer files with LZ4 [default: true].
     #[arg(long, value_name = "BOOL", action = ArgAction::Set)]
     pub compression: Option<bool>,
 

@@ -160,8 +160,8 @@ impl BlockCache {
 #[inline]
 fn is_small(address: BlockAddress) -> bool {
     match address.kind {
-        BlockKind::Chunk { has_image, is_compressed, .. } => {
-            !has_image && !is_compressed && address.extent.length <= MAX_SMALL_CHUNK_BYTES
+        BlockKind::Chunk { has_image, .. } => {
+            !has_image && address.extent.length <= MAX_SMALL_CHUNK_BYTES
         }
         BlockKind::Summary { .. } | BlockKind::Index | BlockKind::Commits => true,
     }
