@@ -122,6 +122,8 @@ pub struct ServerSample {
     pub cpu_cores: f64,
     pub resident_mib: f64,
     pub local_disk_mib: f64,
+    /// The pages of this second that needed I/O.
+    pub uncached_page_count: f64,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

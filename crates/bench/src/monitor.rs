@@ -20,6 +20,7 @@ use crate::{
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(500);
 const STORED_BYTES_METRIC: &str = "pagestore_object_server_stored_bytes";
 const REQUEST_COUNT_METRIC: &str = "pagestore_object_server_requests_total";
+const UNCACHED_PAGES_COUNTER: &str = "pagestore_server_uncached_page_reads_total";
 
 /// The value of each series of a `/metrics` page, by name and labels.
 type MetricValues = BTreeMap<String, f64>;
@@ -42,6 +43,12 @@ pub struct ServerUsage {
     pub counters: MetricValues,
     /// The last value of each gauge on `/metrics`.
     pub gauges: MetricValues,
+}
+
+impl ServerUsage {
+    fn get_counter(&self, series: &str) -> f64 {
+        self.counters.get(series).copied().unwrap_or(0.0)
+    }
 }
 
 /// The last readings of one server, from which the next sample takes differences.
@@ -138,7 +145,13 @@ impl<'a> Monitor<'a> {
         for (index, page) in server_pages.into_iter().enumerate() {
             let Some(values) = page else { continue };
             let previous_values = &mut self.server_readings[index].metrics;
-            accumulate_metrics(&mut self.server_usage[index], previous_values, values);
+            let usage = &mut self.server_usage[index];
+            let previous_count = usage.get_counter(UNCACHED_PAGES_COUNTER);
+            accumulate_metrics(usage, previous_values, values);
+            if let Some(server) = sample.servers.get_mut(index) {
+                server.uncached_page_count =
+                    usage.get_counter(UNCACHED_PAGES_COUNTER) - previous_count;
+            }
         }
         if let Some(pages) = object_pages.into_iter().collect::<Option<Vec<_>>>() {
             let stored_bytes = sum_metric(&pages, STORED_BYTES_METRIC);
@@ -170,7 +183,7 @@ impl<'a> Monitor<'a> {
             get_increase_mib(process.disk_written_bytes, previous.disk_written_bytes);
         usage.peak_resident_mib = usage.peak_resident_mib.max(resident_mib);
         usage.final_descriptor_count = process.descriptor_count;
-        ServerSample { cpu_cores: cpu_s / elapsed_s, resident_mib, local_disk_mib: 0.0 }
+        ServerSample { cpu_cores: cpu_s / elapsed_s, resident_mib, ..ServerSample::default() }
     }
 
     /// Returns the MiB that a server's directory occupies, and records an excess as a violation.

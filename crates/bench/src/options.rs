@@ -17,7 +17,7 @@ pub struct BenchOptions {
 
     /// Run the socket ceiling and the built-in benchmarks, or only those named
     #[arg(long, value_name = "NAME", num_args = 0.., value_delimiter = ',')]
-    #[arg(conflicts_with_all = ["workload", "controller", "rate_scale", "duration_s"])]
+    #[arg(conflicts_with_all = ["workload", "controller", "duration_s"])]
     pub roofline: Option<Vec<String>>,
 
     /// Write the JSON report to this file
@@ -40,6 +40,10 @@ pub struct BenchOptions {
     /// Replace the workload's duration; such a run is not a pass
     #[arg(long, value_name = "SECONDS", value_parser = parse_positive_number)]
     pub duration_s: Option<f64>,
+
+    /// Replace the workload's cpu_count, to leave CPUs for the generator; such a run is not a pass
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    pub server_cpus: Option<u16>,
 
     /// The number of generator threads [default: one for each CPU of the generator]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]

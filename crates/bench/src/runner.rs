@@ -41,10 +41,11 @@ pub fn run_workload(
 }
 
 pub fn record_run(
-    workload: Workload,
+    mut workload: Workload,
     options: &BenchOptions,
     stop: &CancellationToken,
 ) -> Result<RunRecord, BenchError> {
+    let deviations = apply_overrides(&mut workload, options);
     let cpus = list_allowed_cpus().map_err(BenchError::for_system("list the CPUs"))?;
     let layout = match options.existing.controller {
         Some(_) => CpuLayout::share(&cpus),
@@ -57,19 +58,19 @@ pub fn record_run(
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let runtime = runtime.map_err(BenchError::for_system("start a runtime"))?;
-        runtime.block_on(run_on_cluster(workload, options, &layout, stop))
+        runtime.block_on(run_on_cluster(workload, deviations, options, &layout, stop))
     };
     std::thread::scope(|scope| scope.spawn(run_on_support_cpus).join())
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 async fn run_on_cluster(
-    mut workload: Workload,
+    workload: Workload,
+    mut deviations: Vec<String>,
     options: &BenchOptions,
     layout: &CpuLayout,
     stop: &CancellationToken,
 ) -> Result<RunRecord, BenchError> {
-    let mut deviations = apply_overrides(&mut workload, options);
     let acquisition = stop.run_until_cancelled(Cluster::acquire(&workload, options, layout));
     let cluster = acquisition.await.ok_or(BenchError::Interrupted)??;
     deviations.extend(cluster.describe_unenforced_limit());
@@ -263,6 +264,11 @@ fn apply_overrides(workload: &mut Workload, options: &BenchOptions) -> Vec<Strin
     if let Some(duration_s) = options.duration_s.filter(|&value| value != workload.duration_s) {
         deviations.push(format!("duration_s is {duration_s} instead of {}", workload.duration_s));
         workload.set_duration(duration_s);
+    }
+    let cpu_count = &mut workload.cluster.cpu_count;
+    if let Some(count) = options.server_cpus.map(usize::from).filter(|count| count != cpu_count) {
+        deviations.push(format!("cpu_count is {count} instead of {cpu_count}"));
+        *cpu_count = count;
     }
     deviations
 }

@@ -78,6 +78,7 @@ define_statistics! {
     }
     gauges {
         attachment_count: "Attached databases.",
+        layer_count: "Layer files of the attached databases.",
         unflushed_bytes: "Memory occupied by commits that are not flushed.",
         cache_bytes: "Memory occupied by cached blocks, pages and files.",
         local_disk_bytes: "Local disk space occupied by layer files.",

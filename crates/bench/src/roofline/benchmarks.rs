@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::{bare_socket::SocketResult, ceiling::Ceiling};
-use crate::{Report, report::OperationReport};
+use crate::{Report, measurements::convert_to_mib, report::OperationReport};
 
 pub struct Benchmark {
     pub name: &'static str,
@@ -103,19 +103,15 @@ pub const BENCHMARKS: &[Benchmark] = &[
     define_benchmark!("long-history", [], |report, _| {
         ["latest_reads", "past_reads"].map(|name| compare_p99(report, name, "fresh_reads")).into()
     }),
-    define_benchmark!(
-        "many-layers",
-        ["--target-layer-size=128KiB", "--max-concurrent-compactions=0"],
-        |report, _| {
-            let counters = &report.conditions.servers[0].counters;
-            let flush_count = counters.iter().find(|(name, _)| name.ends_with("_flushes_total"));
-            vec![
-                Figure::new("layers", flush_count.map(|(_, count)| *count), Target::None),
-                compare_p99(report, "past_reads", "fresh_reads"),
-            ]
-        }
-    ),
+    define_benchmark!("many-layers", ["--target-layer-size=16KiB"], |report, _| {
+        let layer_count = report.conditions.servers[0].gauges.get("pagestore_server_layer_count");
+        vec![
+            Figure::new("layers", layer_count.copied(), Target::AtLeast(100e3)),
+            compare_p99(report, "past_reads", "fresh_reads"),
+        ]
+    }),
     define_benchmark!("isolation", [], |report, _| list_isolation_figures(report)),
+    define_benchmark!("working-set", [], |report, _| list_working_set_figures(report)),
     define_benchmark!("cold-reads", [], |report, _| list_cold_figures(report)),
     define_benchmark!("over-disk", [], |report, _| {
         let create_figure = |stream: &OperationReport| {
@@ -123,6 +119,8 @@ pub const BENCHMARKS: &[Benchmark] = &[
         };
         report.streams.iter().map(create_figure).collect()
     }),
+    define_benchmark!("memory-limit", [], |report, _| list_memory_figures(report)),
+    define_benchmark!("stored-bytes", [], |report, _| list_storage_figures(report)),
 ];
 
 /// Returns the throughput and the server's CPU time per read, from `first_second` on.
@@ -197,6 +195,53 @@ fn list_isolation_figures(report: &Report) -> Vec<Figure> {
         ]
     };
     ["flood", "scan", "bulk_load"].into_iter().flat_map(list_figures).collect()
+}
+
+/// Compares the seconds before and after the scan, in which only the working set is read.
+fn list_working_set_figures(report: &Report) -> Vec<Figure> {
+    let compute_miss_percent = |second: usize| {
+        let read_count = report.reads.seconds[second].completed_count as f64;
+        divide(
+            Some(100.0 * report.timeline[second].servers[0].uncached_page_count),
+            Some(read_count),
+        )
+    };
+    vec![
+        Figure::new("misses before the scan, %", compute_miss_percent(8), Target::None),
+        Figure::new("misses after the scan, %", compute_miss_percent(46), Target::AtMost(5.0)),
+        Figure::new(
+            "scanned MB",
+            Some(find_stream(report, "scan").byte_count as f64 / 1e6),
+            Target::None,
+        ),
+    ]
+}
+
+/// A server that exceeds its limit is killed, which ends the run without a report.
+fn list_memory_figures(report: &Report) -> Vec<Figure> {
+    /// The `memory_mib` of the workload.
+    const LIMIT_MIB: f64 = 512.0;
+    let log_ratio = convert_to_mib(report.log_bytes) / LIMIT_MIB;
+    let resident_mib = report.conditions.servers[0].peak_resident_mib;
+    vec![
+        Figure::new("data / memory limit", Some(log_ratio), Target::AtLeast(30.0)),
+        Figure::new("peak resident MiB", Some(resident_mib), Target::AtMost(LIMIT_MIB)),
+    ]
+}
+
+/// Takes the peak in the second half of the run, when the initial load has expired.
+fn list_storage_figures(report: &Report) -> Vec<Figure> {
+    /// The `history_retention_s` of the workload, and the size of the databases that remain.
+    const RETENTION_S: f64 = 60.0;
+    const IMAGE_MIB: f64 = 456.0;
+    let retained_mib = convert_to_mib(report.commits.byte_count) * RETENTION_S / report.duration_s;
+    let samples = report.timeline[report.timeline.len() / 2..].iter();
+    let peak_mib = samples.filter_map(|sample| sample.object_store_mib).reduce(f64::max);
+    let ratio = divide(peak_mib, Some(2.0 * retained_mib + IMAGE_MIB));
+    vec![
+        Figure::new("peak / (2 x retained log + image)", ratio, Target::AtMost(1.0)),
+        Figure::new("delete to last layer, s", report.thresholds[0].value, Target::AtMost(60.0)),
+    ]
 }
 
 fn list_cold_figures(report: &Report) -> Vec<Figure> {

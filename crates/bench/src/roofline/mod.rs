@@ -55,7 +55,9 @@ pub fn run_roofline(
     }
     eprintln!("measuring the socket and disk ceilings");
     let ceiling = list_allowed_cpus()
-        .map(|cpus| CpuLayout::divide(&cpus, 1, SERVER_CPU_COUNT))
+        .map(|cpus| {
+            CpuLayout::divide(&cpus, 1, options.server_cpus.map_or(SERVER_CPU_COUNT, usize::from))
+        })
         .and_then(|layout| Ceiling::measure(&layout, &options.launch.get_data_directory()))
         .map_err(BenchError::for_system("measure the ceilings"))?;
 

@@ -8,7 +8,7 @@ use pagestore_storage::StorageConfig;
 
 use crate::ServerError;
 
-const MIN_SIZE: ByteSize = ByteSize::kib(128);
+const MIN_SIZE: ByteSize = ByteSize::kib(16);
 
 /// An absent option keeps the default that the engine derives from the memory limit.
 #[derive(Clone, Debug, Default, clap::Args)]

@@ -160,7 +160,7 @@ impl Attachment {
         if self.is_active() { Ok(()) } else { Err(self.store.create_refusal()) }
     }
 
-    fn load_map(&self) -> Result<Arc<FileMap>> {
+    pub(crate) fn load_map(&self) -> Result<Arc<FileMap>> {
         self.map.load_full().ok_or_else(|| self.store.create_refusal())
     }
 

@@ -288,8 +288,11 @@ impl StorageEngine {
 
     pub fn get_statistics(&self) -> EngineStatistics {
         let node = &self.takeover.node;
+        let attachments = self.list_attachments();
+        let maps = attachments.iter().filter_map(|attachment| attachment.load_map().ok());
         EngineStatistics {
-            attachment_count: self.list_attachments().len() as u64,
+            attachment_count: attachments.len() as u64,
+            layer_count: maps.map(|map| map.iter_files().len() as u64).sum(),
             unflushed_bytes: node.unflushed_memory.get_used_bytes(),
             cache_bytes: node.get_cache_bytes(),
             local_disk_bytes: node.disk_cache.get_used_bytes(),
