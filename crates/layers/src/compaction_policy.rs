@@ -11,7 +11,7 @@ use pagestore_types::Lsn;
 
 use crate::{
     LayerHandle, LayerMap,
-    partition::{estimate_page_count, find_last_stored_page, sum_bytes},
+    partition::{estimate_page_count, find_last_stored_page, split_runs, sum_bytes},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -32,13 +32,6 @@ pub enum CompactionJob<L> {
     Image { pages: RangeInclusive<u64>, lsn: Lsn },
 }
 
-/// Groups deltas that are sorted by LSN, in either direction, into runs.
-fn split_runs<'a, 'b, L: LayerHandle>(
-    deltas: &'a [&'b Arc<L>],
-) -> impl Iterator<Item = &'a [&'b Arc<L>]> {
-    deltas.chunk_by(|a, b| a.get_descriptor().start_lsn == b.get_descriptor().start_lsn)
-}
-
 impl CompactionPolicy {
     /// Returns the most useful job, or `None` if reads are cheap enough. With `forced_lsn`, jobs are
     /// returned until every delta that starts below that LSN is below an image.
@@ -56,11 +49,14 @@ impl CompactionPolicy {
         // Below the recent deltas, an image needs the files of its own partition only.
         let image_lsn = (map.recent_deltas.first())
             .map_or(map.flushed.lsn, |layer| layer.get_descriptor().start_lsn);
-        let jobs = map.iter_partitions(0..=u64::MAX).filter_map(|(pages, partition)| {
-            let (image, deltas) = partition.list_visible_layers(Lsn::MAX);
-            let run_count = split_runs(&deltas).count();
+        let min_run_count =
+            if forced_lsn.is_some() { 1 } else { self.merge_run_count.min(self.image_run_count) };
+        let mut deepest_first = map.partitions_by_depth.range((min_run_count, 0)..).rev();
+        deepest_first.find_map(|&(run_count, first_page)| {
+            let pages = map.get_partition_pages(first_page);
+            let (image, deltas) = map.get_partition(first_page).list_visible_layers(Lsn::MAX);
             let is_forced = is_forced(deltas.last().copied());
-            let job = self.plan_partition_merge(map, &pages, &deltas, is_forced).or_else(|| {
+            self.plan_partition_merge(map, &pages, &deltas, is_forced).or_else(|| {
                 let layers = deltas.iter().copied().chain(image);
                 let image_bytes = estimate_page_count(layers, &pages) * u64::from(map.page_size);
                 let is_due = run_count >= 3 * self.image_run_count
@@ -70,10 +66,8 @@ impl CompactionPolicy {
                 let is_new = image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn);
                 (is_due && is_new && image_lsn >= map.oldest_lsn)
                     .then_some(CompactionJob::Image { pages, lsn: image_lsn })
-            })?;
-            Some((run_count, job))
-        });
-        jobs.max_by_key(|(run_count, _)| *run_count).map(|(_, job)| job)
+            })
+        })
     }
 
     /// Plans the merge of the oldest recent deltas into the partitions.
@@ -141,11 +135,8 @@ impl CompactionPolicy {
 impl<L: LayerHandle> LayerMap<L> {
     /// Returns the most runs that a read of the latest version may have to search.
     pub fn get_read_depth(&self) -> usize {
-        let count_runs = |deltas: Vec<_>| split_runs(&deltas).count();
-        let partitions = self.partitions.values();
-        let depths =
-            partitions.map(|partition| count_runs(partition.list_visible_layers(Lsn::MAX).1));
-        depths.max().unwrap_or(0) + count_runs(self.recent_deltas.iter().collect())
+        let partition_depth = self.partitions_by_depth.get_max().map_or(0, |&(depth, _)| depth);
+        partition_depth + split_runs(&Vec::from_iter(&self.recent_deltas)).count()
     }
 }
 

@@ -13,7 +13,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use pagestore_manifest::{LayerDescriptor, LayerId, LayerKind};
 use pagestore_types::{CommitInfo, Lsn, PageSize};
 
@@ -50,6 +50,8 @@ pub struct LayerMap<L> {
     pub(crate) recent_deltas: Vec<Arc<L>>,
     /// Keyed by first page. Page 0 always starts a partition.
     pub(crate) partitions: OrdMap<u64, Partition<L>>,
+    /// The run count and the first page of each partition, so that planning need not visit all.
+    pub(crate) partitions_by_depth: OrdSet<(usize, u64)>,
     /// The files that have a commit table, keyed by start LSN.
     pub(crate) commit_layers: OrdMap<Lsn, Arc<L>>,
     /// The commit layers that have a shrink, keyed by start LSN.
@@ -64,6 +66,7 @@ impl<L> Clone for LayerMap<L> {
             memory_layers: self.memory_layers.clone(),
             recent_deltas: self.recent_deltas.clone(),
             partitions: self.partitions.clone(),
+            partitions_by_depth: self.partitions_by_depth.clone(),
             commit_layers: self.commit_layers.clone(),
             shrink_layers: self.shrink_layers.clone(),
             files: self.files.clone(),
@@ -81,6 +84,7 @@ impl<L: LayerHandle> LayerMap<L> {
             memory_layers: Vec::new(),
             recent_deltas: Vec::new(),
             partitions: OrdMap::unit(0, Partition::default()),
+            partitions_by_depth: OrdSet::unit((0, 0)),
             commit_layers: OrdMap::new(),
             shrink_layers: OrdMap::new(),
             files: OrdMap::new(),
@@ -182,16 +186,26 @@ impl<L: LayerHandle> LayerMap<L> {
         let (first_page, last_page) = self.get_partition_pages(page).into_inner();
         if first_page != page {
             let partition = self.get_partition(page).clone();
-            self.partitions.insert(first_page, partition.restrict(&(first_page..=page - 1)));
-            self.partitions.insert(page, partition.restrict(&(page..=last_page)));
+            self.set_partition(first_page, partition.restrict(&(first_page..=page - 1)));
+            self.set_partition(page, partition.restrict(&(page..=last_page)));
         }
     }
 
     fn update_partitions(&mut self, layer: &LayerDescriptor, update: impl Fn(&mut Partition<L>)) {
         let partitions = self.iter_partitions(layer.first_page..=layer.last_page);
         for first_page in partitions.map(|(pages, _)| *pages.start()).collect::<Vec<_>>() {
-            update(&mut self.partitions[&first_page]);
+            let mut partition = self.partitions[&first_page].clone();
+            update(&mut partition);
+            self.set_partition(first_page, partition);
         }
+    }
+
+    fn set_partition(&mut self, first_page: u64, partition: Partition<L>) {
+        let run_count = partition.count_runs();
+        if let Some(previous) = self.partitions.insert(first_page, partition) {
+            self.partitions_by_depth.remove(&(previous.count_runs(), first_page));
+        }
+        self.partitions_by_depth.insert((run_count, first_page));
     }
 
     /// Returns the files from which the pages of one partition can be reconstructed at `lsn`.
@@ -220,7 +234,9 @@ impl<L: LayerHandle> LayerMap<L> {
             assert_eq!(layer.start_lsn, end_lsn, "memory layers must continue the files");
             end_lsn = layer.lock_content().get_last_commit().lsn;
         }
-        for partition in self.partitions.values() {
+        assert_eq!(self.partitions_by_depth.len(), self.partitions.len());
+        for (&first_page, partition) in &self.partitions {
+            assert!(self.partitions_by_depth.contains(&(partition.count_runs(), first_page)));
             let deltas = partition.deltas.values().chain(&self.recent_deltas);
             let deltas: Vec<_> = deltas.map(|layer| layer.get_descriptor()).collect();
             for [older, newer] in deltas.array_windows() {

@@ -79,6 +79,18 @@ impl<L: LayerHandle> Partition<L> {
         let floor_lsn = image.map_or(Lsn::ZERO, |image| image.get_descriptor().end_lsn);
         (image, self.iter_deltas(floor_lsn, lsn).collect())
     }
+
+    /// Returns the number of runs above the newest image.
+    pub fn count_runs(&self) -> usize {
+        split_runs(&self.list_visible_layers(Lsn::MAX).1).count()
+    }
+}
+
+/// Groups deltas that are sorted by LSN, in either direction, into runs.
+pub(crate) fn split_runs<'a, 'b, L: LayerHandle>(
+    deltas: &'a [&'b Arc<L>],
+) -> impl Iterator<Item = &'a [&'b Arc<L>]> {
+    deltas.chunk_by(|a, b| a.get_descriptor().start_lsn == b.get_descriptor().start_lsn)
 }
 
 /// Returns the highest page within `pages` for which one of `layers` may have data.

@@ -68,7 +68,7 @@ impl<L: LayerHandle> LayerMap<L> {
     /// Garbage is tolerated up to a quarter of the retained files plus a sixteenth of the image, so
     /// that a small change does not rewrite a partition. With `is_forced`, none is tolerated.
     pub fn plan_retention_image(&self, is_forced: bool) -> Option<CompactionJob<L>> {
-        let lsn = self.oldest_lsn;
+        let lsn = Some(self.oldest_lsn).filter(|&lsn| lsn > Lsn::ZERO)?;
         self.iter_partitions(0..=u64::MAX).find_map(|(pages, partition)| {
             let (image, mut expired) = partition.list_visible_layers(lsn);
             expired.retain(|layer| layer.get_descriptor().end_lsn <= lsn);
@@ -97,10 +97,10 @@ impl<L: LayerHandle> LayerMap<L> {
             let is_empty_delta = descriptor.stored_page_count == 0 && !descriptor.is_image();
             // A delta is superseded by an image at its end, and an image only by a later one.
             let min_image_lsn = descriptor.end_lsn.0 + u64::from(descriptor.is_image());
-            let mut partitions = self.iter_partitions(descriptor.first_page..=descriptor.last_page);
+            let pages = descriptor.first_page..=descriptor.last_page;
             descriptor.end_lsn <= self.oldest_lsn
                 && (is_empty_delta
-                    || partitions.all(|(_, partition)| {
+                    || self.iter_partitions(pages).all(|(_, partition)| {
                         let image = partition.find_image(self.oldest_lsn);
                         image.is_some_and(|image| image.get_descriptor().end_lsn.0 >= min_image_lsn)
                     }))
