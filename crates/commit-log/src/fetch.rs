@@ -10,7 +10,8 @@ use tokio::sync::Semaphore;
 
 use crate::{
     LogError, LogPayload,
-    format::{Location, ObjectName, PackRange, Run, decode_payloads, get_log_prefix},
+    format::{Location, ObjectName, PackRange, PayloadDecoder, Run, get_log_prefix},
+    recovery::WindowCache,
     retry::Hedge,
 };
 
@@ -50,12 +51,23 @@ impl RunFetcher {
         runs: &[Run],
         above_lsn: Lsn,
     ) -> Result<Vec<LogPayload>, LogError> {
-        decode_payloads(self.fetch_runs(log_id, runs).await?, above_lsn)
+        PayloadDecoder::new(above_lsn)
+            .decode_runs(self.fetch_runs(log_id, runs).await?)
             .map_err(|error| LogError::corrupt(get_log_prefix(log_id), error))
     }
 
     /// Returns the content of each run. A missing pack is reported as corrupt.
     pub async fn fetch_runs(&self, log_id: LogId, runs: &[Run]) -> Result<Vec<Bytes>, LogError> {
+        self.fetch_runs_through(None, log_id, runs).await
+    }
+
+    /// Like [`Self::fetch_runs`], but reads short ranges through `windows`.
+    pub async fn fetch_runs_through(
+        &self,
+        windows: Option<&WindowCache>,
+        log_id: LogId,
+        runs: &[Run],
+    ) -> Result<Vec<Bytes>, LogError> {
         let mut contents = vec![Bytes::new(); runs.len()];
         let mut parts = Vec::new();
         for (index, run) in runs.iter().enumerate() {
@@ -65,7 +77,7 @@ impl RunFetcher {
             }
         }
         let mut responses = stream::iter(coalesce_ranges(parts))
-            .map(|request| self.send_request(log_id, request))
+            .map(|request| self.send_request(windows, log_id, request))
             .buffer_unordered(MAX_REQUESTS_PER_CALL);
         while let Some((request, content)) = responses.try_next().await? {
             for (range, index) in request.parts {
@@ -88,19 +100,30 @@ impl RunFetcher {
 
     async fn send_request(
         &self,
+        windows: Option<&WindowCache>,
         log_id: LogId,
         request: RangeRequest,
     ) -> Result<(RangeRequest, Bytes), LogError> {
-        let _permit = self.request_permits.acquire().await.expect("the semaphore is never closed");
         let range = request.range;
         let key = ObjectName::Pack(range.sequence).get_key(log_id);
-        let get_range = || self.bucket.get_range(&key, range.offset..range.get_end());
-        match self.hedge.run_request(get_range).await.value {
-            Ok(content) if content.len() as u64 == range.length => Ok((request, content)),
-            Ok(_) => Err(LogError::corrupt(key, FormatError::Truncated)),
-            Err(BucketError::NotFound { .. }) => Err(LogError::missing(key)),
-            Err(error) => Err(error.into()),
+        let content = match windows {
+            Some(windows) => windows.read_range(range, |range| self.read_pack(&key, range)).await?,
+            None => self.read_pack(&key, range).await?,
+        };
+        if content.len() as u64 != range.length {
+            return Err(LogError::corrupt(key, FormatError::Truncated));
         }
+        Ok((request, content))
+    }
+
+    /// The result is shorter than `range` if the pack ends within it.
+    async fn read_pack(&self, key: &str, range: PackRange) -> Result<Bytes, LogError> {
+        let _permit = self.request_permits.acquire().await.expect("the semaphore is never closed");
+        let get_range = || self.bucket.get_range(key, range.offset..range.get_end());
+        self.hedge.run_request(get_range).await.value.map_err(|error| match error {
+            BucketError::NotFound { .. } => LogError::missing(key),
+            error => error.into(),
+        })
     }
 }
 

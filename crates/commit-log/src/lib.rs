@@ -27,4 +27,4 @@ pub use entry::{Coverage, LogEntry, LogPayload};
 pub use error::{LogClosed, LogError};
 pub use format::{LogHeader, LogState, ObjectDescription, describe_object, is_log_object};
 pub use owner::{BackgroundServices, CommitLog, DurabilityTicket, LogStatistics};
-pub use recovery::LogRecovery;
+pub use recovery::{EntryReader, LogRecovery};

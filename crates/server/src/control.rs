@@ -74,6 +74,7 @@ async fn execute_request(
             encode_result(engine.release(database_id, successor).await)
         }
         ServerRequest::Delete => encode_result(engine.delete(database_id).await),
+        ServerRequest::Purge => encode_result(engine.purge(database_id).await),
         ServerRequest::PrepareMove => encode_result(get_attachment().await?.prepare_move().await),
         ServerRequest::Flush => encode_result(get_attachment().await?.flush().await),
         ServerRequest::Compact => encode_result(get_attachment().await?.compact().await),

@@ -63,6 +63,7 @@ impl Server {
             address: advertised.unwrap_or_else(|| listener.get_local_address()),
         };
         let buckets = [
+            ("log", storage.log_bucket.clone()),
             ("foreground", storage.bucket.clone()),
             ("background", storage.background_bucket.clone()),
         ];
@@ -177,10 +178,11 @@ async fn start_storage(
     environment: Environment,
     resources: StorageResources,
 ) -> Result<(CommitLog, Arc<StorageEngine>), ServerError> {
-    let StorageResources { bucket, background_bucket, disk, foreground, background } = resources;
+    let StorageResources { log_bucket, bucket, background_bucket, disk, foreground, background } =
+        resources;
     wait_for_cluster(&bucket, &environment).await?;
     let log = CommitLog::create_with_background(
-        bucket.clone(),
+        log_bucket,
         environment.clone(),
         settings.id,
         settings.log,

@@ -81,7 +81,10 @@ pub struct ServerServices {
 
 /// What the commit log and the storage engine run on.
 pub struct StorageResources {
-    /// For the commit log, manifests and the reads that clients wait for.
+    /// For the commit log alone, so that a segment never waits for a new connection in a burst of
+    /// other requests.
+    pub log_bucket: Bucket,
+    /// For manifests and the reads that clients wait for.
     pub bucket: Bucket,
     /// A separate connection pool for uploads and downloads of whole layers.
     pub background_bucket: Bucket,

@@ -233,6 +233,7 @@ async fn run_server(
         listener: process.environment.network.listen(address).await?,
         reactors: vec![Handle::current()],
         storage: StorageResources {
+            log_bucket: bucket.clone(),
             background_bucket: bucket.clone(),
             bucket,
             disk: Arc::new(process.disk.clone()),

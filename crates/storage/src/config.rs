@@ -32,8 +32,8 @@ pub struct StorageConfig {
     pub is_page_cache_enabled: bool,
     /// The number of layers in one layer list object.
     pub layer_list_length: usize,
-    /// The delay from an attach or a failed upload until the search for unlisted objects. It lets
-    /// uploads in flight finish first.
+    /// The search for unlisted objects starts one to two times this long after an attach or a
+    /// failed upload, which lets uploads in flight finish first.
     pub orphan_sweep_delay: Duration,
 }
 

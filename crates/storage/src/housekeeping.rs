@@ -11,7 +11,10 @@ use std::{
 use pagestore_types::ErrorCode;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Attachment, StorageEngine, node::Node};
+use crate::{
+    Attachment, StorageEngine,
+    node::{Node, Priority},
+};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -40,7 +43,8 @@ async fn remove_deleted_spares(engine: &StorageEngine) {
     let disk_cache = &engine.takeover.node.disk_cache;
     loop {
         for database_id in disk_cache.select_spares_to_check(MAX_SPARE_CHECKS_PER_SCAN) {
-            let result = engine.takeover.read_live_manifest(database_id).await;
+            let result =
+                engine.takeover.read_live_manifest(database_id, Priority::Foreground).await;
             if result.is_err_and(|error| error.code == ErrorCode::DatabaseNotFound) {
                 disk_cache.remove_spare_directory(database_id).await;
             }

@@ -14,6 +14,7 @@ mod housekeeping;
 mod memory_budget;
 mod node;
 mod prefetch;
+mod replay;
 mod statistics;
 mod takeover;
 

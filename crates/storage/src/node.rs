@@ -23,6 +23,8 @@ use crate::{
     statistics::Counters,
 };
 
+/// More would fill the foreground run queue, in which the commit log and ingest wait too.
+const MAX_FOREGROUND_HANDOVER_COUNT: usize = 16;
 const MAX_CONCURRENT_RELEASES: usize = 256;
 const MAX_CONCURRENT_ORPHAN_LISTINGS: usize = 16;
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
@@ -83,6 +85,7 @@ pub(crate) struct Node {
     /// The databases that were abandoned after a panic, and are to be attached again.
     pub failed_database_ids: Mutex<Vec<DatabaseId>>,
     file_buffer_permits: Semaphore,
+    foreground_handover_permits: Semaphore,
     foreground: Handle,
     background: Handle,
     next_sequence: AtomicU64,
@@ -110,6 +113,7 @@ impl Node {
             counters: Counters::default(),
             failed_database_ids: Mutex::default(),
             file_buffer_permits: Semaphore::new(FILE_BUFFER_PERMIT_COUNT as usize),
+            foreground_handover_permits: Semaphore::new(MAX_FOREGROUND_HANDOVER_COUNT),
             foreground: services.foreground.clone(),
             background: services.background.clone(),
             next_sequence: AtomicU64::new(0),
@@ -126,6 +130,15 @@ impl Node {
 
     pub fn get_cache_bytes(&self) -> u64 {
         self.block_cache.get_used_bytes() + self.buffer_cache.get_used_bytes()
+    }
+
+    /// Selects the runtime of an attach or a release, which holds the permit until it ends. The
+    /// excess of a burst runs in the background.
+    pub fn select_handover_priority(&self) -> (Priority, Option<SemaphorePermit<'_>>) {
+        match self.foreground_handover_permits.try_acquire() {
+            Ok(permit) => (Priority::Foreground, Some(permit)),
+            Err(_) => (Priority::Background, None),
+        }
     }
 
     /// Returns an id that no other layer, file or directory in the cluster has.

@@ -4,24 +4,31 @@
 //! the next attachment of the database adopts, and into the block cache, whose keys do not depend
 //! on the attachment.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use pagestore_manifest::{LayerCatalog, LayerDescriptor, LayerId, ManifestError, read_manifest};
-use pagestore_types::DatabaseId;
+use pagestore_types::{DatabaseId, Lsn};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{
     Attachment, Result,
-    files::{Layer, LayerStore},
+    files::{FileMap, Layer, LayerStore},
     node::{Node, Priority, Resources},
 };
 
 /// More would lengthen the move and load both disks, for layers that are read less and less.
 const MAX_HOT_SET_BYTES: u64 = 384 << 20;
+/// The limit for layers that only reads at past LSNs need. A busy database has gigabytes of them.
+const MAX_HOT_HISTORY_BYTES: u64 = 16 << 20;
+/// A layer that was read within this time is part of the hot set.
+const HOT_PERIOD_S: u32 = 600;
 const MAX_HOT_LAYER_COUNT: usize = 1024;
-const DOWNLOAD_CONCURRENCY: usize = 8;
+/// Small layers are downloaded this many at a time.
+const MAX_CONCURRENT_DOWNLOADS: usize = 8;
+/// More would fill the queues of the network, in which other databases' requests wait too.
+const MAX_DOWNLOADING_BYTES: u32 = 16 << 20;
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The layers that the destination of a move should have, the most important first.
@@ -34,10 +41,39 @@ impl Attachment {
     /// Flushes, so that the final flush of a move is small, and returns the hot set.
     pub async fn prepare_move(self: &Arc<Self>) -> Result<HotSet> {
         self.flush().await?;
-        let mut layers = self.list_hot_layers(MAX_HOT_SET_BYTES);
-        layers.truncate(MAX_HOT_LAYER_COUNT);
-        Ok(HotSet { layers })
+        let map = self.load_map()?;
+        let min_access_s = self.get_node().disk_cache.get_clock_s().saturating_sub(HOT_PERIOD_S);
+        let is_hot =
+            |layer: &&Arc<Layer>| layer.is_local() && layer.get_last_access_s() >= min_access_s;
+        let (current_layers, history_layers) =
+            map.iter_files().filter(is_hot).partition(|layer| !is_below_image(&map, layer));
+        let layers = select_recent_layers(current_layers, MAX_HOT_SET_BYTES)
+            .chain(select_recent_layers(history_layers, MAX_HOT_HISTORY_BYTES));
+        Ok(HotSet { layers: layers.take(MAX_HOT_LAYER_COUNT).collect() })
     }
+}
+
+/// Returns whether reads at the latest LSN skip `layer`, at both ends of its page range.
+fn is_below_image(map: &FileMap, layer: &Layer) -> bool {
+    [layer.descriptor.first_page, layer.descriptor.last_stored_page].into_iter().all(|page| {
+        let visible_layers = map.list_visible_files(&(page..=page), Lsn::MAX);
+        visible_layers.iter().all(|visible| visible.get_id() != layer.get_id())
+    })
+}
+
+/// Yields the most recently used of `layers`, up to `max_bytes`.
+fn select_recent_layers(
+    mut layers: Vec<&Arc<Layer>>,
+    max_bytes: u64,
+) -> impl Iterator<Item = LayerId> {
+    layers
+        .sort_by_cached_key(|layer| Reverse((layer.get_last_access_s(), layer.descriptor.end_lsn)));
+    let mut byte_count = 0;
+    let layers = layers.into_iter().take_while(move |layer| {
+        byte_count += layer.descriptor.byte_count;
+        byte_count <= max_bytes
+    });
+    layers.map(|layer| layer.get_id())
 }
 
 pub(crate) async fn prefetch_layers(
@@ -75,9 +111,15 @@ pub(crate) async fn prefetch_layers(
     let layers_by_id: BTreeMap<_, _> = layers.iter().map(|layer| (layer.get_id(), layer)).collect();
     let hot_layers: Vec<Arc<Layer>> =
         hot_set.layers.iter().filter_map(|id| layers_by_id.get(id).copied().cloned()).collect();
-    let downloads = stream::iter(hot_layers).map(|layer| async move { layer.download().await });
-    let downloads =
-        downloads.buffer_unordered(DOWNLOAD_CONCURRENCY).filter(|r| std::future::ready(r.is_err()));
+    let byte_permits = &Semaphore::new(MAX_DOWNLOADING_BYTES as usize);
+    let downloads = stream::iter(hot_layers).map(|layer| async move {
+        let byte_count = layer.descriptor.byte_count.min(MAX_DOWNLOADING_BYTES.into()) as u32;
+        let _permits = byte_permits.acquire_many(byte_count).await;
+        layer.download().await
+    });
+    let downloads = downloads
+        .buffer_unordered(MAX_CONCURRENT_DOWNLOADS)
+        .filter(|r| std::future::ready(r.is_err()));
     let outcome = timeout(PREFETCH_TIMEOUT, downloads.collect::<Vec<_>>()).await;
     tracing::debug!(%database_id, ?outcome, "prefetch ended");
 

@@ -6,8 +6,13 @@
 
 use std::sync::Arc;
 
-use pagestore_commit_log::{Coverage, LogError, LogPayload, LogRecovery, LogState};
-use pagestore_layers::{MemoryLayer, validate_descriptors};
+use futures::{
+    TryStreamExt,
+    future::{Either, ready},
+    stream,
+};
+use pagestore_commit_log::{Coverage, EntryReader, LogError, LogRecovery, LogState};
+use pagestore_layers::validate_descriptors;
 use pagestore_manifest::{
     CasOutcome, LayerCatalog, LayerDescriptor, Manifest, ManifestError, Ownership, StoredManifest,
     get_layer_prefix, read_manifest, replace_manifest,
@@ -16,14 +21,17 @@ use pagestore_types::{ApiError, DatabaseId, LogId, ServerAddress};
 
 use crate::{
     AttachMode, Attachment, Result,
-    attachment::{CommittedManifest, get_coverage, record_writer_epoch},
-    files::{FileMap, Layer, LayerStore, OutputOptions, RunWriter},
+    attachment::{CommittedManifest, get_coverage},
+    files::{FileMap, Layer, LayerStore},
     node::{Node, Priority, Resources},
+    replay::Replay,
 };
 
 /// Attaches that lose this many races in a row fail with a retryable error.
 const MAX_ATTEMPT_COUNT: usize = 8;
 const MAX_FOREGROUND_REPLAY_BYTES: u64 = 1 << 20;
+/// Each batch of a replay adds a layer that reads must search until the next compaction.
+const MAX_REPLAY_BATCH_COUNT: u64 = 6;
 
 pub(crate) fn create_not_found_error(database_id: DatabaseId) -> ApiError {
     ApiError::database_not_found(format!("database {database_id} does not exist"))
@@ -41,7 +49,7 @@ fn create_log_error(error: LogError) -> ApiError {
 }
 
 /// Why one attempt did not attach.
-enum AttemptError {
+pub(crate) enum AttemptError {
     /// Another process wrote the manifest.
     Conflict,
     /// Something that the manifest refers to is missing or damaged. A later owner may have
@@ -53,6 +61,16 @@ enum AttemptError {
 impl From<ApiError> for AttemptError {
     fn from(error: ApiError) -> Self {
         Self::Failed(error)
+    }
+}
+
+impl From<LogError> for AttemptError {
+    fn from(error: LogError) -> Self {
+        match error {
+            LogError::Changed { .. } => Self::Conflict,
+            LogError::Corrupt { .. } => Self::Suspect(error.to_string()),
+            _ => create_log_error(error).into(),
+        }
     }
 }
 
@@ -68,14 +86,37 @@ impl From<ManifestError> for AttemptError {
 pub(crate) struct Takeover {
     pub node: Arc<Node>,
     pub resources: Arc<Resources>,
-    pub recovery: LogRecovery,
     pub server: ServerAddress,
+    foreground_recovery: LogRecovery,
+    background_recovery: LogRecovery,
 }
 
 impl Takeover {
+    pub fn new(
+        node: Arc<Node>,
+        resources: Arc<Resources>,
+        recovery: LogRecovery,
+        server: ServerAddress,
+    ) -> Self {
+        let background_recovery =
+            recovery.with_bucket(resources.get_bucket(Priority::Background).clone());
+        Self { node, resources, server, foreground_recovery: recovery, background_recovery }
+    }
+
+    fn get_recovery(&self, priority: Priority) -> &LogRecovery {
+        match priority {
+            Priority::Foreground => &self.foreground_recovery,
+            Priority::Background => &self.background_recovery,
+        }
+    }
+
     /// Reads the manifest of a database that is not attached here.
-    pub async fn read_live_manifest(&self, database_id: DatabaseId) -> Result<StoredManifest> {
-        let bucket = self.resources.get_bucket(Priority::Foreground);
+    pub async fn read_live_manifest(
+        &self,
+        database_id: DatabaseId,
+        priority: Priority,
+    ) -> Result<StoredManifest> {
+        let bucket = self.resources.get_bucket(priority);
         let stored = read_manifest(bucket, database_id).await?;
         let stored = stored.ok_or_else(|| create_not_found_error(database_id))?;
         let manifest = &stored.manifest;
@@ -94,14 +135,16 @@ impl Takeover {
     }
 
     /// Attaches a database. Any earlier attachment of it in this process must have shut down.
+    /// The caller runs on the runtime of `priority`.
     pub async fn attach(
         &self,
         database_id: DatabaseId,
         mode: AttachMode,
+        priority: Priority,
     ) -> Result<Arc<Attachment>> {
         let mut suspicion = None;
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let stored = self.read_live_manifest(database_id).await?;
+            let stored = self.read_live_manifest(database_id, priority).await?;
             let manifest = &stored.manifest;
             let named_server = manifest.ownership.get_server();
             if mode == AttachMode::OnDemand && named_server.is_none_or(|s| s.id != self.server.id) {
@@ -111,12 +154,15 @@ impl Takeover {
             let generation = manifest.generation.next();
             let store =
                 LayerStore::new(node, resources, database_id, generation, manifest.page_size);
-            let error = match self.try_attach(&store, &stored).await {
+            let error = match self.try_attach(&store, &stored, priority).await {
                 Ok(attachment) => return Ok(attachment),
                 Err(error) => error,
             };
             store.close().await;
             store.dispose_of_directory(true).await;
+            // No CAS has named these layers. If a late release has won, no sweep would find them.
+            let unused_keys = std::mem::take(&mut store.objects.lock().deletable_keys);
+            self.resources.get_bucket(priority).delete(&unused_keys).await?;
             match error {
                 AttemptError::Conflict => {}
                 AttemptError::Failed(error) => return Err(error),
@@ -135,12 +181,13 @@ impl Takeover {
         &self,
         store: &Arc<LayerStore>,
         current: &StoredManifest,
+        priority: Priority,
     ) -> Result<Arc<Attachment>, AttemptError> {
-        let bucket = self.resources.get_bucket(Priority::Foreground);
+        let bucket = self.resources.get_bucket(priority);
         let previous = &current.manifest;
         let load_catalog = async { Ok(LayerCatalog::load(bucket, previous).await?) };
-        let (catalog, entries) =
-            tokio::try_join!(biased; load_catalog, self.read_log_entries(previous))?;
+        let (catalog, reader) =
+            tokio::try_join!(biased; load_catalog, self.find_sealed_entries(previous, priority))?;
         validate_descriptors(previous, catalog.iter_layers(previous).map(Arc::as_ref))
             .map_err(|error| AttemptError::Suspect(error.to_string()))?;
         let layers: Vec<_> = catalog
@@ -156,7 +203,13 @@ impl Takeover {
         manifest.ownership =
             Ownership::Owned { server: self.server.clone(), log_id: self.node.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
-        self.replay_entries(store, &mut manifest, &mut map, entries).await?;
+        let Replay { map, writer_epochs, new_layers } =
+            self.replay_log(store, previous, map, reader, priority).await?;
+        (manifest.flushed, manifest.writer_epochs) = (map.flushed, writer_epochs);
+        for layer in new_layers {
+            layer.set_listed(true);
+            manifest.layers.push(Arc::new(layer.descriptor.clone()));
+        }
 
         store.reach_failpoint("attach.before_manifest").await?;
         let replayed_layers = manifest.layers[previous.layers.len()..].to_vec();
@@ -187,11 +240,16 @@ impl Takeover {
 
     /// Seals `log_id` if it belongs to an earlier process of this server. Whether the log of
     /// another server may be sealed is the controller's decision.
-    async fn seal_earlier_log(&self, owner: &ServerAddress, log_id: LogId) -> Result<(), LogError> {
+    async fn seal_earlier_log(
+        &self,
+        owner: &ServerAddress,
+        log_id: LogId,
+        priority: Priority,
+    ) -> Result<(), LogError> {
         if owner.id == self.server.id {
             // If it is this process that has been replaced, it must not fence its replacement.
             self.node.log.confirm_ownership().await?;
-            self.recovery.seal(log_id).await?;
+            self.get_recovery(priority).seal(log_id).await?;
         }
         Ok(())
     }
@@ -204,8 +262,8 @@ impl Takeover {
         log_id: LogId,
     ) -> Result<()> {
         let is_stopped = async {
-            self.seal_earlier_log(&owner, log_id).await?;
-            let header = self.recovery.get_header(log_id).await?;
+            self.seal_earlier_log(&owner, log_id, Priority::Foreground).await?;
+            let header = self.foreground_recovery.get_header(log_id).await?;
             Ok(matches!(header.state, LogState::Sealed { .. }))
         };
         if log_id == self.node.log.get_id() || is_stopped.await.map_err(create_log_error)? {
@@ -214,90 +272,67 @@ impl Takeover {
         Err(create_not_owner_error(database_id, Some(owner)))
     }
 
-    /// Returns the log entries that the layers of `manifest` lack.
-    async fn read_log_entries(&self, manifest: &Manifest) -> Result<Vec<LogPayload>, AttemptError> {
+    /// Locates the entries that the layers of `manifest` lack, if another process has logged them.
+    async fn find_sealed_entries(
+        &self,
+        manifest: &Manifest,
+        priority: Priority,
+    ) -> Result<Option<EntryReader>, AttemptError> {
         let &Manifest { database_id, generation, flushed, .. } = manifest;
-        let Ownership::Owned { server, log_id } = &manifest.ownership else {
-            return Ok(Vec::new());
-        };
-        let read_entries = async {
-            if *log_id == self.node.log.get_id() {
-                return self.node.log.read_own_entries(database_id, generation).await;
+        let (server, log_id) = match &manifest.ownership {
+            Ownership::Owned { server, log_id } if *log_id != self.node.log.get_id() => {
+                (server, *log_id)
             }
-            self.seal_earlier_log(server, *log_id).await?;
-            self.recovery.read_entries(*log_id, database_id, generation, flushed.lsn).await
+            _ => return Ok(None),
         };
-        read_entries.await.map_err(|error| match error {
+        let find_entries = async {
+            self.seal_earlier_log(server, log_id, priority).await?;
+            let recovery = self.get_recovery(priority);
+            recovery.find_entries(log_id, database_id, generation, flushed.lsn).await
+        };
+        find_entries.await.map(Some).map_err(|error| match error {
             LogError::NotSealed { .. } => {
                 create_not_owner_error(database_id, Some(server.clone())).into()
             }
-            LogError::Changed { .. } => AttemptError::Conflict,
-            LogError::Corrupt { .. } => AttemptError::Suspect(error.to_string()),
-            _ => create_log_error(error).into(),
+            _ => error.into(),
         })
     }
 
-    /// Uploads the commits of `entries` as layers, and adds them to `manifest` and `map`.
-    async fn replay_entries(
+    /// Uploads the commits that the layers of `manifest` lack, and adds them to `map`. Without a
+    /// `reader`, only the log of this process can have any.
+    async fn replay_log(
         &self,
         store: &Arc<LayerStore>,
-        manifest: &mut Manifest,
-        map: &mut FileMap,
-        entries: Vec<LogPayload>,
-    ) -> Result<(), AttemptError> {
-        let layer = Arc::new(MemoryLayer::new(self.node.allocate_id(), map.page_size, map.flushed));
-        let (mut end_lsn, now) = (map.flushed.lsn, self.node.environment.get_wall_time());
-        for entry in entries {
-            match entry {
-                LogPayload::WriterEpoch(start) => {
-                    record_writer_epoch(&mut manifest.writer_epochs, start)
-                }
-                LogPayload::Commit { commit, .. } if commit.lsn <= map.flushed.lsn => {}
-                LogPayload::Commit { commit, time } => {
-                    if commit.previous_lsn != end_lsn {
-                        let problem = format!(
-                            "the log has no commit from lsn {end_lsn} to {}",
-                            commit.previous_lsn
-                        );
-                        return Err(AttemptError::Suspect(problem));
-                    }
-                    commit
-                        .validate(map.page_size)
-                        .map_err(|error| AttemptError::Suspect(error.message))?;
-                    layer.append(&commit, time, now);
-                    end_lsn = commit.lsn;
-                    tokio::task::coop::consume_budget().await;
-                }
+        manifest: &Manifest,
+        map: FileMap,
+        reader: Option<EntryReader>,
+        priority: Priority,
+    ) -> Result<Replay, AttemptError> {
+        let replay =
+            Replay { map, writer_epochs: manifest.writer_epochs.clone(), new_layers: Vec::new() };
+        let (priority, batches) = match reader {
+            Some(reader) => {
+                let byte_count = reader.get_byte_count();
+                let priority = match byte_count {
+                    ..=MAX_FOREGROUND_REPLAY_BYTES => priority,
+                    _ => Priority::Background,
+                };
+                let min_batch_bytes = self.node.config.compaction.target_layer_bytes / 4;
+                let batch_bytes = byte_count.div_ceil(MAX_REPLAY_BATCH_COUNT).max(min_batch_bytes);
+                let reader = reader.with_recovery(self.get_recovery(priority).clone());
+                (priority, Either::Left(reader.read_batches(batch_bytes)))
             }
-        }
-        if end_lsn == map.flushed.lsn {
-            return Ok(());
-        }
-
-        let content = layer.get_frozen_content();
-        manifest.flushed = content.get_last_commit();
-        let priority = match content.get_byte_count() {
-            ..=MAX_FOREGROUND_REPLAY_BYTES => Priority::Foreground,
-            _ => Priority::Background,
+            None if matches!(manifest.ownership, Ownership::Owned { .. }) => {
+                let entries =
+                    self.node.log.read_own_entries(manifest.database_id, manifest.generation).await;
+                (Priority::Background, Either::Right(stream::once(ready(entries))))
+            }
+            None => return Ok(replay),
         };
-        let options = OutputOptions {
-            scope: store.scope.clone(),
-            priority,
-            is_urgent: true,
-            is_cached: true,
+        let task_store = store.clone();
+        let task = async move {
+            Ok(replay.apply_batches(&task_store, priority, batches.err_into()).await)
         };
-        let (task_store, mut replayed_map) = (store.clone(), map.clone());
-        replayed_map.memory_layers.push(layer);
-        let flush = async move {
-            RunWriter::write_memory_layers(&task_store, options, &replayed_map, &[content]).await
-        };
-        let layers = store.run_task(&store.scope, priority, "recovery flush", flush).await?;
-        for layer in &layers {
-            layer.set_listed(true);
-            manifest.layers.push(Arc::new(layer.descriptor.clone()));
-        }
-        map.insert_files(layers);
-        map.set_flushed(manifest.flushed);
-        Ok(())
+        store.run_task(&store.scope, priority, "recovery flush", task).await?
     }
 }

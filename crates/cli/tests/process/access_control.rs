@@ -165,6 +165,7 @@ fn list_server_messages(database_id: DatabaseId) -> Vec<(Privilege, Request)> {
         (Privilege::Admin, json!({"type": "attach"})),
         (Privilege::Admin, json!({"type": "prefetch", "hot_set": null})),
         (Privilege::Admin, json!({"type": "prepare_move"})),
+        (Privilege::Admin, json!({"type": "purge"})),
         (Privilege::Admin, json!({"type": "release"})),
         (Privilege::Admin, json!({"type": "delete"})),
         (Privilege::Admin, json!({"type": "flush"})),

@@ -106,39 +106,50 @@ pub(crate) fn split_payload(payload: &LogPayload) -> impl ExactSizeIterator<Item
 ///
 /// An incomplete commit is omitted: either its end never became durable, or a manifest covers it
 /// and its start has been trimmed.
-pub(crate) fn decode_payloads(
-    runs: impl IntoIterator<Item = Bytes>,
+pub(crate) struct PayloadDecoder {
     above_lsn: Lsn,
-) -> Result<Vec<LogPayload>, FormatError> {
-    let mut payloads = Vec::new();
-    let mut current_commit = None;
-    let mut batches = Vec::new();
-    for mut run in runs {
-        while !run.is_empty() {
-            let Fragment { header, data } = Fragment::decode(&mut run)?;
-            let (commit, batch_index) = match header {
-                FragmentHeader::Batch { commit, batch_index, .. } => (commit, batch_index),
-                FragmentHeader::WriterEpoch(start) => {
-                    payloads.push(LogPayload::WriterEpoch(start));
-                    continue;
-                }
-            };
-            if current_commit.replace(commit) != Some(commit) {
-                batches.clear();
-            }
-            if commit.lsn <= above_lsn || batch_index != batches.len() as u64 {
-                continue;
-            }
-            if commit.batch_count > 0 {
-                batches.push(RecordBatch(data));
-            }
-            if batches.len() as u64 == commit.batch_count {
-                let CommitHeader { previous_lsn, lsn, page_count, time, .. } = commit;
-                let batches = std::mem::take(&mut batches);
-                let commit = Arc::new(Commit { previous_lsn, lsn, page_count, batches });
-                payloads.push(LogPayload::Commit { commit, time });
+    current_commit: Option<CommitHeader>,
+    batches: Vec<RecordBatch>,
+}
+
+impl PayloadDecoder {
+    pub fn new(above_lsn: Lsn) -> Self {
+        Self { above_lsn, current_commit: None, batches: Vec::new() }
+    }
+
+    /// Returns the entries that end in `runs`, which follow the runs of the previous call.
+    pub fn decode_runs(
+        &mut self,
+        runs: impl IntoIterator<Item = Bytes>,
+    ) -> Result<Vec<LogPayload>, FormatError> {
+        let mut payloads = Vec::new();
+        for mut run in runs {
+            while !run.is_empty() {
+                payloads.extend(self.add_fragment(Fragment::decode(&mut run)?));
             }
         }
+        Ok(payloads)
     }
-    Ok(payloads)
+
+    fn add_fragment(&mut self, Fragment { header, data }: Fragment) -> Option<LogPayload> {
+        let (commit, batch_index) = match header {
+            FragmentHeader::Batch { commit, batch_index, .. } => (commit, batch_index),
+            FragmentHeader::WriterEpoch(start) => return Some(LogPayload::WriterEpoch(start)),
+        };
+        if self.current_commit.replace(commit) != Some(commit) {
+            self.batches.clear();
+        }
+        if commit.lsn <= self.above_lsn || batch_index != self.batches.len() as u64 {
+            return None;
+        }
+        if commit.batch_count > 0 {
+            self.batches.push(RecordBatch(data));
+        }
+        (self.batches.len() as u64 == commit.batch_count).then(|| {
+            let CommitHeader { previous_lsn, lsn, page_count, time, .. } = commit;
+            let batches = std::mem::take(&mut self.batches);
+            let commit = Arc::new(Commit { previous_lsn, lsn, page_count, batches });
+            LogPayload::Commit { commit, time }
+        })
+    }
 }

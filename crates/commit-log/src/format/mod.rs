@@ -11,7 +11,7 @@ mod tests;
 
 pub(crate) use container::{Container, ContainerBuilder, ContainerKind};
 pub use describe::{ObjectDescription, describe_object, is_log_object};
-pub(crate) use fragment::{Fragment, decode_payloads, split_payload};
+pub(crate) use fragment::{Fragment, PayloadDecoder, split_payload};
 pub(crate) use header::{HeaderCas, StoredHeader};
 pub use header::{LogHeader, LogState};
 pub(crate) use keys::{ObjectName, get_log_prefix};

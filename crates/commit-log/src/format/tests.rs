@@ -96,7 +96,7 @@ fn largest_fragment_header_fits() {
     let payloads = [create_commit(u64::MAX, u64::MAX, vec![vec![1; 20_000]; 130])];
     let (object, runs) = encode_container(SEGMENT, &payloads);
     let content = get_run_content(&object, &runs[0]);
-    assert_eq!(decode_payloads([content], Lsn::ZERO).unwrap(), payloads);
+    assert_eq!(PayloadDecoder::new(Lsn::ZERO).decode_runs([content]).unwrap(), payloads);
 }
 
 proptest! {
@@ -107,7 +107,7 @@ proptest! {
         prop_assert_eq!(&Container::decode(LOG_ID, kind.get_name(), &object).unwrap().runs, &runs);
         let content = get_run_content(&object, &runs[0]);
         prop_assert_eq!(compute_checksum(&content), runs[0].checksum);
-        prop_assert_eq!(decode_payloads([content], Lsn::ZERO).unwrap(), payloads);
+        prop_assert_eq!(PayloadDecoder::new(Lsn::ZERO).decode_runs([content]).unwrap(), payloads);
         prop_assert!(Container::decode(LogId(2), kind.get_name(), &object).is_err());
     }
 
@@ -120,7 +120,7 @@ proptest! {
         let mut builder = ContainerBuilder::new(LOG_ID, SEGMENT, 0);
         fragments.iter().for_each(|(_, fragment)| builder.add_fragment(STREAM, fragment));
         let runs = builder.finish().chunks.split_off(1);
-        prop_assert_eq!(decode_payloads(runs, Lsn::ZERO).unwrap(), payloads);
+        prop_assert_eq!(PayloadDecoder::new(Lsn::ZERO).decode_runs(runs).unwrap(), payloads);
     }
 
     #[test]
@@ -148,7 +148,7 @@ proptest! {
         for run in container.map_or(Vec::new(), |container| container.runs) {
             let Location::Segment { content, .. } = run.location else { continue };
             prop_assert!(description.is_err() || compute_checksum(&content) == run.checksum);
-            let decoded = decode_payloads([content], Lsn::ZERO).unwrap_or_default();
+            let decoded = PayloadDecoder::new(Lsn::ZERO).decode_runs([content]).unwrap_or_default();
             let fragments = decoded.iter().flat_map(split_payload);
             prop_assert!(fragments.map(|next| 1 + next.data.len()).sum::<usize>() <= object.len());
         }

@@ -1,20 +1,22 @@
 //! Sealing, reading and trimming the log of any process.
 
+mod entry_reader;
 mod request_cache;
 mod seal;
 mod sealed_log;
+mod window_cache;
 
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use pagestore_bucket::{Bucket, LOG_PREFIX};
 use pagestore_platform::Environment;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn, WriterEpoch};
+use tokio::sync::Semaphore;
 
-use self::{
-    request_cache::RequestCache,
-    sealed_log::{SealedLog, has_header_changed},
-};
-pub(crate) use self::{seal::seal_log, sealed_log::discard_sealed_log};
+pub use self::entry_reader::EntryReader;
+use self::{request_cache::RequestCache, sealed_log::SealedLog, window_cache::MAX_WINDOW_COUNT};
+pub(crate) use self::{seal::seal_log, sealed_log::discard_sealed_log, window_cache::WindowCache};
 use crate::{
     Coverage, LogError, LogHeader, LogPayload,
     fetch::RunFetcher,
@@ -30,6 +32,7 @@ pub struct LogRecovery {
     fetcher: RunFetcher,
     seals: Arc<RequestCache<()>>,
     scans: Arc<RequestCache<Arc<SealedLog>>>,
+    window_permits: Arc<Semaphore>,
 }
 
 impl LogRecovery {
@@ -40,7 +43,14 @@ impl LogRecovery {
             environment,
             seals: Arc::new(RequestCache::new()),
             scans: Arc::new(RequestCache::new()),
+            window_permits: Arc::new(Semaphore::new(MAX_WINDOW_COUNT)),
         }
+    }
+
+    /// Returns a handle that shares the seals and scans, and sends its requests through `bucket`.
+    #[must_use]
+    pub fn with_bucket(&self, bucket: Bucket) -> Self {
+        Self { fetcher: RunFetcher::new(bucket.clone()), bucket, ..self.clone() }
     }
 
     /// Returns every log that has ever been created, in ascending order.
@@ -61,11 +71,28 @@ impl LogRecovery {
         self.seals.get_or_run(log_id, seal).await
     }
 
-    /// Returns the whole commits above `above_lsn` and the writer epochs of one generation, in log
-    /// order and without duplicates.
+    /// Locates the writer epochs of one generation, and its commits above `above_lsn`.
     ///
     /// Entries that a manifest has covered may be absent. The result is therefore complete only if
     /// `above_lsn` is the `flushed_lsn` of a manifest that the caller then replaces by CAS.
+    pub async fn find_entries(
+        &self,
+        log_id: LogId,
+        database_id: DatabaseId,
+        generation: Generation,
+        above_lsn: Lsn,
+    ) -> Result<EntryReader, LogError> {
+        let log = self.get_sealed_log(log_id).await?;
+        let coverage =
+            Coverage::Through { flushed_lsn: above_lsn, writer_epoch: WriterEpoch::ZERO };
+        let runs = (log.runs.iter_stream_runs(StreamId { database_id, generation }))
+            .filter(|run| !run.bounds.is_covered_by(coverage))
+            .cloned()
+            .collect();
+        Ok(EntryReader { recovery: self.clone(), log, runs, above_lsn })
+    }
+
+    /// Reads all that [`Self::find_entries`] locates.
     pub async fn read_entries(
         &self,
         log_id: LogId,
@@ -73,21 +100,8 @@ impl LogRecovery {
         generation: Generation,
         above_lsn: Lsn,
     ) -> Result<Vec<LogPayload>, LogError> {
-        let log = self.get_sealed_log(log_id).await?;
-        let coverage =
-            Coverage::Through { flushed_lsn: above_lsn, writer_epoch: WriterEpoch::ZERO };
-        let runs: Vec<_> = (log.runs.iter_stream_runs(StreamId { database_id, generation }))
-            .filter(|run| !run.bounds.is_covered_by(coverage))
-            .cloned()
-            .collect();
-        let result = self.fetcher.fetch_payloads(log_id, &runs, above_lsn).await;
-        if let Err(LogError::Corrupt { .. }) = result {
-            self.scans.evict(log_id);
-            if has_header_changed(&self.bucket, &log.stored).await? {
-                return Err(LogError::Changed(log_id));
-            }
-        }
-        result
+        let reader = self.find_entries(log_id, database_id, generation, above_lsn).await?;
+        reader.read_batches(u64::MAX).try_concat().await
     }
 
     /// Returns the sorted databases that have entries in a sealed log. It reads no manifest, so
@@ -123,7 +137,8 @@ impl LogRecovery {
     async fn get_sealed_log(&self, log_id: LogId) -> Result<Arc<SealedLog>, LogError> {
         let scan_log = || {
             let bucket = self.bucket.clone();
-            let scan = async move { SealedLog::scan(&bucket, log_id).await.map(Arc::new) };
+            let windows = WindowCache::new(self.window_permits.clone());
+            let scan = async move { SealedLog::scan(&bucket, log_id, windows).await.map(Arc::new) };
             self.scans.get_or_run(log_id, scan)
         };
         match scan_log().await {

@@ -5,6 +5,7 @@ use pagestore_bucket::Bucket;
 use pagestore_manifest::{Manifest, Ownership, read_manifest};
 use pagestore_types::{DatabaseId, Generation, LogId};
 
+use super::WindowCache;
 use crate::{
     Coverage, LogError,
     format::{Container, ContainerKind, ObjectName, Run, StoredHeader, StreamId},
@@ -13,16 +14,22 @@ use crate::{
     run_table::RunTable,
 };
 
-const MAX_CONCURRENT_READS: usize = 32;
+/// All survivors of a failure scan at once, through the store that their own logs depend on.
+const MAX_CONCURRENT_READS: usize = 16;
 
 pub(crate) struct SealedLog {
     pub stored: StoredHeader,
     pub runs: RunTable,
+    pub windows: WindowCache,
 }
 
 impl SealedLog {
     /// Reads the checkpoint and the segments after it. It reads no pack.
-    pub async fn scan(bucket: &Bucket, log_id: LogId) -> Result<Self, LogError> {
+    pub async fn scan(
+        bucket: &Bucket,
+        log_id: LogId,
+        windows: WindowCache,
+    ) -> Result<Self, LogError> {
         let hedge = &Hedge::for_reads();
         loop {
             let stored = StoredHeader::read(bucket, log_id).await?;
@@ -37,7 +44,7 @@ impl SealedLog {
                     Ok(table)
                 });
             match scan.await {
-                Ok(runs) => return Ok(Self { stored, runs }),
+                Ok(runs) => return Ok(Self { stored, runs, windows }),
                 Err(LogError::Corrupt { .. }) if has_header_changed(bucket, &stored).await? => {}
                 Err(error) => return Err(error),
             }

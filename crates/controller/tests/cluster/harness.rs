@@ -338,6 +338,7 @@ async fn run_server(
             authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
             reactors: vec![Handle::current()],
             storage: StorageResources {
+                log_bucket: bucket.clone(),
                 background_bucket: bucket.clone(),
                 bucket,
                 disk: Arc::new(MemoryDisk::new()),

@@ -24,6 +24,8 @@ pub enum ServerRequest {
     },
     /// Shuts the attachment down and writes the tombstone.
     Delete,
+    /// Removes the objects of a database that has a tombstone. Any server can do it.
+    Purge,
     Flush,
     /// Compacts and collects garbage.
     Compact,
@@ -107,6 +109,7 @@ impl ServerRequest {
             Self::PrepareMove => "prepare_move",
             Self::Release { .. } => "release",
             Self::Delete => "delete",
+            Self::Purge => "purge",
             Self::Flush => "flush",
             Self::Compact => "compact",
             Self::Evict => "evict",

@@ -110,7 +110,7 @@ fn list_requests() -> Vec<(Request, Option<Access>)> {
             "update": {}, "access": "read", "ttl_s": 1, "is_paused": true, "log_id": LogId(1),
         })
     };
-    let server_types = "attach prefetch prepare_move release delete flush compact evict \
+    let server_types = "attach prefetch prepare_move release delete purge flush compact evict \
                         set_retention describe find_version read_changes hold_version \
                         expire_versions failpoint";
     for message_type in server_types.split(' ') {

@@ -21,7 +21,7 @@ pub(crate) struct MetricSources {
     pub server: Arc<ServerState>,
     pub log: CommitLog,
     /// Each connection pool to object storage, with its name.
-    pub buckets: [(&'static str, Bucket); 2],
+    pub buckets: [(&'static str, Bucket); 3],
     pub runtimes: Vec<Handle>,
 }
 

@@ -101,6 +101,7 @@ async fn start_server(
         listener,
         reactors: runtimes.get_reactors().to_vec(),
         storage: StorageResources {
+            log_bucket: Bucket::connect(&config.bucket)?,
             bucket: Bucket::connect(&config.bucket)?,
             background_bucket: Bucket::connect(&config.bucket)?,
             disk: Arc::new(disk),

@@ -35,6 +35,7 @@ fn list_requests(id: DatabaseId) -> Vec<(Request, Option<Access>)> {
         ServerRequest::Attach,
         ServerRequest::Prefetch { hot_set: ().into() },
         ServerRequest::PrepareMove,
+        ServerRequest::Purge,
         ServerRequest::Release { successor: None },
         ServerRequest::Delete,
         ServerRequest::Flush,

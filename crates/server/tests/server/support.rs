@@ -64,6 +64,7 @@ impl TestServer {
             authenticator: create_authenticator(),
             reactors: vec![Handle::current(); 2],
             storage: StorageResources {
+                log_bucket: store.connect(),
                 bucket: store.connect(),
                 background_bucket: store.connect(),
                 disk: Arc::new(MemoryDisk::new()),

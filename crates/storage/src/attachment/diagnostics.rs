@@ -2,14 +2,10 @@
 
 use std::cmp::Reverse;
 
-use pagestore_manifest::LayerId;
 use pagestore_types::{DatabaseDiagnostics, DatabaseLoad, LayerDiagnostics};
 
 use super::Attachment;
 use crate::files::FileMap;
-
-/// A layer that was read within this time is part of the hot set.
-const HOT_PERIOD_S: u32 = 600;
 
 fn describe_layers(map: &FileMap, has_open_layer: bool) -> Vec<LayerDiagnostics> {
     let mut files: Vec<_> = map.iter_files().collect();
@@ -89,23 +85,5 @@ impl Attachment {
                 .map_or(0, |map| map.iter_files().len() + map.memory_layers.len()),
             layers: map.as_ref().map_or_else(Vec::new, |map| describe_layers(map, has_open_layer)),
         }
-    }
-
-    /// Returns the local layers that were used recently, most recent first, up to `max_bytes`.
-    pub(crate) fn list_hot_layers(&self, max_bytes: u64) -> Vec<LayerId> {
-        let Some(map) = self.map.load_full() else { return Vec::new() };
-        let min_access_s = self.get_node().disk_cache.get_clock_s().saturating_sub(HOT_PERIOD_S);
-        let layers =
-            map.iter_files().filter(|l| l.is_local() && l.get_last_access_s() >= min_access_s);
-        let mut layers: Vec<_> = layers.collect();
-        layers.sort_by_cached_key(|layer| {
-            Reverse((layer.get_last_access_s(), layer.descriptor.end_lsn))
-        });
-        let mut byte_count = 0;
-        let layers = layers.into_iter().take_while(|layer| {
-            byte_count += layer.descriptor.byte_count;
-            byte_count <= max_bytes
-        });
-        layers.map(|layer| layer.get_id()).collect()
     }
 }

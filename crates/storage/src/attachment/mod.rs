@@ -146,7 +146,7 @@ impl Attachment {
     }
 
     #[inline]
-    fn get_node(&self) -> &Node {
+    pub(crate) fn get_node(&self) -> &Node {
         &self.store.node
     }
 

@@ -177,16 +177,17 @@ impl Attachment {
         let attachment = self.clone();
         match (mode, frozen) {
             (ShutdownMode::Release { successor, .. }, Some(frozen)) => {
-                let priority = match self.admission.lock().memory.get_byte_count() {
-                    ..=MAX_FOREGROUND_FLUSH_BYTES => Priority::Foreground,
-                    _ => Priority::Background,
+                let unflushed_bytes = self.admission.lock().memory.get_byte_count();
+                let permit = self.get_node().release_permits.acquire().await;
+                let (priority, _foreground_permit) = match unflushed_bytes {
+                    ..=MAX_FOREGROUND_FLUSH_BYTES => self.get_node().select_handover_priority(),
+                    _ => (Priority::Background, None),
                 };
                 let scope = store.scope.clone();
                 let options = OutputOptions { scope, priority, is_urgent: true, is_cached: false };
                 let (map, successor) = (self.load_map()?, successor.clone());
                 let release =
                     async move { attachment.release(options, &map, frozen, successor).await };
-                let permit = self.get_node().release_permits.acquire().await;
                 let mut task = pin!(store.run_task(&store.scope, priority, "final flush", release));
                 let outcome = timeout(RELEASE_PERMIT_TIMEOUT, &mut task).await;
                 drop(permit);

@@ -8,9 +8,11 @@ use std::{
 
 use futures::future::join_all;
 use pagestore_commit_log::Coverage;
-use pagestore_manifest::{CasOutcome, Ownership, replace_manifest, write_tombstone};
+use pagestore_manifest::{
+    CasOutcome, Ownership, purge_objects, read_manifest, replace_manifest, write_tombstone,
+};
 use pagestore_platform::Backoff;
-use pagestore_types::{DatabaseId, Generation, ServerAddress};
+use pagestore_types::{ApiError, DatabaseId, Generation, ServerAddress};
 
 use super::{AttachMode, StorageEngine};
 use crate::{
@@ -54,7 +56,8 @@ impl StorageEngine {
     ) -> Result<bool> {
         let own_id = &self.takeover.server.id;
         loop {
-            let stored = self.takeover.read_live_manifest(database_id).await?;
+            let stored =
+                self.takeover.read_live_manifest(database_id, Priority::Foreground).await?;
             let ownership = &stored.manifest.ownership;
             let named_id = ownership.get_server().map(|server| &server.id);
             let is_owned = matches!(ownership, Ownership::Owned { .. });
@@ -99,6 +102,20 @@ impl StorageEngine {
         takeover.node.log.mark_covered(database_id, Generation(u64::MAX), Coverage::All);
         takeover.node.disk_cache.remove_spare_directory(database_id).await;
         Ok(())
+    }
+
+    /// Removes the objects of a deleted database, except its tombstone.
+    pub async fn purge(&self, database_id: DatabaseId) -> Result<()> {
+        let bucket = self.takeover.resources.get_bucket(Priority::Background).clone();
+        let purge = async move {
+            let stored = read_manifest(&bucket, database_id).await?;
+            if !stored.is_some_and(|stored| stored.manifest.ownership == Ownership::Deleted) {
+                let message = format!("database {database_id} has no tombstone");
+                return Err(ApiError::invalid_argument(message));
+            }
+            Ok(purge_objects(&bucket, database_id).await.map(drop)?)
+        };
+        self.run_task(Priority::Background, "purge", purge).await
     }
 
     async fn shut_down_attachment(
@@ -147,7 +164,7 @@ impl StorageEngine {
 
     async fn is_handed_over(&self, database_id: DatabaseId) -> bool {
         let own_log_id = self.takeover.node.log.get_id();
-        self.takeover.read_live_manifest(database_id).await.is_ok_and(|stored| {
+        self.takeover.read_live_manifest(database_id, Priority::Foreground).await.is_ok_and(|stored| {
             !matches!(stored.manifest.ownership, Ownership::Owned { log_id, .. } if log_id == own_log_id)
         })
     }

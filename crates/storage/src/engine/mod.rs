@@ -112,7 +112,7 @@ impl StorageEngine {
         let resources = Arc::new(Resources::new(&services));
         let StorageServices { recovery, server, foreground, .. } = services;
         let engine = Arc::new(Self {
-            takeover: Takeover { node, resources, recovery, server },
+            takeover: Takeover::new(node, resources, recovery, server),
             slots: RwLock::default(),
             on_demand_permits: Semaphore::new(MAX_CONCURRENT_ON_DEMAND_ATTACHES),
             ordered_permits: Semaphore::new(MAX_CONCURRENT_ORDERED_ATTACHES),
@@ -169,8 +169,16 @@ impl StorageEngine {
         operation: impl FnOnce(Arc<Self>, Arc<Slot>) -> F,
     ) -> Result<T> {
         let slot = self.slots.write().entry(database_id).or_default().clone();
-        let runtime = self.takeover.node.get_runtime(Priority::Foreground);
-        let task = self.scope.spawn(runtime, name, operation(self.clone(), slot));
+        self.run_task(Priority::Foreground, name, operation(self.clone(), slot)).await
+    }
+
+    async fn run_task<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        name: &'static str,
+        task: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let task = self.scope.spawn(self.takeover.node.get_runtime(priority), name, task);
         task.map_err(|_| self.create_stopping_error())?
             .await
             .map_err(|_| self.create_stopping_error())?
@@ -224,7 +232,7 @@ impl StorageEngine {
     }
 
     async fn attach_locked(
-        &self,
+        self: &Arc<Self>,
         database_id: DatabaseId,
         slot: &Slot,
         mode: AttachMode,
@@ -236,7 +244,10 @@ impl StorageEngine {
             AttachMode::OnDemand => self.on_demand_permits.acquire().await,
             AttachMode::Ordered => self.ordered_permits.acquire().await,
         };
-        let attachment = self.takeover.attach(database_id, mode).await?;
+        let (priority, _foreground_permit) = self.takeover.node.select_handover_priority();
+        let engine = self.clone();
+        let attach = async move { engine.takeover.attach(database_id, mode, priority).await };
+        let attachment = self.run_task(priority, "takeover", attach).await?;
         slot.attachment.store(Some(attachment.clone()));
         // Either `shut_down` sees the attachment, or this sees its cancellation.
         if self.scope.is_cancelled() {
@@ -256,10 +267,7 @@ impl StorageEngine {
         }
         let Takeover { node, resources, .. } = &self.takeover;
         let prefetch = prefetch_layers(node.clone(), resources.clone(), database_id, hot_set);
-        let task = self.scope.spawn(node.get_runtime(Priority::Background), "prefetch", prefetch);
-        task.map_err(|_| self.create_stopping_error())?
-            .await
-            .map_err(|_| self.create_stopping_error())?
+        self.run_task(Priority::Background, "prefetch", prefetch).await
     }
 
     /// Reserves memory for one part of a commit that is still arriving.

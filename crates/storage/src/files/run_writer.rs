@@ -28,7 +28,7 @@ pub(crate) struct OutputOptions {
 pub(crate) struct Uploader<'a> {
     store: &'a Arc<LayerStore>,
     options: OutputOptions,
-    uploads: VecDeque<TaskHandle<Result<Arc<Layer>>>>,
+    uploads: VecDeque<TaskHandle<Result<()>>>,
     layers: Vec<Arc<Layer>>,
 }
 
@@ -47,6 +47,7 @@ impl<'a> Uploader<'a> {
     pub async fn push(&mut self, descriptor: LayerDescriptor, content: Bytes) -> Result<()> {
         let OutputOptions { scope, priority, is_cached, .. } = &self.options;
         let layer = Layer::new(self.store, descriptor, false);
+        self.layers.push(layer.clone());
         let upload = upload_layer(layer, content, *priority, *is_cached);
         self.uploads.push_back(self.store.spawn(scope, *priority, "upload", upload)?);
         self.wait_for_uploads(self.store.node.get_max_buffered_file_count() - 1).await
@@ -55,9 +56,14 @@ impl<'a> Uploader<'a> {
     async fn wait_for_uploads(&mut self, max_remaining_count: usize) -> Result<()> {
         while self.uploads.len() > max_remaining_count {
             let upload = self.uploads.pop_front().expect("the queue is not empty");
-            self.layers.push(upload.await.map_err(|_| self.store.create_refusal())??);
+            upload.await.map_err(|_| self.store.create_refusal())??;
         }
         Ok(())
+    }
+
+    /// Returns the layers so far, including those that are still being uploaded.
+    pub fn get_layers(&self) -> &[Arc<Layer>] {
+        &self.layers
     }
 
     /// Returns the layers once all are in object storage. No manifest lists them yet.
@@ -72,7 +78,7 @@ async fn upload_layer(
     content: Bytes,
     priority: Priority,
     is_cached: bool,
-) -> Result<Arc<Layer>> {
+) -> Result<()> {
     let (store, key) = (&layer.store, layer.get_key());
     let upload = async {
         store.put_object(priority, &key, content.clone()).await?;
@@ -86,16 +92,16 @@ async fn upload_layer(
         Ok(())
     };
     tokio::try_join!(biased; upload, cache)?;
-    Ok(layer)
+    Ok(())
 }
 
 /// Writes one run: the delta files of one LSN range. Operations must arrive sorted by page, and
 /// in log order within a page.
-pub(crate) struct RunWriter<'a> {
+pub(crate) struct RunWriter<'a, 'store> {
     /// A version that has all the input, from which images for long chunks are reconstructed.
     map: &'a FileMap,
     planner: PartitionPlanner<'a, Layer>,
-    uploader: Uploader<'a>,
+    uploader: Uploader<'store>,
     lsn_range: (Lsn, Lsn),
     /// Goes into the first file, and is empty afterwards.
     commit_table: CommitTable,
@@ -106,11 +112,11 @@ pub(crate) struct RunWriter<'a> {
     next_yield_bytes: usize,
 }
 
-impl<'a> RunWriter<'a> {
+impl<'a, 'store> RunWriter<'a, 'store> {
     pub fn new(
         map: &'a FileMap,
         planner: PartitionPlanner<'a, Layer>,
-        uploader: Uploader<'a>,
+        uploader: Uploader<'store>,
         lsn_range: (Lsn, Lsn),
         commit_table: CommitTable,
         input_bytes: u64,
@@ -135,12 +141,23 @@ impl<'a> RunWriter<'a> {
         map: &FileMap,
         contents: &[Arc<MemoryContent>],
     ) -> Result<Vec<Arc<Layer>>> {
+        RunWriter::start_memory_layers(store, options, map, contents).await?.finish().await
+    }
+
+    /// Like [`Self::write_memory_layers`], but returns while the last uploads are in flight.
+    pub async fn start_memory_layers(
+        store: &'store Arc<LayerStore>,
+        options: OutputOptions,
+        map: &FileMap,
+        contents: &[Arc<MemoryContent>],
+    ) -> Result<Uploader<'store>> {
+        let uploader = Uploader::new(store, options);
         let mut commit_table = CommitTable::default();
         for table in contents.iter().map(|content| content.get_commit_table()) {
             commit_table.extend(&table.commits, table.max_durability_delay_us);
         }
         let [first_commit, .., last_commit] = commit_table.commits[..] else {
-            return Ok(Vec::new());
+            return Ok(uploader);
         };
         let mut pages: Vec<_> = contents.iter().flat_map(|content| content.iter_pages()).collect();
         pages.sort_unstable();
@@ -148,7 +165,6 @@ impl<'a> RunWriter<'a> {
         let byte_count = contents.iter().map(|content| content.get_byte_count()).sum();
         let policy = &store.node.config.compaction;
         let planner = PartitionPlanner::for_flush(map, policy, &pages, byte_count);
-        let uploader = Uploader::new(store, options);
         let lsn_range = (first_commit.lsn, last_commit.lsn);
         let mut writer =
             RunWriter::new(map, planner, uploader, lsn_range, commit_table, byte_count);
@@ -159,7 +175,7 @@ impl<'a> RunWriter<'a> {
                 }
             }
         }
-        writer.finish().await
+        writer.end_run().await
     }
 
     #[inline]
@@ -235,10 +251,14 @@ impl<'a> RunWriter<'a> {
         Ok(())
     }
 
-    pub async fn finish(mut self) -> Result<Vec<Arc<Layer>>> {
+    pub async fn finish(self) -> Result<Vec<Arc<Layer>>> {
+        self.end_run().await?.finish().await
+    }
+
+    async fn end_run(mut self) -> Result<Uploader<'store>> {
         self.end_long_chunk().await;
         self.remaining_bytes = 0;
         self.end_file(self.planner.get_kind()).await?;
-        self.uploader.finish().await
+        Ok(self.uploader)
     }
 }

@@ -128,8 +128,10 @@ impl LayerStore {
         Ok(outcome?)
     }
 
+    /// The jitter spreads the listings of the thousands of databases that one failover attaches.
     pub fn schedule_orphan_sweep(&self) {
-        self.objects.lock().sweep_time = Some(Instant::now() + self.node.config.orphan_sweep_delay);
+        let delay = self.node.environment.apply_jitter(self.node.config.orphan_sweep_delay * 2);
+        self.objects.lock().sweep_time = Some(Instant::now() + delay);
     }
 
     pub fn is_orphan_sweep_due(&self) -> bool {

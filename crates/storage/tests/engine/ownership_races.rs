@@ -233,3 +233,47 @@ async fn an_attach_that_loses_to_a_late_release_leaves_no_object() {
     assert_eq!(cluster.list_layer_keys(&database).len(), 1);
     cluster.verify_after_crash(&b, &mut database).await;
 }
+
+/// Leaves 40 commits in the log of `a` only. Server `b` replays them in several batches.
+async fn prepare_batched_replay() -> (Cluster, Server, Server, Database) {
+    let (mut cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+    for _ in 0..40 {
+        database.commit_additions(4).await;
+    }
+    cluster.config.compaction.target_layer_bytes = 1024;
+    let b = cluster.start_server("b", MemoryDisk::new()).await;
+    (cluster, a, b, database)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_is_replayed_in_batches_keeps_every_version() {
+    let (mut cluster, a, b, mut database) = prepare_batched_replay().await;
+    cluster.fail_over(&mut database, &a, &b).await;
+    assert!(cluster.read_manifest(&database).await.layers.len() > 3);
+    database.verify(&[0, 3]).await;
+    cluster.verify_after_crash(&b, &mut database).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_that_fails_in_its_last_batch_leaves_no_layer() {
+    let (cluster, a, b, database) = prepare_batched_replay().await;
+    cluster.seal_log(&a).await;
+    let segment_keys = cluster.store.list_keys(&format!("logs/{}/0", a.log.get_id()));
+    let key = &segment_keys[segment_keys.len() - 2];
+    cluster.store.corrupt_object(key, cluster.store.get_object(key).unwrap().len() - 1);
+    let error = b.engine.attach(database.id, AttachMode::Ordered).await.err().unwrap();
+    assert_eq!(error.code, ErrorCode::DataCorrupt);
+    assert!(b.engine.get_statistics().uploaded_bytes > 0);
+    assert_eq!(cluster.list_layer_keys(&database), Vec::<String>::new());
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_deleted_database_is_purged() {
+    let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(2).await;
+    assert_eq!(b.engine.purge(database.id).await.unwrap_err().code, ErrorCode::InvalidArgument);
+    assert_eq!(cluster.list_layer_keys(&database).len(), 2);
+    a.engine.delete(database.id).await.unwrap();
+    b.engine.purge(database.id).await.unwrap();
+    assert_eq!(cluster.list_layer_keys(&database).len(), 0);
+}
