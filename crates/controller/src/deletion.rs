@@ -3,26 +3,42 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use pagestore_manifest::{purge_objects, write_tombstone};
+use pagestore_manifest::{ManifestError, purge_objects, write_tombstone};
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, DatabaseId, LogId, ServerAddress};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    catalog::{Change, Operation},
+    catalog::{Change, Operation, ServerRecord},
     leader::Leader,
 };
 
 const PURGE_INTERVAL: Duration = Duration::from_secs(1);
-const PURGE_CONCURRENCY: usize = 64;
+const PURGE_CONCURRENCY: usize = 128;
+const SERVER_PURGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The second pass removes uploads that were in flight. A shutdown takes at most 30 s.
 const SECOND_PURGE_DELAY: Duration = Duration::from_secs(45);
+
+/// Why the controller does not write a tombstone.
+enum TombstoneInterruption {
+    WrittenByOwner,
+    Failed(ApiError),
+}
+
+impl From<ManifestError> for TombstoneInterruption {
+    fn from(error: ManifestError) -> Self {
+        Self::Failed(error.into())
+    }
+}
 
 impl Leader {
     pub async fn attempt_delete(&self, id: DatabaseId) -> Result<(), ApiError> {
         self.reach_failpoint("delete.before_tombstone", id).await?;
-        write_tombstone(&self.bucket, id, |owner, log_id| self.stop_owner(id, owner, log_id))
-            .await?;
+        let stop_owner = |owner, log_id| self.stop_owner(id, owner, log_id);
+        match write_tombstone(&self.bucket, id, stop_owner).await {
+            Ok(()) | Err(TombstoneInterruption::WrittenByOwner) => {}
+            Err(TombstoneInterruption::Failed(error)) => return Err(error),
+        }
         self.reach_failpoint("delete.before_catalog", id).await?;
         self.catalog
             .transact(|transaction| {
@@ -41,11 +57,15 @@ impl Leader {
         id: DatabaseId,
         owner: ServerAddress,
         log_id: LogId,
-    ) -> Result<(), ApiError> {
-        match self.catalog.get_state().get_live_process(&owner.id, log_id).cloned() {
-            Some(server) => self.call_server(&server, id, ServerRequest::Delete).await,
-            None => self.ensure_log_sealed(log_id).await,
-        }
+    ) -> Result<(), TombstoneInterruption> {
+        let Some(server) = self.catalog.get_state().get_live_process(&owner.id, log_id).cloned()
+        else {
+            return self.ensure_log_sealed(log_id).await.map_err(TombstoneInterruption::Failed);
+        };
+        Err(match self.call_server(&server, id, ServerRequest::Delete).await {
+            Ok(()) => TombstoneInterruption::WrittenByOwner,
+            Err(error) => TombstoneInterruption::Failed(error),
+        })
     }
 
     /// Makes the catalog follow a manifest that was found to be a tombstone.
@@ -95,9 +115,25 @@ impl Leader {
         }
     }
 
+    /// A purge lists every endpoint of the store, so it is spread over the servers if they can.
     async fn purge(&self, id: DatabaseId) -> Result<(), ApiError> {
         self.reach_failpoint("delete.before_purge", id).await?;
+        if let Some(server) = self.select_purging_server(id)
+            && let Ok(Ok(())) =
+                timeout(SERVER_PURGE_TIMEOUT, self.call_server(&server, id, ServerRequest::Purge))
+                    .await
+        {
+            return Ok(());
+        }
         purge_objects(&self.bucket, id).await?;
         Ok(())
+    }
+
+    fn select_purging_server(&self, id: DatabaseId) -> Option<ServerRecord> {
+        let state = self.catalog.get_state();
+        let index = id.0.checked_rem(state.servers.len() as u128)? as usize;
+        let server = state.servers.values().nth(index)?;
+        (server.is_schedulable() && !self.health.lock().is_suspect(&server.id))
+            .then(|| server.clone())
     }
 }

@@ -22,6 +22,8 @@ const STORAGE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct HealthMonitor {
     failure_timeout: Duration,
     servers: BTreeMap<ServerId, ServerHealth>,
+    /// Outlasts the entry in `servers`, because a failover starts with these databases.
+    busiest_databases: BTreeMap<ServerId, Vec<(DatabaseId, LoadRates)>>,
     term_duration: Duration,
     /// How long the controller has had no reason to suspect itself.
     confident_duration: Duration,
@@ -34,7 +36,6 @@ struct ServerHealth {
     silence: Duration,
     storage_stall: Duration,
     load: ServerLoad,
-    busiest_databases: Vec<(DatabaseId, LoadRates)>,
 }
 
 impl ServerHealth {
@@ -50,6 +51,7 @@ impl HealthMonitor {
         Self {
             failure_timeout,
             servers: BTreeMap::new(),
+            busiest_databases: BTreeMap::new(),
             term_duration: Duration::ZERO,
             confident_duration: Duration::ZERO,
             majority_failure_duration: Duration::ZERO,
@@ -58,13 +60,13 @@ impl HealthMonitor {
     }
 
     pub fn record_heartbeat(&mut self, heartbeat: Heartbeat) {
-        let server = self.servers.entry(heartbeat.server.id).or_default();
+        let server = self.servers.entry(heartbeat.server.id.clone()).or_default();
         server.silence = Duration::ZERO;
         server.storage_stall = Duration::from_millis(heartbeat.storage_stall_ms);
         server.load = heartbeat.load;
         if let Some(mut databases) = heartbeat.busiest_databases {
             databases.truncate(Heartbeat::MAX_DATABASE_COUNT);
-            server.busiest_databases = databases;
+            self.busiest_databases.insert(heartbeat.server.id, databases);
         }
     }
 
@@ -76,6 +78,7 @@ impl HealthMonitor {
     ) -> Vec<(ServerId, LogId)> {
         self.term_duration += TICK_INTERVAL;
         self.servers.retain(|id, _| state.get_live_server(id).is_some());
+        self.busiest_databases.retain(|id, _| state.servers.contains_key(id));
         let live_servers = || state.servers.values().filter(|server| !server.is_down());
         let (mut suspect_count, mut healthy_count) = (0, 0);
         for server in live_servers() {
@@ -141,7 +144,7 @@ impl HealthMonitor {
     }
 
     pub fn get_busiest_databases(&self, id: &ServerId) -> &[(DatabaseId, LoadRates)] {
-        self.servers.get(id).map_or(&[], |server| &server.busiest_databases)
+        self.busiest_databases.get(id).map_or(&[], Vec::as_slice)
     }
 
     pub fn is_among_busiest(&self, server: &ServerId, database_id: DatabaseId) -> bool {

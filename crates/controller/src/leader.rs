@@ -19,6 +19,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     catalog::{Catalog, CatalogError, CatalogState, CatalogStore},
+    failover::FailoverPlans,
     health::HealthMonitor,
     links::ServerLinks,
     metrics::Metrics,
@@ -38,6 +39,7 @@ pub struct Leader {
     pub catalog: Catalog,
     pub links: ServerLinks,
     pub health: Mutex<HealthMonitor>,
+    pub failover_plans: FailoverPlans,
     pub progress: Mutex<BTreeMap<DatabaseId, OperationProgress>>,
     pub route_checks: RouteCheckQueue,
     pub term_ended: CancellationToken,
@@ -57,6 +59,7 @@ impl Leader {
                 node.authenticator.get_admin_token().clone(),
             ),
             health: Mutex::new(HealthMonitor::new(node.config.failure_timeout)),
+            failover_plans: FailoverPlans::default(),
             progress: Mutex::default(),
             route_checks: RouteCheckQueue::default(),
             term_ended: CancellationToken::new(),

@@ -50,9 +50,12 @@ impl Leader {
     /// Attaches every database that has entries in the log, which covers them, and trims the log.
     async fn attempt_log_recovery(&self, log_id: LogId) -> Result<(), ApiError> {
         self.ensure_log_sealed(log_id).await?;
+        let server = self.recovery.get_header(log_id).await?.server_id;
         let ids = self.recovery.list_databases(log_id).await?;
-        self.repair_routes(ids, RECOVERY_CONCURRENCY).await;
+        self.repair_routes(ids, Some(&server), RECOVERY_CONCURRENCY).await;
         if !self.recovery.trim_sealed_log(log_id).await? {
+            let ids = self.recovery.list_uncovered_databases(log_id).await?;
+            self.repair_routes(ids, None, RECOVERY_CONCURRENCY).await;
             return Err(ApiError::unavailable("some entries are not covered by a manifest yet"));
         }
         sleep(SECOND_TRIM_DELAY).await;

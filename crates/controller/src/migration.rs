@@ -3,7 +3,7 @@
 //! The server's record is the whole intent, so a migration resumes after a controller crash and
 //! stops as soon as the server's state changes.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use pagestore_types::{DatabaseId, ServerId};
@@ -12,9 +12,14 @@ use tokio::time::{sleep, timeout};
 use crate::{
     catalog::{CatalogState, MoveReason, ProcessState, ServerRecord},
     leader::Leader,
+    pacer::Pacer,
 };
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
+const MOVE_RATE_PER_S: usize = 400;
+/// After SIGTERM, moves start at this rate, or faster if they would take over `SHUTDOWN_DRAIN_S`.
+const MIN_SHUTDOWN_MOVE_RATE_PER_S: usize = 700;
+const SHUTDOWN_DRAIN_S: usize = 3;
 /// After this long a move stops counting against the concurrency limit, so that stuck databases
 /// cannot hold up the others.
 const MOVE_SLOT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -56,16 +61,22 @@ impl Leader {
     }
 
     async fn run_migration(self: Arc<Self>, server: ServerId, reason: MoveReason) {
-        let concurrency = match reason {
-            MoveReason::Shutdown => 256,
-            // In a failover, databases with clients or uncovered log entries bypass this limit.
-            _ => 64,
+        let (concurrency, pacer) = match reason {
+            MoveReason::Shutdown => {
+                let rate_per_s = self.catalog.get_state().hosted.count(&server) / SHUTDOWN_DRAIN_S;
+                (128, Pacer::new(rate_per_s.max(MIN_SHUTDOWN_MOVE_RATE_PER_S)))
+            }
+            // In a failover, databases with clients or uncovered log entries bypass these limits.
+            _ => (64, Pacer::new(MOVE_RATE_PER_S)),
         };
         if reason == MoveReason::Refill {
             sleep(REFILL_DELAY).await;
         }
         loop {
-            let migrate = |id| self.migrate_database(id, &server, reason);
+            let migrate = async |id| {
+                pacer.wait_for_turn().await;
+                self.migrate_database(id, &server, reason).await;
+            };
             let ids = self.list_migration_candidates(&server, reason);
             stream::iter(ids).for_each_concurrent(concurrency, migrate).await;
             sleep(ROUND_INTERVAL).await;
@@ -79,7 +90,11 @@ impl Leader {
         let mut ids = index.list(server);
         ids.retain(|id| !state.busy_databases.contains(id));
         let health = self.health.lock();
-        ids.sort_by_cached_key(|&id| !health.is_among_busiest(server, id));
+        ids.sort_by_cached_key(|id| {
+            let busiest = health.get_busiest_databases(&state.databases[id].server);
+            let rates = busiest.iter().find(|(busy_id, _)| busy_id == id);
+            Reverse(rates.map(|(_, rates)| rates.ingested_bytes_per_s))
+        });
         ids
     }
 
@@ -88,7 +103,8 @@ impl Leader {
             if reason == MoveReason::Refill {
                 Ok(record.home_server.clone().filter(|home| state.is_schedulable(home)))
             } else if record.server == *server && !state.is_schedulable(server) {
-                let preferred: Vec<_> = record.home_server.iter().collect();
+                let planned = self.find_failover_destination(state, record);
+                let preferred: Vec<_> = record.home_server.iter().chain(&planned).collect();
                 self.choose_server(state, &preferred).map(Some)
             } else {
                 Ok(None)

@@ -17,8 +17,6 @@ use crate::{
 /// A warm-up round that took longer than this is repeated, because the source has ingested more.
 const SHORT_PREFETCH_ROUND: Duration = Duration::from_millis(100);
 const MAX_PREFETCH_ROUND_COUNT: usize = 2;
-/// Bounds a warm-up that must not delay the shutdown or recovery of thousands of databases.
-const BRIEF_WARM_UP_TIMEOUT: Duration = Duration::from_millis(150);
 /// The flushes between the warm-up and the release end with one that is this short.
 const SHORT_FLUSH: Duration = Duration::from_millis(50);
 const BACKLOG_FLUSH_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -57,10 +55,19 @@ impl Leader {
         record: &DatabaseRecord,
         destination: &ServerId,
         reason: MoveReason,
+        is_retry: bool,
     ) -> Result<(), ApiError> {
         let id = record.id;
         let operation = Operation::Move { destination: destination.clone(), reason };
-        let ownership = self.read_ownership(id).await?;
+        self.wait_for_failover_turn(record).await;
+        let state = self.catalog.get_state();
+        let ownership = match state.get_server(&record.server)? {
+            // This saves a failover one request per database. If it is wrong, the attach fails.
+            server if server.is_down() && !is_retry => {
+                Ownership::Owned { server: state.get_route(record), log_id: server.log_id }
+            }
+            _ => self.read_ownership(id).await?,
+        };
         if ownership == Ownership::Deleted {
             return self.begin_delete_of_tombstone(id).await;
         }
@@ -85,6 +92,7 @@ impl Leader {
                 None => self.ensure_log_sealed(log_id).await?,
             }
         }
+        self.record_release(id);
         self.reach_failpoint("move.before_attach", id).await?;
         self.call_server::<()>(&destination, id, ServerRequest::Attach).await?;
         self.reach_failpoint("move.before_catalog", id).await?;
@@ -111,25 +119,15 @@ impl Leader {
         reason: MoveReason,
     ) -> Result<(), ApiError> {
         self.reach_failpoint("move.before_prefetch", id).await?;
-        let warm_up_timeout = match reason {
-            MoveReason::Request => Duration::from_secs(10),
-            MoveReason::Drain | MoveReason::Refill | MoveReason::Rebalance => {
-                Duration::from_secs(3)
-            }
-            MoveReason::Shutdown if self.health.lock().is_among_busiest(&source.id, id) => {
-                Duration::from_secs(1)
-            }
-            MoveReason::Shutdown | MoveReason::Recovery => BRIEF_WARM_UP_TIMEOUT,
+        let warm_up_timeout_s = match reason {
+            MoveReason::Request => Some(10),
+            MoveReason::Drain | MoveReason::Refill | MoveReason::Rebalance => Some(3),
+            MoveReason::Shutdown if self.health.lock().is_among_busiest(&source.id, id) => Some(1),
+            // A warm-up would double the requests, for thousands of databases at once.
+            MoveReason::Shutdown | MoveReason::Recovery => None,
         };
-        // Both steps are optimizations, so neither a timeout nor an error stops the move.
-        match timeout(warm_up_timeout, self.prefetch_to_destination(id, source, destination)).await
-        {
-            Ok(Err(error)) => {
-                tracing::debug!(%id, %error, "the destination could not be warmed up")
-            }
-            Ok(Ok(last_round)) if last_round <= SHORT_PREFETCH_ROUND => {}
-            _ if warm_up_timeout == BRIEF_WARM_UP_TIMEOUT => {}
-            _ => _ = timeout(BACKLOG_FLUSH_TIMEOUT, self.flush_backlog(id, source)).await,
+        if let Some(timeout_s) = warm_up_timeout_s {
+            self.warm_up(id, source, destination, Duration::from_secs(timeout_s)).await;
         }
         self.reach_failpoint("move.before_release", id).await?;
         let state = self.catalog.get_state();
@@ -139,6 +137,24 @@ impl Leader {
         let successor =
             ServerAddress { id: destination.id.clone(), address: destination.address.clone() };
         self.call_server(source, id, ServerRequest::Release { successor: Some(successor) }).await
+    }
+
+    /// It is an optimization, so neither a timeout nor an error stops the move.
+    async fn warm_up(
+        &self,
+        id: DatabaseId,
+        source: &ServerRecord,
+        destination: &ServerRecord,
+        prefetch_timeout: Duration,
+    ) {
+        match timeout(prefetch_timeout, self.prefetch_to_destination(id, source, destination)).await
+        {
+            Ok(Err(error)) => {
+                tracing::debug!(%id, %error, "the destination could not be warmed up")
+            }
+            Ok(Ok(last_round)) if last_round <= SHORT_PREFETCH_ROUND => {}
+            _ => _ = timeout(BACKLOG_FLUSH_TIMEOUT, self.flush_backlog(id, source)).await,
+        }
     }
 
     /// Returns the duration of the last round.

@@ -20,6 +20,8 @@ const MAX_LISTED_OPERATION_COUNT: usize = 100;
 pub struct OperationProgress {
     start_time: Instant,
     last_error: Option<String>,
+    /// A move needs nothing more from its source.
+    is_released: bool,
 }
 
 /// Returns the database if `operation` is still its pending operation.
@@ -49,7 +51,7 @@ impl Leader {
     /// Never returns: the supervisor may not see the state between two equal operations.
     async fn run_operation(self: Arc<Self>, id: DatabaseId, operation: Operation) {
         let mut backoff = self.create_backoff();
-        let mut start_time = Instant::now();
+        let (mut start_time, mut is_retry) = (Instant::now(), false);
         loop {
             let state = self
                 .catalog
@@ -57,17 +59,18 @@ impl Leader {
                 .await;
             let record = state.databases[&id].clone();
             drop(state);
-            let progress = OperationProgress { start_time, last_error: None };
+            let progress = OperationProgress { start_time, last_error: None, is_released: false };
             self.progress.lock().entry(id).or_insert(progress);
             let result = match &operation {
                 Operation::Create { retention_s } => {
                     self.attempt_create(&record, &operation, *retention_s).await
                 }
                 Operation::Move { destination, reason } => {
-                    self.attempt_move(&record, destination, *reason).await
+                    self.attempt_move(&record, destination, *reason, is_retry).await
                 }
                 Operation::Delete => self.attempt_delete(id).await,
             };
+            is_retry = result.is_err();
             let Err(error) = result else {
                 start_time = Instant::now();
                 continue;
@@ -116,6 +119,16 @@ impl Leader {
                 Ok(())
             })
             .await
+    }
+
+    pub fn record_release(&self, id: DatabaseId) {
+        self.progress.lock().entry(id).and_modify(|progress| progress.is_released = true);
+    }
+
+    /// Returns whether each of `ids` has a move that waits only for its destination.
+    pub fn are_released(&self, mut ids: impl Iterator<Item = DatabaseId>) -> bool {
+        let progress = self.progress.lock();
+        ids.all(|id| progress.get(&id).is_some_and(|progress| progress.is_released))
     }
 
     pub fn record_completion(&self, id: DatabaseId, operation: &Operation) {

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::{StreamExt, stream};
 use pagestore_manifest::Ownership;
 use pagestore_protocol::control::{DatabaseInfo, DatabaseSelector};
-use pagestore_types::{ApiError, DatabaseId};
+use pagestore_types::{ApiError, DatabaseId, ServerId};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -47,9 +47,9 @@ impl Leader {
         let record = state.select_database(selector)?;
         let (id, server) = (record.id, record.server.clone());
         if state.get_live_server(&server).is_none() {
-            self.repair_route(id).await?;
+            self.repair_route(id, None).await?;
             state = self.catalog.get_state();
-        } else if selector.name.is_none() {
+        } else if selector.name.is_none() && !self.health.lock().is_suspect(&server) {
             self.route_checks.push(id);
         }
         Ok(describe_database(&state, state.select_database(selector)?))
@@ -59,17 +59,18 @@ impl Leader {
         loop {
             sleep(ROUTE_CHECK_INTERVAL).await;
             let ids = std::mem::take(&mut *self.route_checks.0.lock());
-            self.repair_routes(ids, ROUTE_CHECK_CONCURRENCY).await;
+            self.repair_routes(ids, None, ROUTE_CHECK_CONCURRENCY).await;
         }
     }
 
     pub async fn repair_routes(
         &self,
         ids: impl IntoIterator<Item = DatabaseId>,
+        expected_server: Option<&ServerId>,
         concurrency: usize,
     ) {
         let repair = |id| async move {
-            if let Err(error) = self.repair_route(id).await {
+            if let Err(error) = self.repair_route(id, expected_server).await {
                 tracing::debug!(%id, %error, "cannot repair a route");
             }
         };
@@ -77,10 +78,18 @@ impl Leader {
     }
 
     /// Attaches the database somewhere unless its route and its manifest name the same live server.
-    async fn repair_route(&self, id: DatabaseId) -> Result<(), ApiError> {
+    /// With `expected_server`, a database that is routed elsewhere is skipped without a request.
+    async fn repair_route(
+        &self,
+        id: DatabaseId,
+        expected_server: Option<&ServerId>,
+    ) -> Result<(), ApiError> {
         let repair = async {
             let state = self.wait_until_idle(id).await;
             let Some(record) = state.databases.get(&id).cloned() else { return Ok(()) };
+            if expected_server.is_some_and(|server| *server != record.server) {
+                return Ok(());
+            }
             let mut owner = None;
             // If the server is down, the move is needed whatever the manifest says.
             if state.get_live_server(&record.server).is_some() {
@@ -95,6 +104,7 @@ impl Leader {
                     return Ok(());
                 }
             }
+            let owner = owner.or_else(|| self.find_failover_destination(&state, &record));
             let preferred: Vec<_> = owner.iter().chain([&record.server]).collect();
             let recovery = self.run_move(id, MoveReason::Recovery, |state, current| {
                 // Another move has run since `record` was read.

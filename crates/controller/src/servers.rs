@@ -15,6 +15,7 @@ use crate::{
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Leader {
     pub async fn handle_heartbeat(&self, heartbeat: Heartbeat) -> Result<HeartbeatReply, ApiError> {
@@ -77,6 +78,7 @@ impl Leader {
             sleep(TICK_INTERVAL).await;
             let state = self.catalog.get_state();
             self.links.retain_live(&state);
+            self.failover_plans.retain_unfinished(&state);
             let failed = self.health.lock().advance_tick(&state, self.catalog.has_lease());
             if failed.is_empty() {
                 continue;
@@ -102,6 +104,7 @@ impl Leader {
             .push(Change::PutServer(ServerRecord { process_state: ProcessState::Down, ..server }));
     }
 
+    /// Returns once the server has released its databases, without waiting for their destinations.
     pub async fn prepare_shutdown(&self, id: &ServerId, log_id: LogId) -> Result<(), ApiError> {
         let mark_stopping = self.catalog.transact(|transaction| {
             if let Some(server) = transaction.get_live_process(id, log_id).cloned() {
@@ -111,13 +114,14 @@ impl Leader {
             Ok(())
         });
         mark_stopping.await?;
-        self.catalog
-            .wait_until(|state| {
-                state.count_assigned(id) == 0
-                    || state.get_live_process(id, log_id).is_none()
-                    || !state.has_schedulable_server()
-            })
-            .await;
+        let is_finished = |state: &CatalogState| {
+            (state.incoming.count(id) == 0 && self.are_released(state.hosted.iter(id)))
+                || state.get_live_process(id, log_id).is_none()
+                || !state.has_schedulable_server()
+        };
+        while !is_finished(&self.catalog.get_state()) {
+            sleep(RELEASE_POLL_INTERVAL).await;
+        }
         Ok(())
     }
 

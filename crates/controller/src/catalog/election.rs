@@ -26,17 +26,27 @@ pub struct Candidate {
     has_been_leader: bool,
 }
 
+/// Makes a wildcard address such as `0.0.0.0:6400` specific to this machine.
+fn replace_wildcard_host(address: String) -> String {
+    match address.parse::<SocketAddr>() {
+        Ok(address) if address.ip().is_unspecified() => {
+            format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), address.port())
+        }
+        _ => address,
+    }
+}
+
 impl Candidate {
     pub fn new(bucket: Bucket, environment: Environment, address: String) -> Self {
+        let address = replace_wildcard_host(address);
         let identity = LeaderIdentity { address, process_id: environment.generate_u64() };
         Self { bucket, environment, identity, has_been_leader: false }
     }
 
-    /// Two processes cannot listen on one address, unless it is a wildcard on different machines.
+    /// Two processes cannot listen on one address. If two machines have the same host name, the
+    /// controller that starts later takes over once, which is safe.
     fn is_successor_of(&self, leader: &LeaderIdentity) -> bool {
-        let address = &self.identity.address;
-        let is_wildcard = address.parse().is_ok_and(|it: SocketAddr| it.ip().is_unspecified());
-        !self.has_been_leader && !is_wildcard && leader.address == *address
+        !self.has_been_leader && leader.address == self.identity.address
     }
 
     /// Waits as a standby until this process has taken over. Fails only on an unreadable catalog.

@@ -172,8 +172,13 @@ impl ServerIndex {
         self.0.get(server).map_or(0, OrdSet::len)
     }
 
+    /// Yields the ids in ascending order.
+    pub fn iter(&self, server: &ServerId) -> impl Iterator<Item = DatabaseId> {
+        self.0.get(server).into_iter().flatten().copied()
+    }
+
     pub fn list(&self, server: &ServerId) -> Vec<DatabaseId> {
-        self.0.get(server).into_iter().flatten().copied().collect()
+        self.iter(server).collect()
     }
 
     fn update(&mut self, id: DatabaseId, [old_server, new_server]: [Option<&ServerId>; 2]) {

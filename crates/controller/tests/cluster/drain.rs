@@ -121,3 +121,16 @@ async fn only_an_empty_server_that_is_down_can_be_removed() {
     assert_eq!(cluster.list_database_counts().await, [1]);
     counter.verify().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stopping_server_does_not_wait_for_a_slow_destination() {
+    let mut cluster = Cluster::start(2).await;
+    let mut counters = cluster.create_counters(10, 0).await;
+    let failpoint = cluster.pause_at("move.before_attach", None);
+    let start_time = Instant::now();
+    cluster.terminate_server(0).await;
+    assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
+    failpoint.release();
+    verify_all(&mut counters).await;
+    assert_eq!(cluster.list_database_counts().await, [0, 10]);
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestore_bucket::MemoryFaults;
+use pagestore_bucket::{MemoryFaults, RequestKind};
 use pagestore_commit_log::LogRecovery;
 use pagestore_manifest::Ownership;
 use pagestore_platform::Environment;
@@ -213,4 +213,20 @@ async fn a_second_process_with_a_used_id_is_refused() {
     let result = cluster.call_controller::<HeartbeatReply>(CONTROLLER, request).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
     assert_eq!(cluster.list_processes().await, processes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_reads_fewer_packs_than_it_recovers_databases() {
+    let mut cluster = Cluster::start(4).await;
+    let mut counters = cluster.create_counters(300, 0).await;
+    for _ in 0..3 {
+        verify_all(&mut counters).await;
+        sleep(Duration::from_secs(6)).await;
+    }
+    cluster.kill_server(0).await;
+    cluster.store.take_requests();
+    verify_all(&mut counters).await;
+    let mut requests = cluster.store.take_requests();
+    requests.retain(|request| request.kind == RequestKind::Get && request.key.ends_with(".pack"));
+    assert!((1..30).contains(&requests.len()), "{}", requests.len());
 }
