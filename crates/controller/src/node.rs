@@ -18,7 +18,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     ControllerConfig,
-    catalog::{Candidate, CatalogError},
+    catalog::{Candidate, CatalogError, qualify_listen_address},
     leader::Leader,
     metrics::Metrics,
 };
@@ -136,7 +136,9 @@ pub async fn start(
     let connection_node = node.clone();
     let accept = acceptor.run(listener, move |connection| connection_node.serve(connection));
     let stop = CancellationToken::new();
-    let terms = node.clone().run_terms(local_address.clone(), stop.clone());
+    let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let terms =
+        node.clone().run_terms(qualify_listen_address(&local_address, &host_name), stop.clone());
     Ok(Controller {
         node,
         local_address,

@@ -26,19 +26,17 @@ pub struct Candidate {
     has_been_leader: bool,
 }
 
-/// Makes a wildcard address such as `0.0.0.0:6400` specific to this machine.
-fn replace_wildcard_host(address: String) -> String {
+/// Returns the address that identifies a candidate. A wildcard such as `0.0.0.0:6400` is the same
+/// on every machine, so `host_name` replaces it.
+pub fn qualify_listen_address(address: &str, host_name: &str) -> String {
     match address.parse::<SocketAddr>() {
-        Ok(address) if address.ip().is_unspecified() => {
-            format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), address.port())
-        }
-        _ => address,
+        Ok(address) if address.ip().is_unspecified() => format!("{host_name}:{}", address.port()),
+        _ => address.to_owned(),
     }
 }
 
 impl Candidate {
     pub fn new(bucket: Bucket, environment: Environment, address: String) -> Self {
-        let address = replace_wildcard_host(address);
         let identity = LeaderIdentity { address, process_id: environment.generate_u64() };
         Self { bucket, environment, identity, has_been_leader: false }
     }

@@ -17,7 +17,7 @@ mod tests;
 
 use std::{collections::BTreeMap, ops::Deref, sync::Arc, time::Duration};
 
-pub use election::Candidate;
+pub use election::{Candidate, qualify_listen_address};
 pub use format::{
     Change, DatabaseRecord, EndedLogState, MoveReason, Operation, ProcessState, ServerRecord,
     describe_catalog_object,

@@ -173,12 +173,14 @@ fn format_version_1_stays_readable() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_specific_listen_address_identifies_the_successor_of_a_leader() {
-    for (address, is_takeover_expected) in [("10.0.0.1:1", true), ("0.0.0.0:1", false)] {
+async fn only_the_same_address_on_the_same_machine_identifies_the_successor_of_a_leader() {
+    for (address, host_name, is_takeover_expected) in
+        [("10.0.0.1:1", "b", true), ("0.0.0.0:1", "a", true), ("0.0.0.0:1", "b", false)]
+    {
         let store = MemoryStore::new();
-        let _leader = open_catalog(&store, address).await;
-        let mut candidate = create_candidate(&store, address);
+        let _leader = open_catalog(&store, &qualify_listen_address(address, "a")).await;
+        let mut candidate = create_candidate(&store, &qualify_listen_address(address, host_name));
         let takeover = timeout(Duration::from_secs(10), candidate.wait_for_leadership()).await;
-        assert_eq!(takeover.is_ok(), is_takeover_expected, "{address}");
+        assert_eq!(takeover.is_ok(), is_takeover_expected, "{address} on {host_name}");
     }
 }
