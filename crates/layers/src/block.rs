@@ -105,7 +105,10 @@ impl Block {
             BlockKind::Chunk { has_image, is_compressed, .. } => {
                 let image_length = if has_image { page_size.as_usize() } else { 0 };
                 let chunk = if is_compressed {
-                    Chunk::decode(&decompress(stored)?, image_length, page_size)
+                    match decompress_chunk(stored)? {
+                        image if image.len() == image_length => Ok(Chunk::from_image(image.into())),
+                        content => Chunk::decode(&content, image_length, page_size),
+                    }
                 } else {
                     Chunk::decode(stored, image_length, page_size)
                 };
@@ -120,6 +123,10 @@ impl Block {
             Self::Chunk(Chunk { image, .. }) if !image.is_empty() => Some(image),
             _ => None,
         }
+    }
+
+    pub fn is_only_image(&self) -> bool {
+        matches!(self, Self::Chunk(chunk) if !chunk.image.is_empty() && chunk.records.is_empty())
     }
 
     /// Returns the heap memory that the block occupies.
@@ -150,7 +157,8 @@ fn decode_array<T: FromBytes + Immutable + Clone>(stored: &[u8]) -> Result<Arc<[
     }
 }
 
-fn decompress(stored: &[u8]) -> Result<Vec<u8>, FormatError> {
+/// Returns the content of a compressed chunk, without verifying or validating it.
+pub fn decompress_chunk(stored: &[u8]) -> Result<Vec<u8>, FormatError> {
     let (length, compressed) = stored.split_first_chunk().ok_or(FormatError::Truncated)?;
     let length = u32::from_le_bytes(*length) as usize;
     if length > MAX_CHUNK_BYTES {

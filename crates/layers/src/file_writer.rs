@@ -9,7 +9,7 @@ use pagestore_types::{
 use zerocopy::IntoBytes;
 
 use crate::{
-    Chunk, IndexEntry, Shrink, Summary,
+    Chunk, FileContent, IndexEntry, Shrink, Summary,
     block::{CommitBlockReference, CommitEntry, IndexBlockReference, MAX_CHUNK_BYTES},
     page_filter::PageFilter,
 };
@@ -17,6 +17,9 @@ use crate::{
 /// Ends every layer file, after the summary and its length.
 pub(crate) const TRAILER_MAGIC: [u8; 4] = *b"PSLF";
 const ENTRIES_PER_BLOCK: usize = 128;
+const PIECE_BYTES: usize = 256 << 10;
+/// A piece ends once less than this is free. A larger block makes its piece grow.
+const MIN_FREE_PIECE_BYTES: usize = 26 << 10;
 const MIN_COMPRESSED_CHUNK_BYTES: usize = 512;
 
 /// The commits of one LSN range, preceded by the commit at which the range starts.
@@ -65,24 +68,30 @@ pub struct LayerFileWriter {
     page_size: PageSize,
     /// `None` disables compression.
     compression_buffer: Option<Vec<u8>>,
+    full_pieces: Vec<Bytes>,
+    /// The file offset of `content`.
+    piece_offset: usize,
+    /// The current piece.
     content: Vec<u8>,
     index: Vec<IndexEntry>,
     open_chunk: Option<OpenChunk>,
 }
 
 impl LayerFileWriter {
-    pub fn new(page_size: PageSize, is_compressed: bool, capacity: usize) -> Self {
+    pub fn new(page_size: PageSize, is_compressed: bool) -> Self {
         Self {
             page_size,
             compression_buffer: is_compressed.then(Vec::new),
-            content: Vec::with_capacity(capacity),
+            full_pieces: Vec::new(),
+            piece_offset: 0,
+            content: Vec::new(),
             index: Vec::new(),
             open_chunk: None,
         }
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.content.len() + size_of_val(&*self.index)
+        self.piece_offset + self.content.len() + size_of_val(&*self.index)
     }
 
     #[inline]
@@ -158,6 +167,16 @@ impl LayerFileWriter {
             entry.mark_as_final_image();
         }
         self.index.push(entry);
+        self.end_full_piece();
+    }
+
+    /// Must be called between blocks.
+    fn end_full_piece(&mut self) {
+        if self.content.len() + MIN_FREE_PIECE_BYTES > PIECE_BYTES {
+            let piece = std::mem::replace(&mut self.content, Vec::with_capacity(PIECE_BYTES));
+            self.piece_offset += piece.len();
+            self.full_pieces.push(piece.into());
+        }
     }
 
     /// Compresses the content after `offset` in place if that saves an eighth of it.
@@ -183,10 +202,15 @@ impl LayerFileWriter {
     fn get_extent_from(&self, offset: usize) -> Extent {
         let block = &self.content[offset..];
         let length = block.len().try_into().expect("a block is smaller than 4 GiB");
-        Extent { offset: offset as u64, length, checksum: compute_checksum(block) }
+        Extent {
+            offset: (self.piece_offset + offset) as u64,
+            length,
+            checksum: compute_checksum(block),
+        }
     }
 
     fn append_block(&mut self, block: &[u8]) -> Extent {
+        self.end_full_piece();
         let offset = self.content.len();
         self.content.extend_from_slice(block);
         self.get_extent_from(offset)
@@ -201,7 +225,7 @@ impl LayerFileWriter {
         kind: LayerKind,
         (start_lsn, end_lsn): (Lsn, Lsn),
         commit_table: &CommitTable,
-    ) -> (LayerDescriptor, Bytes) {
+    ) -> (LayerDescriptor, FileContent) {
         self.end_chunk(None);
         let index = std::mem::take(&mut self.index);
         let index_blocks = index
@@ -253,11 +277,12 @@ impl LayerFileWriter {
             stored_page_count: pages.len() as u64,
             start_lsn,
             end_lsn,
-            byte_count: self.content.len() as u64,
+            byte_count: (self.piece_offset + self.content.len()) as u64,
             summary,
             commits,
         };
         self.content.shrink_to_fit();
-        (descriptor, self.content.into())
+        self.full_pieces.push(self.content.into());
+        (descriptor, FileContent::new(self.full_pieces))
     }
 }

@@ -1,5 +1,6 @@
 //! Operations on a whole layer file that is in memory.
 
+use bytes::Bytes;
 use pagestore_manifest::{Extent, ObjectName};
 use pagestore_types::{
     CommitInfo, DatabaseId, PageSize, compute_checksum,
@@ -7,17 +8,14 @@ use pagestore_types::{
 };
 use serde::Serialize;
 
-use crate::{Block, BlockAddress, BlockKind, Shrink, Summary, file_writer::TRAILER_MAGIC};
-
-fn get_stored_bytes(content: &[u8], extent: Extent) -> Result<&[u8], FormatError> {
-    let range = extent.get_range();
-    content.get(range.start as usize..range.end as usize).ok_or(FormatError::Truncated)
-}
+use crate::{
+    Block, BlockAddress, BlockKind, FileContent, Shrink, Summary, file_writer::TRAILER_MAGIC,
+};
 
 /// Decodes the summary, every index and commit block, and the chunks that `is_chunk_selected`
 /// accepts, and passes each to `visit`.
 pub fn visit_blocks(
-    content: &[u8],
+    content: &FileContent,
     summary_address: BlockAddress,
     page_size: PageSize,
     mut is_chunk_selected: impl FnMut(BlockAddress) -> bool,
@@ -25,7 +23,7 @@ pub fn visit_blocks(
 ) -> Result<(), FormatError> {
     let mut pending = vec![summary_address];
     while let Some(address) = pending.pop() {
-        let block = Block::decode(address, get_stored_bytes(content, address.extent)?, page_size)?;
+        let block = Block::decode(address, content.get_block(address.extent)?, page_size)?;
         match &block {
             Block::Summary(summary) => {
                 pending.extend(summary.index_blocks.iter().map(|block| block.get_address()));
@@ -84,7 +82,13 @@ pub fn describe_layer_file(content: &[u8]) -> Result<LayerFileDescription, Forma
         }
     };
     let address = BlockAddress { kind: BlockKind::Summary { needs_commit_table: false }, extent };
-    visit_blocks(content, address, page_size, |_| true, count_block)?;
+    visit_blocks(
+        &Bytes::copy_from_slice(content).into(),
+        address,
+        page_size,
+        |_| true,
+        count_block,
+    )?;
     commits.sort_by_key(|commit| commit.lsn);
     Ok(LayerFileDescription {
         database_id,

@@ -9,6 +9,7 @@ mod block;
 mod change_search;
 mod commit_search;
 mod compaction_policy;
+mod file_content;
 mod file_writer;
 mod layer_file;
 mod layer_map;
@@ -20,8 +21,11 @@ mod retention_policy;
 mod source;
 mod validation;
 
-pub use block::{Block, BlockAddress, BlockKind, Chunk, IndexEntry, Shrink, Summary};
+pub use block::{
+    Block, BlockAddress, BlockKind, Chunk, IndexEntry, Shrink, Summary, decompress_chunk,
+};
 pub use compaction_policy::{CompactionJob, CompactionPolicy, PartitionPlanner};
+pub use file_content::FileContent;
 pub use file_writer::{CommitTable, LayerFileWriter};
 pub use layer_file::{LayerFileDescription, describe_layer_file, visit_blocks};
 pub use layer_map::{LayerHandle, LayerMap};

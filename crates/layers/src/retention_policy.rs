@@ -139,7 +139,7 @@ mod tests {
     fn expired_empty_delta_between_recent_deltas_is_kept() {
         let create_commit = |lsn| CommitInfo { lsn: Lsn(lsn), time: Timestamp(0), page_count: 1 };
         let create_delta = |lsn: u64| {
-            let mut file = LayerFileWriter::new(PageSize::MIN, false, 0);
+            let mut file = LayerFileWriter::new(PageSize::MIN, false);
             if lsn != 2 {
                 file.push(0, Lsn(lsn), Operation::Add { offset: 0, value: 1 });
             }

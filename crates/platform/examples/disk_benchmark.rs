@@ -62,7 +62,7 @@ async fn run_benchmark(
     let mut files = Vec::new();
     for index in 0..arguments.file_count {
         let path = PathBuf::from(format!("read-{index}"));
-        disk.write_file(&path, content.clone(), Box::new(())).await?;
+        disk.write_file(&path, vec![content.clone()], Box::new(())).await?;
         files.push(disk.open_file(&path, Box::new(())).await?);
     }
 
@@ -134,7 +134,7 @@ async fn write_files(
     let mut byte_count = 0;
     while start_time.elapsed() < duration {
         ticks.tick().await;
-        disk.write_file(path, content.clone(), Box::new(())).await?;
+        disk.write_file(path, vec![content.clone()], Box::new(())).await?;
         disk.remove_file(path, Box::new(())).await?;
         byte_count += content.len();
     }

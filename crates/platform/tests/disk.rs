@@ -29,7 +29,9 @@ async fn list_names(disk: &dyn Disk, path: &str) -> Vec<String> {
 
 async fn check_reads(disk: &dyn Disk) {
     let (path, content) = (Path::new("large"), generate_content(700_001));
-    disk.write_file(path, content.clone(), create_guard()).await.unwrap();
+    disk.write_file(path, vec![vec![7; 900_000].into()], create_guard()).await.unwrap();
+    let pieces = [0..10, 10..10, 10..300_000, 300_000..700_001].map(|range| content.slice(range));
+    disk.overwrite_file(path, pieces.into(), create_guard()).await.unwrap();
     let file = disk.open_file(path, create_guard()).await.unwrap();
     disk.remove_file(path, create_guard()).await.unwrap();
 
@@ -54,7 +56,8 @@ async fn check_reads(disk: &dyn Disk) {
 
 async fn check_names(disk: &dyn Disk) {
     let write_file = async |path| {
-        let result = disk.write_file(Path::new(path), generate_content(10), create_guard()).await;
+        let result =
+            disk.write_file(Path::new(path), vec![generate_content(10)], create_guard()).await;
         result.map_err(|error| error.kind())
     };
     assert_eq!(write_file("a/b/temporary").await, Err(ErrorKind::NotFound));
@@ -120,7 +123,7 @@ async fn file_truncated_after_opening_gives_an_error() {
     let directory = tempfile::tempdir().unwrap();
     let disk = SystemDisk::open(directory.path(), DiskOptions::default()).unwrap();
     let path = Path::new("layer");
-    disk.write_file(path, generate_content(16_384), create_guard()).await.unwrap();
+    disk.write_file(path, vec![generate_content(16_384)], create_guard()).await.unwrap();
     let file = disk.open_file(path, create_guard()).await.unwrap();
     let writer = std::fs::File::options().write(true).open(directory.path().join(path)).unwrap();
     writer.set_len(5000).unwrap();
@@ -141,7 +144,8 @@ fn guard_of_a_dropped_operation_lives_until_its_closure_ends() {
     runtime.spawn_blocking(move || pool_blocker.blocking_recv());
 
     let (guard, mut guard_state) = oneshot::channel::<()>();
-    let mut write = disk.write_file(Path::new("layer"), generate_content(10), Box::new(guard));
+    let mut write =
+        disk.write_file(Path::new("layer"), vec![generate_content(10)], Box::new(guard));
     assert!(write.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
     drop(write);
     assert_eq!(guard_state.try_recv(), Err(oneshot::error::TryRecvError::Empty));
@@ -160,7 +164,7 @@ fn dropping_a_reactor_releases_the_guards_of_its_reads() {
     for _ in 0..2 {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(async {
-            disk.write_file(path, generate_content(1 << 20), create_guard()).await.unwrap();
+            disk.write_file(path, vec![generate_content(1 << 20)], create_guard()).await.unwrap();
             let file = disk.open_file(path, create_guard()).await.unwrap();
             disk.remove_file(path, create_guard()).await.unwrap();
             assert_eq!(file.read_range(1, 1, create_guard()).await.unwrap(), [1].as_slice());
@@ -179,8 +183,9 @@ fn dropping_a_reactor_releases_the_guards_of_its_reads() {
 async fn memory_disk_injects_faults() {
     let (disk, path) = (MemoryDisk::new(), Path::new("layer"));
     disk.set_capacity(Some(15));
-    disk.write_file(path, Bytes::from_static(&[0; 10]), create_guard()).await.unwrap();
-    let result = disk.write_file(Path::new("other"), generate_content(6), create_guard()).await;
+    disk.write_file(path, vec![Bytes::from_static(&[0; 10])], create_guard()).await.unwrap();
+    let result =
+        disk.write_file(Path::new("other"), vec![generate_content(6)], create_guard()).await;
     assert_eq!(result.unwrap_err().kind(), ErrorKind::StorageFull);
 
     let snapshot = disk.create_snapshot();
@@ -204,7 +209,7 @@ async fn removal_shrinks_a_large_file_unless_it_has_another_name() {
     let directory = tempfile::tempdir().unwrap();
     let disk = SystemDisk::open(directory.path(), DiskOptions::default()).unwrap();
     let (first, second) = (Path::new("first"), Path::new("second"));
-    disk.write_file(first, generate_content(4 << 20), create_guard()).await.unwrap();
+    disk.write_file(first, vec![generate_content(4 << 20)], create_guard()).await.unwrap();
     std::fs::hard_link(directory.path().join(first), directory.path().join(second)).unwrap();
     let file = std::fs::File::open(directory.path().join(first)).unwrap();
     disk.remove_file(first, create_guard()).await.unwrap();

@@ -18,7 +18,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::{
-    runtime::Handle,
+    runtime::{Handle, RuntimeMetrics},
     time::{Instant, sleep},
 };
 
@@ -108,36 +108,48 @@ impl ConnectionLoad {
     }
 }
 
-/// Issues migration orders. The reactors beyond `primary_runtimes` are a reserve. It never returns.
+/// Issues migration orders. The reactors beyond `primary_runtimes` are a reserve, and share their
+/// CPUs with `pool_runtimes`. It never returns.
 pub(crate) async fn balance_reactors(
     reactors: Vec<Arc<ReactorLoad>>,
     primary_runtimes: Vec<Handle>,
+    pool_runtimes: Vec<Handle>,
     threshold: f64,
 ) {
-    // Unlike a load, this includes work outside turns, such as submitting disk reads.
-    let sum_busy_times = || -> Duration {
-        primary_runtimes.iter().map(|it| it.metrics().worker_total_busy_duration(0)).sum()
-    };
+    let primary_count = primary_runtimes.len();
+    let reserve_count = (reactors.len() - primary_count).max(1);
     loop {
-        let (start_time, start_busy_time) = (Instant::now(), sum_busy_times());
+        let start_time = Instant::now();
+        let (primary_time, pool_time) =
+            (sum_busy_times(&primary_runtimes), sum_busy_times(&pool_runtimes));
         sleep(BALANCE_INTERVAL).await;
-        let elapsed_ns = start_time.elapsed().as_nanos() as f64;
-        let measure_load = |it: &Arc<ReactorLoad>| it.busy_ns.swap(0, Relaxed) as f64 / elapsed_ns;
+        let elapsed = start_time.elapsed();
+        let measure_load =
+            |it: &Arc<ReactorLoad>| it.busy_ns.swap(0, Relaxed) as f64 / elapsed.as_nanos() as f64;
         let mut loads: Vec<_> = reactors.iter().map(measure_load).collect();
-        let primary_count = primary_runtimes.len();
-        let demand = (sum_busy_times() - start_busy_time).as_nanos() as f64
-            / elapsed_ns
+        let demand = (sum_busy_times(&primary_runtimes) - primary_time).div_duration_f64(elapsed)
             / primary_count as f64;
-        add_reserve_penalty(&mut loads, primary_count, demand);
+        let pool_demand = (sum_busy_times(&pool_runtimes) - pool_time).div_duration_f64(elapsed)
+            / reserve_count as f64;
+        add_reserve_penalty(&mut loads, primary_count, demand, pool_demand);
         issue_orders(&reactors[..loads.len()], &loads, threshold);
     }
 }
 
+/// Unlike a load, this includes work outside turns, such as submitting disk reads.
+fn sum_busy_times(runtimes: &[Handle]) -> Duration {
+    let sum_workers = |metrics: RuntimeMetrics| -> Duration {
+        (0..metrics.num_workers()).map(|index| metrics.worker_total_busy_duration(index)).sum()
+    };
+    runtimes.iter().map(Handle::metrics).map(sum_workers).sum()
+}
+
 /// Makes the reserve reactors look busy, so that they shed their connections, unless the mean busy
-/// fraction of the others, `demand`, is close to saturation. Unused ones are left out.
-fn add_reserve_penalty(loads: &mut Vec<f64>, primary_count: usize, demand: f64) {
-    let penalty = ((SATURATION_LOAD - demand) * 12.0).clamp(0.0, 1.0);
-    if penalty > demand && loads[primary_count..].iter().all(|&load| load == 0.0) {
+/// fraction of the others, `demand`, is close to saturation and commits and flushes, which use
+/// `pool_demand` of the reserve's CPUs, leave room. Unused ones are left out.
+fn add_reserve_penalty(loads: &mut Vec<f64>, primary_count: usize, demand: f64, pool_demand: f64) {
+    let penalty = ((SATURATION_LOAD - demand) * 12.0).max(2.5 * pool_demand).clamp(0.0, 1.0);
+    if penalty >= demand.min(1.0) && loads[primary_count..].iter().all(|&load| load == 0.0) {
         loads.truncate(primary_count);
     }
     loads[primary_count..].iter_mut().for_each(|load| *load += penalty);
@@ -198,7 +210,7 @@ mod tests {
     fn reserve_reactors_attract_connections_only_near_saturation() {
         let adjust = |mut loads: Vec<f64>| {
             let demand = loads[0];
-            add_reserve_penalty(&mut loads, 2, demand);
+            add_reserve_penalty(&mut loads, 2, demand, 0.0);
             loads
         };
         assert_eq!(adjust(vec![0.5, 0.5, 0.0]), [0.5, 0.5]);

@@ -20,6 +20,7 @@ pub(crate) struct Reactor {
 /// Describes `runtimes`, and spawns the tasks that `settings` enable for them into `tasks`.
 pub(crate) fn start_reactors(
     runtimes: &[Handle],
+    pool_runtimes: Vec<Handle>,
     settings: &ServerSettings,
     tasks: &mut JoinSet<()>,
 ) -> Vec<Reactor> {
@@ -34,7 +35,12 @@ pub(crate) fn start_reactors(
     if let Some(threshold) = settings.balance_threshold {
         let primary_count = runtimes.len() - settings.reserve_reactor_count;
         let loads = reactors.iter().map(|reactor| reactor.load.clone()).collect();
-        tasks.spawn(balance_reactors(loads, runtimes[..primary_count].to_vec(), threshold));
+        tasks.spawn(balance_reactors(
+            loads,
+            runtimes[..primary_count].to_vec(),
+            pool_runtimes,
+            threshold,
+        ));
     }
     reactors
 }

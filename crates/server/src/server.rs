@@ -56,6 +56,7 @@ impl Server {
         services: ServerServices,
     ) -> Result<Self, ServerError> {
         let ServerServices { environment, authenticator, listener, reactors, storage } = services;
+        let pool_runtimes = vec![storage.foreground.clone(), storage.background.clone()];
         let primary_reactor_count = reactors.len() - settings.reserve_reactor_count;
         let advertised = settings.advertise_address.clone();
         let address = ServerAddress {
@@ -89,7 +90,7 @@ impl Server {
             control_permits: Arc::new(Semaphore::new(MAX_CONTROL_OPERATIONS)),
             failpoint_control: FailpointControl::new(failpoints),
             request_metrics: RequestMetrics::new(reactors.len()),
-            reactors: start_reactors(&reactors, &settings, &mut tasks),
+            reactors: start_reactors(&reactors, pool_runtimes, &settings, &mut tasks),
             settings,
             environment,
             engine,

@@ -28,6 +28,8 @@ pub struct StorageConfig {
     pub max_concurrent_compactions: usize,
     /// Compresses the chunks of layer files with LZ4, which saves storage and disk traffic.
     pub is_compression_enabled: bool,
+    /// Caches compressed pages as they are stored. More of them fit, and each read decompresses one.
+    pub keeps_pages_compressed: bool,
     /// Keeps reconstructed pages in the cache, as bases for later reads.
     pub is_page_cache_enabled: bool,
     /// The number of layers in one layer list object.
@@ -40,13 +42,13 @@ pub struct StorageConfig {
 impl StorageConfig {
     /// Divides the memory of the whole process, leaving room for connections and the allocator.
     pub fn new(memory_bytes: u64, local_disk_bytes: u64) -> Self {
-        let file_buffer_bytes = (memory_bytes / 12).min(512 * MIB);
+        let file_buffer_bytes = (memory_bytes / 16).min(512 * MIB);
         let headroom_bytes = (memory_bytes / 5 + 116 * MIB).min(memory_bytes / 2);
         let shared_memory_bytes = memory_bytes - file_buffer_bytes - headroom_bytes;
         Self {
             shared_memory_bytes,
-            max_unflushed_bytes: (shared_memory_bytes / 4).min(1024 * MIB),
-            max_open_layer_bytes: (shared_memory_bytes / 8).min(256 * MIB),
+            max_unflushed_bytes: (shared_memory_bytes / 6).min(1024 * MIB),
+            max_open_layer_bytes: (shared_memory_bytes / 12).min(256 * MIB),
             file_buffer_bytes,
             // With little memory, files would leave it before an image supersedes them.
             buffer_cache_bytes: (shared_memory_bytes * 9 / 20).saturating_sub(768 * MIB),
@@ -55,12 +57,14 @@ impl StorageConfig {
             max_open_file_count: 8192,
             max_unflushed_age: Duration::from_secs(120),
             compaction: CompactionPolicy {
-                target_layer_bytes: (file_buffer_bytes / 4).clamp(MIB, 32 * MIB),
+                target_layer_bytes: (file_buffer_bytes / 6).clamp(MIB, 32 * MIB),
                 merge_run_count: 4,
                 image_run_count: 8,
             },
             max_concurrent_compactions: 3,
             is_compression_enabled: true,
+            // Data that is expected to exceed memory makes capacity worth more than a microsecond.
+            keeps_pages_compressed: local_disk_bytes > 2 * memory_bytes,
             is_page_cache_enabled: true,
             layer_list_length: 256,
             orphan_sweep_delay: Duration::from_secs(15),

@@ -62,6 +62,11 @@ impl Directory {
         Ok(ids)
     }
 
+    pub fn get_free_bytes(&self) -> io::Result<u64> {
+        let status = rustix::fs::fstatvfs(&self.descriptor)?;
+        Ok(status.f_bavail * status.f_frsize)
+    }
+
     pub fn get_file_path(&self, id: FileId) -> PathBuf {
         self.path.join(id.format_name())
     }

@@ -33,6 +33,7 @@ const EMPTY_FILE_BATCH_SIZE: usize = 64;
 /// another lifetime.
 const MAX_SPARE_BYTES: u64 = 1 << 30;
 const SPARE_FILE_LIFETIME: Duration = Duration::from_secs(10);
+const DISCARD_PAUSE_FACTOR: u32 = 7;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -121,6 +122,15 @@ impl SharedPool {
         result
     }
 
+    /// Leaves most of the disk's time to writes, unless the space is needed.
+    fn pause_after_discard(&self, discard_time: Duration) {
+        let free_bytes = self.directory.get_free_bytes().unwrap_or(0);
+        let mut state = self.state.lock();
+        if state.spare_bytes < free_bytes / 4 && !state.is_closed {
+            self.maintenance_signal.wait_for(&mut state, discard_time * DISCARD_PAUSE_FACTOR);
+        }
+    }
+
     fn maintain_files(&self) -> io::Result<()> {
         let surplus_files = self.state.lock().list_surplus_files();
         for file in surplus_files {
@@ -128,7 +138,9 @@ impl SharedPool {
                 return Ok(());
             }
             if self.state.lock().take_released_file(file) {
+                let start_time = Instant::now();
                 self.shrink_or_remove_file(file)?;
+                self.pause_after_discard(start_time.elapsed());
             }
             // On a full disk this fails, and the removals must continue.
             let _ = self.replenish_empty_files();

@@ -254,9 +254,10 @@ impl Disk for MemoryDisk {
     async fn write_file(
         &self,
         path: &Path,
-        content: Bytes,
+        content: Vec<Bytes>,
         _guard: OperationGuard,
     ) -> io::Result<()> {
+        let content = Bytes::from(content.concat());
         self.run_operation(DiskOperationKind::WriteFile, path, |state| {
             state.require_unused_name(path)?;
             let required_bytes = state.used_bytes.load(Ordering::Relaxed) + content.len() as u64;
@@ -265,6 +266,23 @@ impl Disk for MemoryDisk {
             }
             let file = state.allocate_file(content);
             state.entries.insert(path.to_owned(), file);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn overwrite_file(
+        &self,
+        path: &Path,
+        content: Vec<Bytes>,
+        _guard: OperationGuard,
+    ) -> io::Result<()> {
+        let content = Bytes::from(content.concat());
+        self.run_operation(DiskOperationKind::WriteFile, path, |state| {
+            let inode = state.get_inode(path)?;
+            inode.used_bytes.fetch_add(content.len() as u64, Ordering::Relaxed);
+            let previous = std::mem::replace(&mut *inode.content.lock(), content);
+            inode.used_bytes.fetch_sub(previous.len() as u64, Ordering::Relaxed);
             Ok(())
         })
         .await

@@ -32,14 +32,23 @@ pub struct DirectoryEntry {
 /// A directory tree. Paths are relative to its root, and the empty path is the root itself.
 #[async_trait]
 pub trait Disk: Send + Sync {
-    /// Creates a file that does not exist yet in a directory that does.
+    /// Creates a file that does not exist yet in a directory that does. `content` is a list of pieces.
     ///
     /// The file may be padded with zeros to a multiple of 4,096 bytes. A failed write leaves no
     /// file behind.
     async fn write_file(
         &self,
         path: &Path,
-        content: Bytes,
+        content: Vec<Bytes>,
+        guard: OperationGuard,
+    ) -> io::Result<()>;
+
+    /// Replaces the content of an existing file, like [`Self::write_file`] but in the blocks that it
+    /// already has. That saves their discard and a new allocation. Open handles see either content.
+    async fn overwrite_file(
+        &self,
+        path: &Path,
+        content: Vec<Bytes>,
         guard: OperationGuard,
     ) -> io::Result<()>;
 

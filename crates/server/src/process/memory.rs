@@ -32,6 +32,7 @@ pub const ALLOCATOR_OPTIONS: &CStr = c"narenas:1,oversize_threshold:0,lg_extent_
     slab_sizes:8192-8192:16,bin_shards:8192-8192:16";
 
 const INTERVAL: Duration = Duration::from_millis(10);
+const CHECKS_PER_PERIOD: u32 = 20;
 const MIB: u64 = 1 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// One thread faults in about 330 MB/s in a virtual machine, which a bulk load outruns.
@@ -59,6 +60,10 @@ impl Heap {
             populated_bytes: AtomicUsize::new(0),
             target_bytes: AtomicUsize::new(0),
         })
+    }
+
+    fn is_populated(&self) -> bool {
+        self.populated_bytes.load(Relaxed) + HUGE_PAGE_BYTES > self.byte_count
     }
 
     /// Faults in one more huge page, unless `target_bytes` are populated. Returns whether it did.
@@ -95,7 +100,7 @@ pub(super) fn start_memory_manager(
 fn populate_heap(heap: &Weak<Heap>) {
     set_idle_thread_priority();
     while let Some(heap) = heap.upgrade()
-        && heap.populated_bytes.load(Relaxed) + HUGE_PAGE_BYTES <= heap.byte_count
+        && !heap.is_populated()
     {
         if !heap.populate_next_page() {
             thread::sleep(10 * INTERVAL);
@@ -104,21 +109,28 @@ fn populate_heap(heap: &Weak<Heap>) {
 }
 
 fn manage_memory(engine: &Weak<StorageEngine>, heap: Option<&Heap>, max_resident_bytes: u64) {
-    let mut withheld_bytes: u64 = 0;
-    while let (Some(engine), Ok(resident_bytes)) = (engine.upgrade(), get_resident_bytes()) {
+    // What was withheld at the start of this period. The cache takes a period to shrink, so the
+    // excesses that are seen within one are the same memory, and do not add up.
+    let (mut withheld_bytes, mut base_bytes) = (0_u64, 0);
+    for index in (0..CHECKS_PER_PERIOD).cycle() {
+        let (Some(engine), Ok(resident_bytes)) = (engine.upgrade(), get_resident_bytes()) else {
+            return;
+        };
+        if index == 0 {
+            withheld_bytes -= withheld_bytes.div_ceil(32);
+            base_bytes = withheld_bytes;
+        }
         if resident_bytes > max_resident_bytes {
             // A delay of zero purges at once.
             set_purge_delay_ms(0);
             set_purge_delay_ms(-1);
-            let target_bytes = max_resident_bytes - max_resident_bytes / 64;
+            let target_bytes = max_resident_bytes - max_resident_bytes / 24;
             let excess_bytes =
                 get_resident_bytes().unwrap_or(resident_bytes).saturating_sub(target_bytes);
-            withheld_bytes = (withheld_bytes + excess_bytes).min(max_resident_bytes);
-        } else {
-            withheld_bytes -= withheld_bytes.div_ceil(1024);
+            withheld_bytes = withheld_bytes.max(base_bytes + excess_bytes).min(max_resident_bytes);
         }
         engine.withhold_cache_memory(withheld_bytes);
-        if let Some(heap) = heap {
+        if let Some(heap) = heap.filter(|heap| index % 5 == 0 && !heap.is_populated()) {
             // Well ahead of what the engine uses, but in proportion, so that an idle server stays small.
             heap.target_bytes.store((engine.get_used_memory_bytes() * 5 / 2) as usize, Relaxed);
         }

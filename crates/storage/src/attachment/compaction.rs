@@ -89,8 +89,7 @@ impl Attachment {
         let lsn_range = (first.descriptor.start_lsn, last.descriptor.end_lsn);
         let planner = PartitionPlanner::new(map, &node.config.compaction);
         let uploader = self.create_uploader();
-        let mut writer =
-            RunWriter::new(map, planner, uploader, lsn_range, commit_table, byte_count);
+        let mut writer = RunWriter::new(map, planner, uploader, lsn_range, commit_table);
         for (entry, layer) in entries {
             let chunk = provider.resolve(|source| source.get_chunk(layer, &entry)).await?;
             let (page, first_lsn) = (entry.get_page(), entry.get_first_lsn());
@@ -131,7 +130,7 @@ impl Attachment {
             let file_pages;
             (file_pages, remaining_pages) =
                 remaining_pages.split_at(pages_per_file.min(remaining_pages.len()));
-            let mut file = uploader.create_file_writer(file_pages.len() as u64 * page_size);
+            let mut file = uploader.create_file_writer();
             for &page in file_pages {
                 let data =
                     provider.resolve(|source| map.reconstruct_page(source, page, lsn)).await?;

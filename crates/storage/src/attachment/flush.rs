@@ -143,7 +143,10 @@ impl Attachment {
         }
         let flushed = contents.last().map_or(map.flushed, |content| content.get_last_commit());
 
-        self.store.set_volatile(is_volatile(map.flushed, flushed, byte_count, map.page_size));
+        // Small files are merged soon, and are too small to matter.
+        let is_large = byte_count >= node.config.compaction.target_layer_bytes / 8;
+        self.store
+            .set_volatile(is_large && is_volatile(map.flushed, flushed, byte_count, map.page_size));
 
         let buffer = node.acquire_file_buffer(byte_count).await;
         self.store.reach_failpoint("flush.before_upload").await?;

@@ -11,7 +11,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagestore_layers::{BaseKey, Block, BlockAddress, BlockKind, Chunk, visit_blocks};
+use pagestore_layers::{
+    BaseKey, Block, BlockAddress, BlockKind, Chunk, FileContent, decompress_chunk, visit_blocks,
+};
 use pagestore_manifest::{LayerDescriptor, LayerId};
 use pagestore_types::{PageSize, envelope::FormatError};
 use quick_cache::{
@@ -31,29 +33,59 @@ const MAX_SMALL_CHUNK_BYTES: u32 = 2048;
 /// The `page` of a key that names a block. No page has this number, since it is below a count.
 const BLOCK_MARKER: u64 = u64::MAX;
 
-#[derive(Clone, Copy)]
-struct BlockWeighter;
+#[derive(Clone)]
+enum Entry {
+    Decoded(Block),
+    /// A verified chunk that is one page, as it is stored.
+    CompressedPage(Arc<[u8]>),
+}
 
-impl Weighter<BaseKey, Block> for BlockWeighter {
-    fn weight(&self, _key: &BaseKey, block: &Block) -> u64 {
-        block.get_byte_count() as u64 + ENTRY_OVERHEAD_BYTES
+impl Entry {
+    #[inline]
+    fn into_block(self) -> Block {
+        match self {
+            Self::Decoded(block) => block,
+            Self::CompressedPage(stored) => {
+                let page = decompress_chunk(&stored).expect("the chunk has been decoded before");
+                Block::Chunk(Chunk::from_image(page.into()))
+            }
+        }
     }
 }
 
-type Pool = Cache<BaseKey, Block, BlockWeighter, FxBuildHasher>;
+#[derive(Clone, Copy)]
+struct BlockWeighter;
 
-fn create_pool(capacity_bytes: u64, typical_entry_bytes: u64) -> Pool {
+impl Weighter<BaseKey, Entry> for BlockWeighter {
+    fn weight(&self, _key: &BaseKey, entry: &Entry) -> u64 {
+        let byte_count = match entry {
+            Entry::Decoded(block) => block.get_byte_count(),
+            Entry::CompressedPage(stored) => stored.len(),
+        };
+        round_up_to_size_class(byte_count as u64) + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// Allocators have four size classes between two powers of two.
+fn round_up_to_size_class(byte_count: u64) -> u64 {
+    byte_count.next_multiple_of((byte_count.next_power_of_two() / 8).max(1))
+}
+
+type Pool = Cache<BaseKey, Entry, BlockWeighter, FxBuildHasher>;
+
+fn create_pool(capacity_bytes: u64, typical_entry_bytes: u64, hot_fraction: f64) -> Pool {
     let options = OptionsBuilder::new()
         .weight_capacity(capacity_bytes)
         .estimated_items_capacity((capacity_bytes / typical_entry_bytes) as usize)
         .shards((capacity_bytes >> 21).clamp(1, 256) as usize)
-        .hot_allocation(0.9)
+        .hot_allocation(hot_fraction)
         .build()
         .expect("the options are in range");
     Cache::with_options(options, BlockWeighter, FxBuildHasher, DefaultLifecycle::default())
 }
 
-fn get_block_key(layer_id: LayerId, address: BlockAddress) -> BaseKey {
+#[inline]
+pub(crate) fn get_block_key(layer_id: LayerId, address: BlockAddress) -> BaseKey {
     match address.kind {
         BlockKind::Chunk { final_page: Some(page), .. } => BaseKey::for_file(layer_id, page),
         _ => BaseKey { layer_id, page: BLOCK_MARKER, position: address.get_cache_key() },
@@ -67,16 +99,19 @@ pub(crate) struct BlockCache {
     pinned_memory: Arc<ByteBudget>,
     max_pinned_bytes: u64,
     is_page_cache_enabled: bool,
+    keeps_pages_compressed: bool,
 }
 
 impl BlockCache {
     pub fn new(config: &StorageConfig) -> Self {
         Self {
-            small_blocks: create_pool(config.shared_memory_bytes / 5, 1024),
-            pages: create_pool(config.shared_memory_bytes, 8192),
+            // New small blocks come from flushes, and must stay until their first read.
+            small_blocks: create_pool(config.shared_memory_bytes / 5, 1024, 0.4),
+            pages: create_pool(config.shared_memory_bytes, 8192, 0.9),
             pinned_memory: Arc::default(),
             max_pinned_bytes: config.shared_memory_bytes / 32,
             is_page_cache_enabled: config.is_page_cache_enabled,
+            keeps_pages_compressed: config.keeps_pages_compressed,
         }
     }
 
@@ -87,32 +122,56 @@ impl BlockCache {
 
     #[inline]
     pub fn get(&self, layer_id: LayerId, address: BlockAddress) -> Option<Block> {
-        self.select_pool(address).try_get(&get_block_key(layer_id, address)).ok()?
+        self.select_pool(address)
+            .try_get(&get_block_key(layer_id, address))
+            .ok()?
+            .map(Entry::into_block)
     }
 
     /// Like [`Self::get`], but does not count as a use of the block.
     pub fn peek(&self, layer_id: LayerId, address: BlockAddress) -> Option<Block> {
-        self.select_pool(address).peek(&get_block_key(layer_id, address))
+        self.select_pool(address).peek(&get_block_key(layer_id, address)).map(Entry::into_block)
     }
 
-    pub fn insert(&self, layer_id: LayerId, address: BlockAddress, block: Block) {
-        let _ = self.select_pool(address).try_insert(get_block_key(layer_id, address), block);
+    /// `stored` is what `block` was decoded from, if the caller still has that.
+    pub fn insert(
+        &self,
+        layer_id: LayerId,
+        address: BlockAddress,
+        block: Block,
+        stored: Option<&[u8]>,
+    ) {
+        let entry = self.create_entry(address, block, stored);
+        let _ = self.select_pool(address).try_insert(get_block_key(layer_id, address), entry);
+    }
+
+    fn create_entry(&self, address: BlockAddress, block: Block, stored: Option<&[u8]>) -> Entry {
+        let is_compressed_page = matches!(
+            address.kind,
+            BlockKind::Chunk { is_compressed: true, final_page: Some(_), .. }
+        );
+        match stored
+            .filter(|_| self.keeps_pages_compressed && is_compressed_page && block.is_only_image())
+        {
+            Some(stored) => Entry::CompressedPage(stored.into()),
+            None => Entry::Decoded(block),
+        }
     }
 
     #[inline]
     pub fn get_base(&self, key: BaseKey) -> Option<Bytes> {
-        self.pages.try_get(&key).ok()??.into_image()
+        self.pages.try_get(&key).ok()??.into_block().into_image()
     }
 
     /// Like [`Self::get_base`], but does not count as a use of the page.
     pub fn peek_base(&self, key: BaseKey) -> Option<Bytes> {
-        self.pages.peek(&key)?.into_image()
+        self.pages.peek(&key)?.into_block().into_image()
     }
 
     pub fn insert_base(&self, key: BaseKey, page: &[u8]) {
         if self.is_page_cache_enabled {
             let block = Block::Chunk(Chunk::from_image(Bytes::copy_from_slice(page)));
-            let _ = self.pages.try_insert(key, block);
+            let _ = self.pages.try_insert(key, Entry::Decoded(block));
         }
     }
 
@@ -126,15 +185,16 @@ impl BlockCache {
     pub fn insert_file(
         &self,
         descriptor: &LayerDescriptor,
-        content: &[u8],
+        content: &FileContent,
         page_size: PageSize,
     ) -> Result<(), FormatError> {
         let capacity = self.pages.capacity();
         let has_space = descriptor.byte_count <= capacity / 256
             || self.pages.weight() + descriptor.byte_count <= capacity / 8 * 7;
         let is_selected = |address| has_space || is_small(address);
-        let insert = |address, block| {
-            self.select_pool(address).insert(get_block_key(descriptor.name.id, address), block);
+        let insert = |address: BlockAddress, block| {
+            let entry = self.create_entry(address, block, content.get_block(address.extent).ok());
+            self.select_pool(address).insert(get_block_key(descriptor.name.id, address), entry);
         };
         visit_blocks(content, BlockAddress::for_summary(descriptor), page_size, is_selected, insert)
     }

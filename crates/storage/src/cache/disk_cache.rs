@@ -37,6 +37,8 @@ const ROOT_DIRECTORY: &str = "attachments";
 const FILE_BLOCK_BYTES: u64 = 4096;
 /// How long a writer waits for eviction before it does without a local copy.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the file of an obsolete layer is kept for a new layer to overwrite.
+const REUSE_PERIOD_S: u32 = 15;
 const MAX_SPARE_AGE: Duration = Duration::from_secs(600);
 /// How often the database of a spare directory is checked for deletion.
 const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -57,6 +59,8 @@ pub(crate) struct DiskCache {
     budget: Arc<ByteBudget>,
     /// Keyed by the id of the local copy.
     resident_layers: Mutex<BTreeMap<u64, Weak<Layer>>>,
+    /// Those of them that were written for a volatile database.
+    volatile_layers: Mutex<BTreeMap<u64, Weak<Layer>>>,
     spare_directories: Mutex<BTreeMap<DatabaseId, SpareDirectory>>,
     pub open_files: Cache<u64, Arc<dyn DiskFile>, UnitWeighter, FxBuildHasher>,
     /// Seconds since the start of the engine, as of the last housekeeping tick.
@@ -73,6 +77,7 @@ impl DiskCache {
             limit_bytes: config.local_disk_bytes - config.local_disk_bytes / 50,
             budget: Arc::default(),
             resident_layers: Mutex::default(),
+            volatile_layers: Mutex::default(),
             spare_directories: Mutex::default(),
             open_files: Cache::with(
                 file_count,
@@ -138,10 +143,14 @@ impl DiskCache {
 
     pub fn register(&self, copy_id: u64, layer: &Arc<Layer>) {
         self.resident_layers.lock().insert(copy_id, Arc::downgrade(layer));
+        if layer.store.is_volatile() {
+            self.volatile_layers.lock().insert(copy_id, Arc::downgrade(layer));
+        }
     }
 
     pub fn unregister(&self, copy_id: u64) {
         self.resident_layers.lock().remove(&copy_id);
+        self.volatile_layers.lock().remove(&copy_id);
         self.open_files.remove(&copy_id);
     }
 
@@ -166,8 +175,18 @@ impl DiskCache {
         }
     }
 
+    /// Returns the layers of volatile databases that have been obsolete since `clock_s`. They would
+    /// fill any disk within minutes, and displace the files that other databases are reading.
+    pub fn list_obsolete_layers(&self, clock_s: u32) -> Vec<Arc<Layer>> {
+        let layers: Vec<_> = self.volatile_layers.lock().values().cloned().collect();
+        layers.iter().filter_map(Weak::upgrade).filter(|layer| layer.is_obsolete(clock_s)).collect()
+    }
+
     /// Removes old spare directories, and keeps some space free so that writers need not wait.
     pub async fn free_space(&self) {
+        let obsolete_layers =
+            self.list_obsolete_layers(self.get_clock_s().saturating_sub(REUSE_PERIOD_S));
+        obsolete_layers.into_iter().for_each(Layer::start_eviction);
         loop {
             let is_full = !self.has_free_space(0);
             let is_removable = |_: &_, spare: &mut SpareDirectory| {

@@ -291,7 +291,10 @@ impl StorageEngine {
 
     /// Makes the cache smaller than its share by `byte_count`, for a process that is near its limit.
     pub fn withhold_cache_memory(&self, byte_count: u64) {
-        self.takeover.node.withheld_cache_bytes.store(byte_count, Ordering::Relaxed);
+        let node = &self.takeover.node;
+        if node.withheld_cache_bytes.swap(byte_count, Ordering::Relaxed) < byte_count {
+            node.memory_pressure.notify_one();
+        }
     }
 
     pub fn get_statistics(&self) -> EngineStatistics {

@@ -2,23 +2,22 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use pagestore_layers::{Block, BlockAddress};
+use pagestore_layers::{Block, BlockAddress, FileContent};
 
 use super::Layer;
 use crate::{memory_budget::Reservation, node::Priority};
 
 pub(super) struct LayerBuffer {
-    content: Bytes,
+    content: FileContent,
     _reservation: Reservation,
 }
 
 impl Layer {
     /// Makes a layer that was just built readable without object storage.
-    pub(super) async fn cache_content(self: &Arc<Self>, content: Bytes) {
+    pub(super) async fn cache_content(self: &Arc<Self>, content: FileContent) {
         let node = &self.store.node;
         if self.store.is_volatile()
-            && let Some(reservation) = node.buffer_cache.try_reserve(content.len() as u64)
+            && let Some(reservation) = node.buffer_cache.try_reserve(content.get_byte_count())
         {
             let clock_s = node.disk_cache.get_clock_s();
             self.record_access(clock_s);
@@ -29,7 +28,7 @@ impl Layer {
         }
     }
 
-    async fn fill_disk_and_block_cache(self: &Arc<Self>, content: Bytes) {
+    async fn fill_disk_and_block_cache(self: &Arc<Self>, content: FileContent) {
         let store = &self.store;
         self.write_local_file(content.clone()).await;
         let outcome =
@@ -40,7 +39,9 @@ impl Layer {
     /// Returns `None` if the layer has no buffer.
     #[inline]
     pub(super) fn read_buffer(&self, address: BlockAddress) -> Option<Block> {
-        self.decode_block(0, &self.buffer.load().as_ref()?.content, address).ok()
+        let buffer = self.buffer.load();
+        let stored = buffer.as_ref()?.content.get_block(address.extent).ok()?;
+        Block::decode(address, stored, self.store.page_size).ok()
     }
 
     /// Drops the buffer. Unless only reads of older history need the layer, the other caches get

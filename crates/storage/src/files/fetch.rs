@@ -26,19 +26,20 @@ impl Layer {
     /// Fetches a block that the cache does not have, and caches it.
     pub async fn fetch_block(self: &Arc<Self>, address: BlockAddress) -> Result<Block> {
         let store = &self.store;
-        let decode = |stored: Bytes| Block::decode(address, &stored, store.page_size);
-        let block = match self.read_local(address.extent.get_range(), decode).await {
-            Some(block) => {
+        let decode =
+            |stored: Bytes| Ok((Block::decode(address, &stored, store.page_size)?, stored));
+        let (block, stored) = match self.read_local(address.extent.get_range(), decode).await {
+            Some((block, stored)) => {
                 store.node.counters.disk_block_reads.add(1);
-                block
+                (block, Some(stored))
             }
             None => {
                 let fetch = self.clone().fetch_remote_block(address);
-                Box::pin(store.run_task(&store.scope, Priority::Foreground, "remote read", fetch))
-                    .await?
+                let task = store.run_task(&store.scope, Priority::Foreground, "remote read", fetch);
+                (Box::pin(task).await?, None)
             }
         };
-        store.node.block_cache.insert(self.get_id(), address, block.clone());
+        store.node.block_cache.insert(self.get_id(), address, block.clone(), stored.as_deref());
         Ok(block)
     }
 
@@ -112,7 +113,7 @@ impl Layer {
                 let content = self.read_whole_object(Priority::Foreground).await?;
                 let block = self.decode_block(0, &content, address);
                 let layer = self.clone();
-                let write = async move { layer.write_local_file(content).await };
+                let write = async move { layer.write_local_file(content.into()).await };
                 self.store.spawn(&self.store.scope, Priority::Background, "download", write)?;
                 if let Ok(block) = block {
                     return Ok(block);
@@ -155,7 +156,7 @@ impl Layer {
             let commit_addresses = summary.commit_blocks.iter().map(|block| block.get_address());
             for address in index_addresses.chain(commit_addresses) {
                 if let Ok(block) = self.decode_block(start, &content, address) {
-                    self.store.node.block_cache.insert(self.get_id(), address, block);
+                    self.store.node.block_cache.insert(self.get_id(), address, block, None);
                 }
             }
         }
@@ -210,7 +211,7 @@ impl Layer {
             }
         };
         let content = self.read_whole_object(Priority::Background).await?;
-        self.write_local_file(content).await;
+        self.write_local_file(content.into()).await;
         Ok(())
     }
 
@@ -223,7 +224,8 @@ impl Layer {
         let content = self.read_remote(priority, 0..descriptor.byte_count, check_length).await?;
         node.counters.downloaded_bytes.add(descriptor.byte_count);
         // A corrupt block is reported to the read that needs it. The other blocks stay readable.
-        let _ = node.block_cache.insert_file(descriptor, &content, self.store.page_size);
+        let _ =
+            node.block_cache.insert_file(descriptor, &content.clone().into(), self.store.page_size);
         Ok(content)
     }
 }

@@ -121,12 +121,17 @@ impl Layer {
     pub async fn evict(&self) {
         self.buffer.store(None);
         if self.store.reach_failpoint("eviction.after_selection").await.is_ok()
-            && let Some(file) = self.local_file.swap(None)
+            && let Some(file) = self.take_local_file()
         {
-            self.store.node.counters.evicted_layers.add(1);
-            self.remote_read_count.store(0, Ordering::Relaxed);
             LocalFile::release(file).await;
         }
+    }
+
+    pub(super) fn take_local_file(&self) -> Option<Arc<LocalFile>> {
+        let file = self.local_file.swap(None)?;
+        self.store.node.counters.evicted_layers.add(1);
+        self.remote_read_count.store(0, Ordering::Relaxed);
+        Some(file)
     }
 
     /// Evicts the layer in a task of its own attachment, so that a stuck one delays no other.

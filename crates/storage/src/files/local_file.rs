@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Each copy has a name of its own, so a late unlink cannot hit a newer copy of the same layer.
-//! - The file is unlinked by whoever releases the last reference.
+//! - The file is unlinked, or renamed and overwritten, by whoever releases the last reference.
 //! - Nothing depends on a local file being complete or intact, so it is never synced: every block
 //!   is verified against the manifest's checksum tree when it is read.
 
@@ -16,6 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use pagestore_layers::FileContent;
 use pagestore_manifest::ObjectName;
 use tokio::time::timeout;
 
@@ -96,11 +97,13 @@ impl Layer {
     }
 
     /// Stores a local copy if the disk has or can make room. A failure only costs later reads time.
-    pub(super) async fn write_local_file(self: &Arc<Self>, content: Bytes) {
+    pub(super) async fn write_local_file(self: &Arc<Self>, content: FileContent) {
         let node = &self.store.node;
-        let byte_count = content.len() as u64;
+        let byte_count = content.get_byte_count();
+        let reusable_file = self.take_reusable_file();
         let Some(reservation) = node.disk_cache.reserve(byte_count).await else { return };
-        let write = timeout(WRITE_TIMEOUT, self.create_local_file(content, reservation));
+        let write =
+            timeout(WRITE_TIMEOUT, self.create_local_file(content, reservation, reusable_file));
         match write.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
             Ok(file) => {
                 node.counters.local_written_bytes.add(byte_count);
@@ -117,10 +120,27 @@ impl Layer {
         }
     }
 
+    /// Evicts the obsolete layer of this database whose file has the most similar size, if any, and
+    /// returns that file unless a read is using it.
+    fn take_reusable_file(&self) -> Option<LocalFile> {
+        let (node, byte_count) = (&self.store.node, self.descriptor.byte_count);
+        if !self.store.is_volatile() {
+            return None;
+        }
+        let layers =
+            node.disk_cache.list_obsolete_layers(node.disk_cache.get_clock_s()).into_iter();
+        let layers = layers.filter(|layer| {
+            Arc::ptr_eq(&layer.store, &self.store) && layer.descriptor.byte_count <= 2 * byte_count
+        });
+        let layer = layers.min_by_key(|layer| layer.descriptor.byte_count.abs_diff(byte_count))?;
+        Arc::into_inner(layer.take_local_file()?)
+    }
+
     async fn create_local_file(
         &self,
-        content: Bytes,
+        content: FileContent,
         reservation: Reservation,
+        reusable_file: Option<LocalFile>,
     ) -> io::Result<LocalFile> {
         let store = &self.store;
         // Set first, so that shutdown removes the directory even if this task is cancelled.
@@ -134,7 +154,16 @@ impl Layer {
         let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
         let mut file = LocalFile::new(store, copy_id, temporary_path, reservation);
         let (disk, guard) = store.enter_disk("write file")?;
-        disk.write_file(&file.path, content, guard).await?;
+        match reusable_file {
+            Some(reusable_file) => {
+                // Dropping `reusable_file` unlinks its old name, which is harmless after the rename.
+                disk.rename(&reusable_file.path, &file.path, guard).await?;
+                drop(reusable_file);
+                let (disk, guard) = store.enter_disk("write file")?;
+                disk.overwrite_file(&file.path, content.list_pieces(), guard).await?;
+            }
+            None => disk.write_file(&file.path, content.list_pieces(), guard).await?,
+        }
         let (disk, guard) = store.enter_disk("rename file")?;
         disk.rename(&file.path, &path, guard).await?;
         file.path = path;

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use super::Layer;
 use crate::{
     Result,
+    cache::get_block_key,
     node::{Node, Priority},
 };
 
@@ -22,7 +23,10 @@ const MAX_CONCURRENT_FETCHES: usize = 64;
 const SCAN_WINDOW_BYTES: u64 = 512 * 1024;
 
 type BlockRequest = (Arc<Layer>, BlockAddress);
-type PinnedBlocks = FxHashMap<(LayerId, u64), Block>;
+
+/// The blocks that one search has fetched.
+#[derive(Default)]
+pub(crate) struct PinnedBlocks(FxHashMap<BaseKey, Block>);
 
 /// Supplies the blocks of layers.
 pub(crate) trait BlockProvider: Sized + Send + Sync {
@@ -78,7 +82,7 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
     #[inline]
     fn get_block(&mut self, layer: &Arc<Layer>, address: BlockAddress) -> Option<Block> {
         let Some(pinned) = self.pinned else { return self.provider.get_cached(layer, address) };
-        let block = pinned.get(&(layer.get_id(), address.get_cache_key())).cloned();
+        let block = pinned.0.get(&get_block_key(layer.get_id(), address)).cloned();
         let block = block.or_else(|| self.provider.get_cached(layer, address));
         if block.is_none() {
             self.missing.push((layer.clone(), address));
@@ -88,7 +92,9 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
 
     #[inline]
     fn get_base(&mut self, file: Option<&Layer>, key: BaseKey) -> Option<Bytes> {
-        self.provider.get_base(file, key)
+        // A page that this search has fetched would otherwise count as used twice, and displace one that is.
+        let fetched = self.pinned.and_then(|pinned| pinned.0.get(&key));
+        fetched.cloned().and_then(Block::into_image).or_else(|| self.provider.get_base(file, key))
     }
 
     fn put_base(&mut self, key: BaseKey, page: &[u8]) {
@@ -115,7 +121,7 @@ impl BlockProvider for CacheProvider<'_> {
             let is_chunk = matches!(address.kind, BlockKind::Chunk { .. });
             let block = layer.read_buffer(address)?;
             if !is_chunk {
-                block_cache.insert(layer.get_id(), address, block.clone());
+                block_cache.insert(layer.get_id(), address, block.clone(), None);
             }
             Some(block)
         });
@@ -128,13 +134,13 @@ impl BlockProvider for CacheProvider<'_> {
         pinned: &mut PinnedBlocks,
     ) -> Result<()> {
         if requests.len() == 1 {
-            pinned.extend([fetch_block(requests.remove(0)).await?]);
+            pinned.0.extend([fetch_block(requests.remove(0)).await?]);
             return Ok(());
         }
         let mut blocks =
             stream::iter(requests).map(fetch_block).buffer_unordered(MAX_CONCURRENT_FETCHES);
         while let Some(block) = blocks.try_next().await? {
-            pinned.extend([block]);
+            pinned.0.extend([block]);
         }
         Ok(())
     }
@@ -144,8 +150,8 @@ impl BlockProvider for CacheProvider<'_> {
     }
 }
 
-async fn fetch_block((layer, address): BlockRequest) -> Result<((LayerId, u64), Block)> {
-    Ok(((layer.get_id(), address.get_cache_key()), layer.fetch_block(address).await?))
+async fn fetch_block((layer, address): BlockRequest) -> Result<(BaseKey, Block)> {
+    Ok((get_block_key(layer.get_id(), address), layer.fetch_block(address).await?))
 }
 
 /// Serves a job that reads layers in page order. It reads ahead, and leaves the pages in the
@@ -205,7 +211,7 @@ impl BlockProvider for ScanProvider<'_> {
                 Some(block) => block,
                 None => self.read_window(&layer, address).await?,
             };
-            pinned.insert((layer.get_id(), address.get_cache_key()), block);
+            pinned.0.insert(get_block_key(layer.get_id(), address), block);
         }
         Ok(())
     }

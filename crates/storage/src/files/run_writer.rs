@@ -2,8 +2,9 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bytes::Bytes;
-use pagestore_layers::{CommitTable, LayerFileWriter, MemoryContent, PartitionPlanner};
+use pagestore_layers::{
+    CommitTable, FileContent, LayerFileWriter, MemoryContent, PartitionPlanner,
+};
 use pagestore_lifecycle::{TaskHandle, TaskScope};
 use pagestore_manifest::{LayerDescriptor, LayerKind};
 use pagestore_types::{Lsn, Operation};
@@ -37,14 +38,11 @@ impl<'a> Uploader<'a> {
         Self { store, options, uploads: VecDeque::new(), layers: Vec::new() }
     }
 
-    pub fn create_file_writer(&self, expected_bytes: u64) -> LayerFileWriter {
-        let config = &self.store.node.config;
-        let capacity = expected_bytes.min(config.compaction.target_layer_bytes * 5 / 4);
-        let capacity = (capacity + capacity / 8) as usize;
-        LayerFileWriter::new(self.store.page_size, config.is_compression_enabled, capacity)
+    pub fn create_file_writer(&self) -> LayerFileWriter {
+        LayerFileWriter::new(self.store.page_size, self.store.node.config.is_compression_enabled)
     }
 
-    pub async fn push(&mut self, descriptor: LayerDescriptor, content: Bytes) -> Result<()> {
+    pub async fn push(&mut self, descriptor: LayerDescriptor, content: FileContent) -> Result<()> {
         let OutputOptions { scope, priority, is_cached, .. } = &self.options;
         let layer = Layer::new(self.store, descriptor, false);
         self.layers.push(layer.clone());
@@ -75,14 +73,14 @@ impl<'a> Uploader<'a> {
 
 async fn upload_layer(
     layer: Arc<Layer>,
-    content: Bytes,
+    content: FileContent,
     priority: Priority,
     is_cached: bool,
 ) -> Result<()> {
     let (store, key) = (&layer.store, layer.get_key());
     let upload = async {
-        store.put_object(priority, &key, content.clone()).await?;
-        store.node.counters.uploaded_bytes.add(content.len() as u64);
+        store.put_object(priority, &key, content.list_pieces()).await?;
+        store.node.counters.uploaded_bytes.add(content.get_byte_count());
         Result::<()>::Ok(())
     };
     let cache = async {
@@ -105,7 +103,6 @@ pub(crate) struct RunWriter<'a, 'store> {
     lsn_range: (Lsn, Lsn),
     /// Goes into the first file, and is empty afterwards.
     commit_table: CommitTable,
-    remaining_bytes: u64,
     file: LayerFileWriter,
     /// The page and LSN of the last operation.
     position: Option<(u64, Lsn)>,
@@ -119,16 +116,14 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         uploader: Uploader<'store>,
         lsn_range: (Lsn, Lsn),
         commit_table: CommitTable,
-        input_bytes: u64,
     ) -> Self {
         Self {
-            file: uploader.create_file_writer(input_bytes),
+            file: uploader.create_file_writer(),
             map,
             planner,
             uploader,
             lsn_range,
             commit_table,
-            remaining_bytes: input_bytes,
             position: None,
             next_yield_bytes: YIELD_INTERVAL_BYTES,
         }
@@ -166,8 +161,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         let policy = &store.node.config.compaction;
         let planner = PartitionPlanner::for_flush(map, policy, &pages, byte_count);
         let lsn_range = (first_commit.lsn, last_commit.lsn);
-        let mut writer =
-            RunWriter::new(map, planner, uploader, lsn_range, commit_table, byte_count);
+        let mut writer = RunWriter::new(map, planner, uploader, lsn_range, commit_table);
         for page in pages {
             for content in contents {
                 for (lsn, operation) in content.iter_records(page) {
@@ -234,8 +228,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         if byte_count == 0 && self.commit_table.commits.is_empty() {
             return Ok(());
         }
-        self.remaining_bytes = self.remaining_bytes.saturating_sub(byte_count);
-        let file = std::mem::replace(&mut self.file, self.uploader.create_file_writer(0));
+        let file = std::mem::replace(&mut self.file, self.uploader.create_file_writer());
         let store = self.uploader.store;
         let commit_table = std::mem::take(&mut self.commit_table);
         let (descriptor, content) = file.finish(
@@ -246,7 +239,6 @@ impl<'a, 'store> RunWriter<'a, 'store> {
             &commit_table,
         );
         self.uploader.push(descriptor, content).await?;
-        self.file = self.uploader.create_file_writer(self.remaining_bytes);
         self.next_yield_bytes = YIELD_INTERVAL_BYTES;
         Ok(())
     }
@@ -257,7 +249,6 @@ impl<'a, 'store> RunWriter<'a, 'store> {
 
     async fn end_run(mut self) -> Result<Uploader<'store>> {
         self.end_long_chunk().await;
-        self.remaining_bytes = 0;
         self.end_file(self.planner.get_kind()).await?;
         Ok(self.uploader)
     }

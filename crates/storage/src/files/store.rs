@@ -16,8 +16,7 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
-use pagestore_bucket::Bucket;
+use pagestore_bucket::{Bucket, Payload};
 use pagestore_lifecycle::{Gate, GateGuard, RevocableHandle, TaskHandle, TaskScope};
 use pagestore_manifest::{LayerId, ObjectName};
 use pagestore_platform::{Disk, OperationGuard};
@@ -117,7 +116,12 @@ impl LayerStore {
 
     /// Uploads an immutable object. An attempt that failed can still land, even after the object
     /// has been deleted, so any failed PUT in the meantime schedules an orphan sweep.
-    pub async fn put_object(&self, priority: Priority, key: &str, content: Bytes) -> Result<()> {
+    pub async fn put_object(
+        &self,
+        priority: Priority,
+        key: &str,
+        content: impl Into<Payload>,
+    ) -> Result<()> {
         let (bucket, _guard) = self.enter_bucket(priority, "write object")?;
         let count_failures = || bucket.get_statistics().put.failure_count;
         let earlier_failure_count = count_failures();

@@ -12,4 +12,5 @@ mod panics;
 mod random_histories;
 mod shutdown_races;
 mod support;
+mod volatile_databases;
 mod writers;

@@ -19,7 +19,10 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use self::file::{SystemFile, detect_direct_alignment};
+use self::{
+    file::{SystemFile, detect_direct_alignment},
+    write::WriteMode,
+};
 use super::{DirectoryEntry, Disk, DiskFile, OperationGuard, validate_path};
 
 /// Files written with `O_DIRECT` are padded to a multiple of this, the largest supported alignment.
@@ -86,6 +89,24 @@ impl SystemDisk {
         DiskOptions { direct_io: self.direct_alignment.is_some(), io_uring: self.uses_io_uring }
     }
 
+    async fn write_content(
+        &self,
+        path: &Path,
+        content: Vec<Bytes>,
+        mode: WriteMode,
+        guard: OperationGuard,
+    ) -> io::Result<()> {
+        let path = self.resolve_path(path)?;
+        let is_direct = self.direct_alignment.is_some();
+        let caller = Arc::new(());
+        let weak_caller = Arc::downgrade(&caller);
+        let is_cancelled = move || weak_caller.strong_count() == 0;
+        run_blocking(guard, move || {
+            write::write_file(&path, &content, mode, is_direct, is_cancelled)
+        })
+        .await
+    }
+
     fn resolve_path(&self, path: &Path) -> io::Result<PathBuf> {
         validate_path(path)?;
         Ok(self.root.join(path))
@@ -127,16 +148,19 @@ impl Disk for SystemDisk {
     async fn write_file(
         &self,
         path: &Path,
-        content: Bytes,
+        content: Vec<Bytes>,
         guard: OperationGuard,
     ) -> io::Result<()> {
-        let path = self.resolve_path(path)?;
-        let is_direct = self.direct_alignment.is_some();
-        let caller = Arc::new(());
-        let weak_caller = Arc::downgrade(&caller);
-        let is_cancelled = move || weak_caller.strong_count() == 0;
-        run_blocking(guard, move || write::create_file(&path, &content, is_direct, is_cancelled))
-            .await
+        self.write_content(path, content, WriteMode::Create, guard).await
+    }
+
+    async fn overwrite_file(
+        &self,
+        path: &Path,
+        content: Vec<Bytes>,
+        guard: OperationGuard,
+    ) -> io::Result<()> {
+        self.write_content(path, content, WriteMode::Overwrite, guard).await
     }
 
     async fn open_file(&self, path: &Path, guard: OperationGuard) -> io::Result<Arc<dyn DiskFile>> {

@@ -1,7 +1,7 @@
 //! One read, with everything that must outlive its system call.
 //!
 //! Invariants:
-//! - `buffer` never reallocates, so its address is stable when the operation moves.
+//! - `buffer` is allocated once, so its address is stable when the operation moves.
 //! - The guard is dropped before the result is sent, so a caller that is not polled holds none.
 
 use std::{
@@ -21,8 +21,9 @@ use crate::OperationGuard;
 
 pub(super) struct ReadOperation {
     descriptor: Arc<Descriptor>,
-    /// Padding up to an aligned address, then the bytes read so far.
+    /// Padding up to an aligned address, then the bytes read so far. A queued read has none.
     buffer: Vec<u8>,
+    alignment: usize,
     /// The part of `buffer` that the aligned read fills.
     aligned_range: Range<usize>,
     /// The part of `buffer` that the caller requested.
@@ -42,16 +43,13 @@ impl ReadOperation {
         guard: OperationGuard,
     ) -> (Self, oneshot::Receiver<io::Result<Bytes>>) {
         let prefix_length = (offset % alignment as u64) as usize;
-        let aligned_length = (prefix_length + length).next_multiple_of(alignment);
-        let mut buffer = Vec::<u8>::with_capacity(aligned_length + alignment - 1);
-        let start = buffer.as_ptr().align_offset(alignment);
-        buffer.resize(start, 0);
         let (reply, result) = oneshot::channel();
         let operation = Self {
             descriptor,
-            buffer,
-            aligned_range: start..start + aligned_length,
-            requested_range: start + prefix_length..start + prefix_length + length,
+            buffer: Vec::new(),
+            alignment,
+            aligned_range: 0..(prefix_length + length).next_multiple_of(alignment),
+            requested_range: prefix_length..prefix_length + length,
             aligned_offset: offset - prefix_length as u64,
             guard,
             reply,
@@ -64,8 +62,20 @@ impl ReadOperation {
         self.reply.is_closed()
     }
 
+    fn allocate_buffer(&mut self) {
+        if self.buffer.capacity() == 0 {
+            self.buffer.reserve_exact(self.aligned_range.end + self.alignment - 1);
+            let start = self.buffer.as_ptr().align_offset(self.alignment);
+            self.buffer.resize(start, 0);
+            for range in [&mut self.aligned_range, &mut self.requested_range] {
+                *range = range.start + start..range.end + start;
+            }
+        }
+    }
+
     /// Returns the file offset and the buffer space of the bytes that remain to be read.
     fn get_remainder(&mut self) -> (u64, &mut [MaybeUninit<u8>]) {
+        self.allocate_buffer();
         let offset = self.aligned_offset + (self.buffer.len() - self.aligned_range.start) as u64;
         let length = self.aligned_range.end - self.buffer.len();
         (offset, &mut self.buffer.spare_capacity_mut()[..length])
