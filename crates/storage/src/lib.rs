@@ -13,6 +13,7 @@ mod files;
 mod housekeeping;
 mod memory_budget;
 mod node;
+mod panic_backoff;
 mod prefetch;
 mod replay;
 mod statistics;

@@ -20,6 +20,7 @@ use crate::{
     Result, StorageConfig, StorageServices,
     cache::{BlockCache, BufferCache, DiskCache},
     memory_budget::ByteBudget,
+    panic_backoff::PanicBackoffs,
     statistics::Counters,
 };
 
@@ -84,6 +85,7 @@ pub(crate) struct Node {
     pub counters: Counters,
     /// The databases that were abandoned after a panic, and are to be attached again.
     pub failed_database_ids: Mutex<Vec<DatabaseId>>,
+    pub panic_backoffs: PanicBackoffs,
     file_buffer_permits: Semaphore,
     foreground_handover_permits: Semaphore,
     foreground: Handle,
@@ -112,6 +114,7 @@ impl Node {
             orphan_listing_permits: Semaphore::new(MAX_CONCURRENT_ORPHAN_LISTINGS),
             counters: Counters::default(),
             failed_database_ids: Mutex::default(),
+            panic_backoffs: PanicBackoffs::default(),
             file_buffer_permits: Semaphore::new(FILE_BUFFER_PERMIT_COUNT as usize),
             foreground_handover_permits: Semaphore::new(MAX_FOREGROUND_HANDOVER_COUNT),
             foreground: services.foreground.clone(),

@@ -103,6 +103,7 @@ impl Attachment {
     }
 
     async fn run_maintenance(self: Arc<Self>) {
+        self.get_node().panic_backoffs.wait_for_delay(self.get_id()).await;
         let environment = &self.get_node().environment;
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(200), Duration::from_secs(30));

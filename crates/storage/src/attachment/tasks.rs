@@ -48,6 +48,7 @@ impl Attachment {
                 let (node, database_id) = (self.get_node(), self.get_id());
                 tracing::error!(%database_id, task = name, "attaching again after a panic");
                 node.counters.background_errors.add(1);
+                node.panic_backoffs.record_panic(&node.environment, database_id);
                 self.start_shutdown(ShutdownMode::Abandon);
                 node.failed_database_ids.lock().push(database_id);
                 resume_unwind(panic)

@@ -45,6 +45,19 @@ async fn a_panic_in_a_background_flush_or_compaction_attaches_the_database_again
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_recurring_panic_in_compaction_becomes_rare_and_the_database_serves_meanwhile() {
+    let (_cluster, a, _, mut database) = start_cluster(create_small_config()).await;
+    let pause = a.pause_at("compaction.before_upload", &database);
+    database.create_deltas(6).await;
+    let panic = a.arm("compaction.before_manifest", &database, FailpointAction::Panic);
+    pause.release();
+    tokio::time::sleep(Duration::from_secs(600)).await;
+    assert!((8..=12).contains(&panic.get_hit_count()), "{} panics", panic.get_hit_count());
+    database.attach(&a).await;
+    database.verify(&[0, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_panic_in_a_requested_flush_attaches_the_database_again() {
     let (_cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
     database.commit_additions(4).await;
