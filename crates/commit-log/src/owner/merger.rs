@@ -82,12 +82,14 @@ async fn merge_packs(
     group: u64,
 ) {
     let is_selected = |run: &Run| run.get_pack_sequence().is_some_and(|id| sources.contains(&id));
-    let result = rewrite_runs(shared, runs, is_selected, group).await;
+    let mut result = rewrite_runs(shared, runs, is_selected, group).await;
     if matches!(result, Err(LogError::Corrupt { .. })) {
         // A pack is also missing if another process has sealed and trimmed the log.
-        let confirmation = shared.stopped.run_until_cancelled(ensure_header_open(shared)).await;
-        if matches!(confirmation, None | Some(Err(LogError::Closed(_)))) {
-            return;
+        match shared.stopped.run_until_cancelled(ensure_header_open(shared)).await {
+            None | Some(Err(LogError::Closed(_))) => return,
+            // Without the header the cause is unknown, so the next merge reads the pack again.
+            Some(Err(error)) => result = Err(error),
+            Some(Ok(())) => {}
         }
     }
     let mut ledger = shared.ledger.lock();

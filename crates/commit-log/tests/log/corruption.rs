@@ -104,7 +104,7 @@ async fn every_object_can_be_described() {
 }
 
 /// Removes the packs that a merge is about to read, and returns the errors that the owner logs.
-async fn remove_packs_during_merge(is_sealed: bool) -> String {
+async fn remove_packs_during_merge(is_sealed: bool, is_header_readable: bool) -> String {
     let log_file = tempfile::NamedTempFile::new().unwrap();
     let subscriber = tracing_subscriber::fmt().with_max_level(Level::ERROR);
     let _guard = subscriber.with_writer(log_file.reopen().unwrap()).finish().set_default();
@@ -129,6 +129,9 @@ async fn remove_packs_during_merge(is_sealed: bool) -> String {
     for key in fixture.list_keys(".pack") {
         fixture.store.remove_object(&key);
     }
+    let filter = RequestFilter::new(RequestKind::Get, "header").with_client("owner");
+    let _failure =
+        (!is_header_readable).then(|| fixture.store.intercept_requests(filter, Interception::Fail));
     drop(stall);
     advance_until_idle().await;
     std::fs::read_to_string(log_file.path()).unwrap()
@@ -136,6 +139,7 @@ async fn remove_packs_during_merge(is_sealed: bool) -> String {
 
 #[tokio::test(start_paused = true)]
 async fn merge_reports_a_missing_pack_only_while_the_log_is_open() {
-    assert!(remove_packs_during_merge(false).await.contains("corrupt"));
-    assert_eq!(remove_packs_during_merge(true).await, "");
+    assert!(remove_packs_during_merge(false, true).await.contains("corrupt"));
+    assert_eq!(remove_packs_during_merge(true, true).await, "");
+    assert_eq!(remove_packs_during_merge(true, false).await, "");
 }
