@@ -5,6 +5,8 @@
 //! - Every head derives from its predecessor, so a chunk that is older than every chunk of a
 //!   committed head is never named again. Only such chunks are deleted.
 
+use std::ops::RangeInclusive;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, BucketError, ObjectVersion, WriteOutcome};
 use pagestore_platform::Backoff;
@@ -18,8 +20,9 @@ use super::{
 
 /// Every commit rewrites the tail, so this bounds its cost: about 30 KB.
 const MAX_TAIL_LENGTH: usize = 512;
-/// With more chunks than this beyond those of a snapshot, a new snapshot is started.
-const MAX_EXTRA_CHUNK_COUNT: usize = 256;
+/// A new snapshot is started once the chunks beyond the last one hold a change per database. Their
+/// count is kept within this range.
+const EXTRA_CHUNK_COUNTS: RangeInclusive<usize> = 8..=256;
 const SNAPSHOT_CHUNK_LENGTH: usize = 8192;
 const LOAD_CONCURRENCY: usize = 32;
 
@@ -115,8 +118,9 @@ impl CatalogStore {
         if head.tail.len() > MAX_TAIL_LENGTH {
             let tail = std::mem::take(&mut head.tail);
             head.chunks.extend(self.upload_chunks(tail).await);
-            let max_chunk_count =
-                state.databases.len() / SNAPSHOT_CHUNK_LENGTH + MAX_EXTRA_CHUNK_COUNT;
+            let extra_chunk_count = (state.databases.len() / MAX_TAIL_LENGTH)
+                .clamp(*EXTRA_CHUNK_COUNTS.start(), *EXTRA_CHUNK_COUNTS.end());
+            let max_chunk_count = state.databases.len() / SNAPSHOT_CHUNK_LENGTH + extra_chunk_count;
             if head.chunks.len() > max_chunk_count && self.snapshot.is_none() {
                 let upload = tokio::spawn(self.upload_chunks(state.iter_snapshot().collect()));
                 self.snapshot = Some(PendingSnapshot {
