@@ -135,7 +135,7 @@ impl Report {
         let thresholds: Vec<_> = (workload.thresholds.iter())
             .map(|threshold| evaluate_threshold(plan, measurements, threshold))
             .collect();
-        let trends = list_trends(workload, measurements, &conditions.servers, [&reads, &commits]);
+        let trends = list_trends(workload, measurements, [&reads, &commits]);
         let cpu_s: f64 = conditions.servers.iter().map(|server| server.cpu_s).sum();
         let operation_count = reads.latency_ms.count + commits.latency_ms.count;
         Self {

@@ -4,8 +4,7 @@ use serde::Serialize;
 
 use super::{OperationReport, statistics::compute_statistic};
 use crate::{
-    measurements::{Measurements, ServerSample},
-    monitor::ServerUsage,
+    measurements::Measurements,
     resources::ResourceSample,
     workload::{Statistic, Workload, format_variant},
 };
@@ -32,7 +31,6 @@ pub struct Trend {
 pub fn list_trends(
     workload: &Workload,
     measurements: &Measurements,
-    servers: &[ServerUsage],
     operations: [&OperationReport; 2],
 ) -> Vec<Trend> {
     let Some(settings) = &workload.resources else { return Vec::new() };
@@ -56,9 +54,9 @@ pub fn list_trends(
         }
     }
     for sample in &measurements.cluster_samples {
-        for (ServerSample { local_disk_mib, .. }, usage) in sample.servers.iter().zip(servers) {
-            add_point("local disk MiB", &usage.id, true, (sample.time_s, *local_disk_mib));
-        }
+        // One server's share changes whenever a large database moves.
+        let total_mib = sample.servers.iter().map(|server| server.local_disk_mib).sum();
+        add_point("local disk MiB", "all servers", true, (sample.time_s, total_mib));
     }
     for report in operations {
         for (second, end_s) in report.seconds.iter().zip(1..) {
