@@ -1,7 +1,7 @@
 //! The deadline and the retry delays of one call.
 //!
 //! A delay is a fraction of the time that the failure has lasted. A move that takes 20 ms is thus
-//! noticed within 5 ms of its end, while a long outage costs a few attempts per second.
+//! noticed within 5 ms of its end, while a long outage costs about one attempt per second.
 
 use std::time::Duration;
 
@@ -13,6 +13,14 @@ use crate::config::MAX_TIMEOUT;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+/// A failure that has lasted this long is not a failover, and may affect every database at once.
+const OUTAGE_THRESHOLD: Duration = Duration::from_secs(5);
+const MAX_OUTAGE_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// Returns for how long a failure that began at `failure_start` has counted as an outage.
+pub(crate) fn measure_outage(failure_start: Instant) -> Duration {
+    failure_start.elapsed().saturating_sub(OUTAGE_THRESHOLD)
+}
 
 /// Returns the delay before the next attempt, for a failure that began at `failure_start`.
 pub(crate) fn generate_retry_delay(
@@ -21,6 +29,7 @@ pub(crate) fn generate_retry_delay(
     error: &ApiError,
 ) -> Duration {
     let delay = (failure_start.elapsed() / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+    let delay = delay.max((measure_outage(failure_start) / 8).min(MAX_OUTAGE_RETRY_DELAY));
     let requested_delay = Duration::from_millis(error.retry_after_ms.unwrap_or(0).into());
     requested_delay + environment.apply_jitter(delay)
 }

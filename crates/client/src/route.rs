@@ -31,7 +31,7 @@ use tokio::{
 use crate::{
     controller_link::ControllerLink,
     endpoint::{Endpoint, EndpointPool},
-    retry::{Retry, generate_retry_delay},
+    retry::{Retry, generate_retry_delay, measure_outage},
 };
 
 /// Later hints are followed after a delay, because two servers name each other during a move.
@@ -320,8 +320,8 @@ impl Route {
 
     /// Starts a lookup unless one is running or recent. The interval grows with the failure's age.
     fn start_lookup(self: &Arc<Self>, failure_start: Instant) {
-        let interval =
-            (failure_start.elapsed() / 10).clamp(MIN_LOOKUP_INTERVAL, MAX_LOOKUP_INTERVAL);
+        let interval = (failure_start.elapsed() / 10 + measure_outage(failure_start) / 4)
+            .clamp(MIN_LOOKUP_INTERVAL, MAX_LOOKUP_INTERVAL);
         let mut state = self.state.lock();
         if state.is_lookup_running
             || state.last_lookup_start.is_some_and(|start| start.elapsed() < interval)
