@@ -3,41 +3,40 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use pagestore_manifest::{ManifestError, purge_objects, write_tombstone};
+use pagestore_manifest::{purge_objects, write_tombstone};
 use pagestore_protocol::control::ServerRequest;
-use pagestore_types::{ApiError, DatabaseId, LogId, ServerAddress};
-use tokio::time::{Instant, sleep, timeout};
+use pagestore_types::{ApiError, DatabaseId, LogId, ServerAddress, ServerId};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
-    catalog::{Change, Operation, ServerRecord},
+    catalog::{Change, DatabaseRecord, Operation, ServerRecord},
     leader::Leader,
+    pacer::Pacer,
 };
 
 const PURGE_INTERVAL: Duration = Duration::from_secs(1);
+/// More purges than this are spread over one `PURGE_INTERVAL`.
+const MIN_PURGE_RATE_PER_S: usize = 500;
 const PURGE_CONCURRENCY: usize = 128;
 const SERVER_PURGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The second pass removes uploads that were in flight. A shutdown takes at most 30 s.
 const SECOND_PURGE_DELAY: Duration = Duration::from_secs(45);
 
-/// Why the controller does not write a tombstone.
-enum TombstoneInterruption {
-    WrittenByOwner,
-    Failed(ApiError),
-}
-
-impl From<ManifestError> for TombstoneInterruption {
-    fn from(error: ManifestError) -> Self {
-        Self::Failed(error.into())
-    }
-}
-
 impl Leader {
-    pub async fn attempt_delete(&self, id: DatabaseId) -> Result<(), ApiError> {
+    pub async fn attempt_delete(
+        &self,
+        record: &DatabaseRecord,
+        is_retry: bool,
+    ) -> Result<(), ApiError> {
+        let id = record.id;
         self.reach_failpoint("delete.before_tombstone", id).await?;
-        let stop_owner = |owner, log_id| self.stop_owner(id, owner, log_id);
-        match write_tombstone(&self.bucket, id, stop_owner).await {
-            Ok(()) | Err(TombstoneInterruption::WrittenByOwner) => {}
-            Err(TombstoneInterruption::Failed(error)) => return Err(error),
+        match self.find_healthy_server(&record.server).filter(|_| !is_retry) {
+            // The server writes the tombstone, or refuses if another one owns the database.
+            Some(server) => self.call_server(&server, id, ServerRequest::Delete).await?,
+            None => {
+                let stop_owner = |owner, log_id| self.stop_owner(id, owner, log_id);
+                write_tombstone(&self.bucket, id, stop_owner).await?;
+            }
         }
         self.reach_failpoint("delete.before_catalog", id).await?;
         self.catalog
@@ -57,15 +56,11 @@ impl Leader {
         id: DatabaseId,
         owner: ServerAddress,
         log_id: LogId,
-    ) -> Result<(), TombstoneInterruption> {
-        let Some(server) = self.catalog.get_state().get_live_process(&owner.id, log_id).cloned()
-        else {
-            return self.ensure_log_sealed(log_id).await.map_err(TombstoneInterruption::Failed);
-        };
-        Err(match self.call_server(&server, id, ServerRequest::Delete).await {
-            Ok(()) => TombstoneInterruption::WrittenByOwner,
-            Err(error) => TombstoneInterruption::Failed(error),
-        })
+    ) -> Result<(), ApiError> {
+        match self.catalog.get_state().get_live_process(&owner.id, log_id).cloned() {
+            Some(server) => self.call_server(&server, id, ServerRequest::Delete).await,
+            None => self.ensure_log_sealed(log_id).await,
+        }
     }
 
     /// Makes the catalog follow a manifest that was found to be a tombstone.
@@ -84,16 +79,21 @@ impl Leader {
     /// Purges every deleted database twice, `SECOND_PURGE_DELAY` apart.
     pub async fn run_purges(self: Arc<Self>) {
         let mut first_purge_times = BTreeMap::<DatabaseId, Instant>::new();
+        let mut round_start_time = Instant::now();
         loop {
-            sleep(PURGE_INTERVAL).await;
+            sleep_until(round_start_time + PURGE_INTERVAL).await;
+            round_start_time = Instant::now();
             let is_due = |id: &&DatabaseId| {
                 first_purge_times.get(id).is_none_or(|time| time.elapsed() >= SECOND_PURGE_DELAY)
             };
             let due_ids: Vec<_> =
                 self.catalog.get_state().pending_purges.iter().filter(is_due).copied().collect();
-            let mut results = stream::iter(due_ids)
-                .map(async |id| (id, self.purge(id).await))
-                .buffer_unordered(PURGE_CONCURRENCY);
+            let pacer = Pacer::new(due_ids.len().max(MIN_PURGE_RATE_PER_S));
+            let purge = async |id| {
+                pacer.wait_for_turn().await;
+                (id, self.purge(id).await)
+            };
+            let mut results = stream::iter(due_ids).map(purge).buffer_unordered(PURGE_CONCURRENCY);
             let mut finished_ids = Vec::new();
             while let Some((id, result)) = results.next().await {
                 if let Err(error) = result {
@@ -132,8 +132,11 @@ impl Leader {
     fn select_purging_server(&self, id: DatabaseId) -> Option<ServerRecord> {
         let state = self.catalog.get_state();
         let index = id.0.checked_rem(state.servers.len() as u128)? as usize;
-        let server = state.servers.values().nth(index)?;
-        (server.is_schedulable() && !self.health.lock().is_suspect(&server.id))
-            .then(|| server.clone())
+        self.find_healthy_server(state.servers.keys().nth(index)?)
+    }
+
+    fn find_healthy_server(&self, id: &ServerId) -> Option<ServerRecord> {
+        let server = self.catalog.get_state().servers.get(id)?.clone();
+        (server.is_schedulable() && !self.health.lock().is_suspect(id)).then_some(server)
     }
 }

@@ -14,7 +14,7 @@ use pagestore_commit_log::LogRecovery;
 use pagestore_platform::{Backoff, Environment};
 use pagestore_types::{ApiError, DatabaseId};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::{sync::Semaphore, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
@@ -29,6 +29,8 @@ use crate::{
 };
 
 const TASK_RESTART_DELAY: Duration = Duration::from_secs(1);
+/// Each needs a connection, and a slow store must not get one for every pending create.
+const MAX_CONCURRENT_CREATES: usize = 256;
 
 pub struct Leader {
     pub environment: Environment,
@@ -41,6 +43,7 @@ pub struct Leader {
     pub health: Mutex<HealthMonitor>,
     pub failover_plans: FailoverPlans,
     pub progress: Mutex<BTreeMap<DatabaseId, OperationProgress>>,
+    pub create_permits: Semaphore,
     pub route_checks: RouteCheckQueue,
     pub term_ended: CancellationToken,
 }
@@ -61,6 +64,7 @@ impl Leader {
             health: Mutex::new(HealthMonitor::new(node.config.failure_timeout)),
             failover_plans: FailoverPlans::default(),
             progress: Mutex::default(),
+            create_permits: Semaphore::new(MAX_CONCURRENT_CREATES),
             route_checks: RouteCheckQueue::default(),
             term_ended: CancellationToken::new(),
         })

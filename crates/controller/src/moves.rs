@@ -6,7 +6,7 @@ use pagestore_manifest::{Ownership, read_manifest};
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, DatabaseId, ServerAddress, ServerId};
 use serde::de::IgnoredAny;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
     catalog::{CatalogState, DatabaseRecord, MoveReason, Operation, ServerRecord, Transaction},
@@ -147,7 +147,9 @@ impl Leader {
         destination: &ServerRecord,
         prefetch_timeout: Duration,
     ) {
-        match timeout(prefetch_timeout, self.prefetch_to_destination(id, source, destination)).await
+        let deadline = Instant::now() + prefetch_timeout;
+        match timeout_at(deadline, self.prefetch_to_destination(id, source, destination, deadline))
+            .await
         {
             Ok(Err(error)) => {
                 tracing::debug!(%id, %error, "the destination could not be warmed up")
@@ -163,14 +165,21 @@ impl Leader {
         id: DatabaseId,
         source: &ServerRecord,
         destination: &ServerRecord,
+        deadline: Instant,
     ) -> Result<Duration, ApiError> {
         let mut duration = Duration::ZERO;
         for _ in 0..MAX_PREFETCH_ROUND_COUNT {
             let start_time = Instant::now();
             let hot_set = self.call_server(source, id, ServerRequest::PrepareMove).await?;
-            self.call_server::<()>(destination, id, ServerRequest::Prefetch { hot_set }).await?;
+            let timeout_ms = Some((deadline - Instant::now()).as_millis() as u32);
+            self.call_server::<()>(
+                destination,
+                id,
+                ServerRequest::Prefetch { hot_set, timeout_ms },
+            )
+            .await?;
             duration = start_time.elapsed();
-            if duration <= SHORT_PREFETCH_ROUND {
+            if duration <= SHORT_PREFETCH_ROUND || Instant::now() >= deadline {
                 break;
             }
         }

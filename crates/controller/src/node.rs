@@ -45,6 +45,8 @@ pub enum ControllerError {
 pub struct ControllerServices {
     pub environment: Environment,
     pub bucket: Bucket,
+    /// A separate connection pool, so that a burst of other requests cannot delay the lease.
+    pub catalog_bucket: Bucket,
     pub authenticator: Authenticator,
     /// The runtimes that serve connections. Must not be empty.
     pub reactors: Vec<Handle>,
@@ -100,7 +102,8 @@ pub async fn start(
     services: ControllerServices,
     create_router: impl FnOnce(RouterContext) -> Router,
 ) -> Result<Controller, ControllerError> {
-    let ControllerServices { environment, bucket, authenticator, reactors } = services;
+    let ControllerServices { environment, bucket, catalog_bucket, authenticator, reactors } =
+        services;
     let listener = (environment.network.listen(&config.listen).await)
         .map_err(|source| ControllerError::Listen { address: config.listen.clone(), source })?;
     let local_address = listener.get_local_address();
@@ -137,8 +140,11 @@ pub async fn start(
     let accept = acceptor.run(listener, move |connection| connection_node.serve(connection));
     let stop = CancellationToken::new();
     let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    let terms =
-        node.clone().run_terms(qualify_listen_address(&local_address, &host_name), stop.clone());
+    let terms = node.clone().run_terms(
+        catalog_bucket,
+        qualify_listen_address(&local_address, &host_name),
+        stop.clone(),
+    );
     Ok(Controller {
         node,
         local_address,
@@ -204,10 +210,11 @@ impl Node {
 
     async fn run_terms(
         self: Arc<Self>,
+        bucket: Bucket,
         address: String,
         stop: CancellationToken,
     ) -> Result<(), CatalogError> {
-        let mut candidate = Candidate::new(self.bucket.clone(), self.environment.clone(), address);
+        let mut candidate = Candidate::new(bucket, self.environment.clone(), address);
         while let Some(leadership) = stop.run_until_cancelled(candidate.wait_for_leadership()).await
         {
             let (store, state) = leadership?;

@@ -68,7 +68,7 @@ impl Leader {
                 Operation::Move { destination, reason } => {
                     self.attempt_move(&record, destination, *reason, is_retry).await
                 }
-                Operation::Delete => self.attempt_delete(id).await,
+                Operation::Delete => self.attempt_delete(&record, is_retry).await,
             };
             is_retry = result.is_err();
             let Err(error) = result else {
@@ -94,8 +94,10 @@ impl Leader {
         self.reach_failpoint("create.before_manifest", record.id).await?;
         let successor = self.catalog.get_state().get_route(record);
         let manifest = Manifest::new(record.id, record.page_size, retention_s, Some(successor));
+        let permit = self.create_permits.acquire().await;
         // The id is random, so a conflict means that an earlier attempt succeeded.
         create_manifest(&self.bucket, manifest).await?;
+        drop(permit);
         self.reach_failpoint("create.before_catalog", record.id).await?;
         self.finish_operation(record.id, operation, |_| {}).await
     }

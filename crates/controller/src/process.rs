@@ -31,11 +31,12 @@ pub fn run(
             .map_err(|source| ControllerError::Listen { address: config.listen.clone(), source })?;
         addresses.try_for_each(|address| security.check_listen_address(address))?;
         let environment = security.create_environment()?;
-        let bucket = Bucket::connect(&bucket)?;
+        let (bucket, catalog_bucket) = (Bucket::connect(&bucket)?, Bucket::connect(&bucket)?);
         let cluster_id = wait_for_cluster(&bucket, &environment).await?;
 
         let mut signals = ProcessSignals::install()?;
-        let services = ControllerServices { environment, bucket, authenticator, reactors };
+        let services =
+            ControllerServices { environment, bucket, catalog_bucket, authenticator, reactors };
         let controller = start(config, services, create_router).await?;
         tracing::info!(%cluster_id, address = controller.get_local_address(), "controller started");
         controller.run_until(signals.wait_for_termination()).await

@@ -61,14 +61,15 @@ async fn execute_request(
         ServerRequest::Attach => {
             encode_result(engine.attach(database_id, AttachMode::Ordered).await.map(drop))
         }
-        ServerRequest::Prefetch { hot_set } => {
+        ServerRequest::Prefetch { hot_set, timeout_ms } => {
             let hot_set = serde_json::from_value(hot_set).map_err(|error| {
                 ApiError::invalid_argument(format!(
                     "hot_set is invalid: {:.300}",
                     error.to_string()
                 ))
             })?;
-            encode_result(engine.prefetch(database_id, hot_set).await)
+            let timeout = Duration::from_millis(timeout_ms.unwrap_or(u32::MAX).into());
+            encode_result(engine.prefetch(database_id, hot_set, timeout).await)
         }
         ServerRequest::Release { successor } => {
             encode_result(engine.release(database_id, successor).await)

@@ -167,7 +167,11 @@ impl Server {
     ) {
         let task = AbortOnDropHandle::new(self.state.foreground.spawn(future));
         if !matches!(timeout(step_timeout, task).await, Ok(Ok(()))) {
-            tracing::error!(step, ?step_timeout, "a shutdown step did not finish");
+            tracing::warn!(
+                step,
+                ?step_timeout,
+                "left a shutdown step for another process to finish"
+            );
         }
     }
 }

@@ -268,6 +268,7 @@ async fn run_controller(
     let services = ControllerServices {
         reactors: vec![tokio::runtime::Handle::current()],
         environment: process.environment.clone(),
+        catalog_bucket: bucket.clone(),
         bucket,
         authenticator: Authenticator::parse(ADMIN_TOKEN)?,
     };

@@ -29,7 +29,7 @@ const MAX_HOT_LAYER_COUNT: usize = 1024;
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
 /// More would fill the queues of the network, in which other databases' requests wait too.
 const MAX_DOWNLOADING_BYTES: u32 = 16 << 20;
-const PREFETCH_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The layers that the destination of a move should have, the most important first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +81,7 @@ pub(crate) async fn prefetch_layers(
     resources: Arc<Resources>,
     database_id: DatabaseId,
     hot_set: HotSet,
+    download_timeout: Duration,
 ) -> Result<()> {
     if hot_set.layers.is_empty() {
         return Ok(());
@@ -120,7 +121,8 @@ pub(crate) async fn prefetch_layers(
     let downloads = downloads
         .buffer_unordered(MAX_CONCURRENT_DOWNLOADS)
         .filter(|r| std::future::ready(r.is_err()));
-    let outcome = timeout(PREFETCH_TIMEOUT, downloads.collect::<Vec<_>>()).await;
+    let outcome =
+        timeout(download_timeout.min(MAX_DOWNLOAD_TIMEOUT), downloads.collect::<Vec<_>>()).await;
     tracing::debug!(%database_id, ?outcome, "prefetch ended");
 
     store.close().await;

@@ -115,6 +115,7 @@ impl Cluster {
             reactors: vec![tokio::runtime::Handle::current()],
             environment: environment.clone(),
             bucket: self.store.connect_as(host),
+            catalog_bucket: self.store.connect_as(host),
             authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
         };
         let controller = pagestore_controller::start(config, services, |_| Router::new()).await;

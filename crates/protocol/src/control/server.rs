@@ -15,6 +15,9 @@ pub enum ServerRequest {
     /// Downloads what `PrepareMove` reported, before a move to this server.
     Prefetch {
         hot_set: serde_json::Value,
+        /// Downloads stop after this long, so that they do not compete with the move itself.
+        #[serde(default)]
+        timeout_ms: Option<u32>,
     },
     /// Flushes early for a move. Result: the hot set, an opaque JSON value.
     PrepareMove,

@@ -33,7 +33,7 @@ fn list_requests(id: DatabaseId) -> Vec<(Request, Option<Access>)> {
     ];
     let operations = [
         ServerRequest::Attach,
-        ServerRequest::Prefetch { hot_set: ().into() },
+        ServerRequest::Prefetch { hot_set: ().into(), timeout_ms: None },
         ServerRequest::PrepareMove,
         ServerRequest::Purge,
         ServerRequest::Release { successor: None },

@@ -30,7 +30,7 @@ async fn invalid_requests_get_typed_errors_and_change_nothing() {
     let truncated = vec![RecordBatch(Bytes::from_static(&[0, 0, 200]))];
     let late_hint =
         ReadRequest { not_modified_since: Some(Lsn(2)), ..create_read_request(id, 1, [0]) };
-    let prefetch = ServerRequest::Prefetch { hot_set: 7.into() };
+    let prefetch = ServerRequest::Prefetch { hot_set: 7.into(), timeout_ms: None };
     let cases = [
         (create_commit_with_batches(outside_page.finish()), InvalidArgument, "records[1]"),
         (create_commit_with_batches(truncated), InvalidArgument, "records[0]"),

@@ -29,6 +29,7 @@ impl Cluster {
             reactors: vec![tokio::runtime::Handle::current()],
             environment: Environment::simulated(&self.network, "controller"),
             bucket: self.store.connect(),
+            catalog_bucket: self.store.connect(),
             authenticator: create_authenticator(),
         };
         let config = ControllerConfig::new("controller:1");

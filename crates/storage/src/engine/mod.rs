@@ -39,7 +39,8 @@ use crate::{
 
 /// More are no faster, and their new connections delay the commit log. See journal/fleet-runs.md.
 const MAX_CONCURRENT_ON_DEMAND_ATTACHES: usize = 128;
-const MAX_CONCURRENT_ORDERED_ATTACHES: usize = 256;
+/// The rest of a failover waits here, and not in the store's queues with other databases' commits.
+const MAX_CONCURRENT_ORDERED_ATTACHES: usize = 64;
 /// How long a request waits for a release in progress, so that its refusal can name the successor.
 const HANDOVER_WAIT: Duration = Duration::from_millis(250);
 
@@ -261,12 +262,19 @@ impl StorageEngine {
         self: &Arc<Self>,
         database_id: DatabaseId,
         hot_set: HotSet,
+        download_timeout: Duration,
     ) -> Result<()> {
         if self.get_attachment(database_id).is_some_and(|attachment| attachment.is_active()) {
             return Ok(());
         }
         let Takeover { node, resources, .. } = &self.takeover;
-        let prefetch = prefetch_layers(node.clone(), resources.clone(), database_id, hot_set);
+        let prefetch = prefetch_layers(
+            node.clone(),
+            resources.clone(),
+            database_id,
+            hot_set,
+            download_timeout,
+        );
         self.run_task(Priority::Background, "prefetch", prefetch).await
     }
 

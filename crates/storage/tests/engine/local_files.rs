@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestore_bucket::{MemoryFaults, RequestKind};
+use pagestore_bucket::{Interception, MemoryFaults, RequestKind};
 use pagestore_storage::StorageConfig;
 use pagestore_types::{ErrorCode, Lsn};
 
@@ -142,11 +142,24 @@ async fn a_prefetched_destination_reads_nothing_from_object_storage() {
     database.create_deltas(3).await;
     database.commit_additions(4).await;
     let hot_set = database.attachment.prepare_move().await.unwrap();
-    b.engine.prefetch(database.id, hot_set).await.unwrap();
+    b.engine.prefetch(database.id, hot_set, Duration::MAX).await.unwrap();
     database.move_between(&a, &b).await;
     database.verify(&[0, 3]).await;
     assert_eq!(b.engine.get_statistics().remote_block_reads, 0);
     assert_eq!((a.disk.list_files().len(), a.engine.get_statistics().local_disk_bytes), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prefetch_stops_at_its_timeout() {
+    let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(3).await;
+    let hot_set = database.attachment.prepare_move().await.unwrap();
+    let stall = cluster.intercept(&b, RequestKind::Get, ".delta", Interception::Stall);
+    let prefetch = b.engine.prefetch(database.id, hot_set, Duration::from_millis(100));
+    expect_prompt(prefetch).await.unwrap();
+    drop(stall);
+    database.move_between(&a, &b).await;
+    database.verify(&[0, 3]).await;
 }
 
 #[tokio::test(start_paused = true)]

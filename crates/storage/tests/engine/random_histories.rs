@@ -148,7 +148,7 @@ async fn run_history(config: StorageConfig, steps: Vec<Step>) {
             Step::Move { is_prefetched } => {
                 if is_prefetched {
                     let hot_set = database.attachment.prepare_move().await.unwrap();
-                    other.engine.prefetch(database.id, hot_set).await.unwrap();
+                    other.engine.prefetch(database.id, hot_set, Duration::MAX).await.unwrap();
                 }
                 database.move_between(&owner, &other).await;
                 std::mem::swap(&mut owner, &mut other);
