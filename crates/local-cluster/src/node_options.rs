@@ -76,6 +76,10 @@ impl SharedOptions<'_> {
             Role::Controller => options.add_flag("rebalance", self.config.rebalance),
             Role::Server => {
                 options.add_flag("id", &node.id);
+                // The nodes share this machine's CPUs unless the caller has divided them.
+                if !node.config.extra_arguments.iter().any(|it| it.starts_with("--pin-threads")) {
+                    options.add_flag("pin-threads", false);
+                }
                 if self.config.link_hook.is_some() {
                     let address = self.resolve_link(node, Role::Server, node.get_address())?;
                     options.add_flag("advertise-address", address);

@@ -42,7 +42,8 @@ impl Default for RuntimeConfig {
             reactor_count: cpu_count,
             foreground_thread_count: (cpu_count / 4).clamp(2, 8),
             background_thread_count: (cpu_count / 2).clamp(2, 16),
-            pins_threads: false,
+            // A quota below the allowed CPUs means that they are shared.
+            pins_threads: list_allowed_cpus().is_ok_and(|cpus| cpus.len() == cpu_count),
         }
     }
 }

@@ -57,12 +57,10 @@ pub struct ServerConfig {
     #[arg(long, value_name = "COUNT")]
     pub reactor_count: Option<NonZeroUsize>,
 
-    /// Give each network thread a CPU of its own, which lowers p99 several times. Only for a server
-    /// that has its CPUs to itself.
-    // Off because servers that share CPUs would crowd onto the same ones. See
-    // `journal/thread-placement.md`.
-    #[arg(long)]
-    pub pin_threads: bool,
+    /// Give each network thread a CPU of its own, which lowers p99 several times. Turn it off if
+    /// the server shares its CPUs [default: true, unless a CPU quota applies].
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub pin_threads: Option<bool>,
 
     /// How long a network thread keeps polling after a request, such as 200us. It lowers the
     /// median latency, but keeps the thread's CPU busy.
@@ -111,7 +109,8 @@ impl ServerConfig {
     pub(super) fn create_runtime_config(&self) -> RuntimeConfig {
         let defaults = RuntimeConfig::default();
         let reactor_count = self.reactor_count.map_or(defaults.reactor_count, NonZeroUsize::get);
-        RuntimeConfig { reactor_count, pins_threads: self.pin_threads, ..defaults }
+        let pins_threads = self.pin_threads.unwrap_or(defaults.pins_threads);
+        RuntimeConfig { reactor_count, pins_threads, ..defaults }
     }
 
     pub(super) fn create_disk_options(&self) -> DiskOptions {

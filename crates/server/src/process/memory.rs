@@ -20,14 +20,12 @@ use std::{
 
 use pagestore_platform::set_idle_thread_priority;
 use pagestore_storage::StorageEngine;
-use rustix::{
-    mm::{Advice, madvise},
-    param::page_size,
-};
+use rustix::param::page_size;
 
 /// One arena, so that any thread reuses what any other has freed, whatever the sizes. Pages have
 /// sharded bins of 64 KiB slabs, so that most of their allocations take no shared lock.
-pub const ALLOCATOR_OPTIONS: &CStr = c"narenas:1,oversize_threshold:0,lg_extent_max_active_fit:40,\
+pub const ALLOCATOR_OPTIONS: &CStr =
+    c"retain:true,narenas:1,oversize_threshold:0,lg_extent_max_active_fit:40,\
     dirty_decay_ms:60000,muzzy_decay_ms:0,thp:always,metadata_thp:auto,cache_oblivious:false,\
     slab_sizes:8192-8192:16,bin_shards:8192-8192:16";
 
@@ -70,12 +68,41 @@ impl Heap {
     fn populate_next_page(&self) -> bool {
         let limit = self.target_bytes.load(Relaxed).min(self.byte_count);
         let advance = |offset: usize| Some(offset + HUGE_PAGE_BYTES).filter(|&end| end <= limit);
-        self.populated_bytes.fetch_update(Relaxed, Relaxed, advance).is_ok_and(|offset| {
-            let address = ptr::with_exposed_provenance_mut(self.start_address + offset);
-            // SAFETY: this advice changes no content, whoever owns the range by now.
-            unsafe { madvise(address, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) }.is_ok()
-        })
+        let Ok(offset) = self.populated_bytes.fetch_update(Relaxed, Relaxed, advance) else {
+            return false;
+        };
+        // SAFETY: the range is within the reserved block, which the allocator never unmaps.
+        unsafe {
+            touch_pages(
+                ptr::with_exposed_provenance_mut(self.start_address + offset),
+                HUGE_PAGE_BYTES,
+            )
+        };
+        true
     }
+}
+
+/// Faults in a range for writing without changing its content, whoever owns it by now.
+///
+/// `madvise` would hold the process's memory map lock, for which any thread may wait, at idle
+/// priority. It is used only where no instruction is at hand.
+///
+/// # Safety
+///
+/// The range must be mapped and writable.
+unsafe fn touch_pages(start: *mut u8, byte_count: usize) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..byte_count).step_by(page_size()) {
+        // SAFETY: an atomic OR of zero cannot undo or tear a concurrent write.
+        unsafe {
+            std::arch::asm!("lock or byte ptr [{}], 0", in(reg) start.wrapping_add(offset), options(nostack))
+        };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    // SAFETY: this advice changes no content.
+    let _ = unsafe {
+        rustix::mm::madvise(start.cast(), byte_count, rustix::mm::Advice::LinuxPopulateWrite)
+    };
 }
 
 /// Starts the threads that manage memory until `engine` is dropped.
