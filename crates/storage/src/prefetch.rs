@@ -14,6 +14,7 @@ use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{
     Attachment, Result,
+    cache::PageAdmission,
     files::{FileMap, Layer, LayerStore},
     node::{Node, Priority, Resources},
 };
@@ -116,7 +117,7 @@ pub(crate) async fn prefetch_layers(
     let downloads = stream::iter(hot_layers).map(|layer| async move {
         let byte_count = layer.descriptor.byte_count.min(MAX_DOWNLOADING_BYTES.into()) as u32;
         let _permits = byte_permits.acquire_many(byte_count).await;
-        layer.download().await
+        layer.download(PageAdmission::Probation).await
     });
     let downloads = downloads
         .buffer_unordered(MAX_CONCURRENT_DOWNLOADS)

@@ -92,6 +92,16 @@ pub(crate) fn get_block_key(layer_id: LayerId, address: BlockAddress) -> BaseKey
     }
 }
 
+/// Whether the pages of a whole file enter a cache that is full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PageAdmission {
+    /// They enter its probationary tenth, if the file is so small that the pages which reads have
+    /// brought in keep their chance. One read then promotes a page.
+    Probation,
+    /// They do not, because a scan may be about to read each of them once.
+    FreeSpaceOnly,
+}
+
 pub(crate) struct BlockCache {
     small_blocks: Pool,
     pages: Pool,
@@ -179,17 +189,17 @@ impl BlockCache {
         self.pinned_memory.try_reserve(block.get_byte_count() as u64, self.max_pinned_bytes)
     }
 
-    /// Caches the blocks of a file that is in memory anyway. New pages enter the probationary tenth
-    /// of the cache, so they cannot displace the working set. Once the cache is full they are taken
-    /// only from files so small that pages which reads have brought in keep their chance.
+    /// Caches the blocks of a file that is in memory anyway.
     pub fn insert_file(
         &self,
         descriptor: &LayerDescriptor,
         content: &FileContent,
         page_size: PageSize,
+        admission: PageAdmission,
     ) -> Result<(), FormatError> {
         let capacity = self.pages.capacity();
-        let has_space = descriptor.byte_count <= capacity / 256
+        let has_space = (admission == PageAdmission::Probation
+            && descriptor.byte_count <= capacity / 256)
             || self.pages.weight() + descriptor.byte_count <= capacity / 8 * 7;
         let is_selected = |address| has_space || is_small(address);
         let insert = |address: BlockAddress, block| {
@@ -224,5 +234,34 @@ fn is_small(address: BlockAddress) -> bool {
             !has_image && address.extent.length <= MAX_SMALL_CHUNK_BYTES
         }
         BlockKind::Summary { .. } | BlockKind::Index | BlockKind::Commits => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_layers::{CommitTable, LayerFileWriter};
+    use pagestore_manifest::{LayerKind, ObjectName};
+    use pagestore_types::{DatabaseId, Generation, LogId, Lsn, Operation};
+
+    use super::*;
+
+    #[test]
+    fn a_full_cache_takes_the_pages_of_a_file_only_on_probation() {
+        let (page, get_id) = ([1; 512], |sequence| LayerId { log_id: LogId(1), sequence });
+        let mut file = LayerFileWriter::new(PageSize::MIN, false);
+        file.push(0, Lsn(1), Operation::Image { data: &page });
+        let name = ObjectName { generation: Generation(1), id: get_id(1) };
+        let lsns = (Lsn(1), Lsn(1));
+        let (descriptor, content) =
+            file.finish(DatabaseId(1), name, LayerKind::Image, lsns, &CommitTable::default());
+
+        let cache = BlockCache::new(&StorageConfig::new(4 << 20, 0));
+        (0..10_000).for_each(|index| cache.insert_base(BaseKey::for_file(get_id(2), index), &page));
+        for (admission, is_cached) in
+            [(PageAdmission::FreeSpaceOnly, false), (PageAdmission::Probation, true)]
+        {
+            cache.insert_file(&descriptor, &content, PageSize::MIN, admission).unwrap();
+            assert_eq!(cache.peek_base(BaseKey::for_file(get_id(1), 0)).is_some(), is_cached);
+        }
     }
 }

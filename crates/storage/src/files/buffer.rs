@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pagestore_layers::{Block, BlockAddress, FileContent};
 
 use super::Layer;
-use crate::{memory_budget::Reservation, node::Priority};
+use crate::{cache::PageAdmission, memory_budget::Reservation, node::Priority};
 
 pub(super) struct LayerBuffer {
     content: FileContent,
@@ -31,8 +31,12 @@ impl Layer {
     async fn fill_disk_and_block_cache(self: &Arc<Self>, content: FileContent) {
         let store = &self.store;
         self.write_local_file(content.clone()).await;
-        let outcome =
-            store.node.block_cache.insert_file(&self.descriptor, &content, store.page_size);
+        let outcome = store.node.block_cache.insert_file(
+            &self.descriptor,
+            &content,
+            store.page_size,
+            PageAdmission::Probation,
+        );
         outcome.expect("a file that this process has built is valid");
     }
 

@@ -15,7 +15,7 @@ use pagestore_manifest::read_manifest;
 use pagestore_types::{ApiError, envelope::FormatError};
 
 use super::{Layer, shared_window::WindowRole};
-use crate::{Result, node::Priority};
+use crate::{Result, cache::PageAdmission, node::Priority};
 
 /// Reading this much from object storage costs about as much as reading one block.
 const REQUEST_EQUIVALENT_BYTES: u64 = 256 * 1024;
@@ -110,7 +110,8 @@ impl Layer {
             }
             if self.remote_read_count.fetch_add(1, Ordering::Relaxed) == 0 {
                 node.counters.remote_block_reads.add(1);
-                let content = self.read_whole_object(Priority::Foreground).await?;
+                let content =
+                    self.read_whole_object(Priority::Foreground, PageAdmission::Probation).await?;
                 let block = self.decode_block(0, &content, address);
                 let layer = self.clone();
                 let write = async move { layer.write_local_file(content.into()).await };
@@ -190,13 +191,13 @@ impl Layer {
         {
             self.remote_read_count.store(1, Ordering::Relaxed);
             let (store, layer) = (&self.store, self.clone());
-            let download = async move { layer.download().await };
+            let download = async move { layer.download(PageAdmission::FreeSpaceOnly).await };
             let _ = store.spawn(&store.scope, Priority::Background, "download", download);
         }
     }
 
     /// Makes a local copy of the layer unless one exists or is being made.
-    pub async fn download(self: &Arc<Self>) -> Result<()> {
+    pub async fn download(self: &Arc<Self>, admission: PageAdmission) -> Result<()> {
         let node = &self.store.node;
         let Ok(_download) = self.download_lock.try_lock() else { return Ok(()) };
         if self.is_local() {
@@ -210,12 +211,16 @@ impl Layer {
                 Some((download_permit, node.acquire_file_buffer(byte_count).await))
             }
         };
-        let content = self.read_whole_object(Priority::Background).await?;
+        let content = self.read_whole_object(Priority::Background, admission).await?;
         self.write_local_file(content.into()).await;
         Ok(())
     }
 
-    async fn read_whole_object(&self, priority: Priority) -> Result<Bytes> {
+    async fn read_whole_object(
+        &self,
+        priority: Priority,
+        admission: PageAdmission,
+    ) -> Result<Bytes> {
         let (node, descriptor) = (&self.store.node, &self.descriptor);
         let check_length = |content: Bytes| match content.len() as u64 == descriptor.byte_count {
             true => Ok(content),
@@ -224,8 +229,12 @@ impl Layer {
         let content = self.read_remote(priority, 0..descriptor.byte_count, check_length).await?;
         node.counters.downloaded_bytes.add(descriptor.byte_count);
         // A corrupt block is reported to the read that needs it. The other blocks stay readable.
-        let _ =
-            node.block_cache.insert_file(descriptor, &content.clone().into(), self.store.page_size);
+        let _ = node.block_cache.insert_file(
+            descriptor,
+            &content.clone().into(),
+            self.store.page_size,
+            admission,
+        );
         Ok(content)
     }
 }
