@@ -111,7 +111,9 @@ pub const BENCHMARKS: &[Benchmark] = &[
         ]
     }),
     define_benchmark!("isolation", [], |report, _| list_isolation_figures(report)),
-    define_benchmark!("working-set", [], |report, _| list_working_set_figures(report)),
+    define_benchmark!("working-set", ["--target-layer-size=1MiB"], |report, _| {
+        list_working_set_figures(report)
+    }),
     define_benchmark!("cold-reads", [], |report, _| list_cold_figures(report)),
     define_benchmark!("over-disk", [], |report, _| {
         let create_figure = |stream: &OperationReport| {
