@@ -16,7 +16,7 @@ use crate::{
 };
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
-const MOVE_RATE_PER_S: usize = 400;
+const MOVE_RATE_PER_S: usize = 500;
 /// After SIGTERM, moves start at this rate, or faster if they would take over `SHUTDOWN_DRAIN_S`.
 const MIN_SHUTDOWN_MOVE_RATE_PER_S: usize = 700;
 const SHUTDOWN_DRAIN_S: usize = 3;
