@@ -10,6 +10,7 @@ mod disk;
 mod environment;
 mod failpoints;
 mod network;
+mod process;
 mod runtimes;
 mod simulated;
 
@@ -23,5 +24,6 @@ pub use disk::{
 pub use environment::Environment;
 pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};
 pub use network::{AcceptedConnection, Listener, Network, Stream, TcpNetwork};
+pub use process::replace_process_image;
 pub use runtimes::{RuntimeConfig, Runtimes, raise_descriptor_limit, set_idle_thread_priority};
 pub use simulated::SimulatedNetwork;

@@ -8,13 +8,13 @@ mod memory;
 mod resources;
 mod tuning;
 
-use std::{
-    env, os::unix::process::CommandExt, path::Path, process::Command, sync::Arc, time::Duration,
-};
+use std::{env, path::Path, sync::Arc, time::Duration};
 
 use pagestore_bucket::Bucket;
 use pagestore_node::ProcessSignals;
-use pagestore_platform::{Listener, Network, Runtimes, SystemDisk, raise_descriptor_limit};
+use pagestore_platform::{
+    Listener, Network, Runtimes, SystemDisk, raise_descriptor_limit, replace_process_image,
+};
 use pagestore_types::ApiError;
 use tokio::{net::lookup_host, runtime::Builder};
 
@@ -138,6 +138,6 @@ fn wrap_config_error(error: ApiError) -> ServerError {
 
 /// Executes this program again with the same arguments and process id. Returns only on failure.
 fn replace_process(executable: &Path) -> ServerError {
-    let cause = Command::new(executable).args(env::args_os().skip(1)).exec();
+    let cause = replace_process_image(executable, env::args_os());
     ServerError::System { operation: "restart the fenced server", cause }
 }
