@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Attachment, StorageEngine,
+    ingest_pacer::PACING_INTERVAL,
     node::{Node, Priority},
 };
 
@@ -25,7 +26,14 @@ const MAX_SPARE_CHECKS_PER_SCAN: usize = 32;
 
 pub(crate) async fn run_housekeeping(engine: Arc<StorageEngine>) {
     let node = &engine.takeover.node;
-    tokio::join!(biased; manage_databases(&engine), manage_disk(node), remove_deleted_spares(&engine));
+    tokio::join!(biased; manage_databases(&engine), manage_disk(node), pace_ingest(node), remove_deleted_spares(&engine));
+}
+
+async fn pace_ingest(node: &Node) {
+    loop {
+        sleep(PACING_INTERVAL).await;
+        node.ingest_pacer.adjust_limit();
+    }
 }
 
 async fn manage_disk(node: &Node) {

@@ -11,6 +11,7 @@ mod config;
 mod engine;
 mod files;
 mod housekeeping;
+mod ingest_pacer;
 mod memory_budget;
 mod node;
 mod panic_backoff;

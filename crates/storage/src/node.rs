@@ -19,6 +19,7 @@ use tokio::{
 use crate::{
     Result, StorageConfig, StorageServices,
     cache::{BlockCache, BufferCache, DiskCache},
+    ingest_pacer::IngestPacer,
     memory_budget::ByteBudget,
     panic_backoff::PanicBackoffs,
     statistics::Counters,
@@ -70,6 +71,7 @@ pub(crate) struct Node {
     pub block_cache: BlockCache,
     pub buffer_cache: BufferCache,
     pub disk_cache: DiskCache,
+    pub ingest_pacer: IngestPacer,
     pub unflushed_memory: Arc<ByteBudget>,
     pub partial_commit_memory: Arc<ByteBudget>,
     /// Asks housekeeping to look for layers to flush before its next tick.
@@ -101,6 +103,7 @@ impl Node {
             block_cache: BlockCache::new(&config),
             buffer_cache: BufferCache::new(&config),
             disk_cache: DiskCache::new(&config, services.disk.clone()),
+            ingest_pacer: IngestPacer::default(),
             unflushed_memory: Arc::default(),
             partial_commit_memory: Arc::default(),
             memory_pressure: Notify::new(),

@@ -86,6 +86,16 @@ impl Connection {
                 self.reads.cached_read_count += 1;
                 return Ok(());
             }
+            if request.lsn <= attachment.get_durable_lsn() {
+                let (arrival_time, attachment) = (self.turn_start, attachment.clone());
+                self.handle_read_event(ReadEvent::Durable(DurableRead {
+                    request_id,
+                    arrival_time,
+                    request,
+                    attachment,
+                }));
+                return Ok(());
+            }
         }
         let source = match attachment {
             Some(attachment) => ReadSource::Attachment(attachment.clone()),

@@ -26,7 +26,7 @@ use rustix::param::page_size;
 /// sharded bins of 64 KiB slabs, so that most of their allocations take no shared lock.
 pub const ALLOCATOR_OPTIONS: &CStr =
     c"retain:true,narenas:1,oversize_threshold:0,lg_extent_max_active_fit:40,\
-    dirty_decay_ms:60000,muzzy_decay_ms:0,thp:always,metadata_thp:auto,cache_oblivious:false,\
+    dirty_decay_ms:60000,muzzy_decay_ms:0,thp:always,metadata_thp:auto,cache_oblivious:false,tcache_max:65536,\
     slab_sizes:8192-8192:16,bin_shards:8192-8192:16";
 
 const INTERVAL: Duration = Duration::from_millis(10);

@@ -30,6 +30,7 @@ use tokio::{
 use super::{Attachment, DurableState, ShutdownMode, record_writer_epoch};
 use crate::{
     Result,
+    ingest_pacer::SenderPace,
     memory_budget::Reservation,
     node::{Node, Priority},
 };
@@ -79,6 +80,7 @@ pub(super) struct AdmissionState {
     pub writer_epochs: Arc<Vec<WriterEpochStart>>,
     /// Covers the queue and the memory layers.
     pub memory: Reservation,
+    pub pace: SenderPace,
     /// Nonempty exactly while the ingest task runs.
     queue: VecDeque<QueuedEntry>,
 }
@@ -91,6 +93,7 @@ impl AdmissionState {
             last_time: durable.commit.time,
             writer_epochs: durable.writer_epochs.clone(),
             memory: node.unflushed_memory.reserve(0),
+            pace: SenderPace::default(),
             queue: VecDeque::new(),
         }
     }
@@ -149,6 +152,8 @@ impl Attachment {
             Some("the server's memory for unflushed commits is full")
         } else if self.maintenance.is_in_debt() {
             Some("this database's compaction is behind")
+        } else if admission.pace.is_ahead() {
+            Some("the reads of other databases are waiting for the local disk")
         } else if admission.queue.len() >= MAX_QUEUED_ENTRY_COUNT {
             Some("too many commits are waiting to become durable")
         } else {

@@ -151,7 +151,7 @@ impl Attachment {
     }
 
     #[inline]
-    fn get_durable_lsn(&self) -> Lsn {
+    pub fn get_durable_lsn(&self) -> Lsn {
         Lsn(self.durable_lsn.load(Ordering::Acquire))
     }
 

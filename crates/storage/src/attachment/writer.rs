@@ -127,6 +127,7 @@ impl Attachment {
         }
         let time = admission.last_time.max(wall_time);
         admission.memory.grow(memory_bytes);
+        node.ingest_pacer.record_commit(&mut admission.pace, byte_count);
         admission.last_lsn = commit.lsn;
         admission.last_time = time;
         Ok(self

@@ -314,6 +314,7 @@ impl StorageEngine {
             layer_count: maps.map(|map| map.iter_files().len() as u64).sum(),
             unflushed_bytes: node.unflushed_memory.get_used_bytes(),
             cache_bytes: node.get_cache_bytes(),
+            ingest_limit_bytes_per_second: node.ingest_pacer.get_limit(),
             local_disk_bytes: node.disk_cache.get_used_bytes(),
             ..node.counters.take_snapshot()
         }

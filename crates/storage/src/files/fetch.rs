@@ -13,6 +13,7 @@ use pagestore_bucket::BucketError;
 use pagestore_layers::{Block, BlockAddress, BlockKind};
 use pagestore_manifest::read_manifest;
 use pagestore_types::{ApiError, envelope::FormatError};
+use tokio::time::Instant;
 
 use super::{Layer, shared_window::WindowRole};
 use crate::{Result, cache::PageAdmission, node::Priority};
@@ -28,9 +29,14 @@ impl Layer {
         let store = &self.store;
         let decode =
             |stored: Bytes| Ok((Block::decode(address, &stored, store.page_size)?, stored));
+        let start_time = Instant::now();
         let (block, stored) = match self.read_local(address.extent.get_range(), decode).await {
             Some((block, stored)) => {
                 store.node.counters.disk_block_reads.add(1);
+                store
+                    .node
+                    .ingest_pacer
+                    .record_disk_read(&store.slow_read_marker, start_time.elapsed());
                 (block, Some(stored))
             }
             None => {

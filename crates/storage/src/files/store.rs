@@ -28,6 +28,7 @@ use super::FileMap;
 use crate::{
     Result,
     cache::DiskCache,
+    ingest_pacer::SlowReadMarker,
     node::{Node, Priority, Resources},
 };
 
@@ -58,6 +59,7 @@ pub(crate) struct LayerStore {
     pub directory: PathBuf,
     pub has_directory: AtomicBool,
     pub objects: Mutex<ObjectTracker>,
+    pub(super) slow_read_marker: SlowReadMarker,
     is_volatile: AtomicBool,
     handle: RevocableHandle<Arc<Resources>>,
 }
@@ -79,6 +81,7 @@ impl LayerStore {
             directory: DiskCache::get_directory_path(database_id, node.allocate_id()),
             has_directory: AtomicBool::new(false),
             objects: Mutex::default(),
+            slow_read_marker: SlowReadMarker::default(),
             is_volatile: AtomicBool::new(false),
             handle: RevocableHandle::new(gate, resources),
             node,
