@@ -119,7 +119,12 @@ impl MemoryContent {
             let is_image = record.operation.as_image(page_size).is_some();
             let offset_and_flag = offset << 1 | u32::from(is_image);
             let reference = RecordReference { lsn, batch_index, offset_and_flag };
-            self.pages.entry(record.page).or_default().push(reference);
+            let references = self.pages.entry(record.page).or_default();
+            // Most pages have few records, and each reallocation misses the CPU cache.
+            if let length @ (1 | 4) = references.len() {
+                references.reserve_exact(3 * length);
+            }
+            references.push(reference);
             record_count += 1;
         }
         record_count

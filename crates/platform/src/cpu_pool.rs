@@ -23,7 +23,7 @@ pub fn create_cpu_set(cpus: &[usize]) -> CpuSet {
 }
 
 /// A failure only costs latency. It means that the thread has exited or the CPU was taken away.
-pub(crate) fn set_affinity(thread: Option<Pid>, cpus: &[usize]) {
+pub fn set_affinity(thread: Option<Pid>, cpus: &[usize]) {
     if let Err(error) = sched_setaffinity(thread, &create_cpu_set(cpus)) {
         tracing::debug!(%error, ?cpus, "kept the CPU affinity of a thread");
     }

@@ -16,7 +16,7 @@ mod simulated;
 
 pub use backoff::Backoff;
 pub use cpu_plan::list_allowed_cpus;
-pub use cpu_pool::create_cpu_set;
+pub use cpu_pool::{create_cpu_set, set_affinity};
 pub use disk::{
     DirectoryEntry, Disk, DiskFile, DiskOperation, DiskOperationKind, DiskOptions, MemoryDisk,
     OperationGuard, SystemDisk, shrink_file_gradually,

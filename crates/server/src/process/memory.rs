@@ -8,6 +8,7 @@
 //! The executable must use jemalloc with [`ALLOCATOR_OPTIONS`]. See `journal/heap.md`.
 
 use std::{
+    collections::VecDeque,
     ffi::CStr,
     fs, io, ptr,
     sync::{
@@ -18,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-use pagestore_platform::set_idle_thread_priority;
+use pagestore_platform::{list_allowed_cpus, set_affinity, set_idle_thread_priority};
 use pagestore_storage::StorageEngine;
 use rustix::param::page_size;
 
@@ -36,13 +37,19 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// One thread faults in about 330 MB/s in a virtual machine, which a bulk load outruns.
 const POPULATING_THREAD_COUNT: usize = 6;
 
+/// All threads populate until this much, and the growth of this many seconds, is ready.
+const MIN_MARGIN_BYTES: u64 = 1024 * MIB;
+const MARGIN_S: u64 = 5;
+
 /// The range from whose start the allocator takes new memory.
 struct Heap {
     start_address: usize,
     byte_count: usize,
     populated_bytes: AtomicUsize,
-    /// How much should be populated.
+    /// How much the thread on the background CPU populates.
     target_bytes: AtomicUsize,
+    /// How much the threads on all other CPUs populate, where a fault can delay a reactor.
+    urgent_target_bytes: AtomicUsize,
 }
 
 impl Heap {
@@ -57,6 +64,7 @@ impl Heap {
             byte_count,
             populated_bytes: AtomicUsize::new(0),
             target_bytes: AtomicUsize::new(0),
+            urgent_target_bytes: AtomicUsize::new(0),
         })
     }
 
@@ -64,9 +72,17 @@ impl Heap {
         self.populated_bytes.load(Relaxed) + HUGE_PAGE_BYTES > self.byte_count
     }
 
+    /// Stays ahead of what the engine uses, but in proportion, so that an idle server stays small.
+    fn set_targets(&self, used_bytes: u64, growth_bytes_per_s: u64) {
+        let target_bytes = used_bytes * 5 / 2;
+        let urgent_bytes = used_bytes + MIN_MARGIN_BYTES + growth_bytes_per_s * MARGIN_S;
+        self.target_bytes.store(target_bytes as usize, Relaxed);
+        self.urgent_target_bytes.store(urgent_bytes.min(target_bytes) as usize, Relaxed);
+    }
+
     /// Faults in one more huge page, unless `target_bytes` are populated. Returns whether it did.
-    fn populate_next_page(&self) -> bool {
-        let limit = self.target_bytes.load(Relaxed).min(self.byte_count);
+    fn populate_next_page(&self, target_bytes: &AtomicUsize) -> bool {
+        let limit = target_bytes.load(Relaxed).min(self.byte_count);
         let advance = |offset: usize| Some(offset + HUGE_PAGE_BYTES).filter(|&end| end <= limit);
         let Ok(offset) = self.populated_bytes.fetch_update(Relaxed, Relaxed, advance) else {
             return false;
@@ -115,21 +131,26 @@ pub(super) fn start_memory_manager(
     set_purge_delay_ms(-1);
     let heap_bytes = max_resident_bytes - (max_resident_bytes / 16 + 36 * MIB).min(limit_bytes / 4);
     let heap = Heap::reserve(heap_bytes as usize).map(Arc::new);
-    for heap in std::iter::repeat_n(heap.as_ref(), POPULATING_THREAD_COUNT).flatten() {
-        let heap = Arc::downgrade(heap);
-        thread::Builder::new().name("populate".into()).spawn(move || populate_heap(&heap))?;
+    let last_cpu = list_allowed_cpus()?.pop();
+    for (index, heap) in heap.iter().cycle().take(POPULATING_THREAD_COUNT).enumerate() {
+        let (heap, cpu) = (Arc::downgrade(heap), last_cpu.filter(|_| index == 0));
+        thread::Builder::new().name("populate".into()).spawn(move || populate_heap(&heap, cpu))?;
     }
     let manage = move || manage_memory(&engine, heap.as_deref(), max_resident_bytes);
     thread::Builder::new().name("memory".into()).spawn(manage).map(drop)
 }
 
 /// Runs only on CPUs that are otherwise idle, and therefore takes no lock of the engine.
-fn populate_heap(heap: &Weak<Heap>) {
+fn populate_heap(heap: &Weak<Heap>, background_cpu: Option<usize>) {
     set_idle_thread_priority();
+    if let Some(cpu) = background_cpu {
+        set_affinity(None, &[cpu]);
+    }
     while let Some(heap) = heap.upgrade()
         && !heap.is_populated()
     {
-        if !heap.populate_next_page() {
+        let target_bytes = background_cpu.map_or(&heap.urgent_target_bytes, |_| &heap.target_bytes);
+        if !heap.populate_next_page(target_bytes) {
             thread::sleep(10 * INTERVAL);
         }
     }
@@ -139,6 +160,7 @@ fn manage_memory(engine: &Weak<StorageEngine>, heap: Option<&Heap>, max_resident
     // What was withheld at the start of this period. The cache takes a period to shrink, so the
     // excesses that are seen within one are the same memory, and do not add up.
     let (mut withheld_bytes, mut base_bytes) = (0_u64, 0);
+    let mut used_samples = VecDeque::from([0; 20]);
     for index in (0..CHECKS_PER_PERIOD).cycle() {
         let (Some(engine), Ok(resident_bytes)) = (engine.upgrade(), get_resident_bytes()) else {
             return;
@@ -158,8 +180,11 @@ fn manage_memory(engine: &Weak<StorageEngine>, heap: Option<&Heap>, max_resident
         }
         engine.withhold_cache_memory(withheld_bytes);
         if let Some(heap) = heap.filter(|heap| index % 5 == 0 && !heap.is_populated()) {
-            // Well ahead of what the engine uses, but in proportion, so that an idle server stays small.
-            heap.target_bytes.store((engine.get_used_memory_bytes() * 5 / 2) as usize, Relaxed);
+            let used_bytes = engine.get_used_memory_bytes();
+            // Twenty samples are one second.
+            let earlier_bytes = used_samples.pop_front().unwrap_or(0);
+            used_samples.push_back(used_bytes);
+            heap.set_targets(used_bytes, used_bytes.saturating_sub(earlier_bytes));
         }
         drop(engine);
         thread::sleep(INTERVAL);
