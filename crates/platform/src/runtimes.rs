@@ -137,7 +137,13 @@ impl Runtimes {
 fn create_pool_builder(pool: Option<&Arc<CpuPool>>, prepare_thread: fn()) -> Builder {
     let mut builder = Builder::new_multi_thread();
     #[cfg(tokio_unstable)]
-    builder.disable_lifo_slot().enable_eager_driver_handoff();
+    {
+        let pass_turn = create_hook(pool, CpuPool::pass_turn);
+        builder
+            .disable_lifo_slot()
+            .enable_eager_driver_handoff()
+            .on_after_task_poll(move |_| pass_turn());
+    }
     let add_thread = create_hook(pool, CpuPool::add_current_thread);
     builder
         .on_thread_start(move || {
