@@ -90,12 +90,15 @@ impl MemoryContent {
         Record::decode(&mut input).expect("ingest validated the record").operation
     }
 
-    /// Touches `records`, which lie in different allocations. Their cache misses overlap here,
+    /// Touches the first cache lines of `records`, which lie far apart. Their misses overlap here,
     /// whereas replay would wait for each in turn, since it branches on what it decodes.
     #[inline]
     pub(crate) fn load_records(&self, records: &[RecordReference]) {
-        let first_bytes = records.iter().map(|record| self.get_encoded_record(record)[0]);
-        std::hint::black_box(first_bytes.fold(0, |sum, byte| sum ^ byte));
+        let touch_record = |record| {
+            let input = self.get_encoded_record(record);
+            [0, 64, 128].map(|offset| input.get(offset).copied().unwrap_or(0))
+        };
+        std::hint::black_box(records.iter().flat_map(touch_record).fold(0, |sum, byte| sum ^ byte));
     }
 
     #[inline]
