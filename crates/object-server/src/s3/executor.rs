@@ -95,7 +95,7 @@ impl Executor {
     }
 
     fn delete_objects(&self, keys: &[String], is_quiet: bool) -> Result<Response, S3Error> {
-        keys.iter().try_for_each(|key| self.store.delete_object(key))?;
+        self.store.delete_objects(keys)?;
         let deleted = (keys.iter().filter(|_| !is_quiet))
             .map(|key| ObjectIdentifier { key: split_key(key).1.to_owned() })
             .collect();

@@ -26,8 +26,10 @@ use std::{
     collections::BTreeSet,
     io,
     ops::Range,
+    panic::resume_unwind,
     path::Path,
     sync::{Arc, OnceLock},
+    thread,
     time::SystemTime,
 };
 
@@ -51,6 +53,8 @@ pub(crate) use self::{header::MAX_KEY_LENGTH, index::ListQuery};
 /// Objects up to this size, such as log headers and most manifests, are also kept in memory.
 const MAX_CACHED_OBJECT_SIZE: u64 = 1 << 10;
 const KEY_LOCK_COUNT: usize = 4096;
+const MAX_DELETE_THREAD_COUNT: usize = 8;
+const MIN_KEYS_PER_THREAD: usize = 64;
 
 /// A random number that identifies one write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -244,6 +248,23 @@ impl Store {
             self.index.write().remove_object(key);
         }
         Ok(())
+    }
+
+    /// Deletes `keys` durably. Each waits for a write and a sync, so a long list is divided among threads.
+    pub fn delete_objects(&self, keys: &[String]) -> io::Result<()> {
+        let delete_all = |keys: &[String]| keys.iter().try_for_each(|key| self.delete_object(key));
+        let mut groups =
+            keys.chunks(keys.len().div_ceil(MAX_DELETE_THREAD_COUNT).max(MIN_KEYS_PER_THREAD));
+        let own_group = groups.next().unwrap_or_default();
+        thread::scope(|scope| {
+            let spawn =
+                |group| thread::Builder::new().spawn_scoped(scope, move || delete_all(group));
+            let threads: Vec<_> = groups.map(spawn).collect::<io::Result<_>>()?;
+            delete_all(own_group)?;
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        })
     }
 
     fn lock_key(&self, key: &str) -> io::Result<MutexGuard<'_, ()>> {
