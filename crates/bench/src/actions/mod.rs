@@ -4,6 +4,7 @@
 //! - All methods run in one task, so selecting a database and marking it is atomic.
 //! - Actions on one server, and outages, never overlap, even if they belong to different events.
 
+mod nodes;
 mod observed;
 
 use std::{
@@ -11,7 +12,6 @@ use std::{
     cmp::Reverse,
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
-    time::Duration,
 };
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
@@ -21,7 +21,7 @@ use tokio::sync::Mutex;
 
 use crate::{
     BenchError,
-    cluster::{Cluster, NodeOperation, NodeTarget},
+    cluster::Cluster,
     context::{RunContext, ViolationKind},
     generator::{DatabaseActivity, GeneratorPool},
     measurements::{ActionOutcome, ActionSample, AffectedDatabases},
@@ -33,6 +33,9 @@ use crate::{
 const MAX_CONCURRENT_DATABASE_CALLS: usize = 256;
 /// An observed action does not wait for the runner, so its databases are listed this much earlier.
 const OBSERVATION_LEAD_S: f64 = 1.0;
+
+/// A slot index, and the database that the slot held.
+type SelectedDatabase = (usize, Arc<DatabaseActivity>);
 
 #[derive(Clone)]
 enum SlotState {
@@ -154,8 +157,15 @@ impl<'a> ActionRunner<'a> {
         };
         let result = match event.action {
             Action::Create => self.create_database(event, generator, &mut sample).await,
-            Action::Delete => self.delete_database(event, generator, &mut sample).await,
-            Action::Move => self.move_database(event, generator, &mut sample).await,
+            Action::Delete | Action::Move => {
+                match self.select_database(event, generator, &mut sample) {
+                    None => Ok(ActionOutcome::Skipped),
+                    Some(target) if event.action == Action::Delete => {
+                        self.delete_database(target).await
+                    }
+                    Some(target) => self.move_database(target, event, generator, &mut sample).await,
+                }
+            }
             Action::ObjectStoreOutage => {
                 self.interrupt_object_store(event, index, &mut sample).await
             }
@@ -208,13 +218,8 @@ impl<'a> ActionRunner<'a> {
 
     async fn delete_database(
         &self,
-        event: &Event,
-        generator: &mut Generator,
-        sample: &mut ActionSample,
+        (slot_index, database): SelectedDatabase,
     ) -> Result<ActionOutcome, BenchError> {
-        let Some((slot_index, database)) = self.select_database(event, generator, sample) else {
-            return Ok(ActionOutcome::Skipped);
-        };
         self.slots.borrow_mut()[slot_index] = SlotState::Unavailable;
         database.is_delete_started.store(true, Ordering::SeqCst);
         self.client
@@ -228,13 +233,11 @@ impl<'a> ActionRunner<'a> {
 
     async fn move_database(
         &self,
+        (slot_index, database): SelectedDatabase,
         event: &Event,
         generator: &mut Generator,
         sample: &mut ActionSample,
     ) -> Result<ActionOutcome, BenchError> {
-        let Some((slot_index, database)) = self.select_database(event, generator, sample) else {
-            return Ok(ActionOutcome::Skipped);
-        };
         let set_moving = |value| {
             // A delete and a create may have put another database in the slot.
             if let SlotState::Present { database: current, is_moving } =
@@ -282,7 +285,7 @@ impl<'a> ActionRunner<'a> {
         event: &Event,
         generator: &mut Generator,
         sample: &mut ActionSample,
-    ) -> Option<(usize, Arc<DatabaseActivity>)> {
+    ) -> Option<SelectedDatabase> {
         let slots = self.slots.borrow();
         let eligible = self.list_slots(event).filter_map(|index| match &slots[index] {
             SlotState::Present { is_moving: true, .. } if event.action == Action::Move => None,
@@ -307,83 +310,5 @@ impl<'a> ActionRunner<'a> {
         let plan = &self.context.plan;
         let group_index = event.group.as_ref().and_then(|name| plan.workload.find_group(name));
         &plan.groups[group_index.expect("a database action has a group")]
-    }
-
-    async fn interrupt_server(
-        &self,
-        event: &Event,
-        index: usize,
-        sample: &mut ActionSample,
-    ) -> Result<ActionOutcome, BenchError> {
-        let first_index = event.server_index.expect("a server action has a server_index");
-        let server_index =
-            (first_index + index * event.server_step.unwrap_or(1)) % self.cluster.servers.len();
-        let _lock = self.server_locks[server_index].lock().await;
-        let id = self.cluster.get_server_id(server_index);
-        let databases = self.client.list_all_databases(false).await;
-        let databases = databases.map_err(BenchError::for_request("list the databases"))?;
-        let ids = databases.iter().filter(|info| info.server.id == *id).map(|info| info.id);
-        sample.affected = AffectedDatabases::Listed(ids.collect());
-
-        let (stop_operations, start_operation): (&[_], _) = match event.action {
-            Action::Restart => (&[NodeOperation::Stop], NodeOperation::Start),
-            Action::Kill => (&[NodeOperation::Kill], NodeOperation::Start),
-            Action::Destroy => (&[NodeOperation::Kill, NodeOperation::Erase], NodeOperation::Start),
-            _ => (&[NodeOperation::Suspend], NodeOperation::Resume),
-        };
-        self.context.clock.sleep_until(event.get_start(index)).await;
-        self.is_server_running[server_index].set(false);
-        let target = NodeTarget::Server(server_index);
-        self.interrupt_node(event, target, stop_operations, start_operation, sample).await?;
-        self.is_server_running[server_index].set(true);
-        if event.action == Action::Restart {
-            self.context.check_shutdown_time(id, sample.action_ms);
-        }
-        Ok(ActionOutcome::Completed)
-    }
-
-    async fn interrupt_object_store(
-        &self,
-        event: &Event,
-        index: usize,
-        sample: &mut ActionSample,
-    ) -> Result<ActionOutcome, BenchError> {
-        let _lock = self.object_store_lock.lock().await;
-        self.context.clock.sleep_until(event.get_start(index)).await;
-        sample.affected = AffectedDatabases::All;
-        let (suspend, resume) = ([NodeOperation::Suspend], NodeOperation::Resume);
-        self.interrupt_node(event, NodeTarget::ObjectStore, &suspend, resume, sample).await?;
-        Ok(ActionOutcome::Completed)
-    }
-
-    /// Stops a node, and starts it after `downtime_s` even if the stop has failed. It leaves the
-    /// duration of the stop in `sample.action_ms`.
-    async fn interrupt_node(
-        &self,
-        event: &Event,
-        target: NodeTarget,
-        stop_operations: &[NodeOperation],
-        start_operation: NodeOperation,
-        sample: &mut ActionSample,
-    ) -> Result<(), BenchError> {
-        let clock = &self.context.clock;
-        sample.target = self.cluster.get_target_name(target).to_owned();
-        sample.start_s = clock.get_time();
-        let downtime_s = event.downtime_s.unwrap_or_default();
-        if self.cluster.are_actions_observed {
-            let (http_client, url) =
-                (&self.cluster.http_client, self.cluster.get_target_url(target));
-            let exit_time_s =
-                observed::observe_interruption(self.context, http_client, url, downtime_s).await?;
-            sample.action_ms = (exit_time_s - sample.start_s) * 1e3;
-            return Ok(());
-        }
-        let stop_result = stream::iter(stop_operations)
-            .then(|&operation| self.cluster.control_node(target, operation))
-            .try_collect::<()>()
-            .await;
-        sample.action_ms = (clock.get_time() - sample.start_s) * 1e3;
-        tokio::time::sleep(Duration::from_secs_f64(downtime_s)).await;
-        stop_result.and(self.cluster.control_node(target, start_operation).await)
     }
 }
