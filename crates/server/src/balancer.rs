@@ -5,9 +5,6 @@
 //! shed half the difference. Connections claim parts of an order at the end of their turns, so no
 //! list of connections is needed. A *load* is the fraction of time spent in turns.
 //!
-//! A request also waits for the turn in progress, so a reactor with *long turns*, such as those of
-//! a scan, counts as busier than it is. It keeps those connections and sheds the others.
-//!
 //! Three rules prevent oscillation: a small difference is left alone, an order expires with its
 //! interval, and a connection that has moved stays for [`MIGRATION_COOLDOWN`].
 
@@ -29,26 +26,8 @@ const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 const MIGRATION_COOLDOWN: Duration = Duration::from_secs(2);
 /// At this mean load of the other reactors, the reserve ones take a full share.
 const SATURATION_LOAD: f64 = 0.9;
-const MIN_LONG_TURN: Duration = Duration::from_micros(100);
-/// The time in long turns is added this many times more to the load of a reactor.
-const LONG_TURN_WEIGHT: f64 = 8.0;
-/// Long turns raise a load to at most this, so that avoiding them does not saturate other reactors.
-const MAX_WEIGHTED_LOAD: f64 = 0.5;
 /// The smallest difference in load between two reactors that starts a migration.
 pub(crate) const DEFAULT_BALANCE_THRESHOLD: f64 = 0.1;
-
-/// Fractions of the time of a reactor.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-struct Load {
-    total: f64,
-    long_turns: f64,
-}
-
-impl Load {
-    fn get_weighted_load(self) -> f64 {
-        (self.total + LONG_TURN_WEIGHT * self.long_turns).min(MAX_WEIGHTED_LOAD).max(self.total)
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct MigrationOrder {
@@ -57,8 +36,6 @@ struct MigrationOrder {
     remaining_load: f64,
     /// A connection with up to this load may move even if that overshoots the order.
     forced_load: f64,
-    /// Whether connections with long turns stay.
-    keeps_long_turns: bool,
     is_claimed: bool,
 }
 
@@ -67,7 +44,6 @@ struct MigrationOrder {
 #[repr(align(128))]
 pub(crate) struct ReactorLoad {
     busy_ns: AtomicU64,
-    long_turn_ns: AtomicU64,
     /// A hint that `order` is set, so that a turn normally takes no lock.
     has_order: AtomicBool,
     order: Mutex<Option<MigrationOrder>>,
@@ -80,15 +56,13 @@ impl ReactorLoad {
     }
 
     /// Returns the reactor to which a connection with `load` must move, if any.
-    fn claim_migration(&self, load: Load) -> Option<usize> {
+    fn claim_migration(&self, load: f64) -> Option<usize> {
         let mut slot = self.order.lock();
         // Moving up to twice `remaining_load` lowers the higher load of the pair.
         let order = slot.as_mut().filter(|order| {
-            order.remaining_load > 0.0
-                && load.total <= order.forced_load.max(1.5 * order.remaining_load)
-                && !(order.keeps_long_turns && load.long_turns > load.total / 2.0)
+            order.remaining_load > 0.0 && load <= order.forced_load.max(1.5 * order.remaining_load)
         })?;
-        order.remaining_load -= load.total;
+        order.remaining_load -= load;
         order.is_claimed = true;
         self.has_order.store(order.remaining_load > 0.0, Relaxed);
         Some(order.target_index)
@@ -101,7 +75,6 @@ pub(crate) struct ConnectionLoad {
     earliest_migration: Instant,
     window_start: Instant,
     busy_time: Duration,
-    long_turn_time: Duration,
 }
 
 impl ConnectionLoad {
@@ -113,7 +86,6 @@ impl ConnectionLoad {
             earliest_migration: now + delay,
             window_start: now,
             busy_time: Duration::ZERO,
-            long_turn_time: Duration::ZERO,
         }
     }
 
@@ -125,23 +97,14 @@ impl ConnectionLoad {
         let mut window = end - self.window_start;
         if window > 2 * BALANCE_INTERVAL {
             // Shrinking the window and its content alike makes older turns count less.
-            let factor = BALANCE_INTERVAL.div_duration_f64(window);
-            self.busy_time = self.busy_time.mul_f64(factor);
-            self.long_turn_time = self.long_turn_time.mul_f64(factor);
+            self.busy_time = self.busy_time.mul_f64(BALANCE_INTERVAL.div_duration_f64(window));
             (window, self.window_start) = (BALANCE_INTERVAL, end - BALANCE_INTERVAL);
         }
         self.busy_time += duration;
-        if duration >= MIN_LONG_TURN {
-            self.reactor.long_turn_ns.fetch_add(duration.as_nanos() as u64, Relaxed);
-            self.long_turn_time += duration;
-        }
         if !self.reactor.has_order.load(Relaxed) || end < self.earliest_migration {
             return None;
         }
-        self.reactor.claim_migration(Load {
-            total: self.busy_time.div_duration_f64(window),
-            long_turns: self.long_turn_time.div_duration_f64(window),
-        })
+        self.reactor.claim_migration(self.busy_time.div_duration_f64(window))
     }
 }
 
@@ -161,11 +124,8 @@ pub(crate) async fn balance_reactors(
             (sum_busy_times(&primary_runtimes), sum_busy_times(&pool_runtimes));
         sleep(BALANCE_INTERVAL).await;
         let elapsed = start_time.elapsed();
-        let measure_load = |it: &Arc<ReactorLoad>| {
-            let take_load =
-                |time_ns: &AtomicU64| time_ns.swap(0, Relaxed) as f64 / elapsed.as_nanos() as f64;
-            Load { total: take_load(&it.busy_ns), long_turns: take_load(&it.long_turn_ns) }
-        };
+        let measure_load =
+            |it: &Arc<ReactorLoad>| it.busy_ns.swap(0, Relaxed) as f64 / elapsed.as_nanos() as f64;
         let mut loads: Vec<_> = reactors.iter().map(measure_load).collect();
         let demand = (sum_busy_times(&primary_runtimes) - primary_time).div_duration_f64(elapsed)
             / primary_count as f64;
@@ -187,16 +147,15 @@ fn sum_busy_times(runtimes: &[Handle]) -> Duration {
 /// Makes the reserve reactors look busy, so that they shed their connections, unless the mean busy
 /// fraction of the others, `demand`, is close to saturation and commits and flushes, which use
 /// `pool_demand` of the reserve's CPUs, leave room. Unused ones are left out.
-fn add_reserve_penalty(loads: &mut Vec<Load>, primary_count: usize, demand: f64, pool_demand: f64) {
+fn add_reserve_penalty(loads: &mut Vec<f64>, primary_count: usize, demand: f64, pool_demand: f64) {
     let penalty = ((SATURATION_LOAD - demand) * 12.0).max(2.5 * pool_demand).clamp(0.0, 1.0);
-    if penalty >= demand.min(1.0) && loads[primary_count..].iter().all(|load| load.total == 0.0) {
+    if penalty >= demand.min(1.0) && loads[primary_count..].iter().all(|&load| load == 0.0) {
         loads.truncate(primary_count);
     }
-    loads[primary_count..].iter_mut().for_each(|load| load.total += penalty);
+    loads[primary_count..].iter_mut().for_each(|load| *load += penalty);
 }
 
-fn issue_orders(reactors: &[Arc<ReactorLoad>], measured_loads: &[Load], threshold: f64) {
-    let loads: Vec<_> = measured_loads.iter().map(|load| load.get_weighted_load()).collect();
+fn issue_orders(reactors: &[Arc<ReactorLoad>], loads: &[f64], threshold: f64) {
     let expired_orders: Vec<_> = reactors.iter().map(|it| it.replace_order(None)).collect();
     let mut indexes: Vec<_> = (0..loads.len()).collect();
     indexes.sort_by(|&left, &right| loads[left].total_cmp(&loads[right]));
@@ -212,7 +171,6 @@ fn issue_orders(reactors: &[Arc<ReactorLoad>], measured_loads: &[Load], threshol
             target_index,
             remaining_load: difference / 2.0,
             forced_load: if is_stuck { loads[source_index] / 2.0 } else { 0.0 },
-            keeps_long_turns: loads[source_index] > measured_loads[source_index].total,
             is_claimed: false,
         }));
     }
@@ -222,10 +180,6 @@ fn issue_orders(reactors: &[Arc<ReactorLoad>], measured_loads: &[Load], threshol
 mod tests {
     use super::*;
 
-    fn create_load(total: f64) -> Load {
-        Load { total, long_turns: 0.0 }
-    }
-
     /// Runs 10 intervals. Returns the highest reactor load and the last interval with a migration.
     fn simulate_balancing(mut connections: Vec<(usize, f64)>) -> (f64, Option<usize>) {
         let reactors: Vec<Arc<ReactorLoad>> = (0..4).map(|_| Arc::default()).collect();
@@ -233,9 +187,9 @@ mod tests {
         for interval in 0..10 {
             loads = [0.0; 4];
             connections.iter().for_each(|&(index, load)| loads[index] += load);
-            issue_orders(&reactors, &loads.map(create_load), DEFAULT_BALANCE_THRESHOLD);
+            issue_orders(&reactors, &loads, DEFAULT_BALANCE_THRESHOLD);
             for (index, load) in connections.iter_mut().rev() {
-                if let Some(target_index) = reactors[*index].claim_migration(create_load(*load)) {
+                if let Some(target_index) = reactors[*index].claim_migration(*load) {
                     (*index, last_migration) = (target_index, Some(interval));
                 }
             }
@@ -254,11 +208,10 @@ mod tests {
 
     #[test]
     fn reserve_reactors_attract_connections_only_near_saturation() {
-        let adjust = |loads: Vec<f64>| {
+        let adjust = |mut loads: Vec<f64>| {
             let demand = loads[0];
-            let mut loads = loads.into_iter().map(create_load).collect();
             add_reserve_penalty(&mut loads, 2, demand, 0.0);
-            Vec::from_iter(loads.into_iter().map(|load| load.total))
+            loads
         };
         assert_eq!(adjust(vec![0.5, 0.5, 0.0]), [0.5, 0.5]);
         assert_eq!(adjust(vec![0.25, 0.25, 0.25]), [0.25, 0.25, 1.25]);
@@ -273,7 +226,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn connection_does_not_move_during_its_cooldown() {
         let reactors: Vec<Arc<ReactorLoad>> = vec![Arc::default(), Arc::default()];
-        issue_orders(&reactors, &[0.9, 0.1].map(create_load), DEFAULT_BALANCE_THRESHOLD);
+        issue_orders(&reactors, &[0.9, 0.1], DEFAULT_BALANCE_THRESHOLD);
         let (mut load, now) = (ConnectionLoad::new(reactors[0].clone(), true), Instant::now());
         let early_time = now + MIGRATION_COOLDOWN / 2;
         assert_eq!(load.record_turn(early_time, early_time), None);
