@@ -20,6 +20,7 @@ mod attachment_cache;
 mod commit_assembly;
 mod large_frames;
 mod metered_stream;
+mod poll_quota;
 mod reads;
 mod timeouts;
 mod writes;
@@ -68,6 +69,8 @@ const BACKLOG_QUANTUM_BYTES: RangeInclusive<usize> = 64 << 10..=512 << 10;
 const MAX_READ_BYTES: usize = 64 << 10;
 /// The fixed cost of a request, in the unit of a quantum.
 const REQUEST_COST_BYTES: usize = 1024;
+/// The cost of advancing the fetch of one page: starting its I/O, or decoding what has arrived.
+const PAGE_POLL_COST_BYTES: usize = 8 << 10;
 
 /// The result of a future in [`Connection::pending`].
 enum Event {
@@ -158,7 +161,13 @@ impl Connection {
         self.activity.restart_timer();
         loop {
             match poll_fn(|context| self.poll_turn(context)).await {
-                Ok(TurnOutcome::Backlog) => yield_now().await,
+                Ok(TurnOutcome::Backlog) => {
+                    // If `pending` has woken this task, one yield returns before any socket is polled.
+                    if !self.pending.is_empty() {
+                        yield_now().await;
+                    }
+                    yield_now().await;
+                }
                 Ok(TurnOutcome::Migration(reactor_index)) => {
                     self.assign_reactor(reactor_index);
                     return Some(self);
@@ -196,6 +205,7 @@ impl Connection {
             wait_ns.clamp(*BACKLOG_QUANTUM_BYTES.start(), *BACKLOG_QUANTUM_BYTES.end())
         });
         self.stream.reset_quota(self.quantum_bytes);
+        self.reads.poll_quota.reset(self.quantum_bytes / PAGE_POLL_COST_BYTES);
         // Earlier requests go first, so that a stream of new ones cannot starve them.
         self.start_fetches();
         let input_state = self.poll_input(context)?;
@@ -212,7 +222,7 @@ impl Connection {
             Poll::Ready(ControlFlow::Break(())) if output_state.is_ready() => {
                 return Poll::Ready(Ok(TurnOutcome::Closed));
             }
-            _ if self.stream.has_deferred_io() => true,
+            _ if self.stream.has_deferred_io() || self.reads.poll_quota.has_deferred_poll() => true,
             _ => output_state.is_ready() && (input_state.is_ready() || self.can_start_fetch()),
         };
         // A full socket does not end a backlog.

@@ -7,14 +7,14 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, future::try_join_all};
+use futures::{FutureExt, TryStreamExt, stream::FuturesOrdered};
 use pagestore_protocol::{ReadRequest, RequestId};
 use pagestore_storage::Attachment;
 use pagestore_types::{ApiError, Lsn};
 use smallvec::{SmallVec, smallvec};
 use tokio::time::Instant;
 
-use super::{Connection, Event, create_buffer_memory_error};
+use super::{Connection, Event, create_buffer_memory_error, poll_quota::PollQuota};
 use crate::state::ServerState;
 
 /// A connection starts no further fetch while this many page bytes are being fetched.
@@ -35,6 +35,8 @@ pub(super) struct ReadState {
     fetch_bytes: usize,
     /// The reads of this turn that were answered from memory.
     cached_read_count: u64,
+    /// Shared with the reads of several pages.
+    pub poll_quota: Arc<PollQuota>,
 }
 
 impl ReadState {
@@ -154,8 +156,9 @@ impl Connection {
             }
             self.reads.fetch_bytes += response_bytes;
             self.turn_cost_bytes += response_bytes;
+            let quota = self.reads.poll_quota.clone();
             self.pending.push(Box::pin(async move {
-                let result = fetch_pages(&read.attachment, &read.request).await;
+                let result = fetch_pages(&read.attachment, &read.request, &quota).await;
                 Event::Read(ReadEvent::Fetched(read, result))
             }));
         }
@@ -223,10 +226,14 @@ async fn wait_until_durable(
     Ok(DurableRead { request_id, arrival_time, request, attachment })
 }
 
-async fn fetch_pages(attachment: &Attachment, request: &ReadRequest) -> Result<PageList, ApiError> {
+async fn fetch_pages(
+    attachment: &Attachment,
+    request: &ReadRequest,
+    quota: &PollQuota,
+) -> Result<PageList, ApiError> {
     if let [page] = request.pages[..] {
         return Ok(smallvec![attachment.read_page(page, request.lsn).await?]);
     }
-    let reads = request.pages.iter().map(|&page| attachment.read_page(page, request.lsn));
-    Ok(try_join_all(reads).await?.into())
+    let read_page = |&page: &u64| quota.run_metered(attachment.read_page(page, request.lsn));
+    FuturesOrdered::from_iter(request.pages.iter().map(read_page)).try_collect().await
 }
