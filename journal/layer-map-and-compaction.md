@@ -56,3 +56,23 @@ The search does no I/O. It returns the blocks that it lacks, and runs again when
 fetched. A miss repeats a search of about a microsecond, beside a disk read of 50 or more. In return
 the cached read, the uncached read and image creation are one function, and the blocks of all layers
 are fetched concurrently.
+
+## Planning with 100,000 partitions
+
+The benchmark reached 6,810 layers and showed a read p99 of 3.3 times a fresh page's. The guess was
+that the map's trees were slow. That ratio did not reproduce (0.75 on another machine): it compared a
+few thousand reads each from two different periods. Both streams now run at once.
+
+What did not scale was planning. Each flush visited every partition three times: for the read depth,
+the next job and the next retention image. Appending 39 MB/s as layers of three pages, on 4 of 8 vCPUs:
+
+| | Layers | Commit p99 | CPUs used | Read p99, deep / fresh |
+|---|---|---|---|---|
+| Visit every partition | 104,724 | 23 s | 2.2 | 4.69 / 4.46 ms, with flushes still behind |
+| **Index the partitions by their run count** | 83,308 (compressed) | 0.34 s | 1.0 to 1.4 | 0.251 / 0.222 ms |
+
+These are single runs on two virtual machines. Planning now starts at the deepest partition and stops
+below the depth at which a job can be due. A flag per partition that says whether it has a job would
+also skip deep partitions without one. It was not built, because it needs the policy inside the map.
+
+Once history has expired, garbage collection still visits every partition and file in each step.
