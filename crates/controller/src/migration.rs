@@ -16,10 +16,7 @@ use crate::{
 };
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
-const MOVE_RATE_PER_S: usize = 500;
-/// After SIGTERM, moves start at this rate, or faster if they would take over `SHUTDOWN_DRAIN_S`.
-const MIN_SHUTDOWN_MOVE_RATE_PER_S: usize = 700;
-const SHUTDOWN_DRAIN_S: usize = 3;
+const MIN_MOVE_RATE_PER_S: usize = 300;
 /// After this long a move stops counting against the concurrency limit, so that stuck databases
 /// cannot hold up the others.
 const MOVE_SLOT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -61,23 +58,22 @@ impl Leader {
     }
 
     async fn run_migration(self: Arc<Self>, server: ServerId, reason: MoveReason) {
-        let (concurrency, pacer) = match reason {
-            MoveReason::Shutdown => {
-                let rate_per_s = self.catalog.get_state().hosted.count(&server) / SHUTDOWN_DRAIN_S;
-                (128, Pacer::new(rate_per_s.max(MIN_SHUTDOWN_MOVE_RATE_PER_S)))
-            }
+        // The moves start evenly over `duration_s`, which after SIGTERM is part of the exit time.
+        let (concurrency, duration_s) = match reason {
+            MoveReason::Shutdown => (128, 3),
             // In a failover, databases with clients or uncovered log entries bypass these limits.
-            _ => (64, Pacer::new(MOVE_RATE_PER_S)),
+            _ => (64, 4),
         };
         if reason == MoveReason::Refill {
             sleep(REFILL_DELAY).await;
         }
         loop {
+            let ids = self.list_migration_candidates(&server, reason);
+            let pacer = Pacer::new((ids.len() / duration_s).max(MIN_MOVE_RATE_PER_S));
             let migrate = async |id| {
                 pacer.wait_for_turn().await;
                 self.migrate_database(id, &server, reason).await;
             };
-            let ids = self.list_migration_candidates(&server, reason);
             stream::iter(ids).for_each_concurrent(concurrency, migrate).await;
             sleep(ROUND_INTERVAL).await;
         }
