@@ -28,7 +28,7 @@ pub use state::CatalogState;
 pub use store::{CatalogError, CatalogStore};
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -36,6 +36,10 @@ use tokio_util::sync::CancellationToken;
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// For this long after the start of a successful commit, no standby tries to take over.
 const LEASE_DURATION: Duration = Duration::from_secs(2);
+/// After a commit of this many changes, the next starts at least `BUSY_COMMIT_INTERVAL` later. Each
+/// commit rewrites the head and wakes every thread, so larger batches cost much less CPU time.
+const BUSY_CHANGE_COUNT: usize = 16;
+const BUSY_COMMIT_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_STAGED_CHANGE_COUNT: usize = 100_000;
 
 pub struct Catalog {
@@ -220,6 +224,9 @@ impl Catalog {
                 self.publish_state(state, &changes);
             }
             self.latest_commit.send_replace(CommitRecord { batch_number, start_time });
+            if changes.len() >= BUSY_CHANGE_COUNT {
+                sleep_until(start_time + BUSY_COMMIT_INTERVAL).await;
+            }
         }
     }
 }
