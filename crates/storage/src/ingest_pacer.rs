@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 /// How often [`IngestPacer::adjust_limit`] must be called.
 pub(crate) const PACING_INTERVAL: Duration = Duration::from_millis(100);
-const SLOW_READ_TIME: Duration = Duration::from_millis(1);
+const SLOW_READ_TIME: Duration = Duration::from_micros(1500);
 /// Fewer slow reads per interval affect too few requests to justify slowing a sender.
 const MIN_SLOW_READ_COUNT: u32 = 500;
 const MIN_DELAYED_DATABASE_COUNT: u32 = 32;

@@ -171,13 +171,15 @@ fn create_directory(parent: &Path) -> Result<TempDir, BenchError> {
 fn create_limit_hook(cpus: &[usize], cgroup_process_list: Option<File>) -> PreExecHook {
     let cpu_set = create_cpu_set(cpus);
     let enter_limits = move || {
+        // The generator disables them for itself, and a child inherits that.
+        rustix::thread::disable_transparent_huge_pages(false)?;
         rustix::thread::sched_setaffinity(None, &cpu_set)?;
         if let Some(process_list) = &cgroup_process_list {
             rustix::io::write(process_list, b"0")?;
         }
         Ok(())
     };
-    // SAFETY: the hook makes at most two system calls, on values that exist before the fork. It
+    // SAFETY: the hook makes at most three system calls, on values that exist before the fork. It
     // neither allocates nor takes a lock.
     unsafe { PreExecHook::new(enter_limits) }
 }
