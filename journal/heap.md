@@ -24,6 +24,16 @@ Each row is one local run on a shared machine, so only large differences count.
 
 The cost is that a server that uses 40% of its limit occupies all of it. An idle one stays small.
 
+Population itself delayed reads, because a fault cannot be preempted. These are the read p99 per second while it
+lasted:
+
+| Variant | Result |
+|---|---|
+| Nice 10, any CPU | 5 ms for the first 3 s |
+| `SCHED_IDLE` with `madvise` | A starved thread held the memory map lock, and reads stalled for 400 to 800 ms. |
+| `SCHED_IDLE`, touching the pages | 2 to 3 ms for 6 s |
+| **The same on the background CPU, and on others only within 5 s of growth** | 0.2 to 0.9 ms |
+
 ## What one arena cost
 
 - The load generator runs in the same executable. Its pipelined rate fell from 2.09 to 0.84 M
@@ -39,4 +49,5 @@ The first plan let the cache shrink whenever memory layers grew. Evicting scatte
 little that other sizes can use, so the cache now always leaves room for the usual memory layers. As a
 backstop, a thread compares the resident size with the limit every 10 ms, purges, and takes any excess
 out of the cache. Under sustained overload this is a spiral: queued requests take memory, the cache
-shrinks (to 520 to 770 MiB of 1,016 on `reference-disk`), and more reads miss. That is unsolved.
+shrinks (to 520 to 770 MiB of 1,016 on `reference-disk`), and more reads miss. See
+[disk-overload.md](disk-overload.md).

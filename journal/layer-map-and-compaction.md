@@ -25,7 +25,8 @@ The textbook order is: flush to files that span all pages, merge those into part
 make images. That writes every byte at least twice. Here a flush writes partitioned files directly,
 unless that would make many small ones, and appended pages start new partitions. A bulk load is
 written once (`a_bulk_load_is_never_rewritten` asserts under 1.25 times). Only deltas under 4 MiB
-are merged. Larger ones get an image on top once they are twice its size.
+are merged. Larger ones get an image on top once they are three times its size (first twice; see
+[disk-footprint.md](disk-footprint.md)).
 
 ## Long chains of one page
 

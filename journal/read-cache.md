@@ -30,25 +30,6 @@ as a page that would otherwise need a disk read. `--page-cache false` keeps none
 
 ## Compression
 
-LZ4 per chunk is built and off. The reference data is 30% compressible, but that workload is short of CPU
-as well as of disk. In one run of `reference-disk` with it, bulk commits fell as far behind as without
-(p99 21 s against 19 s), even with the objects on tmpfs. That is not a comparison on which to change the
-default. It should pay for data that compresses well, or where stored bytes cost more than CPU.
-
-## Scans and downloads
-
-The cache was assumed to resist scans, since new pages enter a probationary queue. The `working-set`
-benchmark showed otherwise. It reads a working set slowly, scans a cold database of five times the
-cache for 35 s, and counts the working set's misses afterwards. One run each:
-
-| Variant | Layers | Misses |
-|---|---|---|
-| As it was; the working set was nine tenths of the cache, not two thirds | 21 MiB | 61% |
-| The search after a fetch does not count the fetched page as used | 21 MiB | 0% |
-| The same | 1 MiB | 72% |
-| **And a download's pages enter only free space** | 1 MiB | 0.3% |
-
-Both faults were a second use that was none. A download put its pages on probation if the file was
-under 1/256 of the cache, and the scan's one read then promoted each. With 8 GiB of cache that is every
-file, so the benchmark now uses small layers. Flushes and the prefetch of a move still use probation.
-So do objects of up to 256 KiB, and a scan of many tiny cold databases can still displace the working set.
+LZ4 per chunk was first off: in one overloaded run of `reference-disk`, bulk commits fell as far behind with
+it as without (p99 21 s against 19 s). That run could not show a gain. It is now on; see
+[disk-footprint.md](disk-footprint.md).

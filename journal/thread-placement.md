@@ -58,11 +58,20 @@ same step the load generator was moved off the CPU that takes disk interrupts. T
 0.23 ms, and small-commit p99 from 48 to 15 ms. The three were not measured separately, and the third
 improves the measurement, not the server.
 
+## Later runs
+
+The 0.23 ms first did not reproduce in full runs, because of the disk: see [disk-footprint.md](disk-footprint.md).
+With that fixed, these were tried, in alternating local runs of 17 s on a noisy host:
+
+| Variant | Result |
+|---|---|
+| Not pinned | Read p99 of a typical second 4 to 8 ms, against 0.5 to 0.9 ms. Pinning became the default. |
+| Ingest and pack encoding yield every 64 and 256 KiB, and sockets are polled every 4 tasks | Small-commit p99 32 and 15 ms against 16 and 12, with more CPU. Dropped. |
+| A worker passes its turn every 0.4 ms | 16 and 20 ms against 14 and 17, with more CPU. Dropped. |
+| A worker passes its turn every tenth of the timeout | A turn had expired whenever its worker was merely busy. Background workers preempted each other 185 times in 14 s, against 574. No gain in latency was distinguishable. Kept. |
+
 ## What remains
 
-- The 0.23 ms did not reproduce. Six full runs on a quiet machine had a read p99 of 11 to 32 ms, against
-  5.3 and 9.4 ms for `baseline`, and a small-commit p99 of 310 to 907 ms, against 53 and 65 ms. The disk was
-  slow for parts of those runs. The cause has not been profiled.
-- Pinning is a flag. Two pinned servers on the same CPUs would both crowd onto the same ones.
-- Small commits miss 12 ms. The foreground pool's one CPU is 60% busy, and also builds bulk packs.
-- On `reference-disk`, reactors and the disk are both saturated, and placement changes little.
+- About once a second a pool thread is descheduled while it holds the allocator's extent lock, and all reactors
+  wait for 5 ms. That sets p99.9.
+- The foreground pool's one CPU is 55 to 75% busy, mostly with bulk commits, and small commits queue behind them.

@@ -1,4 +1,5 @@
-//! The server-wide caches in front of object storage: memory and the local disk.
+//! The server-wide caches in front of object storage: blocks and whole files in memory, and the
+//! local disk.
 
 mod block_cache;
 mod buffer_cache;

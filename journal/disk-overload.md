@@ -1,0 +1,54 @@
+# Data three times the memory, on one disk
+
+## Problem
+
+`reference-disk` collapsed: 46% of reads missed, the disk was saturated, queued requests took memory from
+the cache, and more reads missed. Reads and bulk commits reached the 30 s timeout.
+
+## The limit
+
+The virtual disk serves one request at a time: about 10 µs per 8 KiB read and 0.55 ms per MB written. A
+model of the workload's distributions gives these page misses per second, without the busy databases:
+
+| Cached pages, MiB uncompressed | 700 | 1,100 | 1,500 |
+|---|---|---|---|
+| Ideal, by known frequency | 40,000 | 29,000 | 23,000 |
+| LRU | 55,000 | 43,000 | 34,000 |
+
+A page at the boundary is read once in 9 s, so no policy can learn the ideal within a run. The busy databases
+add about 10,000 misses/s, and small deltas 3,000. With 450 MB/s of writes and 120 MB/s of compaction
+reads, that is about 90% of the disk on a quiet host. `fio` with that mix and no server reached only 27,000
+to 36,000 reads/s, at a median of 5 ms, in nine runs while the host was busy. A miss also costs a
+reactor about 30 µs, so six reactors are 75 to 90% busy, with a flat profile: 45% kernel, 10% cache lookups.
+
+## Changes
+
+Single local runs on a host whose speed varied by a third, so counts are firmer than times.
+
+| Change | Effect |
+|---|---|
+| Pages stay compressed in the cache | A 30% compressible page occupies 6 KiB, not 8. Not measured alone. |
+| A search does not count the page that it fetched as used again | Every miss had been promoted, which made the policy LRU: 28.5% page misses against about 24%. It was also why scans evicted the working set. |
+| The cache of small blocks has a larger probationary part | Dead blocks had filled its protected part. Small-chunk misses per read halved. |
+| Layer files are built in 256 KiB pieces | Buffers of 36 MB did not fit the fragmented heap, which caused purges and a fifth of the background CPU in page faults. Purges fell from 26 to 20 per 20 s run, so they were not the only cause. |
+| One excess over the memory limit is counted once | It had been added every 10 ms until the cache shrank. The most withheld fell from 810 to 236 MiB. |
+| Reserve reactors stay unused while the pools are busy | They had starved flushes. |
+| **Ingest yields when many databases' reads are slow** | Read p99 fell from 29 s to 2.9 s on a slow host, and to 17 ms after the first 3 s on a faster one. Bulk commits fall behind: 23 to 28 s against 20 to 28 s. |
+
+The last is a choice of who loses when the disk cannot carry both. Reads are the main job, and a bulk
+load must not raise other databases' latency. Delaying flushes or compactions instead would hold memory and
+lengthen reads. The signal counts databases so that one scan cannot slow an innocent sender.
+
+The generator distorted these runs: its backlog of commits made it fault in huge pages, for a send lag of
+6.6 ms at p99. Without huge pages that is 0.12 ms.
+
+## Not taken
+
+- More concurrent reads from object storage on a small server, weighted by size. On `small-disk.toml` the tail reads'
+  p99 was 292 and 74 ms against 127, and commit p99 24 and 30 ms against 12.
+- A separate cache for volatile databases. The page misses already match the model, so their dead entries cost little.
+
+## What remains
+
+The first 3 to 5 s, while the cache is cold, build a backlog of 1 to 3 s. Afterwards neither the disk nor the reactors
+have the slack for a p99 of 2 ms. A second disk for the object server would remove over half of the writes.
