@@ -92,3 +92,10 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Commit p99 on {{ $labels.instance }} is above 100 ms.
+
+      - alert: PagestoreLocalDiskCongested
+        expr: pagestore_server_ingest_limit_bytes_per_second > 0 < 50e6
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Reads saturate the local disk of {{ $labels.instance }}, so its heaviest senders are slowed.

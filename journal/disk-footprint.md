@@ -39,8 +39,9 @@ discard, and splitting the file into cache entries. A file that is still in use 
 a local copy then. The cost is that history which nobody has read for 3 s comes from object storage.
 
 With little memory the files would leave before they are superseded, so they go to the disk and
-overwrite the files of obsolete layers. On `reference-disk` at 60% of its rate, unlinking those had kept
-the disk busy with discards for a third of the time (216 MB/s). With reuse it was 57 MB/s at the full rate.
+overwrite the files of obsolete layers. On `reference-disk` at 60% of its rate, unlinking those had caused
+190 to 410 MB/s of discards, which cost as much as writes. With reuse, and the object server pacing its own,
+they were 60 to 70 MB/s at the full rate.
 
 **Compression** had been off because one overloaded run showed no gain. It lowered one database's
 ingest of 72-byte records from about 200 to 160 MB/s on a slow host, where one flush job is the limit. Most of

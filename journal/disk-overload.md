@@ -30,7 +30,7 @@ Single local runs on a host whose speed varied by a third, so counts are firmer 
 | Pages stay compressed in the cache | A 30% compressible page occupies 6 KiB, not 8. Not measured alone. |
 | A search does not count the page that it fetched as used again | Every miss had been promoted, which made the policy LRU: 28.5% page misses against about 24%. It was also why scans evicted the working set. |
 | The cache of small blocks has a larger probationary part | Dead blocks had filled its protected part. Small-chunk misses per read halved. |
-| Layer files are built in 256 KiB pieces | Buffers of 36 MB did not fit the fragmented heap, which caused purges and a fifth of the background CPU in page faults. Purges fell from 26 to 20 per 20 s run, so they were not the only cause. |
+| Layer files are built in 256 KiB pieces | Buffers of 36 MB did not fit the fragmented heap, which caused purges and a fifth of the background CPU in page faults. Purges continued (20 in a run, against 26), so that was not the only cause. |
 | One excess over the memory limit is counted once | It had been added every 10 ms until the cache shrank. The most withheld fell from 810 to 236 MiB. |
 | Reserve reactors stay unused while the pools are busy | They had starved flushes. |
 | **Ingest yields when many databases' reads are slow** | Read p99 fell from 29 s to 2.9 s on a slow host, and to 17 ms after the first 3 s on a faster one. Bulk commits fall behind: 23 to 28 s against 20 to 28 s. |

@@ -32,7 +32,7 @@ lasted:
 | Nice 10, any CPU | 5 ms for the first 3 s |
 | `SCHED_IDLE` with `madvise` | A starved thread held the memory map lock, and reads stalled for 400 to 800 ms. |
 | `SCHED_IDLE`, touching the pages | 2 to 3 ms for 6 s |
-| **The same on the background CPU, and on others only within 5 s of growth** | 0.2 to 0.9 ms |
+| **The same on the background CPU, and on others only within 5 s of growth** | 0.2 to 0.9 ms in most seconds |
 
 ## What one arena cost
 

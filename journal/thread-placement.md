@@ -61,7 +61,7 @@ improves the measurement, not the server.
 ## Later runs
 
 The 0.23 ms first did not reproduce in full runs, because of the disk: see [disk-footprint.md](disk-footprint.md).
-With that fixed, these were tried, in alternating local runs of 17 s on a noisy host:
+With that fixed, these were tried, in one or two local runs each on a noisy host:
 
 | Variant | Result |
 |---|---|
