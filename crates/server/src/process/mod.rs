@@ -4,6 +4,7 @@
 //! other threads cannot delay them, and a stuck thread cannot prevent the exit.
 
 mod config;
+mod heap;
 mod memory;
 mod resources;
 mod tuning;

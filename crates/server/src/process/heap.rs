@@ -1,0 +1,151 @@
+//! Keeps page faults off the threads that serve requests.
+//!
+//! The first touch of a huge page takes up to milliseconds in a virtual machine, and the kernel may
+//! not preempt it. A server therefore keeps the memory that it frees, and threads at idle priority
+//! touch more before it is needed. They take no lock. See `journal/heap.md`.
+
+use std::{
+    collections::VecDeque,
+    io, ptr,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use pagestore_platform::{list_allowed_cpus, set_affinity, set_idle_thread_priority};
+
+/// How often [`HeapPopulator::record_usage`] must be called.
+pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+const SAMPLES_PER_S: usize = (1000 / SAMPLE_INTERVAL.as_millis()) as usize;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// One thread faults in about 330 MB/s in a virtual machine, which a bulk load outruns.
+const THREAD_COUNT: usize = 6;
+/// All threads populate until this much, and the growth of this many seconds, is ready.
+const MIN_MARGIN_BYTES: u64 = 1 << 30;
+const MARGIN_S: u64 = 5;
+
+/// The range from whose start the allocator takes new memory. It is never unmapped.
+struct Heap {
+    start_address: usize,
+    byte_count: usize,
+    populated_bytes: AtomicUsize,
+    /// How much the thread on the background CPU populates.
+    target_bytes: AtomicUsize,
+    /// How much the threads on all other CPUs populate, where a fault can delay a reactor.
+    urgent_target_bytes: AtomicUsize,
+}
+
+impl Heap {
+    /// Allocates and frees one untouched block. The allocator keeps it, and prefers it to a new
+    /// mapping. Returns `None` if it is configured to unmap freed blocks.
+    fn reserve(byte_count: usize) -> Option<Self> {
+        let (mut is_retained, mut size) = (false, size_of::<bool>());
+        let (name, value) = (c"opt.retain".as_ptr(), (&raw mut is_retained).cast());
+        // SAFETY: this setting has the type `bool`, and `value` points to one of `size` bytes. The
+        // block is freed once, by its allocator.
+        let block = unsafe {
+            tikv_jemalloc_sys::mallctl(name, value, &mut size, ptr::null_mut(), 0);
+            let block = tikv_jemalloc_sys::malloc(byte_count);
+            tikv_jemalloc_sys::free(block);
+            block
+        };
+        (is_retained && !block.is_null()).then(|| Self {
+            start_address: block.expose_provenance(),
+            byte_count,
+            populated_bytes: AtomicUsize::new(0),
+            target_bytes: AtomicUsize::new(0),
+            urgent_target_bytes: AtomicUsize::new(0),
+        })
+    }
+
+    fn is_populated(&self) -> bool {
+        self.populated_bytes.load(Relaxed) + HUGE_PAGE_BYTES > self.byte_count
+    }
+
+    /// Faults in one more huge page, unless `target_bytes` are populated. Returns whether it did.
+    fn populate_next_page(&self, target_bytes: usize) -> bool {
+        let limit = target_bytes.min(self.byte_count);
+        let advance = |offset: usize| Some(offset + HUGE_PAGE_BYTES).filter(|&end| end <= limit);
+        let Ok(offset) = self.populated_bytes.fetch_update(Relaxed, Relaxed, advance) else {
+            return false;
+        };
+        let start = ptr::with_exposed_provenance_mut(self.start_address + offset);
+        // SAFETY: the range is within the heap.
+        unsafe { touch_pages(start, HUGE_PAGE_BYTES) };
+        true
+    }
+}
+
+/// Faults in a range for writing without changing its content, whoever owns it by now.
+///
+/// # Safety
+///
+/// The range must be mapped and writable.
+#[cfg(target_arch = "x86_64")]
+unsafe fn touch_pages(start: *mut u8, byte_count: usize) {
+    for offset in (0..byte_count).step_by(rustix::param::page_size()) {
+        let address = start.wrapping_add(offset);
+        // SAFETY: an atomic OR of zero cannot undo or tear a concurrent write.
+        unsafe { std::arch::asm!("lock or byte ptr [{}], 0", in(reg) address, options(nostack)) };
+    }
+}
+
+/// Unlike the variant above, this holds the process's memory map lock, for which others may wait.
+#[cfg(not(target_arch = "x86_64"))]
+unsafe fn touch_pages(start: *mut u8, byte_count: usize) {
+    use rustix::mm::{Advice, madvise};
+    // SAFETY: this advice changes no content.
+    let _ = unsafe { madvise(start.cast(), byte_count, Advice::LinuxPopulateWrite) };
+}
+
+/// Dropping it ends its threads.
+pub(super) struct HeapPopulator {
+    heap: Arc<Heap>,
+    /// The memory in use during the last second, oldest first.
+    samples: VecDeque<u64>,
+}
+
+impl HeapPopulator {
+    /// Returns `None` if the allocator cannot reserve `byte_count` bytes.
+    pub fn start(byte_count: usize) -> io::Result<Option<Self>> {
+        let Some(heap) = Heap::reserve(byte_count).map(Arc::new) else { return Ok(None) };
+        let mut background_cpu = list_allowed_cpus()?.pop();
+        for _ in 0..THREAD_COUNT {
+            let (heap, cpu) = (Arc::downgrade(&heap), background_cpu.take());
+            thread::Builder::new()
+                .name("populate".into())
+                .spawn(move || populate_heap(&heap, cpu))?;
+        }
+        Ok(Some(Self { heap, samples: VecDeque::from([0; SAMPLES_PER_S]) }))
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.heap.is_populated()
+    }
+
+    /// Stays ahead of `used_bytes`, but in proportion, so that an idle server stays small.
+    pub fn record_usage(&mut self, used_bytes: u64) {
+        let growth_bytes_per_s = used_bytes.saturating_sub(self.samples.pop_front().unwrap_or(0));
+        self.samples.push_back(used_bytes);
+        let target_bytes = used_bytes * 5 / 2;
+        let urgent_bytes = used_bytes + MIN_MARGIN_BYTES + growth_bytes_per_s * MARGIN_S;
+        self.heap.target_bytes.store(target_bytes as usize, Relaxed);
+        self.heap.urgent_target_bytes.store(urgent_bytes.min(target_bytes) as usize, Relaxed);
+    }
+}
+
+fn populate_heap(heap: &Weak<Heap>, background_cpu: Option<usize>) {
+    set_idle_thread_priority();
+    if let Some(cpu) = background_cpu {
+        set_affinity(None, &[cpu]);
+    }
+    while let Some(heap) = heap.upgrade().filter(|heap| !heap.is_populated()) {
+        let target_bytes = background_cpu.map_or(&heap.urgent_target_bytes, |_| &heap.target_bytes);
+        if !heap.populate_next_page(target_bytes.load(Relaxed)) {
+            thread::sleep(2 * SAMPLE_INTERVAL);
+        }
+    }
+}
