@@ -98,3 +98,10 @@ The client used 0.48 to 0.56 cores under the full load, and about 150 µs per re
 Its profile is flat, with allocation at the top. The idle PUT takes 1 ms although its system calls take
 0.13 to 0.24 ms, so the next things to examine are thread wake-ups and a direct hyper client in place of
 `object_store` and `reqwest`.
+
+## Log packs on a slow disk
+
+Up to 48 packs of 1 MiB can be ahead of a segment in the disk's queue. Letting only two write at a time was tried, in three
+alternating runs after filling the disk with 14 to 20 GB. Small-commit p99 was 102, 22 and 498 ms with it, and 874, 26 and 26 ms
+without. The disk's slow phase began in some runs and not in others, which decided each figure. In the one run that was slow
+throughout, segments still waited for hundreds of milliseconds, so it was dropped.
