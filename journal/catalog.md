@@ -44,3 +44,15 @@ listings. Updating only the changed indexes made no difference above the noise.
 On an otherwise idle machine with 4 vCPUs for the controller, and two threads for its own tasks, the
 same churn took 0.72 to 1.02 cores. The p99 was 85, 84 and 1,300 ms for creates in three runs; the
 cause of the third was not found.
+
+## Names during an outage
+
+Lookups first continued without a lease for as long as any server was in contact, so that an outage of the store would not
+stop new clients. The independent check found the flaw: a leader that is partitioned from the store cannot tell that from an
+outage. For about a second after the takeover it resolved a recreated name to the deleted id, which the client then kept.
+
+| Option | Verdict |
+|---|---|
+| Confirm each lookup by name with a write | No clock is involved, but every HTTP read would wait for the store. |
+| Ask the database's server | It may be partitioned too. |
+| **Resolve a name only under the lease** | Chosen. Opening by name waits during an outage; routes by id do not. |

@@ -52,6 +52,8 @@ impl Node {
         use ControllerRequest::*;
         match request {
             Heartbeat(_) => {}
+            // A client keeps the id of a name forever, so only a leader may resolve one.
+            GetDatabase { ref database } if database.id.is_none() => leader.check_lease().await?,
             // Routes stay available during an object store outage. A controller that is merely
             // cut off from the store loses its servers to the standby, and then refuses too.
             GetDatabase { .. } | ListDatabases { .. } | ListServers | GetCluster => {

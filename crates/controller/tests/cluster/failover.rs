@@ -151,11 +151,15 @@ async fn a_store_outage_causes_no_failover() {
     cluster.start_controller(STANDBY).await;
     let mut counters = cluster.create_counters(2, 0).await;
     let processes = cluster.list_processes().await;
+    let id = counters[0].id;
     measure_pause(&mut counters, async {
         cluster.store.set_outage(true);
         sleep(Duration::from_secs(20)).await;
-        let request = ControllerRequest::GetDatabase { database: parse_name("counter-0-0").into() };
+        let request = ControllerRequest::GetDatabase { database: id.into() };
         cluster.call_controller::<serde_json::Value>(CONTROLLER, request).await.unwrap();
+        let request = ControllerRequest::GetDatabase { database: parse_name("counter-0-0").into() };
+        let answer = cluster.call_controller::<serde_json::Value>(CONTROLLER, request).await;
+        assert_eq!(get_error_code(answer), Some(pagestore_types::ErrorCode::Unavailable));
         cluster.store.set_outage(false);
         sleep(Duration::from_secs(30)).await;
     })

@@ -56,6 +56,21 @@ async fn a_controller_that_is_cut_off_from_the_store_loses_its_servers_and_clien
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_former_leader_never_resolves_a_name_to_a_deleted_database() {
+    let cluster = start_with_standby(2).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    cluster.store.set_disconnected(CONTROLLER, true);
+    cluster.get_controller(STANDBY).wait_until_active().await;
+    // From now on the standby can delete the database, whether or not the servers have noticed it.
+    for _ in 0..20 {
+        let lookup = ControllerRequest::GetDatabase { database: parse_name("orders").into() };
+        let answer = cluster.call_controller::<DatabaseInfo>(CONTROLLER, lookup).await;
+        assert_eq!(get_error_code(answer), Some(ErrorCode::Unavailable));
+    }
+    assert_eq!(cluster.client.get_database(parse_name("orders")).await.unwrap().id, counter.id);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_former_leader_that_continues_a_move_loses_no_data() {
     for step in MOVE_FAILPOINTS {
         let cluster = start_with_standby(3).await;
