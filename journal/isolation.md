@@ -8,7 +8,7 @@ A read flood raised the other databases' p99 3.3 times, and a scan 3.0 times. Th
 
 `workloads/roofline/isolation.toml` at 25,000 reads/s, with the server on 4 of the 8 vCPUs of a virtual
 machine and objects on tmpfs. The hosts were busy: the quiet p99 of one binary ranged from 0.18 to 214 ms,
-with the time that the host stole. Variants ran alternately. The figures are from the runs in which it
+with the time that the host stole. Variants ran alternately. The comparisons are from the runs in which it
 stole under 1 s of CPU time, and a *window p99* is the median over forty 100 ms windows. To take heap
 growth out of the comparisons, the memory limit was 1,152 MiB.
 
