@@ -56,3 +56,5 @@ outage. For about a second after the takeover it resolved a recreated name to th
 | Confirm each lookup by name with a write | No clock is involved, but every HTTP read would wait for the store. |
 | Ask the database's server | It may be partitioned too. |
 | **Resolve a name only under the lease** | Chosen. Opening by name waits during an outage; routes by id do not. |
+
+The repeated check found a second path: a resignation lets the standby take over at once, so the lease must end before it is sent.

@@ -55,12 +55,13 @@ pub struct Catalog {
 
 struct CommitRecord {
     batch_number: u64,
-    start_time: Instant,
+    /// `None` once this controller has begun to resign.
+    start_time: Option<Instant>,
 }
 
 impl CommitRecord {
     fn grants_lease(&self) -> bool {
-        self.start_time.elapsed() < LEASE_DURATION
+        self.start_time.is_some_and(|start_time| start_time.elapsed() < LEASE_DURATION)
     }
 }
 
@@ -102,7 +103,7 @@ impl Catalog {
             has_staged_transaction: Notify::new(),
             latest_commit: watch::Sender::new(CommitRecord {
                 batch_number: 0,
-                start_time: Instant::now(),
+                start_time: Some(Instant::now()),
             }),
             database_signals: Mutex::default(),
             log_end_signal: Notify::new(),
@@ -211,6 +212,8 @@ impl Catalog {
         loop {
             let wakeup = timeout(RENEWAL_INTERVAL, self.has_staged_transaction.notified());
             if stop.run_until_cancelled(wakeup).await.is_none() {
+                // The standby takes over as soon as the write lands, even if its response is lost.
+                self.latest_commit.send_modify(|commit| commit.start_time = None);
                 return store.resign().await;
             }
             let start_time = Instant::now();
@@ -223,7 +226,8 @@ impl Catalog {
             if !changes.is_empty() {
                 self.publish_state(state, &changes);
             }
-            self.latest_commit.send_replace(CommitRecord { batch_number, start_time });
+            self.latest_commit
+                .send_replace(CommitRecord { batch_number, start_time: Some(start_time) });
             if changes.len() >= BUSY_CHANGE_COUNT {
                 sleep_until(start_time + BUSY_COMMIT_INTERVAL).await;
             }

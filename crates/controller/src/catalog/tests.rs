@@ -122,6 +122,20 @@ async fn state_survives_chunks_snapshots_and_store_faults() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_lease_ends_before_a_resignation_is_sent() {
+    let store = MemoryStore::new();
+    let (catalog_store, state) =
+        create_candidate(&store, "first").wait_for_leadership().await.unwrap();
+    let (catalog, stop) = (Catalog::new(state), CancellationToken::new());
+    assert!(catalog.has_lease());
+    store.set_disconnected("first", true);
+    stop.cancel();
+    let resignation = catalog.run_commits(catalog_store, &stop);
+    assert!(futures::FutureExt::now_or_never(resignation).is_none());
+    assert!(!catalog.has_lease());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_former_leader_can_neither_commit_nor_confirm_a_read() {
     let store = MemoryStore::new();
     let (former, former_commits) = open_catalog(&store, "first").await;
