@@ -198,6 +198,14 @@ impl DiskState {
         }
     }
 
+    fn require_free_space(&self, byte_count: usize) -> io::Result<()> {
+        let required_bytes = self.used_bytes.load(Ordering::Relaxed) + byte_count as u64;
+        if self.capacity_bytes.is_some_and(|capacity_bytes| required_bytes > capacity_bytes) {
+            return Err(io::Error::from_raw_os_error(libc::ENOSPC));
+        }
+        Ok(())
+    }
+
     fn require_directory(&self, path: &Path) -> io::Result<()> {
         match self.entries.get(path) {
             Some(Entry::Directory) => Ok(()),
@@ -260,10 +268,7 @@ impl Disk for MemoryDisk {
         let content = Bytes::from(content.concat());
         self.run_operation(DiskOperationKind::WriteFile, path, |state| {
             state.require_unused_name(path)?;
-            let required_bytes = state.used_bytes.load(Ordering::Relaxed) + content.len() as u64;
-            if state.capacity_bytes.is_some_and(|capacity_bytes| required_bytes > capacity_bytes) {
-                return Err(io::Error::from_raw_os_error(libc::ENOSPC));
-            }
+            state.require_free_space(content.len())?;
             let file = state.allocate_file(content);
             state.entries.insert(path.to_owned(), file);
             Ok(())
@@ -280,6 +285,7 @@ impl Disk for MemoryDisk {
         let content = Bytes::from(content.concat());
         self.run_operation(DiskOperationKind::WriteFile, path, |state| {
             let inode = state.get_inode(path)?;
+            state.require_free_space(content.len().saturating_sub(inode.content.lock().len()))?;
             inode.used_bytes.fetch_add(content.len() as u64, Ordering::Relaxed);
             let previous = std::mem::replace(&mut *inode.content.lock(), content);
             inode.used_bytes.fetch_sub(previous.len() as u64, Ordering::Relaxed);
