@@ -92,7 +92,8 @@ forever.
   to 7 of its 8 vCPUs. In the first, its accept queue overflowed 566,000 times. The controller opened a
   connection per pending create, lost its lease, and got 40,000 lookups per second. Creates are now
   bounded, the catalog has its own pool, and clients back off further after 5 s. In the second, the
-  controller failed several healthy servers over, and later recovered. Every log
+  controller failed several healthy servers over, and later recovered. The controller peaked at 2.7 cores and 871 MiB in
+  the first, and at 2.0 cores and 633 MiB in the second. In the third, the load did not finish in time. Every log
   still writes to every object server, so nothing routes around a slow one.
 - **Steal time decides most outliers.** It moves between machines within minutes, so choosing quiet
   machines before a run helps little. Compare only alternated runs, and record it per second.

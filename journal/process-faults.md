@@ -46,3 +46,25 @@ No run found a lost commit, a wrong page or a backward durable LSN.
   "stopped" server acknowledged the next commit, so the failover that the test waited for never came. The
   cause is inferred from the logs, which show no failover. The launcher now waits for the stop.
 - Ports up to 32,000 collided with the ephemeral range of a sandbox.
+
+## Earlier runs
+
+Both used the `dev` profile. The 17 runs shared one machine with 32 AMD EPYC cores and data in tmpfs. Durations include the
+time under faults.
+
+| | 17 runs at a load average of up to 400; 7 with `--pin-threads`, 3 with MinIO | `load` for 290 s on 7 virtual machines |
+|---|---|---|
+| Commit | `aed1ef2`, `ff72b69` | before `a62b557` |
+| Seeds | 0 to 13; with MinIO 0 to 2 | |
+| Faults | 1,255 | 12 power losses (6 of the object server, 2 of all servers), 16 partitions, 7 steps of the system clock by 2 hours |
+| Moves | 7,314 | 3,360 |
+| Deletes | 34,214 | 5,877 |
+| Acknowledged commits | 961,689 | 220,421 |
+| Verified pages | 1,016,818 | 223,580 |
+| Refusals of fenced writers | 77,079 | 8,116 |
+| Longest move, delete, SIGTERM | 62.4 s, 26.0 s, 11.5 s | 7.2 s, 5.1 s, none sent |
+| Violations | 0 | 0 |
+| Leaks | 0 | not checked |
+
+At a load average of 400 on 32 cores, the stuck-task test with 2,000 databases failed: uploads exceeded their 4 s timeout,
+and releases answered `unavailable`.

@@ -64,3 +64,12 @@ A model that did not make that change compared the two versions. The pages and v
 reference and the 180 s limit of the check are the same, and the clients that run during the faults keep the scenario's timeout of
 1 to 30 s. So the check of correctness is as strict as before. One implicit condition is gone: that a single request for every
 page completes within the scenario's timeout. No document promises that, and `docs/client.md` has the 30 s default.
+
+## Long runs
+
+| Commit | Seeds | Result |
+|---|---|---|
+| An earlier one | 0 to 100,099 | No broken promise, in 2 minutes on 104 AMD EPYC cores: 31.8 million commits, 10.4 million verified reads, 1.4 million moves, 88,000 deletions and 1.2 million faults |
+| f2ee69f | 200,000 to 299,999 | No broken promise. One seed leaked a layer object, and passes since fa58c6a. |
+| 055a3f9 | 30,000 seeds | Passed |
+| 1593cd4 | 10,000 others | Passed |
