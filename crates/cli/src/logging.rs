@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 
 use anyhow::{Context, Result};
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logging")]
@@ -24,7 +24,7 @@ enum LogFormat {
 
 impl LogOptions {
     pub fn install_subscriber(&self) -> Result<()> {
-        let filter = EnvFilter::try_new(&self.log_level)
+        let filter = parse_filter(&self.log_level)
             .with_context(|| format!("--log-level {:?}", self.log_level))?;
         let builder = tracing_subscriber::fmt()
             .with_env_filter(filter)
@@ -37,4 +37,12 @@ impl LogOptions {
         }
         Ok(())
     }
+}
+
+fn parse_filter(text: &str) -> Result<EnvFilter> {
+    // `EnvFilter` takes an unknown level, such as `warning`, for a module, and logs nothing else.
+    for directive in text.split(',').filter(|directive| !directive.contains('=')) {
+        directive.trim().parse::<LevelFilter>()?;
+    }
+    Ok(EnvFilter::try_new(text)?)
 }

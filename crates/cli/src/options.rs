@@ -127,12 +127,10 @@ fn collect_file_flags(
             None => configured_path.as_ref().map(format_value).transpose()?.map(PathBuf::from),
         };
         if let Some(path) = path {
-            let content = fs::read_to_string(&path)
+            let value = read_secret_file(&path)
                 .with_context(|| format!("cannot read --{file_flag} {}", path.display()))?;
             settings.remove(&convert_to_key(flag));
-            let lines = content.trim_start_matches('\u{feff}').lines().map(str::trim);
-            let values = lines.filter(|line| !line.is_empty());
-            flags.extend(values.map(|value| format!("--{flag}={value}")));
+            flags.push(format!("--{flag}={value}"));
         }
     }
 
@@ -146,6 +144,16 @@ fn collect_file_flags(
         }
     }
     Ok(flags)
+}
+
+/// Returns the only nonempty line. An empty file must not select a secret from another source.
+fn read_secret_file(path: &Path) -> Result<String> {
+    let content = fs::read_to_string(path)?;
+    let lines = content.trim_start_matches('\u{feff}').lines().map(str::trim);
+    match lines.filter(|line| !line.is_empty()).collect::<Vec<_>>()[..] {
+        [value] => Ok(value.to_owned()),
+        ref values => bail!("the file has {} nonempty lines; expected 1", values.len()),
+    }
 }
 
 fn read_config_file(command: &Command, path: &Path) -> Result<toml::Table> {
@@ -260,6 +268,18 @@ mod tests {
     fn syntax_error_gives_the_line_without_quoting_it() {
         let error = get_error("test_count = 3\ntest_secret = hunter2", &[]);
         assert!(error.contains("line 2") && !error.contains("hunter2"), "{error}");
+    }
+
+    #[test]
+    fn secret_file_must_have_exactly_one_nonempty_line() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = format!("test_count = 1\ntest_secret_file = {:?}", file.path());
+        for (content, line_count) in [("", 0), ("\u{feff}\r\n", 0), ("hunter2\nhunter3\n", 2)] {
+            fs::write(&file, content).unwrap();
+            let error = get_error(&text, &[]);
+            assert!(error.contains(&format!("has {line_count} nonempty lines")), "{error}");
+            assert!(error.contains("--test-secret-file") && !error.contains("hunter"), "{error}");
+        }
     }
 
     #[test]

@@ -1,6 +1,9 @@
 //! `pagestore generate`: the admin token and TLS certificates of a cluster.
 
-use std::path::{Path, PathBuf};
+use std::{
+    net::IpAddr,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use pagestore_local_cluster::{CertificateAuthority, generate_secret, write_private_file};
@@ -17,7 +20,7 @@ pub enum GenerateCommand {
     /// Write a node's certificate and key. The certificate authority is created at the first use
     Certificate {
         /// The DNS names and IP addresses at which clients reach the node
-        #[arg(required = true, value_name = "HOST")]
+        #[arg(required = true, value_name = "HOST", value_parser = parse_host)]
         hosts: Vec<String>,
         /// Holds ca.pem and ca-key.pem, and receives NAME.pem and NAME-key.pem
         #[arg(long, value_name = "DIR", default_value = "pagestore-tls")]
@@ -52,6 +55,17 @@ impl GenerateCommand {
             }
         }
     }
+}
+
+fn parse_host(text: &str) -> Result<String> {
+    let name = text.strip_prefix("*.").unwrap_or(text);
+    let is_dns_name = !name.is_empty()
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+    ensure!(
+        is_dns_name || text.parse::<IpAddr>().is_ok(),
+        "expected one DNS name or IP address, without a scheme or port"
+    );
+    Ok(text.to_owned())
 }
 
 fn ensure_absent(path: &Path) -> Result<()> {

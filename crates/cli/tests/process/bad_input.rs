@@ -161,11 +161,17 @@ async fn malformed_bytes_close_only_their_connection() {
 async fn invalid_options_are_refused_before_a_node_starts() {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("typo.toml"), "lisen = \"127.0.0.1:0\"").unwrap();
+    let settings = "listen = '127.0.0.1:0'\ndata_dir = 'objects'\naccess_key_id = 'a'\n\
+                    secret_access_key = 'b'\nlog_level = 'warning'";
+    std::fs::write(directory.path().join("logging.toml"), settings).unwrap();
     let cases = [
         ("server --config typo.toml", "key \"lisen\" is unknown"),
         ("controller --config absent.toml", "absent.toml"),
         ("controller --admin-token 0123456789abcdef", "--admin-token-file"),
         ("object-server", "--data-dir"),
+        ("object-server --config logging.toml", "--log-level \"warning\""),
+        ("generate certificate localhost:6400", "without a scheme or port"),
+        ("generate certificate localhost,127.0.0.1", "one DNS name or IP address"),
         ("dev --servers 0", "--servers"),
         ("dev --port 65535", "65535"),
         ("dev --object-store-latency-ms=-1", "--object-store-latency-ms"),
