@@ -14,6 +14,7 @@ use std::{io, process::ExitCode};
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
+use rustix::{fs::Mode, process::umask};
 
 use crate::{
     connection::ConnectionOptions,
@@ -99,7 +100,11 @@ impl Cli {
     pub fn run_command(self) -> Result<ExitCode> {
         match self {
             Self::Dev(options) => run_async(dev::run_cluster(options))?,
-            Self::Server(options) => pagestore_server::run(options.start_logging()?)?,
+            Self::Server(options) => {
+                // The local cache holds the databases' pages, so other users get no access.
+                umask(Mode::RWXG | Mode::RWXO);
+                pagestore_server::run(options.start_logging()?)?;
+            }
             Self::Controller(options) => controller::run_controller(options.start_logging()?)?,
             Self::ObjectServer(options) => pagestore_object_server::run(options.start_logging()?)?,
             Self::Db(ClientCommand { command, output, connection }) => {

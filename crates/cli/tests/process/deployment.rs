@@ -1,11 +1,13 @@
 //! The examples in `deploy/`, TLS and the option sources.
 
-use std::{fs, process::Stdio};
+use std::{fs, os::unix::fs::PermissionsExt, process::Stdio};
 
 use pagestore_local_cluster::Role;
 use serde_json::Value;
 
-use crate::support::{Api, TestCluster, create_command, expect_failure, expect_success};
+use crate::support::{
+    Api, TestCluster, create_command, expect_failure, expect_success, list_files, wait_until,
+};
 
 const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
@@ -35,6 +37,20 @@ async fn example_configuration_files_have_only_known_keys() {
         let mut command = create_command(&format!("{role} --config {role}.toml"));
         expect_failure(command.current_dir(DEPLOY_DIRECTORY), "secret-access-key-file /run/").await;
     }
+}
+
+#[tokio::test]
+async fn local_cache_is_readable_only_by_its_owner() {
+    let cluster = TestCluster::start(1).await;
+    cluster.create_database("a", "server-0").await;
+    cluster.increment_counter("a", 1).await;
+    cluster.run_command("db flush a").await;
+    let directory = cluster.processes.get_server(0).get_data_directory().join("attachments");
+    let mode = wait_until("a local layer file", async || {
+        Some(list_files(&directory).first()?.metadata().ok()?.permissions().mode())
+    })
+    .await;
+    assert_eq!(mode & 0o777, 0o600);
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
-//! The documentation refers only to tests that exist.
+//! The documentation refers only to tests and commands that exist.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
 use crate::support::list_files;
 
@@ -18,4 +18,14 @@ fn guarantees_name_existing_tests() {
     assert!(!test_names.is_empty());
     test_names.retain(|name| !source.contains(&format!("fn {name}(")));
     assert_eq!(test_names, [""; 0], "docs/guarantees.md names tests that do not exist");
+}
+
+#[test]
+fn cargo_run_in_the_workspace_selects_pagestore() {
+    let arguments = ["metadata", "--no-deps", "--format-version=1"];
+    let output = Command::new(env!("CARGO")).args(arguments).current_dir(ROOT).output().unwrap();
+    let metadata: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let packages = metadata["packages"].as_array().unwrap().iter();
+    let names: Vec<_> = packages.filter_map(|package| package["default_run"].as_str()).collect();
+    assert_eq!(names, ["pagestore"]);
 }
