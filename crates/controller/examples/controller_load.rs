@@ -81,7 +81,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     for (kind, tasks) in [("create", creates), ("delete", deletes)] {
         let mut latencies = tasks.join_all().await.into_iter().collect::<Result<Vec<_>, _>>()?;
         latencies.sort();
-        let [p50, p99, max] = [50, 99, 100].map(|p| latencies[(latencies.len() - 1) * p / 100]);
+        let [p50, p99, max] =
+            [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
         let worst_second = max.1 / options.rate_per_s;
         println!(
             "{kind}: p50 {:.1?}, p99 {:.1?}, max {:.1?} in second {worst_second}",

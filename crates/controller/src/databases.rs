@@ -3,10 +3,14 @@
 use std::sync::Arc;
 
 use pagestore_manifest::read_manifest;
-use pagestore_protocol::control::{
-    CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState, DatabaseUpdate,
+use pagestore_protocol::{
+    Access, Authenticator, DatabaseGrant,
+    control::{
+        CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState, DatabaseUpdate,
+        IssuedToken,
+    },
 };
-use pagestore_types::{ApiError, DatabaseId, DatabaseName, ServerId};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, ServerId, Timestamp};
 
 use crate::{
     catalog::{CatalogState, Change, DatabaseRecord, MoveReason, Operation, Transaction},
@@ -17,6 +21,7 @@ use crate::{
 const DEFAULT_LIST_LIMIT: usize = 1000;
 const MAX_LIST_LIMIT: usize = 1000;
 const MAX_IMPORT_KEY_BYTES: usize = 256;
+const MAX_TOKEN_TTL_S: u64 = 10 * 366 * 86_400;
 
 impl Leader {
     pub async fn create_database(
@@ -208,6 +213,23 @@ impl Leader {
                 Ok(describe_database(transaction, &transaction.databases[&id]))
             })
             .await
+    }
+
+    pub async fn issue_token(
+        &self,
+        authenticator: &Authenticator,
+        selector: &DatabaseSelector,
+        access: Access,
+        ttl_s: u64,
+    ) -> Result<IssuedToken, ApiError> {
+        if !(1..=MAX_TOKEN_TTL_S).contains(&ttl_s) {
+            let message = format!("ttl_s {ttl_s} must be from 1 to {MAX_TOKEN_TTL_S}");
+            return Err(ApiError::invalid_argument(message));
+        }
+        let database_id = self.resolve_database(selector).await?;
+        let expires_at = Timestamp(self.environment.get_wall_time().0 + ttl_s * 1_000_000);
+        let grant = DatabaseGrant { database_id, access, expires_at };
+        Ok(IssuedToken { token: authenticator.issue_token(grant), grant })
     }
 }
 

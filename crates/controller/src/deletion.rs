@@ -63,7 +63,7 @@ impl Leader {
         }
     }
 
-    /// Makes the catalog follow a manifest that was found to be a tombstone.
+    /// Makes the catalog follow a manifest that is a tombstone.
     pub async fn begin_delete_of_tombstone(&self, id: DatabaseId) -> Result<(), ApiError> {
         self.catalog
             .transact(|transaction| {
@@ -91,7 +91,7 @@ impl Leader {
             let pacer = Pacer::new(due_ids.len().max(MIN_PURGE_RATE_PER_S));
             let purge = async |id| {
                 pacer.wait_for_turn().await;
-                (id, self.purge(id).await)
+                (id, self.purge_database(id).await)
             };
             let mut results = stream::iter(due_ids).map(purge).buffer_unordered(PURGE_CONCURRENCY);
             let mut finished_ids = Vec::new();
@@ -116,7 +116,7 @@ impl Leader {
     }
 
     /// A purge lists every endpoint of the store, so it is spread over the servers if they can.
-    async fn purge(&self, id: DatabaseId) -> Result<(), ApiError> {
+    async fn purge_database(&self, id: DatabaseId) -> Result<(), ApiError> {
         self.reach_failpoint("delete.before_purge", id).await?;
         if let Some(server) = self.select_purging_server(id)
             && let Ok(Ok(())) =

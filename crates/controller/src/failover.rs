@@ -35,7 +35,7 @@ impl FailoverPlans {
     }
 }
 
-/// Deals `busiest_ids` to `survivors` in turn. Each survivor also gets one range of the sorted
+/// Assigns `busiest_ids` to `survivors` round-robin. Each one also gets one range of the sorted
 /// `other_ids`, whose entries are adjacent in the log and take few requests to read.
 fn assign_databases(
     busiest_ids: &[DatabaseId],
@@ -43,7 +43,7 @@ fn assign_databases(
     survivors: &[ServerId],
 ) -> BTreeMap<DatabaseId, ServerId> {
     let busiest = busiest_ids.iter().zip(survivors.iter().cycle());
-    // The ranges start where the dealing ends, so that the counts differ by at most one.
+    // The ranges start where the round robin ends, so that the counts differ by at most one.
     let next_survivors = survivors.iter().cycle().skip(busiest_ids.len()).take(survivors.len());
     let range_owners = next_survivors.enumerate().flat_map(|(index, survivor)| {
         std::iter::repeat_n(

@@ -1,7 +1,7 @@
 //! The failure detector, and the latest load report of each server.
 //!
 //! Time is counted in ticks of the detector's own loop. A controller that was paused or starved
-//! has counted no ticks meanwhile, so it does not blame the servers for the silence.
+//! has counted no ticks meanwhile, so its own pause does not count as silence of the servers.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,7 +13,7 @@ use crate::catalog::{CatalogState, ProcessState};
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// After a takeover, servers need this long to find the new controller.
 const TAKEOVER_GRACE_PERIOD: Duration = Duration::from_secs(2);
-/// If most servers are silent but some are not, the controller believes it after this long.
+/// If most servers are silent but some are not, failover resumes after this long.
 const MAJORITY_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A server whose log is stalled for this long, while the controller reaches object storage, is
 /// cut off from object storage. It exceeds a request timeout plus a retry.

@@ -14,7 +14,10 @@ use pagestore_commit_log::LogRecovery;
 use pagestore_platform::{Backoff, Environment};
 use pagestore_types::{ApiError, DatabaseId};
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
@@ -28,6 +31,7 @@ use crate::{
     routes::RouteCheckQueue,
 };
 
+const LEASE_TIMEOUT: Duration = Duration::from_millis(250);
 const TASK_RESTART_DELAY: Duration = Duration::from_secs(1);
 /// Each needs a connection, and a slow store must not get one for every pending create.
 const MAX_CONCURRENT_CREATES: usize = 256;
@@ -127,6 +131,13 @@ impl Leader {
             drop((previous_tasks, state));
             receiver.changed().await.expect("self holds the sender");
         }
+    }
+
+    /// Fails unless the lease is valid or is renewed shortly, as it is after a pause.
+    pub async fn check_lease(&self) -> Result<(), ApiError> {
+        timeout(LEASE_TIMEOUT, self.catalog.wait_for_lease()).await.map_err(|_| {
+            ApiError::unavailable("the controller cannot write its catalog to object storage")
+        })
     }
 
     pub fn create_backoff(&self) -> Backoff {

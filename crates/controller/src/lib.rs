@@ -2,6 +2,16 @@
 //!
 //! It is off the data path, and no promise about data depends on it: a wrong suspicion or two
 //! active controllers cost time only. `docs/controller.md` describes the design.
+//!
+//! A `node` is a standby until `catalog` elects it. It then has one `leader`, whose methods are
+//! spread over these modules:
+//!
+//! | Role | Modules |
+//! |---|---|
+//! | Answer a message, and record its intent in the catalog | `requests`, `databases`, `servers` |
+//! | Execute one database's intent | `operations`, `moves`, `warm_up`, `deletion` |
+//! | Start moves without a request | `migration`, `routes`, `logs`, `rebalance` |
+//! | Choose servers | `placement`, `failover`, `health` |
 
 mod catalog;
 mod config;
@@ -21,9 +31,11 @@ mod pacer;
 mod placement;
 mod process;
 mod rebalance;
+mod request_record;
 mod requests;
 mod routes;
 mod servers;
+mod warm_up;
 
 pub use catalog::{CatalogError, describe_catalog_object};
 pub use config::{ControllerConfig, ControllerOptions};

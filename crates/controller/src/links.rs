@@ -1,4 +1,7 @@
 //! The controller's calls to page servers, over one connection per server process.
+//!
+//! Invariant: connections are keyed by log id, and every call ends when that log does. A call thus
+//! never waits for a process that the catalog has declared down.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -1,25 +1,16 @@
 //! Moves a database to another server. Drain, failover, refill and rebalancing are all moves.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use pagestore_manifest::{Ownership, read_manifest};
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, DatabaseId, ServerAddress, ServerId};
-use serde::de::IgnoredAny;
-use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
     catalog::{CatalogState, DatabaseRecord, MoveReason, Operation, ServerRecord, Transaction},
     leader::Leader,
     operations::find_pending,
 };
-
-/// A warm-up round that took longer than this is repeated, because the source has ingested more.
-const SHORT_PREFETCH_ROUND: Duration = Duration::from_millis(100);
-const MAX_PREFETCH_ROUND_COUNT: usize = 2;
-/// The flushes between the warm-up and the release end with one that is this short.
-const SHORT_FLUSH: Duration = Duration::from_millis(50);
-const BACKLOG_FLUSH_TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Leader {
     /// Waits until the database is idle, moves it to the server that `plan` returns, if any, and
@@ -119,16 +110,7 @@ impl Leader {
         reason: MoveReason,
     ) -> Result<(), ApiError> {
         self.reach_failpoint("move.before_prefetch", id).await?;
-        let warm_up_timeout_s = match reason {
-            MoveReason::Request => Some(10),
-            MoveReason::Drain | MoveReason::Refill | MoveReason::Rebalance => Some(3),
-            MoveReason::Shutdown if self.health.lock().is_among_busiest(&source.id, id) => Some(1),
-            // A warm-up would double the requests, for thousands of databases at once.
-            MoveReason::Shutdown | MoveReason::Recovery => None,
-        };
-        if let Some(timeout_s) = warm_up_timeout_s {
-            self.warm_up(id, source, destination, Duration::from_secs(timeout_s)).await;
-        }
+        self.warm_up_destination(id, source, destination, reason).await;
         self.reach_failpoint("move.before_release", id).await?;
         let state = self.catalog.get_state();
         if state.get_live_process(&destination.id, destination.log_id).is_none() {
@@ -137,68 +119,6 @@ impl Leader {
         let successor =
             ServerAddress { id: destination.id.clone(), address: destination.address.clone() };
         self.call_server(source, id, ServerRequest::Release { successor: Some(successor) }).await
-    }
-
-    /// It is an optimization, so neither a timeout nor an error stops the move.
-    async fn warm_up(
-        &self,
-        id: DatabaseId,
-        source: &ServerRecord,
-        destination: &ServerRecord,
-        prefetch_timeout: Duration,
-    ) {
-        let deadline = Instant::now() + prefetch_timeout;
-        match timeout_at(deadline, self.prefetch_to_destination(id, source, destination, deadline))
-            .await
-        {
-            Ok(Err(error)) => {
-                tracing::debug!(%id, %error, "the destination could not be warmed up")
-            }
-            Ok(Ok(last_round)) if last_round <= SHORT_PREFETCH_ROUND => {}
-            _ => _ = timeout(BACKLOG_FLUSH_TIMEOUT, self.flush_backlog(id, source)).await,
-        }
-    }
-
-    /// Returns the duration of the last round.
-    async fn prefetch_to_destination(
-        &self,
-        id: DatabaseId,
-        source: &ServerRecord,
-        destination: &ServerRecord,
-        deadline: Instant,
-    ) -> Result<Duration, ApiError> {
-        let mut duration = Duration::ZERO;
-        for _ in 0..MAX_PREFETCH_ROUND_COUNT {
-            let start_time = Instant::now();
-            let hot_set = self.call_server(source, id, ServerRequest::PrepareMove).await?;
-            let timeout_ms = Some((deadline - Instant::now()).as_millis() as u32);
-            self.call_server::<()>(
-                destination,
-                id,
-                ServerRequest::Prefetch { hot_set, timeout_ms },
-            )
-            .await?;
-            duration = start_time.elapsed();
-            if duration <= SHORT_PREFETCH_ROUND || Instant::now() >= deadline {
-                break;
-            }
-        }
-        Ok(duration)
-    }
-
-    /// Flushes until the flushes are short. The release pauses the database for as long as it takes
-    /// to flush the rest, and rounds with a prefetch can be too slow to catch up with a sender.
-    async fn flush_backlog(&self, id: DatabaseId, source: &ServerRecord) -> Result<(), ApiError> {
-        let mut previous_duration = None;
-        loop {
-            let start_time = Instant::now();
-            self.call_server::<IgnoredAny>(source, id, ServerRequest::PrepareMove).await?;
-            let duration = start_time.elapsed();
-            let is_shrinking = previous_duration.replace(duration).is_none_or(|it| duration < it);
-            if duration <= SHORT_FLUSH || !is_shrinking {
-                return Ok(());
-            }
-        }
     }
 }
 

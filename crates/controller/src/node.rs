@@ -137,7 +137,8 @@ pub async fn start(
         router: router.merge(monitoring_router),
     };
     let connection_node = node.clone();
-    let accept = acceptor.run(listener, move |connection| connection_node.serve(connection));
+    let accept =
+        acceptor.run(listener, move |connection| connection_node.serve_connection(connection));
     let stop = CancellationToken::new();
     let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let terms = node.clone().run_terms(
@@ -193,12 +194,13 @@ impl Node {
     }
 
     fn encode_metrics(&self) -> String {
-        let task_count = self.runtimes.iter().map(|it| it.metrics().num_alive_tasks()).sum();
+        let task_count =
+            self.runtimes.iter().map(|runtime| runtime.metrics().num_alive_tasks()).sum();
         let cluster = self.get_leader().ok().map(|leader| leader.describe_cluster());
         self.metrics.encode(cluster, task_count)
     }
 
-    async fn serve(self: Arc<Self>, connection: AuthenticatedConnection) {
+    async fn serve_connection(self: Arc<Self>, connection: AuthenticatedConnection) {
         let AuthenticatedConnection { stream, principal, .. } = connection;
         let handle_request = |request| self.handle_request(principal, request);
         let limits = ConnectionLimits::default();

@@ -7,7 +7,8 @@ use crate::{catalog::CatalogState, leader::Leader};
 impl Leader {
     /// Returns the schedulable server with the fewest databases.
     pub fn place_new_database(&self, state: &CatalogState) -> Result<ServerId, ApiError> {
-        self.find_best_server(state, |id| state.count_assigned(id)).ok_or_else(to_no_server_error)
+        self.find_best_server(state, |id| state.count_assigned(id))
+            .ok_or_else(create_no_server_error)
     }
 
     /// Returns the first schedulable server of `preferred`; or else another schedulable one; or
@@ -27,7 +28,7 @@ impl Leader {
         find_preferred(&|id| state.is_schedulable(id))
             .or_else(|| self.find_best_server(state, get_cost))
             .or_else(|| find_preferred(&|id| state.get_live_server(id).is_some()))
-            .ok_or_else(to_no_server_error)
+            .ok_or_else(create_no_server_error)
     }
 
     /// A server whose heartbeats are overdue is chosen only if there is no other.
@@ -43,7 +44,7 @@ impl Leader {
     }
 }
 
-fn to_no_server_error() -> ApiError {
+fn create_no_server_error() -> ApiError {
     ApiError::unavailable("no server is active")
 }
 

@@ -25,7 +25,9 @@ impl Leader {
         let state = self.catalog.get_state();
         if !is_registered(&state) && !state.has_log_ended(heartbeat.log_id) {
             self.check_lease().await?;
-            self.catalog.transact(|transaction| self.register(transaction, &heartbeat)).await?;
+            self.catalog
+                .transact(|transaction| self.register_server(transaction, &heartbeat))
+                .await?;
         }
         let is_fenced = !is_registered(&self.catalog.get_state());
         if !is_fenced {
@@ -36,7 +38,7 @@ impl Leader {
         Ok(HeartbeatReply { interval_ms: HEARTBEAT_INTERVAL.as_millis() as u64, is_fenced })
     }
 
-    fn register(
+    fn register_server(
         &self,
         transaction: &mut Transaction,
         heartbeat: &Heartbeat,
@@ -140,7 +142,8 @@ impl Leader {
         });
         mark_drained.await?;
         let is_finished = |state: &CatalogState| {
-            state.count_assigned(id) == 0 || state.get_server(id).is_ok_and(|s| !s.is_drained)
+            state.count_assigned(id) == 0
+                || state.get_server(id).is_ok_and(|server| !server.is_drained)
         };
         let state = self.catalog.wait_until(is_finished).await;
         Ok(self.describe_server(&state, state.get_server(id)?))

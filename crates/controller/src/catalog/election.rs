@@ -60,7 +60,7 @@ impl Candidate {
                 let is_unchanged = observed_version.replace(version) == Some(version);
                 unchanged_poll_count = if is_unchanged { unchanged_poll_count + 1 } else { 0 };
                 let is_vacant =
-                    stored.head.leader.as_ref().is_none_or(|it| self.is_successor_of(it));
+                    stored.head.leader.as_ref().is_none_or(|leader| self.is_successor_of(leader));
                 if !is_vacant && unchanged_poll_count < TAKEOVER_POLL_COUNT {
                     return Ok(None);
                 }

@@ -6,7 +6,7 @@
 //! - Everything outside a transaction reads the committed state, so no action and no reply rests
 //!   on a change that a crash could undo.
 //! - A transaction returns, with success or an error, only after a CAS that started after it ran.
-//!   Its result is therefore linearizable, even if another controller believes that it is active.
+//!   Its result is therefore linearizable, even while two controllers are active.
 
 mod election;
 mod format;
@@ -138,7 +138,8 @@ impl Catalog {
                 // The state is read under the lock, so a later commit finds the subscription.
                 let mut signals = self.database_signals.lock();
                 let state = self.get_state();
-                let operation = state.databases.get(&id).and_then(|it| it.operation.as_ref());
+                let operation =
+                    state.databases.get(&id).and_then(|record| record.operation.as_ref());
                 if !operation.is_some_and(&is_awaited) {
                     return state;
                 }

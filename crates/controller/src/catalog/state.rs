@@ -142,7 +142,7 @@ impl CatalogState {
         self.servers.get(id).filter(|server| !server.is_down())
     }
 
-    /// Returns the server if the process that writes `log_id` is believed to be alive.
+    /// Returns the server if the process that writes `log_id` has not been declared down.
     pub fn get_live_process(&self, id: &ServerId, log_id: LogId) -> Option<&ServerRecord> {
         self.get_live_server(id).filter(|server| server.log_id == log_id)
     }

@@ -25,7 +25,10 @@ pub struct Load([f64; RESOURCE_COUNT]);
 
 impl From<LoadRates> for Load {
     fn from(rates: LoadRates) -> Self {
-        Self([rates.reads_per_s, rates.ingested_bytes_per_s, rates.stored_bytes].map(|n| n as f64))
+        Self(
+            [rates.reads_per_s, rates.ingested_bytes_per_s, rates.stored_bytes]
+                .map(|rate| rate as f64),
+        )
     }
 }
 

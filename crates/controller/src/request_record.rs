@@ -1,0 +1,67 @@
+//! Reports each control message to the metrics and, if it changes something, to the audit log.
+
+use pagestore_protocol::{Principal, control::ControllerRequest};
+use tokio::time::Instant;
+
+use crate::metrics::Metrics;
+
+/// Reports a request when it is dropped, so that one whose client disconnects is reported too.
+pub(crate) struct RequestRecord<'a> {
+    metrics: &'a Metrics,
+    principal: Principal,
+    kind: &'static str,
+    /// The JSON of a request that changes something. No request contains a secret.
+    audit_text: Option<String>,
+    start_time: Instant,
+    /// `ok`, `disconnected` or an error code.
+    pub outcome: &'static str,
+}
+
+impl<'a> RequestRecord<'a> {
+    pub fn new(metrics: &'a Metrics, principal: Principal, request: &ControllerRequest) -> Self {
+        use ControllerRequest::*;
+        let (kind, is_audited) = match request {
+            CreateDatabase { .. } => ("create_database", true),
+            GetDatabase { .. } => ("get_database", false),
+            ListDatabases { .. } => ("list_databases", false),
+            MoveDatabase { .. } => ("move_database", true),
+            DeleteDatabase { .. } => ("delete_database", true),
+            UpdateDatabase { .. } => ("update_database", true),
+            IssueToken { .. } => ("issue_token", true),
+            ListServers => ("list_servers", false),
+            DrainServer { .. } => ("drain_server", true),
+            ActivateServer { .. } => ("activate_server", true),
+            RemoveServer { .. } => ("remove_server", true),
+            GetCluster => ("get_cluster", false),
+            SetRebalancePaused { .. } => ("set_rebalance_paused", true),
+            Heartbeat(_) => ("heartbeat", false),
+            PrepareShutdown { .. } => ("prepare_shutdown", true),
+        };
+        let audit_text =
+            is_audited.then(|| serde_json::to_string(request).expect("requests are serializable"));
+        Self {
+            metrics,
+            principal,
+            kind,
+            audit_text,
+            start_time: Instant::now(),
+            outcome: "disconnected",
+        }
+    }
+}
+
+impl Drop for RequestRecord<'_> {
+    fn drop(&mut self) {
+        let duration = self.start_time.elapsed();
+        self.metrics.observe_request(self.kind, self.outcome, duration);
+        if let Some(request) = &self.audit_text {
+            tracing::info!(
+                target: "audit",
+                principal = %self.principal,
+                %request,
+                outcome = self.outcome,
+                duration_ms = duration.as_millis() as u64,
+            );
+        }
+    }
+}
