@@ -115,7 +115,7 @@ impl FrameWriter {
             if byte_count == 0 {
                 return Poll::Ready(Err(create_transport_error(io::ErrorKind::WriteZero)));
             }
-            self.advance(byte_count);
+            self.discard_written_bytes(byte_count);
         }
         ready!(Pin::new(stream).poll_flush(context)).map_err(create_transport_error)?;
         self.needs_flush = false;
@@ -146,7 +146,7 @@ impl FrameWriter {
         }
     }
 
-    fn advance(&mut self, mut byte_count: usize) {
+    fn discard_written_bytes(&mut self, mut byte_count: usize) {
         self.queued_bytes -= byte_count;
         while byte_count > 0 {
             let (written_bytes, remaining_bytes) = match &mut self.segments[0] {

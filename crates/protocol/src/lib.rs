@@ -13,7 +13,6 @@ mod frame_writer;
 mod handshake;
 mod node_url;
 mod request;
-mod request_table;
 mod response;
 mod service;
 mod token;

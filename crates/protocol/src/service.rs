@@ -81,7 +81,7 @@ pub async fn serve_requests<F: Future<Output = Result<Response, ApiError>>>(
 
     if let Err(error) = &result {
         output.push_error(RequestId::CONNECTION, error);
-        // The reason is a courtesy: a client that does not read cannot delay the close.
+        // The error frame is best effort: a client that does not read cannot delay the close.
         let _ = output.flush(&mut stream).now_or_never();
     }
     result

@@ -28,12 +28,6 @@ impl Secret {
         Self(text.into())
     }
 
-    /// Generates a 256-bit admin token.
-    pub fn generate(environment: &Environment) -> Self {
-        let (high, low) = (environment.generate_u128(), environment.generate_u128());
-        Self::new(&format!("{high:032x}{low:032x}"))
-    }
-
     pub fn expose(&self) -> &str {
         &self.0
     }
@@ -91,7 +85,7 @@ impl Key {
         })
     }
 
-    fn sign(&self, claims: &str) -> Hash {
+    fn sign_claims(&self, claims: &str) -> Hash {
         blake3::keyed_hash(&self.signing_key, claims.as_bytes())
     }
 }
@@ -131,7 +125,7 @@ impl Authenticator {
     pub fn issue_token(&self, grant: DatabaseGrant) -> Secret {
         let DatabaseGrant { database_id, access, expires_at } = grant;
         let claims = format!("{DATABASE_TOKEN_PREFIX}.{database_id}.{access}.{expires_at}");
-        format!("{claims}.{}", self.keys[0].sign(&claims)).into()
+        format!("{claims}.{}", self.keys[0].sign_claims(&claims)).into()
     }
 
     /// Verifies a token in time that does not depend on how much of it is right.
@@ -156,14 +150,16 @@ impl Authenticator {
     fn verify_database_token(&self, token: &str) -> Option<DatabaseGrant> {
         let (claims, signature) = token.rsplit_once('.')?;
         let signature = Hash::from_hex(signature).ok()?;
-        self.keys.iter().find(|key| key.sign(claims) == signature)?;
+        self.keys.iter().find(|key| key.sign_claims(claims) == signature)?;
         let fields: Vec<&str> = claims.split('.').collect();
         let [DATABASE_TOKEN_PREFIX, database_id, access, expires_at] = fields[..] else {
             return None;
         };
         Some(DatabaseGrant {
             database_id: database_id.parse().ok()?,
-            access: [Access::Read, Access::Write].into_iter().find(|a| a.to_string() == access)?,
+            access: [Access::Read, Access::Write]
+                .into_iter()
+                .find(|level| level.to_string() == access)?,
             expires_at: Timestamp(expires_at.parse().ok()?),
         })
     }

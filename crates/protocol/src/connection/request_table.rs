@@ -7,6 +7,7 @@
 //! - A sent request holds its credit and its slot until its response arrives, even if the caller
 //!   has stopped waiting, because the server still counts it.
 //! - A request that times out or is dropped while it is blocked is never sent.
+//! - The queues hold one entry per call of `Connection::send`, so its callers bound them.
 
 use std::{
     collections::VecDeque,
@@ -20,7 +21,7 @@ use tokio::time::Instant;
 use crate::{ConnectionLimits, FrameWriter, Request, RequestId, Response};
 
 /// The ids of pings have no slot.
-pub(crate) const PING_REQUEST_ID: RequestId = RequestId(u64::MAX);
+pub(super) const PING_REQUEST_ID: RequestId = RequestId(u64::MAX);
 
 /// A request is overdue after this many ticks.
 const OVERDUE_TICK_COUNT: u32 = 3;
@@ -60,7 +61,7 @@ impl Slot {
     }
 }
 
-pub(crate) struct RequestTable {
+pub(super) struct RequestTable {
     limits: ConnectionLimits,
     /// The request id of a slot is its index plus 1.
     slots: Slab<Slot>,
