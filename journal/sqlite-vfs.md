@@ -22,6 +22,8 @@ The function names are those of SQLite 3.55's source. The tests also run 3.40.
   and any `VACUUM` that changes the page size.
 - **One versioned cache per process**, not one per connection. A connection pool then fetches each page once, and a new connection
   starts warm.
+- **`max_lag_ms` is 0 by default.** With 1,000, a cached point query in its own transaction takes 1.2 µs instead of 818, because
+  the transaction starts without a request. It may then miss another process's commit, which a local file never does.
 - **Tasks run on the VFS's own threads, which block all signals.** A C program does not ignore `SIGPIPE`, and `writev` to a killed
   server raises it.
 

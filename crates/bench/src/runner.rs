@@ -179,7 +179,8 @@ impl Phases<'_> {
                 print_action(event, sample);
             }
         };
-        let (context, nodes) = (self.context, self.cluster.launched.as_ref().map(|it| &it.nodes));
+        let (context, nodes) =
+            (self.context, self.cluster.launched.as_ref().map(|cluster| &cluster.nodes));
         let sampling =
             nodes.zip(context.plan.workload.resources.as_ref()).map(|(nodes, settings)| {
                 sample_resources(context, nodes, self.client, settings.interval_s)
@@ -257,7 +258,8 @@ fn apply_overrides(workload: &mut Workload, options: &BenchOptions) -> Vec<Strin
         deviations.push(format!("the rates are scaled by {scale}"));
     }
     if let Some(scale) = options.read_rate_scale.filter(|&scale| scale != 1.0) {
-        let reads = workload.streams.iter_mut().filter(|it| it.operation == OperationKind::Read);
+        let reads =
+            workload.streams.iter_mut().filter(|stream| stream.operation == OperationKind::Read);
         reads.for_each(|stream| stream.rate_per_s *= scale);
         deviations.push(format!("the read rates are scaled by {scale}"));
     }

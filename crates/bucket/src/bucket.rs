@@ -157,7 +157,9 @@ impl Bucket {
                 Some(object) if content.is_equal_to(&object.content) => {
                     Ok(WriteOutcome::Written(object.version))
                 }
-                _ if precondition.is_satisfied_by(current.as_ref().map(|it| &it.version)) => {
+                _ if precondition
+                    .is_satisfied_by(current.as_ref().map(|object| &object.version)) =>
+                {
                     Err(RequestError::PreconditionFailed)
                 }
                 _ => Ok(WriteOutcome::Conflict(current)),

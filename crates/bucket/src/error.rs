@@ -1,3 +1,5 @@
+//! The errors of bucket operations.
+
 use pagestore_types::ApiError;
 
 use crate::RequestKind;

@@ -67,7 +67,8 @@ mod tests {
     use crate::{Bucket, MemoryStore};
 
     fn create_routes(stores: &[MemoryStore], main_store_count: usize) -> Routes {
-        let mut main_backends: Vec<_> = stores.iter().map(|it| it.create_backend("")).collect();
+        let mut main_backends: Vec<_> =
+            stores.iter().map(|store| store.create_backend("")).collect();
         let log_backends = main_backends.split_off(main_store_count);
         Routes::new(main_backends, log_backends)
     }

@@ -211,9 +211,9 @@ fn classify_error(error: object_store::Error) -> RequestError {
     }
     let is_permanent = match find_error_response(&error) {
         // S3 reports an interrupted upload and expired temporary credentials with status 400.
-        Some((400, body)) => {
-            !["RequestTimeout", "IncompleteBody", "ExpiredToken"].iter().any(|it| body.contains(it))
-        }
+        Some((400, body)) => !["RequestTimeout", "IncompleteBody", "ExpiredToken"]
+            .iter()
+            .any(|code| body.contains(code)),
         // A 404 without an S3 error code comes from a proxy that has no route to the store.
         Some((404, body)) => body.contains("<Code>NoSuchBucket</Code>"),
         Some((408 | 429, _)) | None => false,
@@ -222,7 +222,9 @@ fn classify_error(error: object_store::Error) -> RequestError {
     // The message of a transport error omits its root cause, such as "connection refused".
     let root_cause = std::iter::successors(error.source(), |&cause| cause.source()).last();
     let mut reason = error.to_string();
-    if let Some(cause) = root_cause.map(|it| it.to_string()).filter(|it| !reason.contains(it)) {
+    if let Some(cause) =
+        root_cause.map(|cause| cause.to_string()).filter(|cause| !reason.contains(cause))
+    {
         reason = format!("{reason}: {cause}");
     }
     if is_permanent { RequestError::Permanent(reason) } else { RequestError::Transient(reason) }

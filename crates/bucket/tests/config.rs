@@ -14,7 +14,8 @@ fn get_error(modify: impl FnOnce(&mut BucketConfig)) -> ConfigError {
 
 #[test]
 fn missing_credentials_do_not_select_instance_credentials() {
-    let error = get_error(|it| (it.s3_access_key_id, it.s3_secret_access_key) = (None, None));
+    let error =
+        get_error(|config| (config.s3_access_key_id, config.s3_secret_access_key) = (None, None));
     assert!(matches!(error, ConfigError::InvalidCredentials));
     let error = get_error(|config| config.s3_secret_access_key = None);
     assert!(matches!(error, ConfigError::InvalidCredentials));

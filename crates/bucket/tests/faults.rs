@@ -28,7 +28,7 @@ async fn resolves_each_ambiguous_write() {
         };
         let replace_handle = intercept_next_put(&store, interception);
         let outcome = bucket.replace("key", &version, "second").await.unwrap();
-        assert_eq!([create_handle, replace_handle].map(|it| it.get_match_count()), [1, 1]);
+        assert_eq!([create_handle, replace_handle].map(|handle| handle.get_match_count()), [1, 1]);
 
         // The delayed duplicates fail their preconditions.
         sleep(Duration::from_secs(1)).await;

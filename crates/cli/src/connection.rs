@@ -48,7 +48,8 @@ impl ConnectionOptions {
             })?,
             (None, Some(token)) => {
                 let url = self.url.clone().unwrap_or(format!("http://127.0.0.1:{DEFAULT_PORT}"));
-                return create_config(&url, token.clone(), self.ca_file.clone());
+                let config = ClientConfig::new(&url, token.clone());
+                return Ok(config.with_optional_ca_file(self.ca_file.as_ref())?);
             }
             // The local cluster's token is never sent to another URL.
             (None, None) => ClusterDescription::read(DEFAULT_DATA_DIRECTORY.as_ref())?
@@ -68,9 +69,6 @@ impl ConnectionOptions {
 pub fn create_local_config(cluster: ClusterDescription) -> Result<ClientConfig> {
     let controllers = cluster.nodes.iter().filter(|node| node.role == Role::Controller);
     let urls: Vec<_> = controllers.map(|node| node.url.as_str()).collect();
-    create_config(&urls.join(","), cluster.admin_token.into(), cluster.ca_file)
-}
-
-fn create_config(urls: &str, token: Secret, ca_file: Option<PathBuf>) -> Result<ClientConfig> {
-    Ok(ca_file.into_iter().try_fold(ClientConfig::new(urls, token), ClientConfig::with_ca_file)?)
+    let config = ClientConfig::new(&urls.join(","), cluster.admin_token);
+    Ok(config.with_optional_ca_file(cluster.ca_file)?)
 }

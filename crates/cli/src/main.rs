@@ -37,7 +37,10 @@ fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
         usage_error.exit();
     }
     // The reader of standard output has what it needs, as in `pagestore db list | head`.
-    if error.downcast_ref().is_some_and(|e: &io::Error| e.kind() == io::ErrorKind::BrokenPipe) {
+    if error
+        .downcast_ref()
+        .is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe)
+    {
         return ExitCode::FAILURE;
     }
     if is_json {

@@ -86,14 +86,14 @@ impl Client {
         name: DatabaseName,
         options: CreateOptions,
     ) -> Result<DatabaseInfo, ApiError> {
-        self.call(ControllerRequest::CreateDatabase { name, options }).await
+        self.call_controller(ControllerRequest::CreateDatabase { name, options }).await
     }
 
     pub async fn get_database(
         &self,
         database: impl Into<DatabaseSelector>,
     ) -> Result<DatabaseInfo, ApiError> {
-        self.call(ControllerRequest::GetDatabase { database: database.into() }).await
+        self.call_controller(ControllerRequest::GetDatabase { database: database.into() }).await
     }
 
     /// Returns one page of the catalog, in name order. `cursor` is the previous `next_cursor`.
@@ -103,7 +103,8 @@ impl Client {
         limit: Option<usize>,
         include_importing: bool,
     ) -> Result<DatabaseList, ApiError> {
-        self.call(ControllerRequest::ListDatabases { cursor, limit, include_importing }).await
+        self.call_controller(ControllerRequest::ListDatabases { cursor, limit, include_importing })
+            .await
     }
 
     /// Returns the whole catalog, in name order.
@@ -127,7 +128,11 @@ impl Client {
         database: impl Into<DatabaseSelector>,
         update: DatabaseUpdate,
     ) -> Result<DatabaseInfo, ApiError> {
-        self.call(ControllerRequest::UpdateDatabase { database: database.into(), update }).await
+        self.call_controller(ControllerRequest::UpdateDatabase {
+            database: database.into(),
+            update,
+        })
+        .await
     }
 
     /// Returns once `server` serves the database.
@@ -147,7 +152,7 @@ impl Client {
         &self,
         database: impl Into<DatabaseSelector>,
     ) -> Result<(), ApiError> {
-        let mut database = database.into();
+        let (mut database, controller) = (database.into(), &self.0.controller);
         let mut retry = self.create_retry(self.0.config.request_timeout);
         match self.get_database(database.clone()).await {
             Ok(info) => database.id = Some(info.id),
@@ -156,17 +161,12 @@ impl Client {
             Err(error) if error.code == ErrorCode::DatabaseNotFound && database.id.is_none() => {
                 let request =
                     Request::Controller(ControllerRequest::DeleteDatabase { database }.into());
-                return self
-                    .0
-                    .controller
-                    .try_each_controller(&request, &mut retry)
-                    .await?
-                    .decode_json();
+                return controller.try_each_controller(&request, &mut retry).await?.decode_json();
             }
             Err(error) => return Err(error),
         }
         let request = ControllerRequest::DeleteDatabase { database };
-        match self.0.controller.call(request, &mut retry).await {
+        match controller.call(request, &mut retry).await {
             // An attempt whose response was lost may have deleted it.
             Err(error) if error.code == ErrorCode::DatabaseNotFound && retry.failure_count > 0 => {
                 Ok(())
@@ -183,11 +183,16 @@ impl Client {
         ttl: Duration,
     ) -> Result<IssuedToken, ApiError> {
         let database = database.into();
-        self.call(ControllerRequest::IssueToken { database, access, ttl_s: ttl.as_secs() }).await
+        self.call_controller(ControllerRequest::IssueToken {
+            database,
+            access,
+            ttl_s: ttl.as_secs(),
+        })
+        .await
     }
 
     pub async fn list_servers(&self) -> Result<Vec<ServerInfo>, ApiError> {
-        self.call(ControllerRequest::ListServers).await
+        self.call_controller(ControllerRequest::ListServers).await
     }
 
     /// Returns once the server has no database. It gets none until it is activated.
@@ -196,34 +201,36 @@ impl Client {
     }
 
     pub async fn activate_server(&self, server: ServerId) -> Result<ServerInfo, ApiError> {
-        self.call(ControllerRequest::ActivateServer { server }).await
+        self.call_controller(ControllerRequest::ActivateServer { server }).await
     }
 
     /// Forgets a server that is down and has no database.
     pub async fn remove_server(&self, server: ServerId) -> Result<(), ApiError> {
-        self.call(ControllerRequest::RemoveServer { server }).await
+        self.call_controller(ControllerRequest::RemoveServer { server }).await
     }
 
     pub async fn get_cluster(&self) -> Result<ClusterInfo, ApiError> {
-        self.call(ControllerRequest::GetCluster).await
+        self.call_controller(ControllerRequest::GetCluster).await
     }
 
     pub async fn set_rebalance_paused(&self, is_paused: bool) -> Result<ClusterInfo, ApiError> {
-        self.call(ControllerRequest::SetRebalancePaused { is_paused }).await
+        self.call_controller(ControllerRequest::SetRebalancePaused { is_paused }).await
     }
 
-    async fn call<T: DeserializeOwned>(&self, request: ControllerRequest) -> Result<T, ApiError> {
-        self.0.controller.call(request, &mut self.create_retry(self.0.config.request_timeout)).await
+    async fn call_controller<T: DeserializeOwned>(
+        &self,
+        request: ControllerRequest,
+    ) -> Result<T, ApiError> {
+        let mut retry = self.create_retry(self.0.config.request_timeout);
+        self.0.controller.call(request, &mut retry).await
     }
 
     async fn run_operation<T: DeserializeOwned>(
         &self,
         request: ControllerRequest,
     ) -> Result<T, ApiError> {
-        self.0
-            .controller
-            .call(request, &mut self.create_retry(self.0.config.operation_timeout))
-            .await
+        let mut retry = self.create_retry(self.0.config.operation_timeout);
+        self.0.controller.call(request, &mut retry).await
     }
 
     fn create_retry(&self, timeout: Duration) -> Retry {

@@ -2,10 +2,11 @@
 //!
 //! Invariants:
 //! - The entries form one `previous_lsn` chain from `durable_lsn` to `submitted_lsn`.
-//! - An entry leaves the queue only as durable, or because the writer has failed for good. A
+//! - An entry leaves the queue only as durable, or because the writer has failed permanently. A
 //!   timeout or a dropped acknowledgement leaves it in place, because its successors depend on it.
 //! - `durable_lsn` only takes LSNs of this writer's own commits, so another writer's progress
 //!   never acknowledges anything.
+//! - `Writer` pushes a commit only while the queue holds less than `max_writer_buffer_bytes`.
 
 use std::{
     collections::VecDeque,
@@ -14,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use pagestore_protocol::MAX_REQUEST_FRAME_BYTES;
+use pagestore_protocol::{MAX_REQUEST_FRAME_BYTES, Response};
 use pagestore_types::{
     ApiError, Commit, ErrorCode, Lsn, PageSize, Record, RecordBatch, RecordBatchBuilder,
 };
@@ -39,6 +40,14 @@ pub(crate) fn prepare_commit(mut commit: Commit, page_size: PageSize) -> Result<
         commit.batches = builder.finish();
     }
     Ok(commit)
+}
+
+/// Returns the durable LSN in `response`, which must acknowledge the commit at `lsn`.
+pub(crate) fn decode_acknowledgement(response: Response, lsn: Lsn) -> Result<Lsn, ApiError> {
+    match response {
+        Response::Committed { durable_lsn } if durable_lsn >= lsn => Ok(durable_lsn),
+        _ => Err(Response::create_kind_error("Committed, at or above the commit's LSN")),
+    }
 }
 
 /// Resolves to a commit's LSN once the commit is durable. Dropping it does not withdraw the commit.
@@ -73,7 +82,7 @@ struct Entry {
 }
 
 impl Entry {
-    fn resolve(&mut self, result: Result<Lsn, ApiError>) {
+    fn deliver_result(&mut self, result: Result<Lsn, ApiError>) {
         if let Some(acknowledgement) = self.acknowledgement.take() {
             let _ = acknowledgement.send(result);
         }
@@ -140,19 +149,19 @@ impl CommitQueue {
         self.last_error = None;
         for mut entry in self.entries.drain(..=index) {
             self.buffered_bytes -= entry.commit.get_byte_count() + ENTRY_OVERHEAD_BYTES;
-            entry.resolve(Ok(entry.commit.lsn));
+            entry.deliver_result(Ok(entry.commit.lsn));
         }
         true
     }
 
     /// Ends the writer. A fence first acknowledges the commits that preceded it.
-    pub fn fail(&mut self, mut error: ApiError) {
+    pub fn fail_commits(&mut self, mut error: ApiError) {
         if error.code == ErrorCode::WriterFenced {
             error.final_lsn = error.final_lsn.filter(|&lsn| self.acknowledge_through(lsn));
         }
         let error = self.failure.get_or_insert(error);
         for mut entry in std::mem::take(&mut self.entries) {
-            entry.resolve(Err(error.clone()));
+            entry.deliver_result(Err(error.clone()));
         }
         self.buffered_bytes = 0;
     }
@@ -166,7 +175,7 @@ impl CommitQueue {
             }
             let default_cause = || ApiError::unavailable("the commit has not been acknowledged");
             let cause = self.last_error.clone().unwrap_or_else(default_cause);
-            entry.resolve(Err(describe_timeout(timeout, &cause)));
+            entry.deliver_result(Err(describe_timeout(timeout, &cause)));
         }
         None
     }

@@ -8,9 +8,7 @@
 
 use std::{collections::VecDeque, future::poll_fn, sync::Arc};
 
-use pagestore_protocol::{
-    CommitRequest, Connection, PendingResponse, Request, Response, WriterState,
-};
+use pagestore_protocol::{CommitRequest, Connection, PendingResponse, Request, WriterState};
 use pagestore_types::{ApiError, Commit, ErrorCode, Lsn, WriterEpoch};
 use parking_lot::Mutex;
 use tokio::{
@@ -20,7 +18,7 @@ use tokio::{
 
 use crate::{
     Database,
-    commit_queue::{CommitQueue, create_stopped_error},
+    commit_queue::{CommitQueue, create_stopped_error, decode_acknowledgement},
     config::MAX_TIMEOUT,
     retry::Retry,
 };
@@ -69,7 +67,9 @@ impl CommitSender {
             result = self.send_commits() => result,
             () = self.expire_acknowledgements() => Ok(()),
         };
-        self.update_queue(|queue| queue.fail(result.err().unwrap_or_else(create_stopped_error)));
+        self.update_queue(|queue| {
+            queue.fail_commits(result.err().unwrap_or_else(create_stopped_error))
+        });
     }
 
     /// Returns once the writer has been dropped and no acknowledgement is pending.
@@ -157,18 +157,10 @@ impl CommitSender {
                 result = response => result,
                 () = self.submission_signal.notified() => continue,
             };
-            match result
-                .map_err(|error| CommitRequest::convert_refusal(oldest.is_pipelined, error))?
-            {
-                Response::Committed { durable_lsn } if durable_lsn >= oldest.lsn => {
-                    self.update_queue(|queue| queue.acknowledge_through(oldest.lsn));
-                }
-                _ => {
-                    return Err(Response::create_kind_error(
-                        "Committed, at or above the commit's LSN",
-                    ));
-                }
-            }
+            let response = result
+                .map_err(|error| CommitRequest::convert_refusal(oldest.is_pipelined, error))?;
+            decode_acknowledgement(response, oldest.lsn)?;
+            self.update_queue(|queue| queue.acknowledge_through(oldest.lsn));
             pipeline.record_bytes -= oldest.record_bytes;
             pipeline.commits.pop_front();
             route.record_success();

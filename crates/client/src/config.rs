@@ -48,6 +48,17 @@ impl ClientConfig {
         Ok(Self { environment: tls.secure_environment(self.environment)?, ..self })
     }
 
+    /// Applies [`Self::with_ca_file`] if `ca_file` is `Some`.
+    pub fn with_optional_ca_file(
+        self,
+        ca_file: Option<impl Into<PathBuf>>,
+    ) -> Result<Self, ApiError> {
+        match ca_file {
+            Some(ca_file) => self.with_ca_file(ca_file),
+            None => Ok(self),
+        }
+    }
+
     /// Returns the `host:port` of each controller.
     pub(crate) fn parse_controller_addresses(&self) -> Result<Vec<String>, ApiError> {
         if self.controller_urls.is_empty() {

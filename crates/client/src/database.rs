@@ -24,7 +24,10 @@ use pagestore_types::{
 use serde::de::DeserializeOwned;
 
 use crate::{
-    ClientConfig, Writer, commit_queue::prepare_commit, config::MAX_TIMEOUT, retry::Retry,
+    ClientConfig, Writer,
+    commit_queue::{decode_acknowledgement, prepare_commit},
+    config::MAX_TIMEOUT,
+    retry::Retry,
     route::Route,
 };
 
@@ -99,7 +102,7 @@ impl Database {
 
     /// Connects to the owner now, so that the first request does not include a handshake.
     pub async fn connect(&self) -> Result<(), ApiError> {
-        self.call(&Request::Ping).await.map(drop)
+        self.send_request(&Request::Ping).await.map(drop)
     }
 
     /// Returns a page as of `lsn`. It waits for `lsn` to become durable.
@@ -194,7 +197,7 @@ impl Database {
     pub async fn get_status(&self) -> Result<DatabaseStatus, ApiError> {
         let known_lsn = self.get_known_durable_lsn();
         let request = Request::GetStatus { database_id: self.get_id() };
-        let status: DatabaseStatus = self.call(&request).await?.decode_json()?;
+        let status: DatabaseStatus = self.send_request(&request).await?.decode_json()?;
         if status.durable_lsn < known_lsn {
             return Err(ApiError::new(
                 ErrorCode::DataCorrupt,
@@ -295,7 +298,7 @@ impl Database {
 
     /// Starts a new writer epoch for [`Self::commit`]. A repeated `token` starts no further one.
     pub async fn open_epoch(&self, token: WriterToken) -> Result<WriterState, ApiError> {
-        match self.call(&Request::OpenWriter { database_id: self.get_id(), token }).await? {
+        match self.send_request(&Request::OpenWriter { database_id: self.get_id(), token }).await? {
             Response::WriterOpened(state) => {
                 self.record_durable_lsn(state.durable_lsn);
                 Ok(state)
@@ -317,13 +320,9 @@ impl Database {
             part_count: 0,
             commit: prepare_commit(commit, self.get_page_size())?,
         });
-        match self.call(&request).await? {
-            Response::Committed { durable_lsn } if durable_lsn >= lsn => {
-                self.record_durable_lsn(durable_lsn);
-                Ok(durable_lsn)
-            }
-            _ => Err(Response::create_kind_error("Committed, at or above the commit's LSN")),
-        }
+        let durable_lsn = decode_acknowledgement(self.send_request(&request).await?, lsn)?;
+        self.record_durable_lsn(durable_lsn);
+        Ok(durable_lsn)
     }
 
     /// Writes all durable commits to layers in object storage.
@@ -352,7 +351,7 @@ impl Database {
         self.call_server(ServerRequest::Describe, self.0.config.request_timeout).await
     }
 
-    async fn call(&self, request: &Request) -> Result<Response, ApiError> {
+    async fn send_request(&self, request: &Request) -> Result<Response, ApiError> {
         self.call_with_timeout(request, self.0.config.request_timeout).await
     }
 

@@ -1,4 +1,9 @@
 //! Connections that are opened on demand and shared.
+//!
+//! Invariants:
+//! - An endpoint makes one connection attempt at a time, under the lock of `last_attempt`.
+//! - A pool holds one reference to each of its endpoints and each user one more, so a count of 2
+//!   identifies the last user.
 
 use std::{collections::BTreeMap, sync::Arc};
 

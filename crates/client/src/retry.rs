@@ -34,6 +34,7 @@ pub(crate) fn generate_retry_delay(
     requested_delay + environment.apply_jitter(delay)
 }
 
+/// The deadline of one call, and its failures so far.
 pub(crate) struct Retry {
     pub start_time: Instant,
     pub deadline: Instant,

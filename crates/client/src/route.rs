@@ -6,7 +6,7 @@
 //!   hint or waits out the delay; the others wait for it, so the delay is per database.
 //! - At most one controller lookup runs, in the background and at a limited rate. Retries never
 //!   wait for it, so a database keeps working without a controller.
-//! - A route is only a guess. Servers decide ownership, so a wrong route costs time and no more.
+//! - A route is only a cache. Servers decide ownership, so a stale route costs only time.
 
 use std::{
     future::poll_fn,
@@ -107,7 +107,7 @@ impl Route {
         self.state.lock().server.clone()
     }
 
-    /// Sends a request to the owner until it succeeds, is refused for good or times out.
+    /// Sends a request to the owner until it succeeds, fails permanently or times out.
     ///
     /// `create_request` is called for each attempt. Until `expected_wait` has passed, a slow
     /// response is no reason to ask the controller.
@@ -148,7 +148,7 @@ impl Route {
         }
     }
 
-    /// Returns a connection to the presumed owner, and the round to blame if the attempt fails.
+    /// Returns a connection to the presumed owner, and the round that a failed attempt ends.
     #[inline]
     pub async fn get_connection(
         self: &Arc<Self>,
@@ -214,7 +214,7 @@ impl Route {
         Err(ApiError::unavailable(message))
     }
 
-    /// Waits until another attempt makes sense, or returns the call's final error.
+    /// Waits until the next attempt is due, or returns the call's final error.
     pub async fn prepare_retry(
         self: &Arc<Self>,
         round: Round,
@@ -330,12 +330,12 @@ impl Route {
         }
         state.is_lookup_running = true;
         state.last_lookup_start = Some(Instant::now());
-        let doubted_server = state.server.clone();
+        let previous_server = state.server.clone();
         drop(state);
-        tokio::spawn(self.clone().look_up_owner(doubted_server));
+        tokio::spawn(self.clone().look_up_owner(previous_server));
     }
 
-    async fn look_up_owner(self: Arc<Self>, doubted_server: ServerAddress) {
+    async fn look_up_owner(self: Arc<Self>, previous_server: ServerAddress) {
         let request = ControllerRequest::GetDatabase { database: self.database_id.into() };
         let request = Request::Controller(Box::new(request));
         let mut retry = Retry::new(LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
@@ -345,7 +345,7 @@ impl Route {
         state.is_lookup_running = false;
         match response.and_then(Response::decode_json::<DatabaseInfo>) {
             // A hint that arrived during the lookup is at least as recent as its result.
-            Ok(info) if state.server == doubted_server => self.set_server(&mut state, info.server),
+            Ok(info) if state.server == previous_server => self.set_server(&mut state, info.server),
             Err(error) if error.code == ErrorCode::DatabaseNotFound => {
                 state.lookup_refusal = Some(error);
                 self.change_signal.notify_waiters();

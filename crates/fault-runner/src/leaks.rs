@@ -105,7 +105,8 @@ async fn list_server_leaks(server: &Node) -> Result<Vec<String>> {
     let directory = get_cache_directory(server);
     let mut leaks: Vec<_> =
         list_paths(&directory).iter().map(|path| format!("{} remains", path.display())).collect();
-    let open_files = list_descriptors(server)?.into_iter().filter(|it| it.starts_with(&directory));
+    let open_files =
+        list_descriptors(server)?.into_iter().filter(|path| path.starts_with(&directory));
     leaks.extend(open_files.map(|path| format!("{} is still open", path.display())));
     for name in ["attachment_count", "unflushed_bytes", "local_disk_bytes"] {
         let value = fetch_metric(server, &format!("pagestore_server_{name}")).await?;

@@ -1,13 +1,14 @@
 //! The `fault-runner` command.
 
-use std::{fs, path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
+use std::{path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Parser;
 use pagestore_client::ClientConfig;
 use pagestore_fault_runner::{
     Load, LoadConfig, Recorder, Report, RunConfig, check_history, read_history, run_with_faults,
 };
+use pagestore_protocol::Authenticator;
 use tokio_util::sync::CancellationToken;
 
 /// Checks the promises of pagestore on real processes. The exit status is 1 after a violation
@@ -35,7 +36,7 @@ struct ExternalConfig {
     /// The URLs of the controllers, separated by commas
     #[arg(long)]
     controller: String,
-    /// A file with the admin token on its first line
+    /// The `admin_token_file` of a node. Its first token is used
     #[arg(long)]
     admin_token_file: PathBuf,
     /// The certificate authority of a cluster with TLS
@@ -68,13 +69,9 @@ async fn main() -> Result<ExitCode> {
 }
 
 async fn run_external_load(config: ExternalConfig) -> Result<Report> {
-    let tokens = fs::read_to_string(&config.admin_token_file)
-        .with_context(|| format!("cannot read {}", config.admin_token_file.display()))?;
-    let token = tokens.split_whitespace().next().context("--admin-token-file is empty")?;
-    let mut client_config = ClientConfig::new(&config.controller, token);
-    if let Some(ca_file) = config.ca_file {
-        client_config = client_config.with_ca_file(ca_file)?;
-    }
+    let token = Authenticator::load(&config.admin_token_file)?.get_admin_token().clone();
+    let client_config =
+        ClientConfig::new(&config.controller, token).with_optional_ca_file(config.ca_file)?;
     let recorder = Arc::new(Recorder::create(&config.history_file)?);
     let load = Load::connect(client_config, recorder.clone()).await?;
     let stop_signal = CancellationToken::new();

@@ -7,15 +7,15 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use pagestore_local_cluster::{LocalCluster, Node, Role};
+use pagestore_local_cluster::{LocalCluster, Node, Role, create_http_client};
 use pagestore_object_server::AdminClient;
 use pagestore_platform::Environment;
+use walkdir::{DirEntry, WalkDir};
 
 /// Lists the files and directories under `directory`, parents first. It ignores those that
 /// disappear meanwhile.
 pub fn list_paths(directory: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.flat_map(|path| [vec![path.clone()], list_paths(&path)].concat()).collect()
+    WalkDir::new(directory).min_depth(1).into_iter().flatten().map(DirEntry::into_path).collect()
 }
 
 /// Returns the directory that holds the local files of all databases of `server`.
@@ -32,7 +32,7 @@ pub fn list_descriptors(node: &Node) -> Result<Vec<PathBuf>> {
 
 /// Returns the value of the metric `name`, which must have no labels.
 pub async fn fetch_metric(node: &Node, name: &str) -> Result<u64> {
-    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?;
+    let client = create_http_client(None)?;
     let request =
         client.get(format!("{}/metrics", node.get_url())).timeout(Duration::from_secs(10));
     let text = request.send().await?.text().await?;

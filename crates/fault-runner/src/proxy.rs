@@ -75,9 +75,9 @@ async fn forward_connection(
     let (source_reader, source_writer) = source.split();
     let (target_reader, target_writer) = target.split();
     let requests =
-        forward_bytes(source_reader, target_writer, state.clone(), |it| it.blocks_requests);
+        forward_bytes(source_reader, target_writer, state.clone(), |link| link.blocks_requests);
     let responses =
-        forward_bytes(target_reader, source_writer, state.clone(), |it| it.blocks_responses);
+        forward_bytes(target_reader, source_writer, state.clone(), |link| link.blocks_responses);
     tokio::select! {
         biased;
         _ = state.wait_for(|state| state.reset_count != reset_count) => Ok(()),

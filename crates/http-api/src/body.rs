@@ -51,7 +51,7 @@ impl BodyBudget {
     }
 }
 
-/// A JSON body of at most `MAX_BYTES`, whatever its content type. An empty or null body counts as `{}`.
+/// A JSON body of at most `MAX_BYTES`, of any content type. An empty or null body counts as `{}`.
 pub(crate) struct JsonBody<T, const MAX_BYTES: usize = MAX_SMALL_BODY_BYTES> {
     pub value: T,
     /// The body's share of the [`BodyBudget`].

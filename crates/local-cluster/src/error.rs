@@ -1,3 +1,5 @@
+//! The errors of a local cluster.
+
 use std::{io, path::PathBuf, process::ExitStatus, time::Duration};
 
 /// Why a local cluster or one of its nodes cannot be started or controlled.

@@ -127,7 +127,8 @@ impl Node {
 
     /// Does nothing if the process has exited.
     pub fn send_signal(&self, signal: Signal) -> Result<(), ClusterError> {
-        let result = self.process.lock().as_ref().map_or(Ok(()), |p| p.send_signal(signal));
+        let result =
+            self.process.lock().as_ref().map_or(Ok(()), |process| process.send_signal(signal));
         result.map_err(|cause| self.wrap_error("signal", cause))
     }
 

@@ -77,7 +77,12 @@ impl SharedOptions<'_> {
             Role::Server => {
                 options.add_flag("id", &node.id);
                 // The nodes share this machine's CPUs unless the caller has divided them.
-                if !node.config.extra_arguments.iter().any(|it| it.starts_with("--pin-threads")) {
+                if !node
+                    .config
+                    .extra_arguments
+                    .iter()
+                    .any(|argument| argument.starts_with("--pin-threads"))
+                {
                     options.add_flag("pin-threads", false);
                 }
                 if self.config.link_hook.is_some() {

@@ -84,18 +84,20 @@ impl Acceptor {
             let max_connections = acceptor.max_connections;
             if let Some(slot) = ConnectionSlot::acquire(&counts, max_connections) {
                 let runtime = &acceptor.runtimes[slot.runtime_index];
-                let task = acceptor.clone().serve(connection, slot, serve_connection.clone());
+                let task =
+                    acceptor.clone().run_connection(connection, slot, serve_connection.clone());
                 tasks.spawn_on(task, runtime);
             } else if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
                 tasks.spawn(async move {
-                    let _ = timeout(CLOSE_TIMEOUT, refuse(connection, max_connections)).await;
+                    let _ = timeout(CLOSE_TIMEOUT, refuse_connection(connection, max_connections))
+                        .await;
                     drop(permit);
                 });
             }
         }
     }
 
-    async fn serve<F: Future<Output = ()>>(
+    async fn run_connection<F: Future<Output = ()>>(
         self: Arc<Self>,
         connection: Box<dyn AcceptedConnection>,
         slot: ConnectionSlot,
@@ -159,7 +161,7 @@ async fn open_stream(
     detect_protocol(stream.map_err(|error| ApiError::unavailable(error.to_string()))?).await
 }
 
-async fn refuse(connection: Box<dyn AcceptedConnection>, max_connections: usize) {
+async fn refuse_connection(connection: Box<dyn AcceptedConnection>, max_connections: usize) {
     let error =
         ApiError::throttled(format!("the node has reached max_connections {max_connections}"));
     match open_stream(connection).await {

@@ -280,7 +280,8 @@ impl ProtocolModel {
         let version = garbage.header_version;
         let step = match step {
             CheckpointStep::StorePack(pack) => {
-                let sources: Vec<_> = runs.iter().filter(|r| r.pack.is_none()).copied().collect();
+                let sources: Vec<_> =
+                    runs.iter().filter(|run| run.pack.is_none()).copied().collect();
                 owner.store_rewritten_pack(log, pack, &sources);
                 runs.iter_mut().for_each(|run| run.pack = run.pack.or(Some(pack)));
                 CheckpointStep::StoreCheckpoint

@@ -37,7 +37,7 @@ impl Client {
     ) -> Result<Self> {
         let request_timeout = parse_duration("timeout_s", timeout_s)?;
         let config = api::ClientConfig { request_timeout, ..api::ClientConfig::new(url, token) };
-        let config = ca_file.into_iter().try_fold(config, api::ClientConfig::with_ca_file)?;
+        let config = config.with_optional_ca_file(ca_file)?;
         let executor = Executor::get_background().map_err(PyErr::from)?;
         Ok(Self {
             client: executor.run_future(python, api::Client::connect(config.clone()))?,

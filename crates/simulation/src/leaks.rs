@@ -1,4 +1,4 @@
-//! Checks that an idle, healthy cluster gets rid of everything that it no longer needs.
+//! Checks that an idle, healthy cluster releases everything that it no longer needs.
 
 use std::{collections::BTreeSet, time::Duration};
 

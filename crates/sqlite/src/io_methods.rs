@@ -14,7 +14,7 @@ use crate::{
     host::{Host, copy_string},
 };
 
-/// A file as SQLite's pager uses it. The defaults suit a file that nobody else can open.
+/// A file as SQLite's pager uses it. The defaults suit a file that is private to one connection.
 pub trait VirtualFile: Send {
     fn get_size(&self) -> u64;
 
@@ -202,7 +202,7 @@ unsafe extern "C" fn control_file(
 ) -> c_int {
     run_method(file, ffi::SQLITE_IOERR_WRITE, |file, host| match operation {
         // The argument names a super-journal. With one, SQLite ignores errors in the second
-        // commit phase, so this is the last chance to refuse.
+        // commit phase, so the transaction must be refused here.
         ffi::SQLITE_FCNTL_SYNC if !argument.is_null() => Err(Error::SeveralDatabases),
         ffi::SQLITE_FCNTL_SYNC => file.prepare_commit().map(|()| ffi::SQLITE_OK),
         ffi::SQLITE_FCNTL_COMMIT_PHASETWO => file.commit().map(|()| ffi::SQLITE_OK),

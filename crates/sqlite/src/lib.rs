@@ -3,7 +3,7 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | C interface, with all `unsafe` calls into SQLite | `ffi`, `host`, `vfs`, `io_methods` |
-//! | One connection | `database_file`, `transaction`, `prefetch`, `temporary_file` |
+//! | One connection | `database_file`, `transaction`, `write_lock`, `prefetch`, `temporary_file` |
 //! | Shared by a process | `process`, `shared_database`, `page_cache`, `runtime` |
 
 mod database_file;

@@ -20,10 +20,7 @@ impl ClusterOptions {
     pub fn create_client_config(&self) -> Result<ClientConfig> {
         let mut config = ClientConfig::new(&self.url, self.token.clone());
         config.request_timeout = self.timeout.unwrap_or(config.request_timeout);
-        Ok(match &self.ca_file {
-            Some(ca_file) => config.with_ca_file(ca_file)?,
-            None => config,
-        })
+        Ok(config.with_optional_ca_file(self.ca_file.as_ref())?)
     }
 }
 
@@ -33,6 +30,9 @@ pub struct OpenOptions {
     /// The past version to open read-only.
     pub version: Option<VersionQuery>,
     /// A transaction sees every commit that was acknowledged at least this long before it began.
+    /// Above zero, a transaction starts without a request, in about 1 µs instead of 800. The
+    /// default is zero because a lag allows stale reads. Set it for read replicas. See
+    /// `journal/sqlite-vfs.md`.
     pub max_lag: Duration,
 }
 

@@ -175,7 +175,9 @@ mod tests {
                     lsn: Lsn(lsn),
                     page_count,
                     min_page_count: min_page_count.unwrap(),
-                    pages: random.random_bool(0.98).then(|| range.iter().map(|v| v.1).collect()),
+                    pages: random
+                        .random_bool(0.98)
+                        .then(|| range.iter().map(|version| version.1).collect()),
                 };
                 state.apply_changes(&store, &changes);
                 snapshots.push(state.get_latest_snapshot());

@@ -1,4 +1,8 @@
 //! The state that all connections of a process share. A forked child starts with none.
+//!
+//! Invariants:
+//! - Equal `ClusterOptions` share one `Cluster`, and a database id has one `SharedDatabase` in it.
+//! - `databases` is locked before `retained_databases`. No lock is held during a request.
 
 use std::{
     collections::VecDeque,

@@ -2,7 +2,7 @@
 
 use std::{mem::MaybeUninit, process, ptr, sync::mpsc, thread};
 
-use tokio::task::AbortHandle;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::{Error, Result};
 
@@ -22,14 +22,8 @@ impl<T> PendingResult<T> {
     }
 }
 
-/// Cancels a task when it is dropped.
-pub struct BackgroundTask(AbortHandle);
-
-impl Drop for BackgroundTask {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
+/// Cancels its task when it is dropped.
+pub type BackgroundTask = AbortOnDropHandle<()>;
 
 impl Runtime {
     pub fn start() -> Result<Self> {
@@ -74,7 +68,7 @@ impl Runtime {
         &self,
         future: impl Future<Output = ()> + Send + 'static,
     ) -> BackgroundTask {
-        BackgroundTask(self.tokio_runtime.spawn(future).abort_handle())
+        AbortOnDropHandle::new(self.tokio_runtime.spawn(future))
     }
 }
 

@@ -79,7 +79,7 @@ fn check_destination(path: &Path, may_overwrite: bool) -> Result<()> {
     Err(TransferError::refuse_file(path, reason))
 }
 
-/// Starts writeback as data arrives, so that the disk works during the transfer instead of after it.
+/// Starts writeback as data arrives, so that the disk works during the transfer, not after it.
 struct WritebackFile {
     file: File,
     dirty_byte_count: usize,

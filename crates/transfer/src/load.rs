@@ -38,7 +38,7 @@ pub struct LoadReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "outcome", rename_all = "snake_case")]
 pub enum LoadOutcome {
-    /// The database equals the source at `lsn`. An earlier call stored the pages below `first_page`.
+    /// The database equals the source at `lsn`. An earlier call stored pages below `first_page`.
     Loaded { lsn: Lsn, first_page: u64 },
     /// An earlier call published the database, which may have been changed since.
     AlreadyLoaded,

@@ -83,7 +83,7 @@ impl<'a> ActionRunner<'a> {
     pub async fn load_databases(&self, state: InitialState) -> Result<(), BenchError> {
         let slots = &self.context.plan.slots;
         let mut indexes = Vec::from_iter(
-            self.context.plan.list_own_slots().filter(|&i| slots[i].initial_state == state),
+            self.context.plan.list_own_slots().filter(|&index| slots[index].initial_state == state),
         );
         indexes.sort_by_key(|&index| Reverse(slots[index].initial_page_count));
         stream::iter(indexes)

@@ -277,8 +277,6 @@ fn create_client_config(
     admin_token: &str,
     ca_file: Option<&Path>,
 ) -> Result<ClientConfig, BenchError> {
-    let config = ca_file
-        .into_iter()
-        .try_fold(ClientConfig::new(controller_url, admin_token), ClientConfig::with_ca_file);
+    let config = ClientConfig::new(controller_url, admin_token).with_optional_ca_file(ca_file);
     config.map_err(BenchError::for_request("set up TLS"))
 }

@@ -30,7 +30,7 @@ impl Pacer {
 
     /// Lets the thread's other tasks and its sockets run for at most about `delay_s`. It may
     /// return early.
-    pub async fn wait(&self, delay_s: f64) {
+    pub async fn wait_at_most(&self, delay_s: f64) {
         let sleep_s = delay_s - self.polling_window_s;
         // A zero timeout would disarm the timer.
         if sleep_s < 1e-6 {

@@ -97,7 +97,7 @@ impl Traffic {
     pub async fn run_schedule(self: Rc<Self>, mut schedule: Schedule, pacer: Pacer) {
         let mut page_buffer = Vec::new();
         while let Some(next_time_s) = self.handle_due_arrivals(&mut schedule, &mut page_buffer) {
-            pacer.wait(next_time_s - self.context.clock.get_time()).await;
+            pacer.wait_at_most(next_time_s - self.context.clock.get_time()).await;
         }
         self.operations.close();
         self.operations.wait().await;

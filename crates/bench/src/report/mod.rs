@@ -126,8 +126,8 @@ impl Report {
         let (plan, measurements) = (&Plan::new(workload), &measurements);
         let workload = &plan.workload;
         let summarize_kind = |name, kind| {
-            summarize_operations(plan, measurements, name, |i| {
-                workload.streams[i].operation == kind
+            summarize_operations(plan, measurements, name, |index| {
+                workload.streams[index].operation == kind
             })
         };
         let reads = summarize_kind("all reads", OperationKind::Read);
@@ -154,13 +154,17 @@ impl Report {
             commits,
             streams: (workload.streams.iter().enumerate())
                 .map(|(index, stream)| {
-                    summarize_operations(plan, measurements, &stream.name, |i| i == index)
+                    summarize_operations(plan, measurements, &stream.name, |other| other == index)
                 })
                 .collect(),
             events: (0..workload.events.len())
-                .map(|i| summarize_event(plan, measurements, i))
+                .map(|index| summarize_event(plan, measurements, index))
                 .collect(),
-            verified_page_count: measurements.databases.iter().map(|d| d.verified_page_count).sum(),
+            verified_page_count: measurements
+                .databases
+                .iter()
+                .map(|database| database.verified_page_count)
+                .sum(),
             log_bytes: measurements.databases.iter().map(|database| database.log_bytes).sum(),
             server_cpu_us_per_operation: (cpu_s > 0.0 && operation_count > 0)
                 .then(|| cpu_s * 1e6 / operation_count as f64),
@@ -187,14 +191,14 @@ fn summarize_operations(
         count_completions(list_samples(), plan.workload.duration_s.ceil() as usize);
     let mut unsampled = UnsampledCounts::default();
     for (_, &counts) in
-        measurements.unsampled_counts.iter().enumerate().filter(|(i, _)| is_selected(*i))
+        measurements.unsampled_counts.iter().enumerate().filter(|(index, _)| is_selected(*index))
     {
         unsampled += counts;
     }
     OperationReport {
         name: name.to_owned(),
         latency_ms: Summary::compute(&mut Vec::from_iter(
-            list_samples().map(|(_, s)| s.latency_ms),
+            list_samples().map(|(_, sample)| sample.latency_ms),
         )),
         first_latency_ms: Summary::compute(&mut Vec::from_iter(
             list_streams().filter_map(|stream| Some(stream.first_sample?.latency_ms)),
@@ -225,10 +229,10 @@ fn summarize_event(plan: &Plan, measurements: &Measurements, event_index: usize)
         name: event.name.clone(),
         action: event.action,
         action_ms: Summary::compute(&mut Vec::from_iter(
-            completed.clone().map(|a| a.action_ms as f32),
+            completed.clone().map(|action| action.action_ms as f32),
         )),
         pause_ms: Summary::compute(&mut Vec::from_iter(
-            completed.flat_map(|a| list_pauses(measurements, a)),
+            completed.flat_map(|action| list_pauses(measurements, action)),
         )),
         actions: actions
             .map(|action| ActionReport {

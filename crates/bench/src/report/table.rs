@@ -156,9 +156,14 @@ fn format_operations(report: &OperationReport) -> [String; 9] {
         format_number(latency.p999),
         format_number(latency.max),
         format_worst(
-            report.worst_second.as_ref().map(|w| (w.p99_ms, format!("{} s", w.partition))),
+            report
+                .worst_second
+                .as_ref()
+                .map(|worst| (worst.p99_ms, format!("{} s", worst.partition))),
         ),
-        format_worst(report.worst_database.as_ref().map(|w| (w.p99_ms, w.partition.clone()))),
+        format_worst(
+            report.worst_database.as_ref().map(|worst| (worst.p99_ms, worst.partition.clone())),
+        ),
         (report.unsampled.skipped_absent + report.unsampled.skipped_max_in_flight).to_string(),
     ]
 }

@@ -46,7 +46,8 @@ pub fn run_roofline(
     options: &BenchOptions,
     stop: &CancellationToken,
 ) -> Result<RooflineReport, BenchError> {
-    let known_names = Vec::from_iter(BENCHMARKS.iter().map(|b| b.name).chain(["ceiling"]));
+    let known_names =
+        Vec::from_iter(BENCHMARKS.iter().map(|benchmark| benchmark.name).chain(["ceiling"]));
     if let Some(name) = names.iter().find(|name| !known_names.contains(&name.as_str())) {
         let known_names = known_names.join(", ");
         return Err(BenchError::InvalidArgument(format!(

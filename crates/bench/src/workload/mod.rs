@@ -75,7 +75,7 @@ impl Workload {
         self.duration_s = duration_s;
         for event in &mut self.events {
             let indexes = 0..event.count;
-            event.count = indexes.take_while(|&i| event.get_start(i) < duration_s).count();
+            event.count = indexes.take_while(|&index| event.get_start(index) < duration_s).count();
         }
     }
 }

@@ -42,7 +42,7 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<(), WorkloadError
 
 fn check_top_level(workload: &Workload) -> Check {
     let version = workload.schema_version;
-    require(version == 1, || format!("schema_version is {version}; only 1 is supported"))?;
+    check_condition(version == 1, || format!("schema_version is {version}; only 1 is supported"))?;
     check_value("duration_s", Some(workload.duration_s), INTERVALS)?;
     check_value("compressible_fraction", Some(workload.compressible_fraction), 0.0..=1.0)?;
     check_value("verify_fraction", Some(workload.verify_fraction), 0.0..=1.0)?;
@@ -91,13 +91,14 @@ fn check_stream(workload: &Workload, stream: &Stream) -> Check {
 
     let is_read = stream.operation == OperationKind::Read;
     let context = format!("operation {:?}", format_variant(stream.operation));
-    let allow = |key, is_present, is_allowed| check_allowed(key, is_present, is_allowed, &context);
-    allow("record_bytes", stream.record_bytes.is_some(), !is_read)?;
-    allow("record_ops", stream.record_ops.is_some(), !is_read)?;
-    allow("page_pattern \"append\"", stream.page_pattern == PagePattern::Append, !is_read)?;
-    allow("page_pattern \"recent\"", stream.page_pattern == PagePattern::Recent, is_read)?;
-    allow("lsn_mode", stream.lsn_mode.is_some(), is_read)?;
-    allow("lsn_age_s", stream.lsn_age_s.is_some(), is_read)?;
+    let check_key =
+        |key, is_present, is_allowed| check_allowed(key, is_present, is_allowed, &context);
+    check_key("record_bytes", stream.record_bytes.is_some(), !is_read)?;
+    check_key("record_ops", stream.record_ops.is_some(), !is_read)?;
+    check_key("page_pattern \"append\"", stream.page_pattern == PagePattern::Append, !is_read)?;
+    check_key("page_pattern \"recent\"", stream.page_pattern == PagePattern::Recent, is_read)?;
+    check_key("lsn_mode", stream.lsn_mode.is_some(), is_read)?;
+    check_key("lsn_age_s", stream.lsn_age_s.is_some(), is_read)?;
     check_required("record_bytes", stream.record_bytes.is_some(), !is_read, &context)?;
 
     if let Some(sizes) = &stream.record_bytes {
@@ -161,13 +162,13 @@ fn check_threshold(workload: &Workload, threshold: &Threshold) -> Check {
         }
     };
     let context = format!("metric {:?}", format_variant(threshold.metric));
-    require(is_valid_source, || {
+    check_condition(is_valid_source, || {
         format!("source is {source:?}; {context} needs {expected_source}")
     })?;
     let needs_resources = threshold.metric == Metric::ReclaimDelayS;
     check_required("[resources]", workload.resources.is_some(), needs_resources, &context)?;
     let has_limit = threshold.max_value.is_some() || threshold.min_value.is_some();
-    require(has_limit, || "max_value or min_value is required".into())?;
+    check_condition(has_limit, || "max_value or min_value is required".into())?;
     check_value("max_value", threshold.max_value, 0.0..=f64::INFINITY)?;
     check_value("min_value", threshold.min_value, 0.0..=f64::INFINITY)?;
     check_window(threshold.start_s, threshold.end_s)?;
@@ -176,7 +177,9 @@ fn check_threshold(workload: &Workload, threshold: &Threshold) -> Check {
 }
 
 fn check_group_name(workload: &Workload, name: &str) -> Check {
-    require(workload.find_group(name).is_some(), || format!("group {name:?} is not defined"))
+    check_condition(workload.find_group(name).is_some(), || {
+        format!("group {name:?} is not defined")
+    })
 }
 
 fn check_unique_names<'a>(table: &str, mut names: impl Iterator<Item = &'a String>) -> Check {
@@ -194,7 +197,9 @@ fn check_weights(key: &str, weights: &[f64]) -> Check {
     for &weight in weights {
         check_value(&format!("a weight in {key}"), Some(weight), NUMBERS)?;
     }
-    require(weights.iter().any(|&weight| weight > 0.0), || format!("{key} has no positive weight"))
+    check_condition(weights.iter().any(|&weight| weight > 0.0), || {
+        format!("{key} has no positive weight")
+    })
 }
 
 fn check_range<T: PartialOrd + Debug + Copy>(
@@ -214,18 +219,20 @@ fn check_value<T: PartialOrd + Debug>(
 ) -> Check {
     let Some(value) = value else { return Ok(()) };
     let (min, max) = (limits.start(), limits.end());
-    require(limits.contains(&value), || format!("{key} is {value:?}; expected {min:?} to {max:?}"))
+    check_condition(limits.contains(&value), || {
+        format!("{key} is {value:?}; expected {min:?} to {max:?}")
+    })
 }
 
 fn check_allowed(key: &str, is_present: bool, is_allowed: bool, context: &str) -> Check {
-    require(!is_present || is_allowed, || format!("{key} does not apply to {context}"))
+    check_condition(!is_present || is_allowed, || format!("{key} does not apply to {context}"))
 }
 
 fn check_required(key: &str, is_present: bool, is_required: bool, context: &str) -> Check {
-    require(is_present || !is_required, || format!("{key} is required for {context}"))
+    check_condition(is_present || !is_required, || format!("{key} is required for {context}"))
 }
 
-fn require(condition: bool, format_message: impl FnOnce() -> String) -> Check {
+fn check_condition(condition: bool, format_message: impl FnOnce() -> String) -> Check {
     if condition { Ok(()) } else { Err(format_message()) }
 }
 
@@ -241,7 +248,8 @@ mod tests {
         assert!(!files.is_empty());
         for file in files {
             let text = std::fs::read_to_string(file.path()).unwrap();
-            let workload: Workload = text.parse().unwrap_or_else(|e| panic!("{file:?}: {e}"));
+            let workload: Workload =
+                text.parse().unwrap_or_else(|error| panic!("{file:?}: {error}"));
             let windows_text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
             assert_eq!(windows_text.parse::<Workload>().unwrap(), workload);
         }

@@ -7,21 +7,21 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use pagestore_client::{Client, Database};
+use pagestore_client::{
+    Access, Client, CreateOptions, Database, DatabaseId, DatabaseList, DatabaseName,
+    DatabaseUpdate, ErrorCode, Lsn, PageSize, ServerId, VersionQuery,
+};
 use pagestore_http_api::models::{
-    DatabaseDetails, DatabaseListing, DatabaseSummary, Token, Version, parse_time,
-};
-use pagestore_protocol::{
-    Access,
-    control::{CreateOptions, DatabaseList, DatabaseSelector, DatabaseUpdate},
-};
-use pagestore_types::{
-    DatabaseId, DatabaseName, ErrorCode, Lsn, PageSize, ServerId, Timestamp, VersionQuery,
+    DatabaseDetails, DatabaseListing, DatabaseSummary, Token, Version,
 };
 use serde_json::json;
 use tokio::runtime::{self, Runtime};
 
 use super::{
+    arguments::{
+        DatabaseArgument, Retention, RetentionArgument, SettingsArguments, VersionArguments,
+        parse_seconds,
+    },
     diagnosis::{format_retention, show_database},
     transfer::TransferCommand,
 };
@@ -102,49 +102,6 @@ pub enum DatabaseCommand {
 }
 
 #[derive(clap::Args)]
-pub struct DatabaseArgument {
-    /// The name of the database
-    pub name: DatabaseName,
-    /// Fail unless the name is still bound to this id
-    #[arg(long)]
-    id: Option<DatabaseId>,
-}
-
-impl DatabaseArgument {
-    pub fn to_selector(&self) -> DatabaseSelector {
-        DatabaseSelector { name: Some(self.name.clone()), id: self.id }
-    }
-
-    pub async fn open_database(&self, client: &Client) -> Result<Database> {
-        Ok(client.open_database(self.to_selector()).await?)
-    }
-}
-
-#[derive(clap::Args)]
-pub struct VersionArguments {
-    /// The version at this LSN [default: the durable LSN]
-    #[arg(long)]
-    lsn: Option<u64>,
-    /// The version at this RFC 3339 time
-    #[arg(long, conflicts_with = "lsn", value_parser = parse_time)]
-    time: Option<Timestamp>,
-}
-
-impl VersionArguments {
-    pub fn to_query(&self) -> Option<VersionQuery> {
-        self.lsn.map(Lsn).map(VersionQuery::Lsn).or(self.time.map(VersionQuery::Time))
-    }
-
-    pub async fn resolve_lsn(&self, database: &Database) -> Result<Lsn> {
-        Ok(match (self.lsn, self.time) {
-            (Some(lsn), _) => Lsn(lsn),
-            (None, Some(time)) => database.find_version(VersionQuery::Time(time)).await?.lsn,
-            (None, None) => database.get_status().await?.durable_lsn,
-        })
-    }
-}
-
-#[derive(clap::Args)]
 pub struct CreateArguments {
     /// 1 to 128 ASCII letters, digits, `.`, `_` and `-`, starting with a letter or digit
     name: DatabaseName,
@@ -153,29 +110,6 @@ pub struct CreateArguments {
     page_size: Option<u64>,
     #[command(flatten)]
     settings: SettingsArguments,
-}
-
-#[derive(clap::Args)]
-pub struct SettingsArguments {
-    #[command(flatten)]
-    retention: RetentionArgument,
-    /// The initial owner [default: the controller chooses]
-    #[arg(long)]
-    server: Option<ServerId>,
-    /// Refuse to delete the database until `db update --protected false`
-    #[arg(long)]
-    protected: bool,
-}
-
-impl SettingsArguments {
-    pub fn to_options(&self) -> CreateOptions {
-        CreateOptions {
-            retention_s: self.retention.retention.and_then(|retention| retention.0),
-            server: self.server.clone(),
-            is_protected: self.protected,
-            ..CreateOptions::default()
-        }
-    }
 }
 
 #[derive(clap::Args)]
@@ -192,28 +126,6 @@ pub struct UpdateArguments {
     pinned: Option<bool>,
     #[command(flatten)]
     confirmation: Confirmation,
-}
-
-#[derive(clap::Args)]
-struct RetentionArgument {
-    /// How long past versions stay readable: seconds, a duration such as 7d, or `unlimited`
-    #[arg(long, alias = "retention-s", value_name = "DURATION", value_parser = parse_retention)]
-    retention: Option<Retention>,
-}
-
-/// Seconds, or `None` for unlimited.
-#[derive(Clone, Copy)]
-struct Retention(Option<u64>);
-
-fn parse_retention(text: &str) -> Result<Retention> {
-    Ok(Retention(if text == "unlimited" { None } else { Some(parse_seconds(text)?) }))
-}
-
-fn parse_seconds(text: &str) -> Result<u64> {
-    let duration =
-        text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))?;
-    ensure!(duration.subsec_nanos() == 0, "the duration must be a whole number of seconds");
-    Ok(duration.as_secs())
 }
 
 impl DatabaseCommand {
@@ -339,7 +251,7 @@ async fn confirm_retention(database: &Database, retention_s: Option<u64>) -> Res
     }
     let name = &database.get_info().name;
     let warning = format!(
-        "This shortens the retention of {name} from {} to {}. Older versions are lost for good.",
+        "This shortens the retention of {name} from {} to {}. Older versions are deleted permanently.",
         format_retention(current_retention_s),
         format_retention(retention_s)
     );

@@ -1,5 +1,6 @@
 //! The command tree.
 
+mod arguments;
 mod controller;
 mod database;
 mod demo;

@@ -22,7 +22,7 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::database::{DatabaseArgument, SettingsArguments, VersionArguments};
+use super::arguments::{DatabaseArgument, SettingsArguments, VersionArguments};
 use crate::output::{Output, format_bytes};
 
 #[derive(clap::Subcommand)]

@@ -1,6 +1,6 @@
 //! Stored data stays readable, and data of an unknown newer format is refused.
 //!
-//! Each directory in `tests/fixtures` is a small complete bucket as a release left it after a crash:
+//! Each directory in `tests/fixtures` is a small bucket as a release left it after a crash:
 //!
 //! - `objects/` has one file per key.
 //! - `object-server/` is an object server's data directory that holds the `cluster` object.

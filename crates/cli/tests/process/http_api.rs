@@ -63,7 +63,8 @@ async fn id_parameter_guards_every_call_on_a_recreated_database() {
     let old_database = cluster.create_database("a", "server-0").await;
     cluster.call("DELETE /v1/databases/a", Value::Null).await;
     let new_database = cluster.create_database("a", "server-0").await;
-    let [old_id, new_id] = [&old_database, &new_database].map(|d| d["id"].as_str().unwrap());
+    let [old_id, new_id] =
+        [&old_database, &new_database].map(|database| database["id"].as_str().unwrap());
     for (request_line, body) in list_database_calls() {
         for wrong_id in [old_id, "malformed"] {
             let reply = cluster.send(&format!("{request_line}id={wrong_id}"), &body).await;

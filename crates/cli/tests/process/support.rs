@@ -8,6 +8,7 @@ use std::{
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use pagestore_fault_runner::observation::list_paths;
 use pagestore_local_cluster::{ClusterConfig, LocalCluster, Role};
 use pagestore_object_server::list_stored_objects;
 use pagestore_types::ErrorCode;
@@ -105,9 +106,7 @@ impl Drop for TestCluster {
 
 /// Lists the files under `directory`, ignoring those that disappear meanwhile.
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let paths =
-        std::fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+    list_paths(directory).into_iter().filter(|path| !path.is_dir()).collect()
 }
 
 pub fn create_command(arguments: &str) -> Command {
@@ -122,7 +121,8 @@ pub fn create_command(arguments: &str) -> Command {
 
 pub async fn expect_success(command: &mut Command) -> Output {
     let output = command.output().await.unwrap();
-    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|b| String::from_utf8_lossy(b));
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     assert!(output.status.success(), "{}\n{stdout}\n{stderr}", output.status);
     output
 }

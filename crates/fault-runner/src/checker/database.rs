@@ -12,7 +12,7 @@ struct DatabaseChecker<'a> {
     deletions: Vec<&'a Call>,
     corruptions: &'a [(Interval, &'a str)],
     log: ExpectedLog,
-    /// The end time of each reply that showed an LSN to be durable, and the highest such LSN so far.
+    /// The end time of each reply that showed an LSN to be durable, and the highest such LSN yet.
     durable_lsns: Vec<(u64, u64)>,
 }
 
@@ -67,7 +67,7 @@ fn list_durable_lsns(calls: &[&Call]) -> Vec<(u64, u64)> {
     entries
 }
 
-fn require(condition: bool, promise: Promise, reason: &str) -> Verdict {
+fn check_promise(condition: bool, promise: Promise, reason: &str) -> Verdict {
     if condition { Ok(()) } else { Err((promise, reason.to_owned())) }
 }
 
@@ -77,14 +77,14 @@ impl DatabaseChecker<'_> {
             (&Request::Read { page, lsn }, _) => self.check_read(call, page, lsn, Some(reply)),
             (&Request::Commit { epoch, commit }, Reply::Committed { durable_lsn }) => {
                 let is_stored = self.log.has_commit(epoch, commit.lsn);
-                require(is_stored, Promise::P1, "an acknowledged commit is lost")?;
+                check_promise(is_stored, Promise::P1, "an acknowledged commit is lost")?;
                 self.check_confirmed_lsn(call, durable_lsn)
             }
             (_, Reply::WriterOpened { durable_lsn, .. }) => self.check_report(call, durable_lsn),
             (_, Reply::Status { durable_lsn, page_count }) => {
                 self.check_report(call, durable_lsn)?;
                 let is_expected = page_count == self.log.history.get_page_count(durable_lsn);
-                require(is_expected, Promise::P2, "page_count is wrong")
+                check_promise(is_expected, Promise::P2, "page_count is wrong")
             }
             _ => Ok(()),
         }
@@ -93,9 +93,9 @@ impl DatabaseChecker<'_> {
     /// `reply` is `None` for `page_out_of_range`.
     fn check_read(&self, call: &Call, page: u64, lsn: u64, reply: Option<Reply>) -> Verdict {
         let was_sent = self.log.was_sent(lsn, call.interval.end_us);
-        require(was_sent, Promise::P2, "a read above the end of the log was answered")?;
+        check_promise(was_sent, Promise::P2, "a read above the end of the log was answered")?;
         let expected = self.log.history.read_page(page, lsn).map(|page| Reply::from_page(&page));
-        require(reply == expected, Promise::P2, "the page is wrong")
+        check_promise(reply == expected, Promise::P2, "the page is wrong")
     }
 
     /// Checks a reply that must name the current durable LSN.
@@ -112,10 +112,11 @@ impl DatabaseChecker<'_> {
     fn check_confirmed_lsn(&self, call: &Call, lsn: u64) -> Verdict {
         let is_commit =
             self.log.is_commit_boundary(lsn) && self.log.was_sent(lsn, call.interval.end_us);
-        require(is_commit, Promise::P1, "the durable LSN is not that of a stored commit")?;
-        let is_deleted = (self.deletions.iter())
-            .any(|it| it.result.is_ok() && it.interval.end_us < call.interval.start_us);
-        require(!is_deleted, Promise::P3, "the database is active after its deletion")
+        check_promise(is_commit, Promise::P1, "the durable LSN is not that of a stored commit")?;
+        let is_deleted = (self.deletions.iter()).any(|deletion| {
+            deletion.result.is_ok() && deletion.interval.end_us < call.interval.start_us
+        });
+        check_promise(!is_deleted, Promise::P3, "the database is active after its deletion")
     }
 
     fn check_error(&self, call: &Call, error: &ApiError) -> Verdict {
@@ -125,7 +126,7 @@ impl DatabaseChecker<'_> {
         let is_explained = match (&call.request, error.code) {
             (_, code) if code.is_retryable() => {
                 let reason = "a call failed after the last fault";
-                return require(call.mode != CallMode::Final, Promise::Liveness, reason);
+                return check_promise(call.mode != CallMode::Final, Promise::Liveness, reason);
             }
             (&Request::Read { page, lsn }, ErrorCode::PageOutOfRange) => {
                 return self.check_read(call, page, lsn, None);
@@ -134,21 +135,23 @@ impl DatabaseChecker<'_> {
                 if let Some(final_lsn) = error.final_lsn {
                     let is_expected = commit.lsn > final_lsn.0
                         && self.log.get_final_lsn(epoch).is_none_or(|lsn| lsn == final_lsn.0);
-                    require(is_expected, Promise::P1, "final_lsn is wrong")?;
+                    check_promise(is_expected, Promise::P1, "final_lsn is wrong")?;
                 }
                 self.calls.iter().any(|other| may_precede(other) && may_fence(other, epoch))
             }
             (Request::OpenWriter, ErrorCode::WriterFenced) => {
                 self.calls.iter().any(|other| may_precede(other) && may_fence(other, 0))
             }
-            (_, ErrorCode::DatabaseNotFound) => self.deletions.iter().any(|it| may_precede(it)),
+            (_, ErrorCode::DatabaseNotFound) => {
+                self.deletions.iter().any(|deletion| may_precede(deletion))
+            }
             (_, ErrorCode::DataCorrupt) => self.corruptions.iter().any(|(interval, key)| {
                 interval.overlaps(call.interval)
                     && (key.starts_with("logs/") || key.contains(&call.database_id.to_string()))
             }),
             _ => false,
         };
-        require(is_explained, Promise::P4, "the error is not retryable and has no cause")
+        check_promise(is_explained, Promise::P4, "the error is not retryable and has no cause")
     }
 }
 

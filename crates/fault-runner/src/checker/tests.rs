@@ -97,7 +97,7 @@ fn create_valid_history() -> Vec<Event> {
 fn list_broken_promises(planted_events: impl IntoIterator<Item = Event>) -> Vec<Promise> {
     let events: Vec<_> = create_valid_history().into_iter().chain(planted_events).collect();
     let mut promises: Vec<_> =
-        check_history(&events).violations.iter().map(|it| it.promise).collect();
+        check_history(&events).violations.iter().map(|violation| violation.promise).collect();
     promises.dedup();
     promises
 }
@@ -130,7 +130,11 @@ fn checker_finds_each_planted_reply() {
         ("not found", Promise::P4, create_failed_read(100, ApiError::database_not_found(""))),
         ("corrupt after repair", Promise::P4, create_failed_read(100, ApiError::data_corrupt(""))),
         ("expired", Promise::P4, create_failed_read(100, ApiError::lsn_expired(""))),
-        ("fenced by nobody", Promise::P4, create_commit(100, 2, 40, create_fence_error(30))),
+        (
+            "fenced without a later writer",
+            Promise::P4,
+            create_commit(100, 2, 40, create_fence_error(30)),
+        ),
         ("no recovery", Promise::Liveness, Call { mode: CallMode::Final, ..final_read }),
     ];
     for (description, promise, call) in cases {

@@ -101,7 +101,8 @@ impl<'a> Injector<'a> {
     /// Runs one fault. It is recorded only if it took effect.
     pub async fn run_fault(&self, kind: FaultKind, random: &mut StdRng) -> Result<()> {
         let nodes = self.testbed.cluster.get_nodes().iter().zip(&self.target_locks);
-        let candidates: Vec<_> = nodes.filter(|it| it.0.get_role() == kind.get_role()).collect();
+        let candidates: Vec<_> =
+            nodes.filter(|(node, _)| node.get_role() == kind.get_role()).collect();
         let (mut node, mut lock) = *candidates.choose(random).expect("every role has a node");
         if kind.get_role() == Role::Controller {
             for &candidate in &candidates {
@@ -238,7 +239,7 @@ impl<'a> Injector<'a> {
     ) -> Result<bool> {
         let wait_for_operation = async {
             loop {
-                let operations = self.client.get_cluster().await.map(|it| it.operations);
+                let operations = self.client.get_cluster().await.map(|cluster| cluster.operations);
                 if operations.iter().flatten().any(|operation| operation.kind == operation_kind) {
                     return;
                 }

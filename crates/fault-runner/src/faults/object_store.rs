@@ -38,7 +38,7 @@ pub(super) async fn degrade_store(
                 FaultAction::TruncatedBody,
             ];
             faults.rules =
-                actions.map(|it| FaultRule::new(it, random.random_range(0.0..0.2))).into();
+                actions.map(|action| FaultRule::new(action, random.random_range(0.0..0.2))).into();
         }
     }
     let object_server = connect_to_object_server(&testbed.cluster);
@@ -58,7 +58,7 @@ pub(super) async fn corrupt_objects(
     let bucket = &testbed.bucket;
     let mut objects =
         bucket.list(if random.random_bool(0.7) { "databases/" } else { "logs/" }).await?;
-    objects.retain(|it| !it.key.ends_with("/manifest") && !it.key.ends_with("/header"));
+    objects.retain(|object| !object.key.ends_with("/manifest") && !object.key.ends_with("/header"));
     let start_us = recorder.get_time_us();
     let mut repairs = Vec::new();
     for object in objects.choose_multiple(random, MAX_CORRUPTED_OBJECT_COUNT) {

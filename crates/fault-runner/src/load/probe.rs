@@ -25,7 +25,8 @@ impl Probe {
     }
 
     pub async fn send_request(&self, request: Request) -> Result<Response, ApiError> {
-        let open_connection = self.connection.lock().clone().filter(|it| !it.is_closed());
+        let open_connection =
+            self.connection.lock().clone().filter(|connection| !connection.is_closed());
         let connection = match open_connection {
             Some(connection) => connection,
             None => {

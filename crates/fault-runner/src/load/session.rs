@@ -1,4 +1,4 @@
-//! The clients of one database. No call is cancelled, so the history has every commit that was sent.
+//! The clients of one database. No call is cancelled, so the history has every submitted commit.
 
 use std::time::{Duration, Instant};
 

@@ -1,7 +1,7 @@
 //! Predicts reads from the child pointers of B-tree interior pages.
 //!
 //! The layout is that of "B-tree Pages" in SQLite's file format. Any page can resemble an interior
-//! page, so every offset is checked, and a wrong guess costs only a useless read.
+//! page, so every offset is checked, and a misprediction costs only an extra read.
 
 use std::sync::Arc;
 

@@ -16,7 +16,9 @@ fn execute_statement(connection: &Connection, sql: &str) -> Result<Vec<Vec<Value
     let query_rows = || -> rusqlite::Result<_> {
         let mut statement = connection.prepare(sql)?;
         let column_count = statement.column_count();
-        statement.query_map([], |row| (0..column_count).map(|i| row.get(i)).collect())?.collect()
+        statement
+            .query_map([], |row| (0..column_count).map(|index| row.get(index)).collect())?
+            .collect()
     };
     query_rows().map_err(|error| error.to_string())
 }

@@ -154,7 +154,11 @@ pub fn assert_integrity(connection: &Connection) {
 #[track_caller]
 pub fn assert_failure(connection: &Connection, sql: &str, expected_code: i32) {
     let error = connection.execute_batch(sql).expect_err(sql);
-    assert_eq!(error.sqlite_error().map(|e| e.extended_code.get()), Some(expected_code), "{error}");
+    assert_eq!(
+        error.sqlite_error().map(|error| error.extended_code.get()),
+        Some(expected_code),
+        "{error}"
+    );
 }
 
 #[track_caller]
