@@ -22,7 +22,7 @@ struct Interval {
     rate_per_s: f64,
 }
 
-pub struct ArrivalProcess {
+pub(crate) struct ArrivalProcess {
     pub stream_index: usize,
     pub slot_index: usize,
     generator: Generator,

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Runs the shell command `command_line` repeatedly until it fails, or ends after `duration_s`.
-pub async fn repeat_client_command(
+pub(crate) async fn repeat_client_command(
     context: &RunContext,
     cluster: &LocalCluster,
     layout: &CpuLayout,

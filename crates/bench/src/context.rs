@@ -20,7 +20,7 @@ const MAX_WRITER_BUFFER_BYTES: usize = 16 << 30;
 const MAX_SHUTDOWN_MS: f64 = 30_000.0;
 const MAX_EXAMPLE_COUNT: usize = 5;
 
-pub struct RunContext {
+pub(crate) struct RunContext {
     pub plan: Arc<Plan>,
     /// The address and the credentials of the cluster.
     pub client_config: ClientConfig,
@@ -53,7 +53,7 @@ impl RunContext {
 
 /// Measures seconds from the end of the initial load.
 #[derive(Default)]
-pub struct Clock(OnceLock<Instant>);
+pub(crate) struct Clock(OnceLock<Instant>);
 
 impl Clock {
     pub fn start(&self) {
@@ -93,7 +93,7 @@ pub struct ViolationSummary {
 }
 
 #[derive(Default)]
-pub struct Violations(Mutex<BTreeMap<ViolationKind, ViolationSummary>>);
+pub(crate) struct Violations(Mutex<BTreeMap<ViolationKind, ViolationSummary>>);
 
 impl Violations {
     pub fn record(&self, kind: ViolationKind, format_example: impl FnOnce() -> String) {

@@ -9,7 +9,7 @@ const TICKS_PER_SECOND: f64 = 10_000.0;
 
 /// One operation that gave a sample.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct LatencySample {
+pub(crate) struct LatencySample {
     send_tick: u32,
     pub latency_ms: f32,
 }
@@ -32,7 +32,7 @@ impl LatencySample {
 
 /// What one stream did to one database.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct StreamSamples {
+pub(crate) struct StreamSamples {
     pub stream_index: usize,
     pub samples: Vec<LatencySample>,
     pub first_sample: Option<LatencySample>,
@@ -42,7 +42,7 @@ pub struct StreamSamples {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct DatabaseSamples {
+pub(crate) struct DatabaseSamples {
     pub id: DatabaseId,
     pub slot_index: usize,
     pub streams: Vec<StreamSamples>,
@@ -70,7 +70,7 @@ impl std::ops::AddAssign for UnsampledCounts {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ActionSample {
+pub(crate) struct ActionSample {
     pub event_index: usize,
     pub target: String,
     pub outcome: ActionOutcome,
@@ -91,7 +91,7 @@ pub enum ActionOutcome {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum AffectedDatabases {
+pub(crate) enum AffectedDatabases {
     All,
     Listed(std::collections::BTreeSet<DatabaseId>),
 }
@@ -127,7 +127,7 @@ pub struct ServerSample {
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Measurements {
+pub(crate) struct Measurements {
     pub databases: Vec<DatabaseSamples>,
     /// One entry per stream.
     pub unsampled_counts: Vec<UnsampledCounts>,
@@ -165,6 +165,6 @@ impl Measurements {
     }
 }
 
-pub fn convert_to_mib(byte_count: u64) -> f64 {
+pub(crate) fn convert_to_mib(byte_count: u64) -> f64 {
     byte_count as f64 / f64::from(1 << 20)
 }

@@ -59,7 +59,7 @@ struct ServerReadings {
     metrics: MetricValues,
 }
 
-pub struct Monitor<'a> {
+pub(crate) struct Monitor<'a> {
     context: &'a RunContext,
     cluster: &'a Cluster,
     server_readings: Vec<ServerReadings>,

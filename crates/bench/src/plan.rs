@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// A workload with its names resolved and its initial draws made.
-pub struct Plan {
+pub(crate) struct Plan {
     pub workload: Workload,
     pub shard: Shard,
     /// The slots of all groups, in the order of the groups.
@@ -23,7 +23,7 @@ pub struct Plan {
 }
 
 /// One member of a group. Deletes and creates make it hold different databases over time.
-pub struct Slot {
+pub(crate) struct Slot {
     pub group_index: usize,
     pub index_in_group: u32,
     pub initial_page_count: u32,
@@ -31,14 +31,14 @@ pub struct Slot {
     pub server_index: usize,
 }
 
-pub struct GroupPlan {
+pub(crate) struct GroupPlan {
     pub slot_indexes: Range<usize>,
     /// The slots that this shard drives.
     pub own_slot_indexes: Vec<usize>,
     pub stream_indexes: Vec<usize>,
 }
 
-pub struct StreamPlan {
+pub(crate) struct StreamPlan {
     /// The position of this stream in its group's `stream_indexes`.
     pub index_in_group: usize,
     /// `None` for a read stream.

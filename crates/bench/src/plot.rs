@@ -91,7 +91,7 @@ struct Panel<'a> {
 }
 
 /// Plots latency and throughput per second. Server actions and outages are shaded.
-pub fn plot_timeline(report_path: &Path) -> Result<String, BenchError> {
+pub(crate) fn plot_timeline(report_path: &Path) -> Result<String, BenchError> {
     let report = read_report(report_path)?;
     let node_events = report.events.iter().filter(|event| !event.action.is_database_action());
     let actions = node_events.flat_map(|event| &event.actions);
@@ -127,7 +127,7 @@ pub fn plot_timeline(report_path: &Path) -> Result<String, BenchError> {
 }
 
 /// Plots each quantity of the report's trends in a panel.
-pub fn plot_trends(report_path: &Path) -> Result<String, BenchError> {
+pub(crate) fn plot_trends(report_path: &Path) -> Result<String, BenchError> {
     let report = read_report(report_path)?;
     let panels = report.trends.chunk_by(|a, b| a.quantity == b.quantity).map(|trends| Panel {
         x_label: "time, s",
@@ -141,7 +141,7 @@ pub fn plot_trends(report_path: &Path) -> Result<String, BenchError> {
 
 /// Plots latency against the read rate, with one point per report. The reports in one directory
 /// form one line, which has the directory's name.
-pub fn plot_load(report_paths: &[PathBuf]) -> Result<String, BenchError> {
+pub(crate) fn plot_load(report_paths: &[PathBuf]) -> Result<String, BenchError> {
     let mut lines = BTreeMap::<String, Vec<ReportData>>::new();
     let mut title = String::new();
     for path in report_paths {

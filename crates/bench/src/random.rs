@@ -3,11 +3,11 @@
 
 use rand::{RngCore, SeedableRng};
 
-pub type Generator = rand_xoshiro::SplitMix64;
+pub(crate) type Generator = rand_xoshiro::SplitMix64;
 
 /// The label that separates the draws of one purpose from all others.
 #[derive(Clone, Copy)]
-pub enum Purpose {
+pub(crate) enum Purpose {
     PageCount,
     DatabaseRanks,
     PageRanks,
@@ -21,7 +21,7 @@ pub enum Purpose {
 
 /// A node in a tree of independent seeds.
 #[derive(Clone, Copy, Debug)]
-pub struct Seed(u64);
+pub(crate) struct Seed(u64);
 
 impl Seed {
     pub fn new(workload_seed: i64, purpose: Purpose) -> Self {

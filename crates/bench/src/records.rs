@@ -13,7 +13,7 @@ use crate::{
 const RECORD_HEADER_BYTES: f64 = 16.0;
 
 /// The distribution of one stream's records.
-pub struct RecordShape {
+pub(crate) struct RecordShape {
     sizes: Vec<usize>,
     mean_size: f64,
     size_distribution: WeightedIndex<f64>,

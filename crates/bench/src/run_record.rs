@@ -15,7 +15,7 @@ use crate::{
 const FILE_HEADER: &[u8] = b"pagestore bench samples 2\n";
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct RunRecord {
+pub(crate) struct RunRecord {
     /// The workload with the command line's overrides applied.
     pub workload: Workload,
     pub shard: Shard,

@@ -40,7 +40,7 @@ pub fn run_workload(
     record_run(workload, options, stop).map(Report::new)
 }
 
-pub fn record_run(
+pub(crate) fn record_run(
     mut workload: Workload,
     options: &BenchOptions,
     stop: &CancellationToken,

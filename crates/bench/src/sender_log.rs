@@ -8,7 +8,7 @@ use crate::{plan::Plan, random::Seed, records::RecordShape, workload::PAGE_BYTES
 
 /// The state of a database at the end of a commit.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Version {
+pub(crate) struct Version {
     pub lsn: Lsn,
     pub page_count: u32,
     /// The number of records in the log through this commit.
@@ -17,7 +17,7 @@ pub struct Version {
     stream_index: Option<u32>,
 }
 
-pub struct SenderLog {
+pub(crate) struct SenderLog {
     plan: Arc<Plan>,
     content_seed: Seed,
     /// The page of each record.
@@ -131,7 +131,7 @@ fn get_shape(plan: &Plan, stream_index: Option<u32>) -> &RecordShape {
 
 /// Creates a log with 16 initial pages, whose stream 0 sends records of every type.
 #[cfg(test)]
-pub fn create_test_log() -> (SenderLog, Commit) {
+pub(crate) fn create_test_log() -> (SenderLog, Commit) {
     let stream = "[[stream]]\nname = 's'\ngroup = 'main'\noperation = 'commit'\nrate_per_s = 1\n\
         record_bytes = [[100, 9], [8192, 1]]\nrecord_ops = { write = 1, copy = 1, add = 1 }";
     let plan = Arc::new(Plan::new(crate::workload::parse_test_workload(stream).unwrap()));

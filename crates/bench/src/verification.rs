@@ -11,7 +11,7 @@ use crate::{sender_log::SenderLog, workload::PAGE_BYTES};
 
 /// What a server returned for one page at one LSN.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct PageSample {
+pub(crate) struct PageSample {
     pub page: u32,
     pub lsn: Lsn,
     content_hash: u128,
@@ -24,7 +24,7 @@ impl PageSample {
 }
 
 /// Returns the samples that differ from the replay of `log` through their LSN.
-pub fn find_mismatches(log: &SenderLog, mut samples: Vec<PageSample>) -> Vec<PageSample> {
+pub(crate) fn find_mismatches(log: &SenderLog, mut samples: Vec<PageSample>) -> Vec<PageSample> {
     samples.sort_unstable();
     let mut records: Vec<(u32, usize)> = log.get_record_pages().iter().copied().zip(0..).collect();
     records.sort_unstable();

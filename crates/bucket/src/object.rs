@@ -42,16 +42,16 @@ pub struct Payload {
 }
 
 impl Payload {
-    pub fn get_byte_count(&self) -> u64 {
+    pub(crate) fn get_byte_count(&self) -> u64 {
         self.chunks.iter().map(|chunk| chunk.len() as u64).sum()
     }
 
-    pub fn get_chunks(&self) -> &[Bytes] {
+    pub(crate) fn get_chunks(&self) -> &[Bytes] {
         &self.chunks
     }
 
     /// Returns the content as one buffer. It is copied unless there is exactly one chunk.
-    pub fn concatenate_chunks(&self) -> Bytes {
+    pub(crate) fn concatenate_chunks(&self) -> Bytes {
         match self.chunks.as_slice() {
             [chunk] => chunk.clone(),
             chunks => chunks.concat().into(),

@@ -233,7 +233,7 @@ impl Leader {
     }
 }
 
-pub fn describe_database(state: &CatalogState, record: &DatabaseRecord) -> DatabaseInfo {
+pub(crate) fn describe_database(state: &CatalogState, record: &DatabaseRecord) -> DatabaseInfo {
     DatabaseInfo {
         id: record.id,
         name: record.name.clone(),

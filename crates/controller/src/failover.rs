@@ -23,7 +23,7 @@ struct FailoverPlan {
 
 /// The plans of the servers that are down and still have databases, by the id of their last log.
 #[derive(Default)]
-pub struct FailoverPlans(Mutex<BTreeMap<LogId, Arc<FailoverPlan>>>);
+pub(crate) struct FailoverPlans(Mutex<BTreeMap<LogId, Arc<FailoverPlan>>>);
 
 impl FailoverPlans {
     pub fn retain_unfinished(&self, state: &CatalogState) {

@@ -10,7 +10,7 @@ use pagestore_types::{DatabaseId, LogId, ServerId};
 
 use crate::catalog::{CatalogState, ProcessState};
 
-pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// After a takeover, servers need this long to find the new controller.
 const TAKEOVER_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// If most servers are silent but some are not, failover resumes after this long.
@@ -19,7 +19,7 @@ const MAJORITY_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 /// cut off from object storage. It exceeds a request timeout plus a retry.
 const STORAGE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub struct HealthMonitor {
+pub(crate) struct HealthMonitor {
     failure_timeout: Duration,
     servers: BTreeMap<ServerId, ServerHealth>,
     /// Outlasts the entry in `servers`, because a failover starts with these databases.

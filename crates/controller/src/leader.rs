@@ -36,7 +36,7 @@ const TASK_RESTART_DELAY: Duration = Duration::from_secs(1);
 /// Each needs a connection, and a slow store must not get one for every pending create.
 const MAX_CONCURRENT_CREATES: usize = 256;
 
-pub struct Leader {
+pub(crate) struct Leader {
     pub environment: Environment,
     pub bucket: Bucket,
     pub recovery: LogRecovery,

@@ -26,7 +26,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(35);
 /// Concurrent callers share one attempt to connect.
 type ConnectAttempt = Shared<BoxFuture<'static, Result<Connection, ApiError>>>;
 
-pub struct ServerLinks {
+pub(crate) struct ServerLinks {
     environment: Environment,
     token: Secret,
     attempts: Mutex<BTreeMap<LogId, ConnectAttempt>>,

@@ -26,7 +26,7 @@ const SERVER_STATES: [(ServerState, &str); 6] = [
     (ServerState::Down, "down"),
 ];
 
-pub struct Metrics {
+pub(crate) struct Metrics {
     requests: Family<Labels<2>, Counter>,
     request_durations: DurationFamily,
     operation_durations: DurationFamily,

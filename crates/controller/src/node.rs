@@ -74,7 +74,7 @@ impl LocalCatalog {
     }
 }
 
-pub struct Node {
+pub(crate) struct Node {
     pub config: ControllerConfig,
     pub environment: Environment,
     pub bucket: Bucket,
@@ -156,7 +156,7 @@ pub async fn start(
 }
 
 impl Controller {
-    pub fn get_local_address(&self) -> &str {
+    pub(crate) fn get_local_address(&self) -> &str {
         &self.local_address
     }
 

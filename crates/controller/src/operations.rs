@@ -17,7 +17,7 @@ use crate::{
 
 const MAX_LISTED_OPERATION_COUNT: usize = 100;
 
-pub struct OperationProgress {
+pub(crate) struct OperationProgress {
     start_time: Instant,
     last_error: Option<String>,
     /// A move needs nothing more from its source.
@@ -25,7 +25,7 @@ pub struct OperationProgress {
 }
 
 /// Returns the database if `operation` is still its pending operation.
-pub fn find_pending<'a>(
+pub(crate) fn find_pending<'a>(
     state: &'a CatalogState,
     id: DatabaseId,
     operation: &Operation,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-pub struct Pacer {
+pub(crate) struct Pacer {
     interval: Duration,
     next_time: Mutex<Instant>,
 }

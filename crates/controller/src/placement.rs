@@ -49,7 +49,7 @@ fn create_no_server_error() -> ApiError {
 }
 
 /// Checks a server that a request names as the destination of a database.
-pub fn check_requested_server(state: &CatalogState, id: &ServerId) -> Result<(), ApiError> {
+pub(crate) fn check_requested_server(state: &CatalogState, id: &ServerId) -> Result<(), ApiError> {
     let server = state.get_server(id)?;
     if server.is_drained {
         Err(ApiError::invalid_argument(format!("server {id} is drained; activate it first")))

@@ -22,7 +22,7 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A check that does not fit is dropped: its client asks again.
 #[derive(Default)]
-pub struct RouteCheckQueue(Mutex<BTreeSet<DatabaseId>>);
+pub(crate) struct RouteCheckQueue(Mutex<BTreeSet<DatabaseId>>);
 
 impl RouteCheckQueue {
     fn push(&self, id: DatabaseId) {

@@ -127,18 +127,18 @@ impl Recorder {
         Ok(Self { start_time: Instant::now(), file: Mutex::new(BufWriter::new(file)) })
     }
 
-    pub fn get_time_us(&self) -> u64 {
+    pub(crate) fn get_time_us(&self) -> u64 {
         self.start_time.elapsed().as_micros() as u64
     }
 
-    pub fn end_interval(&self, start_us: u64) -> Interval {
+    pub(crate) fn end_interval(&self, start_us: u64) -> Interval {
         Interval { start_us, end_us: self.get_time_us() }
     }
 
     /// # Panics
     ///
     /// If the file cannot be written, because an incomplete history cannot be checked.
-    pub fn record_event(&self, event: &Event) {
+    pub(crate) fn record_event(&self, event: &Event) {
         let line = serde_json::to_string(event).expect("an event has only string keys");
         writeln!(self.file.lock(), "{line}").expect("cannot write the history");
     }

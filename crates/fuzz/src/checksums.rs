@@ -10,14 +10,14 @@ fn repair_in_place(envelope: &mut [u8]) {
     }
 }
 
-pub fn repair_envelope(envelope: &[u8]) -> Bytes {
+pub(crate) fn repair_envelope(envelope: &[u8]) -> Bytes {
     let mut envelope = envelope.to_vec();
     repair_in_place(&mut envelope);
     envelope.into()
 }
 
 /// A log header is an envelope. Any other log object has one after its magic and a length.
-pub fn repair_log_object(object: &[u8]) -> Bytes {
+pub(crate) fn repair_log_object(object: &[u8]) -> Bytes {
     if object.starts_with(&LogHeader::MAGIC) {
         return repair_envelope(object);
     }

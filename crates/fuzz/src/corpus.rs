@@ -10,7 +10,7 @@ const FIXTURE_DIRECTORY: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../cli/tests/fixtures/0.1.0/objects");
 
 /// Content by object key.
-pub static CORPUS: LazyLock<BTreeMap<String, Bytes>> = LazyLock::new(|| {
+pub(crate) static CORPUS: LazyLock<BTreeMap<String, Bytes>> = LazyLock::new(|| {
     let mut corpus = BTreeMap::from([
         ("frames/requests".to_owned(), encode_requests()),
         ("frames/responses".to_owned(), encode_responses()),

@@ -16,7 +16,7 @@ const POLICY: CompactionPolicy =
     CompactionPolicy { target_layer_bytes: 4096, merge_run_count: 2, image_run_count: 2 };
 
 /// Returns whether the database could be opened and every block that a read needed was valid.
-pub fn read_database(damaged_key: &str, damaged_content: Bytes) -> bool {
+pub(crate) fn read_database(damaged_key: &str, damaged_content: Bytes) -> bool {
     let _ = describe_layer_file(&damaged_content);
     let directory = damaged_key.split_inclusive('/').take(2).collect();
     let objects = Objects { directory, damaged_key, damaged_content };

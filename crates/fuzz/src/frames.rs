@@ -14,7 +14,7 @@ use pagestore_types::{
 const PAGE_SIZE: PageSize = PageSize::MIN;
 
 /// Returns whether every frame is a valid request or response.
-pub fn decode_frames(mut stream: &[u8]) -> bool {
+pub(crate) fn decode_frames(mut stream: &[u8]) -> bool {
     let mut reader = FrameReader::new(MAX_REQUEST_FRAME_BYTES);
     loop {
         let frame = match block_on(reader.read_frame(&mut stream)) {
@@ -40,7 +40,7 @@ fn apply_commit(commit: &Commit) {
     }
 }
 
-pub fn encode_requests() -> Bytes {
+pub(crate) fn encode_requests() -> Bytes {
     let (database_id, lsn) = (DatabaseId(1), Lsn(2));
     let mut records = RecordBatchBuilder::default();
     records.push(0, Operation::Write { offset: 500, data: b"data" });
@@ -74,7 +74,7 @@ pub fn encode_requests() -> Bytes {
     take_output(writer)
 }
 
-pub fn encode_responses() -> Bytes {
+pub(crate) fn encode_responses() -> Bytes {
     let content = Bytes::from_static(&[0; PAGE_SIZE.as_usize()]);
     let mut writer = FrameWriter::new();
     for result in [

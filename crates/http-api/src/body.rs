@@ -20,7 +20,7 @@ const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
 
 /// The limit for every body except a commit's.
-pub(crate) const MAX_SMALL_BODY_BYTES: usize = 64 * KIB;
+const MAX_SMALL_BODY_BYTES: usize = 64 * KIB;
 /// Larger commits need the binary protocol, which sends them in parts.
 pub const MAX_COMMIT_BODY_BYTES: usize = 128 * MIB;
 /// The limit on the sum of all bodies whose requests are in progress.

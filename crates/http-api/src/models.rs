@@ -163,7 +163,7 @@ impl From<Vec<ServerInfo>> for ServerListing {
 }
 
 /// Formats `time` in RFC 3339, with the precision at which commits record it.
-pub fn format_time(time: Timestamp) -> String {
+fn format_time(time: Timestamp) -> String {
     let time = i64::try_from(time.0).ok().and_then(DateTime::from_timestamp_micros);
     time.unwrap_or(DateTime::<chrono::Utc>::MAX_UTC).to_rfc3339_opts(SecondsFormat::Micros, true)
 }

@@ -109,17 +109,6 @@ pub enum TaskError {
 #[derive(Debug)]
 pub struct TaskHandle<T>(JoinHandle<Result<T, TaskError>>);
 
-impl<T> TaskHandle<T> {
-    /// Cancels this task without cancelling its scope.
-    pub fn abort(&self) {
-        self.0.abort();
-    }
-
-    pub fn is_finished(&self) -> bool {
-        self.0.is_finished()
-    }
-}
-
 impl<T> Future for TaskHandle<T> {
     type Output = Result<T, TaskError>;
 

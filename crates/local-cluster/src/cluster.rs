@@ -120,10 +120,6 @@ impl LocalCluster {
         &self.secrets
     }
 
-    pub fn get_data_directory(&self) -> &Path {
-        &self.data_directory
-    }
-
     pub fn get_description_path(&self) -> PathBuf {
         ClusterDescription::get_path(&self.data_directory)
     }

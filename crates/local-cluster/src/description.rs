@@ -40,7 +40,7 @@ pub struct ClusterDescription {
 }
 
 impl ClusterDescription {
-    pub fn get_path(data_directory: &Path) -> PathBuf {
+    pub(crate) fn get_path(data_directory: &Path) -> PathBuf {
         data_directory.join("cluster.json")
     }
 

@@ -8,7 +8,7 @@ use crate::{
     store::{LogState, Ownership},
 };
 
-pub fn list_invariants() -> Vec<Property<ProtocolModel>> {
+pub(crate) fn list_invariants() -> Vec<Property<ProtocolModel>> {
     vec![
         Property::always("acknowledged entries are recoverable", |_, state| is_recoverable(state)),
         Property::always("acknowledged histories agree", |_, state: &State| {
@@ -26,7 +26,7 @@ pub fn list_invariants() -> Vec<Property<ProtocolModel>> {
     ]
 }
 
-pub fn list_situations(bounds: &Bounds) -> Vec<Property<ProtocolModel>> {
+pub(crate) fn list_situations(bounds: &Bounds) -> Vec<Property<ProtocolModel>> {
     let situations = [
         (
             bounds.attach_count,

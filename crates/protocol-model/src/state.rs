@@ -31,7 +31,7 @@ pub struct Bounds {
 }
 
 /// Uses one of the `remaining_count` operations, or returns `None`.
-pub fn consume_bound(remaining_count: &mut u8) -> Option<()> {
+pub(crate) fn consume_bound(remaining_count: &mut u8) -> Option<()> {
     *remaining_count = remaining_count.checked_sub(1)?;
     Some(())
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The generation that wrote each commit, in LSN order. It stands for the content of the commits.
-pub type History = Vec<u8>;
+pub(crate) type History = Vec<u8>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Entry {

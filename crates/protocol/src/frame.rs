@@ -86,7 +86,7 @@ impl FrameHeader {
 }
 
 #[inline]
-pub(crate) fn check_payload_size(byte_count: usize, limit: usize) -> Result<(), ApiError> {
+fn check_payload_size(byte_count: usize, limit: usize) -> Result<(), ApiError> {
     if byte_count <= limit {
         return Ok(());
     }

@@ -59,7 +59,7 @@ impl FrameReader {
     }
 
     /// Returns the number of bytes read from the stream so far.
-    pub fn get_received_bytes(&self) -> u64 {
+    pub(crate) fn get_received_bytes(&self) -> u64 {
         self.received_bytes
     }
 
@@ -84,7 +84,7 @@ impl FrameReader {
     }
 
     /// The polling form of [`Self::read_frame`].
-    pub fn poll_frame<S: AsyncRead + Unpin + ?Sized>(
+    pub(crate) fn poll_frame<S: AsyncRead + Unpin + ?Sized>(
         &mut self,
         context: &mut Context<'_>,
         stream: &mut S,

@@ -104,7 +104,7 @@ impl Request {
     }
 
     /// Returns the bytes that this request takes from the connection's credit window.
-    pub fn get_record_bytes(&self) -> usize {
+    pub(crate) fn get_record_bytes(&self) -> usize {
         match self {
             Self::CommitPart { batch, .. } => batch.0.len(),
             Self::Commit(request) => request.commit.get_byte_count(),

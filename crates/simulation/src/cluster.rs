@@ -23,29 +23,29 @@ use tokio::{
 
 use crate::{context::Context, monitor::SHUTDOWN_TIMEOUT};
 
-pub const ADMIN_TOKEN: &str = "the-admin-token-of-the-simulated-cluster";
+pub(crate) const ADMIN_TOKEN: &str = "the-admin-token-of-the-simulated-cluster";
 const PORT: u16 = 6400;
 /// The delay before a process that has ended by itself starts again.
 const RESTART_DELAY: Duration = Duration::from_millis(50);
 
-pub fn get_server_id(index: usize) -> ServerId {
+pub(crate) fn get_server_id(index: usize) -> ServerId {
     format!("server-{index}").parse().expect("the id is valid")
 }
 
-pub fn list_controller_addresses(context: &Context) -> Vec<String> {
+pub(crate) fn list_controller_addresses(context: &Context) -> Vec<String> {
     let indexes = 0..context.scenario.controller_count;
     indexes.map(|index| format!("controller-{index}:{PORT}")).collect()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum StopMode {
+pub(crate) enum StopMode {
     Kill,
     Terminate,
 }
 
 /// What the next process finds on the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DiskOutcome {
+pub(crate) enum DiskOutcome {
     Intact,
     Empty,
     /// The disk as it was at an earlier restart.
@@ -59,14 +59,14 @@ impl DiskOutcome {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct StopRequest {
+pub(crate) struct StopRequest {
     pub mode: StopMode,
     pub disk: DiskOutcome,
     pub downtime: Duration,
 }
 
 /// One run of a server or controller, from its start to its exit.
-pub struct Process {
+pub(crate) struct Process {
     /// `<host>#<restart count>`, which is also its client name in the object store.
     pub name: String,
     pub environment: Environment,
@@ -106,7 +106,7 @@ impl Process {
     }
 }
 
-pub struct Host {
+pub(crate) struct Host {
     pub name: String,
     /// `None` for a controller.
     server_id: Option<ServerId>,
@@ -128,7 +128,7 @@ impl Host {
     }
 }
 
-pub struct Cluster {
+pub(crate) struct Cluster {
     pub servers: Vec<Rc<Host>>,
     pub controllers: Vec<Rc<Host>>,
 }

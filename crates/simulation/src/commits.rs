@@ -8,7 +8,11 @@ use crate::context::Context;
 const LARGE_COMMIT_BYTES: usize = 5 * RecordBatchBuilder::TARGET_BATCH_BYTES / 2;
 
 /// Returns a commit that follows `previous_lsn`, at which the database has `page_count` pages.
-pub fn generate_commit(context: &Context, previous_lsn: u64, page_count: u64) -> reference::Commit {
+pub(crate) fn generate_commit(
+    context: &Context,
+    previous_lsn: u64,
+    page_count: u64,
+) -> reference::Commit {
     let Context { random, scenario, .. } = context;
     let page_count = match random.generate_in_range(0..20) {
         0 => random.generate_in_range(0..=page_count),
@@ -52,6 +56,9 @@ fn generate_operation(Context { random, scenario, .. }: &Context) -> reference::
 }
 
 /// Encodes `records` in batches of at most `batch_length` records.
-pub fn encode_records(records: &[reference::Record], batch_length: usize) -> Vec<RecordBatch> {
+pub(crate) fn encode_records(
+    records: &[reference::Record],
+    batch_length: usize,
+) -> Vec<RecordBatch> {
     records.chunks(batch_length).flat_map(reference::encode_records).collect()
 }

@@ -7,7 +7,7 @@ use pagestore_platform::SimulatedNetwork;
 
 use crate::{random::Random, report::Recorder, scenario::Scenario};
 
-pub struct Context {
+pub(crate) struct Context {
     pub random: Random,
     pub scenario: Scenario,
     pub recorder: Recorder,

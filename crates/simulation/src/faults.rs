@@ -58,7 +58,7 @@ const SERVER_FAILPOINTS: &[&str] = &[
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
+pub(crate) enum Fault {
     /// SIGKILL, and a restart with the same, an empty, an old or a damaged disk.
     Kill,
     /// A kill whose connections the peers do not see close.
@@ -119,7 +119,7 @@ impl Fault {
 }
 
 /// Injects faults until `end_time`, and returns when the last one has been repaired.
-pub async fn inject_faults(context: &Rc<Context>, cluster: &Rc<Cluster>, end_time: Instant) {
+pub(crate) async fn inject_faults(context: &Rc<Context>, cluster: &Rc<Cluster>, end_time: Instant) {
     let (random, scenario) = (&context.random, &context.scenario);
     let mut tasks = JoinSet::new();
     while !scenario.faults.is_empty() {

@@ -18,7 +18,7 @@ use crate::{
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(150);
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
-pub async fn wait_for_cleanup(
+pub(crate) async fn wait_for_cleanup(
     context: &Context,
     cluster: &Cluster,
     workload: &Workload,

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::report::{Violation, ensure};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Existence {
+pub(crate) enum Existence {
     #[default]
     Live,
     DeletionRequested,
@@ -22,13 +22,13 @@ pub enum Existence {
 
 /// Facts that a reply must reflect if they were known before its request was sent.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Knowledge {
+pub(crate) struct Knowledge {
     pub durable_lsn: u64,
     pub oldest_lsn: u64,
     pub existence: Existence,
 }
 
-pub struct DatabaseModel {
+pub(crate) struct DatabaseModel {
     pub knowledge: Knowledge,
     pub history: History,
     /// The shortest retention that has been requested.

@@ -21,7 +21,7 @@ use crate::{
     report::{Violation, ensure},
 };
 
-pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What has been seen of one server process.
@@ -33,7 +33,7 @@ struct Observations {
     removed_directories: BTreeSet<PathBuf>,
 }
 
-pub async fn monitor_cluster(context: Rc<Context>, cluster: Rc<Cluster>) {
+pub(crate) async fn monitor_cluster(context: Rc<Context>, cluster: Rc<Cluster>) {
     let mut observations = BTreeMap::<String, Observations>::new();
     loop {
         sleep(POLL_INTERVAL).await;

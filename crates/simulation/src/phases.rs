@@ -25,7 +25,7 @@ use crate::{
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
 const VERIFIED_VERSION_COUNT: usize = 12;
 
-pub async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
+pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
     let (cluster, workload) = (Cluster::start(context), Workload::new(context.clone()));
     spawn_local(monitor_cluster(context.clone(), cluster.clone()));
     let clients = workload.start_clients();

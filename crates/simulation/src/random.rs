@@ -8,7 +8,7 @@ use rand::{
     rngs::SmallRng,
 };
 
-pub struct Random(RefCell<SmallRng>);
+pub(crate) struct Random(RefCell<SmallRng>);
 
 impl Random {
     pub fn new(seed: u64) -> Self {

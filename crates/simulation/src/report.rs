@@ -11,7 +11,7 @@ use std::{
 use tokio::{sync::Notify, time::Instant};
 
 /// A broken promise, described for a person.
-pub type Violation = String;
+pub(crate) type Violation = String;
 
 /// Returns a [`Violation`] from the calling function unless `condition` holds.
 macro_rules! ensure {
@@ -34,7 +34,7 @@ pub struct Report {
 }
 
 /// Collects the [`Report`] of a running simulation.
-pub struct Recorder {
+pub(crate) struct Recorder {
     start_time: Instant,
     report: RefCell<Report>,
     violation_signal: Notify,

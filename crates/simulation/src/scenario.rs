@@ -13,10 +13,10 @@ use crate::{faults::Fault, random::Random, workload::Operation};
 
 const KIB: u64 = 1024;
 /// No write lands later than this after it was sent, even if faults overlap.
-pub const MAX_WRITE_DELAY: Duration = Duration::from_secs(45);
+pub(crate) const MAX_WRITE_DELAY: Duration = Duration::from_secs(45);
 
 #[derive(Debug)]
-pub struct Scenario {
+pub(crate) struct Scenario {
     pub server_count: usize,
     pub controller_count: usize,
     pub database_count: usize,
@@ -74,7 +74,7 @@ impl Scenario {
 }
 
 /// Returns faults in which each kind of failure has `probability`.
-pub fn create_store_faults(max_latency: Duration, probability: f64) -> MemoryFaults {
+pub(crate) fn create_store_faults(max_latency: Duration, probability: f64) -> MemoryFaults {
     MemoryFaults {
         latency: Duration::ZERO..=max_latency,
         error_probability: probability,

@@ -62,7 +62,7 @@ impl<'a> Record<'a> {
     }
 
     #[inline]
-    pub fn validate(&self, page_size: PageSize, page_count: u64) -> Result<(), RecordError> {
+    pub(crate) fn validate(&self, page_size: PageSize, page_count: u64) -> Result<(), RecordError> {
         if self.page >= page_count {
             return Err(RecordError::PageOutOfRange { page: self.page, page_count });
         }

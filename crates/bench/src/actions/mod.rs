@@ -48,7 +48,7 @@ enum SlotState {
     },
 }
 
-pub struct ActionRunner<'a> {
+pub(crate) struct ActionRunner<'a> {
     context: &'a RunContext,
     cluster: &'a Cluster,
     generator: &'a GeneratorPool,

@@ -14,7 +14,7 @@ const MAX_RECOVERY_S: f64 = 90.0;
 
 /// Waits until the node at `url` has been unhealthy and is healthy again. Returns the time at
 /// which it first did not answer at all, which approximates the exit of a stopping process.
-pub async fn observe_interruption(
+pub(crate) async fn observe_interruption(
     context: &RunContext,
     http_client: &reqwest::Client,
     url: &str,

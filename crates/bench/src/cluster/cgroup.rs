@@ -37,7 +37,7 @@ const VERSION_2: ControlFiles = ControlFiles {
 };
 
 /// One memory cgroup per server.
-pub struct MemoryCgroups {
+pub(crate) struct MemoryCgroups {
     files: &'static ControlFiles,
     parent: PathBuf,
     children: Vec<PathBuf>,

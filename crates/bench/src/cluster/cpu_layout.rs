@@ -1,6 +1,6 @@
 //! Divides the CPUs among the servers, the generator and the other nodes.
 
-pub use pagestore_platform::{create_cpu_set, list_allowed_cpus};
+pub(crate) use pagestore_platform::{create_cpu_set, list_allowed_cpus};
 use rustix::thread::sched_setaffinity;
 use serde::{Deserialize, Serialize};
 
@@ -60,7 +60,7 @@ impl CpuLayout {
 }
 
 /// Restricts the calling thread, and the threads and processes that it starts, to `cpus`.
-pub fn pin_current_thread(cpus: &[usize]) -> std::io::Result<()> {
+pub(crate) fn pin_current_thread(cpus: &[usize]) -> std::io::Result<()> {
     Ok(sched_setaffinity(None, &create_cpu_set(cpus))?)
 }
 

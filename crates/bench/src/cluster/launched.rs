@@ -24,7 +24,7 @@ use crate::{BenchError, options::LaunchOptions, workload::ClusterSettings};
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The fields are dropped in order: the processes, then their cgroups and their directories.
-pub struct LaunchedCluster {
+pub(crate) struct LaunchedCluster {
     pub nodes: LocalCluster,
     /// The error says why the memory limit is not enforced.
     pub cgroups: std::io::Result<MemoryCgroups>,

@@ -1,9 +1,9 @@
 //! The cluster under test: one that the run starts, or one that already exists.
 
 mod cgroup;
-pub mod cpu_layout;
+pub(crate) mod cpu_layout;
 mod launched;
-pub mod usage;
+pub(crate) mod usage;
 
 use std::{
     io,
@@ -18,7 +18,7 @@ use pagestore_types::ServerId;
 use serde::Serialize;
 
 use self::cpu_layout::CpuLayout;
-pub use self::launched::LaunchedCluster;
+pub(crate) use self::launched::LaunchedCluster;
 use crate::{
     BenchError, BenchOptions, ExistingClusterOptions,
     workload::{Action, InitialState, Workload, format_variant},
@@ -30,7 +30,7 @@ const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A step of a server action or of an outage.
 #[derive(Clone, Copy, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum NodeOperation {
+pub(crate) enum NodeOperation {
     /// Sends SIGTERM and waits for the exit.
     Stop,
     /// Sends SIGKILL and waits for the exit.
@@ -43,12 +43,12 @@ pub enum NodeOperation {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub enum NodeTarget {
+pub(crate) enum NodeTarget {
     Server(usize),
     ObjectStore,
 }
 
-pub struct Cluster {
+pub(crate) struct Cluster {
     pub client_config: ClientConfig,
     /// The id and the URL of each server, by `server_index`.
     pub servers: Vec<(ServerId, String)>,

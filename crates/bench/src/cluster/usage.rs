@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 /// Counters since the start of a process, and its current resident size.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct ProcessUsage {
+pub(crate) struct ProcessUsage {
     pub cpu_s: f64,
     pub resident_bytes: u64,
     pub disk_read_bytes: u64,
@@ -13,7 +13,7 @@ pub struct ProcessUsage {
 }
 
 /// Returns `None` if the process has exited.
-pub fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
+pub(crate) fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // proc(5) numbers the fields from 1. The second is the command name, in parentheses.
     let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
@@ -32,7 +32,7 @@ pub fn read_process_usage(pid: u32) -> Option<ProcessUsage> {
 
 /// Returns the space that a directory tree occupies. Hard links to one file count once, and files
 /// that are removed during the walk do not count.
-pub fn measure_directory(directory: &Path) -> u64 {
+pub(crate) fn measure_directory(directory: &Path) -> u64 {
     let entries = walkdir::WalkDir::new(directory).into_iter();
     let mut seen_inodes = std::collections::HashSet::new();
     entries

@@ -20,7 +20,7 @@ const TARGET_UTILIZATION: f64 = 0.25;
 /// Databases with a stream that saturates its sender (one with `max_in_flight` or with large
 /// operations) get threads of their own. Otherwise the generator would cause the interference
 /// that an isolation workload tries to measure in the server.
-pub fn assign_slots(plan: &Plan, thread_count: usize) -> Vec<Vec<usize>> {
+pub(crate) fn assign_slots(plan: &Plan, thread_count: usize) -> Vec<Vec<usize>> {
     let is_bulk_stream = |&stream_index: &usize| {
         let stream = &plan.workload.streams[stream_index];
         stream.max_in_flight.is_some()

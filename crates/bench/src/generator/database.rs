@@ -33,7 +33,7 @@ const MAX_LOAD_COMMITS_IN_FLIGHT: usize = 16;
 const MAX_RESERVED_COUNT: f64 = 32e6;
 
 /// The state of a database that its generator thread shares with the event runner.
-pub struct DatabaseActivity {
+pub(crate) struct DatabaseActivity {
     pub id: DatabaseId,
     /// The bits of a non-negative `f64`, which order as the number does. Zero before any arrival.
     pub latest_arrival_bits: AtomicU64,
@@ -44,7 +44,7 @@ pub struct DatabaseActivity {
 }
 
 /// An open database. Dropping it closes its connection; its history stays with the thread.
-pub struct LiveDatabase {
+pub(crate) struct LiveDatabase {
     pub handle: Database,
     pub writer: Writer,
     pub activity: Arc<DatabaseActivity>,
@@ -52,7 +52,7 @@ pub struct LiveDatabase {
 }
 
 /// What was sent to one database and what came back.
-pub struct DatabaseHistory {
+pub(crate) struct DatabaseHistory {
     id: DatabaseId,
     pub slot_index: usize,
     pub log: SenderLog,
@@ -61,7 +61,7 @@ pub struct DatabaseHistory {
     pub page_samples: Vec<PageSample>,
 }
 
-pub struct StreamState {
+pub(crate) struct StreamState {
     pub selector: Selector,
     pub has_started: bool,
     pub in_flight_count: u32,

@@ -3,7 +3,7 @@
 mod arena;
 mod assignment;
 mod database;
-pub mod pacer;
+pub(crate) mod pacer;
 mod selection;
 mod traffic;
 mod worker;
@@ -16,7 +16,7 @@ use pagestore_client::{Client, ServerId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-pub use self::database::DatabaseActivity;
+pub(crate) use self::database::DatabaseActivity;
 use self::worker::{Command, WorkerConfig, run_worker};
 use crate::{
     BenchError,
@@ -29,7 +29,7 @@ const COMMAND_QUEUE_LENGTH: usize = 64;
 const MAX_HISTOGRAM_NS: u64 = 1000 * 1_000_000_000;
 
 /// Approximate durations in nanoseconds, for the progress display and the send lag.
-pub struct LiveStatistics {
+pub(crate) struct LiveStatistics {
     pub reads: Histogram<u64>,
     pub commits: Histogram<u64>,
     pub send_lag: Histogram<u64>,
@@ -55,12 +55,12 @@ fn record_duration(histogram: &mut Histogram<u64>, duration_s: f64) {
     histogram.saturating_record((duration_s * 1e9) as u64);
 }
 
-pub fn get_quantile_ms(histogram: &Histogram<u64>, quantile: f64) -> f64 {
+pub(crate) fn get_quantile_ms(histogram: &Histogram<u64>, quantile: f64) -> f64 {
     histogram.value_at_quantile(quantile) as f64 / 1e6
 }
 
 /// The generator's threads. Dropping the pool ends them.
-pub struct GeneratorPool {
+pub(crate) struct GeneratorPool {
     context: Arc<RunContext>,
     workers: Vec<(mpsc::Sender<Command>, Arc<Mutex<LiveStatistics>>)>,
     worker_index_by_slot: Vec<usize>,

@@ -11,7 +11,7 @@ use tokio::io::{Interest, unix::AsyncFd};
 /// Longer than the wake-up of an idle virtual CPU, which would otherwise be added to the latency.
 const POLLING_WINDOW_S: f64 = 500e-6;
 
-pub struct Pacer {
+pub(crate) struct Pacer {
     timer: AsyncFd<OwnedFd>,
     polling_window_s: f64,
 }

@@ -12,7 +12,7 @@ use crate::{
 
 /// Consecutive pages at one LSN.
 #[derive(Clone, Copy, Debug)]
-pub struct ReadSelection {
+pub(crate) struct ReadSelection {
     pub version: Version,
     first_page: u32,
     pub page_count: u32,
@@ -27,7 +27,7 @@ impl ReadSelection {
     }
 }
 
-pub struct Selector {
+pub(crate) struct Selector {
     generator: Generator,
     initial_page_count: u32,
     active_page_count: u32,

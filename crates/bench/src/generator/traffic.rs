@@ -36,7 +36,7 @@ use crate::{
 /// The most arrivals that are handled before the sockets get a turn.
 const MAX_ARRIVALS_PER_TURN: usize = 128;
 
-pub struct Traffic {
+pub(crate) struct Traffic {
     pub context: Arc<RunContext>,
     pub databases: RefCell<HashMap<usize, Rc<LiveDatabase>>>,
     /// One entry per stream.
@@ -46,7 +46,7 @@ pub struct Traffic {
 }
 
 /// The next arrival of each process, earliest first.
-pub struct Schedule {
+pub(crate) struct Schedule {
     processes: Vec<ArrivalProcess>,
     /// The bits of a non-negative time order as the time does.
     next_arrivals: BinaryHeap<Reverse<(u64, usize)>>,

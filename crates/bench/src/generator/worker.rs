@@ -26,7 +26,7 @@ use crate::{
 const MAX_LOAD_COMMITS_IN_FLIGHT: usize = 48;
 const MAX_CONCURRENT_FINAL_CHECKS: usize = 32;
 
-pub enum Command {
+pub(crate) enum Command {
     /// Creates and loads a database. Arrivals for its slot are sent from then on.
     Create {
         slot_index: usize,
@@ -39,7 +39,7 @@ pub enum Command {
     Finish { reply: oneshot::Sender<Measurements> },
 }
 
-pub struct WorkerConfig {
+pub(crate) struct WorkerConfig {
     pub context: Arc<RunContext>,
     pub client: Client,
     pub slot_indexes: Vec<usize>,
@@ -58,7 +58,10 @@ struct Worker {
 }
 
 /// Serves commands until [`Command::Finish`], or until the channel is closed.
-pub fn run_worker(config: WorkerConfig, mut commands: mpsc::Receiver<Command>) -> io::Result<()> {
+pub(crate) fn run_worker(
+    config: WorkerConfig,
+    mut commands: mpsc::Receiver<Command>,
+) -> io::Result<()> {
     pin_current_thread(&config.cpus)?;
     super::arena::use_private_arena();
     let runtime =

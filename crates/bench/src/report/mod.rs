@@ -1,8 +1,8 @@
 //! The result of a run. Its serialized form is the JSON report.
 
 mod impact;
-pub mod statistics;
-pub mod table;
+pub(crate) mod statistics;
+pub(crate) mod table;
 mod thresholds;
 mod trends;
 

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// A smaller partition is ignored: its p99 would be one of a few samples.
-pub const MIN_PARTITION_SAMPLE_COUNT: usize = 1000;
+const MIN_PARTITION_SAMPLE_COUNT: usize = 1000;
 /// How long after the end of an action an operation still counts toward its pause.
 const PAUSE_TAIL_S: f64 = 5.0;
 
@@ -39,7 +39,7 @@ impl Summary {
 
 /// Returns `None` if there are no values. A percentile is the lowest value that at least that
 /// share of the values does not exceed. The values are reordered.
-pub fn compute_statistic(values: &mut [f32], statistic: Statistic) -> Option<f64> {
+pub(crate) fn compute_statistic(values: &mut [f32], statistic: Statistic) -> Option<f64> {
     if values.is_empty() {
         return None;
     }
@@ -57,7 +57,7 @@ pub fn compute_statistic(values: &mut [f32], statistic: Statistic) -> Option<f64
 }
 
 /// Lists the samples of the streams that `is_selected` accepts, with the index of each database.
-pub fn list_latencies(
+pub(crate) fn list_latencies(
     measurements: &Measurements,
     is_selected: impl Fn(usize) -> bool + Copy,
 ) -> impl Iterator<Item = (usize, LatencySample)> {
@@ -67,7 +67,7 @@ pub fn list_latencies(
 }
 
 /// Groups latencies by database index or by the second of their intended send time.
-pub fn partition_latencies(
+pub(crate) fn partition_latencies(
     samples: impl Iterator<Item = (usize, LatencySample)>,
     partitioning: Partitioning,
 ) -> BTreeMap<usize, Vec<f32>> {
@@ -84,7 +84,7 @@ pub fn partition_latencies(
 }
 
 /// Returns the key and the statistic of each partition that is large enough.
-pub fn compute_partition_statistics(
+pub(crate) fn compute_partition_statistics(
     partitions: &mut BTreeMap<usize, Vec<f32>>,
     statistic: Statistic,
 ) -> impl Iterator<Item = (usize, f64)> {
@@ -93,7 +93,7 @@ pub fn compute_partition_statistics(
 }
 
 /// Counts the operations that completed in each of the first `second_count` seconds.
-pub fn count_completions(
+pub(crate) fn count_completions(
     samples: impl Iterator<Item = (usize, LatencySample)>,
     second_count: usize,
 ) -> Vec<u64> {
@@ -108,7 +108,7 @@ pub fn count_completions(
 
 /// Returns the highest latency around `action` of each affected database that had traffic. An
 /// operation that was outstanding when the action started counts too.
-pub fn list_pauses(measurements: &Measurements, action: &ActionSample) -> Vec<f32> {
+pub(crate) fn list_pauses(measurements: &Measurements, action: &ActionSample) -> Vec<f32> {
     let databases =
         measurements.databases.iter().filter(|database| action.affected.contains(database.id));
     let is_in_window = |sample: &&LatencySample| {

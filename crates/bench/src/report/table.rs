@@ -119,7 +119,7 @@ impl Display for Report {
 }
 
 /// Writes nothing if there are no rows. All columns but the first are aligned right.
-pub fn write_table<const COLUMN_COUNT: usize>(
+pub(crate) fn write_table<const COLUMN_COUNT: usize>(
     formatter: &mut Formatter<'_>,
     header: [&str; COLUMN_COUNT],
     rows: impl Iterator<Item = [String; COLUMN_COUNT]>,
@@ -134,7 +134,7 @@ pub fn write_table<const COLUMN_COUNT: usize>(
 }
 
 /// Formats about three significant digits.
-pub fn format_number(value: Option<f64>) -> String {
+pub(crate) fn format_number(value: Option<f64>) -> String {
     value.map_or("-".to_owned(), |value| {
         let precision = [1.0, 10.0, 100.0].into_iter().filter(|&bound| value < bound).count();
         format!("{value:.precision$}")

@@ -23,7 +23,7 @@ pub struct ThresholdResult {
     pub holds: bool,
 }
 
-pub fn evaluate_threshold(
+pub(crate) fn evaluate_threshold(
     plan: &Plan,
     measurements: &Measurements,
     threshold: &Threshold,

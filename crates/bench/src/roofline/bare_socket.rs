@@ -22,7 +22,7 @@ use crate::{
     workload::PAGE_BYTES,
 };
 
-pub const MAX_DEPTH: usize = 32;
+pub(crate) const MAX_DEPTH: usize = 32;
 const ARRAY_BYTES: usize = 1 << 30;
 const REQUEST_BYTES: usize = size_of::<u32>();
 const MAX_CONNECTION_COUNT: usize = 8192;
@@ -30,7 +30,7 @@ const MAX_CONNECTION_COUNT: usize = 8192;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
-pub struct Load {
+pub(crate) struct Load {
     pub connection_count: usize,
     /// The requests in flight on each connection.
     pub depth: usize,
@@ -38,24 +38,28 @@ pub struct Load {
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
-pub struct SocketResult {
+pub(crate) struct SocketResult {
     pub reads_per_s: f64,
     pub cpu_us_per_read: f64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
-pub struct RemoteResult {
+pub(crate) struct RemoteResult {
     pub reads_per_s: f64,
     pub mb_per_s: f64,
     pub mean_latency_ms: f64,
 }
 
-pub fn create_page_array() -> Vec<u8> {
+pub(crate) fn create_page_array() -> Vec<u8> {
     vec![1; ARRAY_BYTES]
 }
 
 /// Runs the server on the CPUs of the first page server, and the clients on the generator's.
-pub fn measure_loopback(layout: &CpuLayout, array: &[u8], load: Load) -> io::Result<SocketResult> {
+pub(crate) fn measure_loopback(
+    layout: &CpuLayout,
+    array: &[u8],
+    load: Load,
+) -> io::Result<SocketResult> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     thread::scope(|scope| {
         let (mut sockets, mut servers) = (Vec::new(), Vec::new());
@@ -74,7 +78,7 @@ pub fn measure_loopback(layout: &CpuLayout, array: &[u8], load: Load) -> io::Res
 }
 
 /// Spreads the connections over the servers at `addresses`.
-pub fn measure_remote(addresses: &[String], load: Load) -> io::Result<RemoteResult> {
+pub(crate) fn measure_remote(addresses: &[String], load: Load) -> io::Result<RemoteResult> {
     let connect = |address: &String| {
         TcpStream::connect(address)
             .map_err(|error| io::Error::new(error.kind(), format!("{address}: {error}")))
@@ -91,7 +95,7 @@ pub fn measure_remote(addresses: &[String], load: Load) -> io::Result<RemoteResu
 }
 
 /// Serves until the process ends. Connections above the limit are closed at once.
-pub fn serve_forever(address: &str) -> io::Result<()> {
+pub(crate) fn serve_forever(address: &str) -> io::Result<()> {
     let listener = TcpListener::bind(address)?;
     let array = create_page_array();
     let permits = tokio::sync::Semaphore::new(MAX_CONNECTION_COUNT);

@@ -5,7 +5,7 @@ use serde::Serialize;
 use super::{bare_socket::SocketResult, ceiling::Ceiling};
 use crate::{Report, measurements::convert_to_mib, report::OperationReport};
 
-pub struct Benchmark {
+pub(crate) struct Benchmark {
     pub name: &'static str,
     pub workload: &'static str,
     pub server_args: &'static [&'static str],
@@ -14,14 +14,14 @@ pub struct Benchmark {
 
 #[derive(Clone, Copy, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Target {
+pub(crate) enum Target {
     AtLeast(f64),
     AtMost(f64),
     None,
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct Figure {
+pub(crate) struct Figure {
     pub name: String,
     /// `None` if the run gave no sample for it.
     pub value: Option<f64>,
@@ -60,7 +60,7 @@ macro_rules! define_benchmark {
     };
 }
 
-pub const BENCHMARKS: &[Benchmark] = &[
+pub(crate) const BENCHMARKS: &[Benchmark] = &[
     define_benchmark!("pipelined-reads", [], |report, ceiling| {
         list_read_figures(
             report,

@@ -14,7 +14,7 @@ use crate::cluster::cpu_layout::CpuLayout;
 const MEASUREMENT_DURATION_S: f64 = 3.0;
 
 #[derive(Clone, Copy, Debug, Serialize)]
-pub struct Ceiling {
+pub(crate) struct Ceiling {
     /// 64 connections with 32 requests in flight each.
     pub pipelined: SocketResult,
     /// 1,000 connections with one request in flight each.

@@ -1,6 +1,6 @@
 //! `pagestore bench --roofline`: the machine's ceilings, and the built-in benchmarks beside them.
 
-pub mod bare_socket;
+pub(crate) mod bare_socket;
 mod benchmarks;
 mod ceiling;
 
@@ -24,7 +24,7 @@ use crate::{
 const SERVER_CPU_COUNT: usize = 8;
 
 #[derive(Serialize)]
-pub struct RooflineReport {
+pub(crate) struct RooflineReport {
     /// True if every run is a pass and every figure meets its target.
     pub passed: bool,
     ceiling: Ceiling,
@@ -41,7 +41,7 @@ struct BenchmarkResult {
 }
 
 /// Runs the benchmarks in `names`, or all if it is empty. The name `ceiling` selects no benchmark.
-pub fn run_roofline(
+pub(crate) fn run_roofline(
     names: &[String],
     options: &BenchOptions,
     stop: &CancellationToken,

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 /// The page size of every database in a workload.
-pub const PAGE_BYTES: usize = 8192;
+pub(crate) const PAGE_BYTES: usize = 8192;
 
 /// Why a text is not a workload.
 #[derive(Debug, thiserror::Error)]
@@ -71,7 +71,7 @@ impl Workload {
     }
 
     /// Changes `duration_s`, and drops the actions that would start after it.
-    pub fn set_duration(&mut self, duration_s: f64) {
+    pub(crate) fn set_duration(&mut self, duration_s: f64) {
         self.duration_s = duration_s;
         for event in &mut self.events {
             let indexes = 0..event.count;

@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// look like a silent leader. The product with `POLL_INTERVAL` exceeds `LEASE_DURATION`.
 const TAKEOVER_POLL_COUNT: u32 = 10;
 
-pub struct Candidate {
+pub(crate) struct Candidate {
     bucket: Bucket,
     environment: Environment,
     identity: LeaderIdentity,
@@ -28,7 +28,7 @@ pub struct Candidate {
 
 /// Returns the address that identifies a candidate. A wildcard such as `0.0.0.0:6400` is the same
 /// on every machine, so `host_name` replaces it.
-pub fn qualify_listen_address(address: &str, host_name: &str) -> String {
+pub(crate) fn qualify_listen_address(address: &str, host_name: &str) -> String {
     match address.parse::<SocketAddr>() {
         Ok(address) if address.ip().is_unspecified() => format!("{host_name}:{}", address.port()),
         _ => address.to_owned(),

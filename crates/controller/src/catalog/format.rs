@@ -9,13 +9,13 @@ use pagestore_types::{
 };
 use serde::{Deserialize, Serialize};
 
-pub const HEAD_KEY: &str = "catalog/head";
-pub const CHUNK_PREFIX: &str = "catalog/chunks/";
+pub(crate) const HEAD_KEY: &str = "catalog/head";
+pub(crate) const CHUNK_PREFIX: &str = "catalog/chunks/";
 
 /// The only mutable object of the catalog. The catalog is the result of applying the changes of
 /// every chunk in order, and then `tail`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Head {
+pub(crate) struct Head {
     /// Increases with every write.
     pub version: u64,
     /// Increases with every takeover.
@@ -32,7 +32,7 @@ impl StoredFormat for Head {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LeaderIdentity {
+pub(crate) struct LeaderIdentity {
     pub address: String,
     /// Random, so that two candidates never write identical bytes.
     pub process_id: u64,
@@ -40,7 +40,7 @@ pub struct LeaderIdentity {
 
 /// Never reused, and ordered by creation time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChunkName {
+pub(crate) struct ChunkName {
     pub term: u64,
     pub sequence: u64,
 }
@@ -54,7 +54,7 @@ impl ChunkName {
 
 /// An immutable list of changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Chunk(pub Vec<Change>);
+pub(crate) struct Chunk(pub Vec<Change>);
 
 impl StoredFormat for Chunk {
     const MAGIC: [u8; 4] = *b"PSCC";
@@ -62,7 +62,7 @@ impl StoredFormat for Chunk {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Change {
+pub(crate) enum Change {
     PutDatabase(Arc<DatabaseRecord>),
     /// The tombstone is durable: unbinds the name and schedules the purge.
     RemoveDatabase(DatabaseId),
@@ -74,7 +74,7 @@ pub enum Change {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DatabaseRecord {
+pub(crate) struct DatabaseRecord {
     pub id: DatabaseId,
     /// Never changes.
     pub name: DatabaseName,
@@ -106,7 +106,7 @@ impl DatabaseRecord {
 
 /// An intent. It is durable before its first step, and every step is idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Operation {
+pub(crate) enum Operation {
     Create { retention_s: Option<u64> },
     Move { destination: ServerId, reason: MoveReason },
     Delete,
@@ -130,7 +130,7 @@ impl Operation {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum MoveReason {
+pub(crate) enum MoveReason {
     Request,
     Drain,
     Shutdown,
@@ -141,7 +141,7 @@ pub enum MoveReason {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ServerRecord {
+pub(crate) struct ServerRecord {
     pub id: ServerId,
     pub address: String,
     /// The log of the most recently registered process.
@@ -163,7 +163,7 @@ impl ServerRecord {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ProcessState {
+pub(crate) enum ProcessState {
     Running,
     Stopping,
     Down,
@@ -171,7 +171,7 @@ pub enum ProcessState {
 
 /// The progress on the log of a process that has exited or been declared failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum EndedLogState {
+pub(crate) enum EndedLogState {
     /// To be sealed and trimmed.
     Retired,
     Trimmed,

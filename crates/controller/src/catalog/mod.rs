@@ -17,15 +17,16 @@ mod tests;
 
 use std::{collections::BTreeMap, ops::Deref, sync::Arc, time::Duration};
 
-pub use election::{Candidate, qualify_listen_address};
-pub use format::{
+pub(crate) use election::{Candidate, qualify_listen_address};
+pub use format::describe_catalog_object;
+pub(crate) use format::{
     Change, DatabaseRecord, EndedLogState, MoveReason, Operation, ProcessState, ServerRecord,
-    describe_catalog_object,
 };
 use pagestore_types::{ApiError, DatabaseId, LogId};
 use parking_lot::Mutex;
-pub use state::CatalogState;
-pub use store::{CatalogError, CatalogStore};
+pub(crate) use state::CatalogState;
+pub use store::CatalogError;
+pub(crate) use store::CatalogStore;
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep_until, timeout},
@@ -42,7 +43,7 @@ const BUSY_CHANGE_COUNT: usize = 16;
 const BUSY_COMMIT_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_STAGED_CHANGE_COUNT: usize = 100_000;
 
-pub struct Catalog {
+pub(crate) struct Catalog {
     staged: Mutex<Transaction>,
     has_staged_transaction: Notify,
     committed: watch::Sender<Arc<CatalogState>>,
@@ -66,7 +67,7 @@ impl CommitRecord {
 }
 
 /// The staged state, and the only way to change it.
-pub struct Transaction {
+pub(crate) struct Transaction {
     state: CatalogState,
     /// The changes since the last batch, those of earlier transactions included.
     changes: Vec<Change>,

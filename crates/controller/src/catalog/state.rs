@@ -9,7 +9,7 @@ use pagestore_types::{ApiError, DatabaseId, DatabaseName, LogId, ServerAddress, 
 use super::{Change, DatabaseRecord, EndedLogState, ServerRecord};
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct CatalogState {
+pub(crate) struct CatalogState {
     pub databases: OrdMap<DatabaseId, Arc<DatabaseRecord>>,
     pub servers: OrdMap<ServerId, ServerRecord>,
     /// Deleted databases whose objects may still exist.
@@ -165,7 +165,7 @@ impl CatalogState {
 
 /// Sets of databases by server.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct ServerIndex(OrdMap<ServerId, OrdSet<DatabaseId>>);
+pub(crate) struct ServerIndex(OrdMap<ServerId, OrdSet<DatabaseId>>);
 
 impl ServerIndex {
     pub fn count(&self, server: &ServerId) -> usize {

@@ -39,13 +39,13 @@ pub enum CatalogError {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct StoredHead {
+pub(crate) struct StoredHead {
     pub head: Head,
     /// `None` before the first controller has started.
     object_version: Option<ObjectVersion>,
 }
 
-pub async fn read_head(bucket: &Bucket) -> Result<StoredHead, CatalogError> {
+pub(crate) async fn read_head(bucket: &Bucket) -> Result<StoredHead, CatalogError> {
     let Some(object) = bucket.get(HEAD_KEY).await? else { return Ok(StoredHead::default()) };
     let head = Head::decode(&object.content)
         .map_err(|source| CatalogError::Corrupt { key: HEAD_KEY.into(), source })?;
@@ -61,7 +61,7 @@ async fn read_chunk(bucket: &Bucket, name: ChunkName) -> Result<Chunk, CatalogEr
 }
 
 /// The write side of the catalog during one term.
-pub struct CatalogStore {
+pub(crate) struct CatalogStore {
     bucket: Bucket,
     backoff: Backoff,
     stored: StoredHead,

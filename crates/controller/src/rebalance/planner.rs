@@ -21,7 +21,7 @@ const RESOURCE_COUNT: usize = 3;
 
 /// Reads per second, ingested bytes per second and stored bytes.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Load([f64; RESOURCE_COUNT]);
+pub(crate) struct Load([f64; RESOURCE_COUNT]);
 
 impl From<LoadRates> for Load {
     fn from(rates: LoadRates) -> Self {
@@ -43,7 +43,7 @@ impl Load {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct ServerModel {
+pub(crate) struct ServerModel {
     pub load: Load,
     pub local_disk_limit_bytes: u64,
     /// The databases that may move.
@@ -51,13 +51,13 @@ pub struct ServerModel {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PlannedMove {
+pub(crate) struct PlannedMove {
     pub database_id: DatabaseId,
     pub source: ServerId,
     pub destination: ServerId,
 }
 
-pub fn plan_moves(
+pub(crate) fn plan_moves(
     mut servers: BTreeMap<ServerId, ServerModel>,
     max_move_count: usize,
 ) -> Vec<PlannedMove> {

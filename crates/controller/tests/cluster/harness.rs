@@ -381,7 +381,7 @@ impl Counter {
     }
 
     /// Commits and verifies until `stop` is cancelled. Returns the longest time that one took.
-    pub async fn verify_until(&mut self, stop: &CancellationToken) -> Duration {
+    async fn verify_until(&mut self, stop: &CancellationToken) -> Duration {
         let mut max_latency = Duration::ZERO;
         while !stop.is_cancelled() {
             let start_time = tokio::time::Instant::now();

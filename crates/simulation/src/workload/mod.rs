@@ -17,7 +17,7 @@ use pagestore_protocol::control::{CreateOptions, DatabaseInfo};
 use pagestore_types::{ApiError, DatabaseName};
 use tokio::task::JoinSet;
 
-pub use self::{operator::Operation, reader::verify_history, writer::commit_once};
+pub(crate) use self::{operator::Operation, reader::verify_history, writer::commit_once};
 use crate::{
     cluster::{ADMIN_TOKEN, list_controller_addresses},
     context::Context,
@@ -26,10 +26,10 @@ use crate::{
 };
 
 /// Clients run on two hosts, so that a partition can give them different views of the cluster.
-pub const CLIENT_HOSTS: [&str; 2] = ["client-0", "client-1"];
+pub(crate) const CLIENT_HOSTS: [&str; 2] = ["client-0", "client-1"];
 
 /// A database that has been created, and what its clients know about it.
-pub struct TrackedDatabase {
+pub(crate) struct TrackedDatabase {
     pub context: Rc<Context>,
     pub info: DatabaseInfo,
     model: RefCell<DatabaseModel>,
@@ -66,7 +66,7 @@ impl fmt::Display for TrackedDatabase {
     }
 }
 
-pub struct Workload {
+pub(crate) struct Workload {
     context: Rc<Context>,
     databases: RefCell<Vec<Rc<TrackedDatabase>>>,
 }
@@ -160,7 +160,7 @@ fn spawn_client(
     });
 }
 
-pub fn create_client(context: &Context) -> Client {
+pub(crate) fn create_client(context: &Context) -> Client {
     create_client_with_timeout(context, context.scenario.request_timeout)
 }
 

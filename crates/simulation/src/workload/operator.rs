@@ -9,7 +9,7 @@ use super::{TrackedDatabase, create_client};
 use crate::{cluster::get_server_id, faults::Fault, model::Existence, report::Violation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Operation {
+pub(crate) enum Operation {
     Move,
     Flush,
     Compact,
@@ -33,7 +33,10 @@ impl Operation {
 }
 
 /// Runs random operations, and returns when it has deleted the database.
-pub async fn run_operator(database: &TrackedDatabase, client: &Client) -> Result<(), Violation> {
+pub(crate) async fn run_operator(
+    database: &TrackedDatabase,
+    client: &Client,
+) -> Result<(), Violation> {
     let handle = database.open_handle();
     loop {
         let operation = wait_for_operation(database).await;
@@ -45,7 +48,7 @@ pub async fn run_operator(database: &TrackedDatabase, client: &Client) -> Result
 }
 
 /// Runs random operations other than deletion, until the database is deleted.
-pub async fn run_background_operator(database: &TrackedDatabase) -> Result<(), Violation> {
+pub(crate) async fn run_background_operator(database: &TrackedDatabase) -> Result<(), Violation> {
     let (client, handle) = (create_client(&database.context), database.open_handle());
     while database.get_knowledge().existence != Existence::Deleted {
         run_operation(database, &client, &handle, wait_for_operation(database).await).await?;
@@ -108,7 +111,10 @@ async fn set_retention(database: &TrackedDatabase, handle: &Database) -> Result<
 }
 
 /// Retries until the deletion is acknowledged.
-pub async fn delete_database(database: &TrackedDatabase, client: &Client) -> Result<(), Violation> {
+pub(crate) async fn delete_database(
+    database: &TrackedDatabase,
+    client: &Client,
+) -> Result<(), Violation> {
     let mut is_retry = database.get_knowledge().existence != Existence::Live;
     database.get_model().knowledge.existence = Existence::DeletionRequested;
     database.record_event("deletion requested", format_args!(""));

@@ -15,7 +15,7 @@ use crate::{
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Reads until a request that started after the deletion of the database has ended.
-pub async fn run_reader(database: &TrackedDatabase) -> Result<(), Violation> {
+pub(crate) async fn run_reader(database: &TrackedDatabase) -> Result<(), Violation> {
     let (random, reader) = (&database.context.random, Reader::new(database));
     let mut is_deleted = false;
     while !is_deleted {
@@ -38,7 +38,7 @@ pub async fn run_reader(database: &TrackedDatabase) -> Result<(), Violation> {
 }
 
 /// Reads every page at the durable LSN and at up to `max_version_count` others, with retries.
-pub async fn verify_history(
+pub(crate) async fn verify_history(
     database: &TrackedDatabase,
     max_version_count: usize,
 ) -> Result<(), Violation> {

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Commits until an epoch that started after the deletion of the database has failed.
-pub async fn run_writer(database: &TrackedDatabase) -> Result<(), Violation> {
+pub(crate) async fn run_writer(database: &TrackedDatabase) -> Result<(), Violation> {
     let (context, handle) = (&database.context, database.open_handle());
     let mut is_deleted = false;
     while !is_deleted {
@@ -27,7 +27,7 @@ pub async fn run_writer(database: &TrackedDatabase) -> Result<(), Violation> {
 }
 
 /// Retries until one commit has been acknowledged.
-pub async fn commit_once(database: &TrackedDatabase) -> Result<(), Violation> {
+pub(crate) async fn commit_once(database: &TrackedDatabase) -> Result<(), Violation> {
     let handle = database.open_handle();
     loop {
         if let Some(mut session) = Session::open(database, &handle).await?
