@@ -96,10 +96,6 @@ impl<L: LayerHandle> LayerMap<L> {
         self.files.values()
     }
 
-    pub fn get_file(&self, id: LayerId) -> Option<&Arc<L>> {
-        self.files.get(&id)
-    }
-
     pub fn get_stored_bytes(&self) -> u64 {
         self.stored_bytes
     }

@@ -17,6 +17,7 @@ mod memory_layer;
 mod page_filter;
 mod partition;
 mod reconstruct;
+mod record_index;
 mod retention_policy;
 mod source;
 mod validation;

@@ -13,33 +13,22 @@ use bytes::Bytes;
 use pagestore_manifest::LayerId;
 use pagestore_types::{Commit, CommitInfo, Lsn, Operation, PageSize, Record, Timestamp};
 use parking_lot::{RwLock, RwLockReadGuard};
-use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
-use crate::{CommitTable, Shrink};
+use crate::{
+    CommitTable, Shrink,
+    record_index::{RecordIndex, RecordReference},
+};
 
 /// Estimates of the index memory, allowing for the unused capacity of growing collections.
 const BYTES_PER_RECORD: u64 = 32;
 const BYTES_PER_COMMIT: u64 = 160;
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct RecordReference {
-    pub lsn: Lsn,
-    batch_index: u32,
-    /// The offset of the record in its batch, shifted left, with 1 added for an image.
-    offset_and_flag: u32,
-}
-
-impl RecordReference {
-    pub fn is_image(&self) -> bool {
-        self.offset_and_flag & 1 == 1
-    }
-}
+/// Records are indexed and loaded this many at a time, so that their CPU cache misses overlap.
+const GROUP_LENGTH: usize = 32;
 
 #[derive(Debug)]
 pub struct MemoryContent {
     batches: Vec<(Lsn, Bytes)>,
-    pages: FxHashMap<u64, SmallVec<[RecordReference; 1]>>,
+    index: RecordIndex,
     pub(crate) table: CommitTable,
     pub(crate) shrinks: Vec<Shrink>,
     pub(crate) min_page_count: u64,
@@ -62,11 +51,12 @@ impl MemoryContent {
 
     /// Returns the pages that have records, in no particular order.
     pub fn iter_pages(&self) -> impl ExactSizeIterator<Item = u64> {
-        self.pages.keys().copied()
+        self.index.iter_pages()
     }
 
     pub fn iter_records(&self, page: u64) -> impl Iterator<Item = (Lsn, Operation<'_>)> {
-        let groups = self.get_records(page).chunks(32).inspect(|group| self.load_records(group));
+        let groups =
+            self.get_records(page).chunks(GROUP_LENGTH).inspect(|group| self.load_records(group));
         groups.flatten().map(|record| (record.lsn, self.get_operation(record)))
     }
 
@@ -81,7 +71,7 @@ impl MemoryContent {
 
     #[inline]
     pub(crate) fn get_records(&self, page: u64) -> &[RecordReference] {
-        self.pages.get(&page).map_or(&[], SmallVec::as_slice)
+        self.index.get_records(page)
     }
 
     #[inline]
@@ -103,7 +93,7 @@ impl MemoryContent {
 
     #[inline]
     fn get_encoded_record(&self, record: &RecordReference) -> &[u8] {
-        &self.batches[record.batch_index as usize].1[(record.offset_and_flag >> 1) as usize..]
+        &self.batches[record.batch_index as usize].1[record.get_offset()..]
     }
 
     pub(crate) fn get_image(&self, record: &RecordReference, page_size: PageSize) -> Option<Bytes> {
@@ -116,19 +106,19 @@ impl MemoryContent {
         assert!(batch.len() < 1 << 31, "a batch is smaller than 2 GiB");
         self.batches.push((lsn, batch.clone()));
         let (mut input, mut record_count) = (&batch[..], 0);
+        let mut group = [(0, RecordReference::default()); GROUP_LENGTH];
         while !input.is_empty() {
-            let offset = (batch.len() - input.len()) as u32;
-            let record = Record::decode(&mut input).expect("ingest validated the record");
-            let is_image = record.operation.as_image(page_size).is_some();
-            let offset_and_flag = offset << 1 | u32::from(is_image);
-            let reference = RecordReference { lsn, batch_index, offset_and_flag };
-            let references = self.pages.entry(record.page).or_default();
-            // Most pages have few records, and each reallocation misses the CPU cache.
-            if let length @ (1 | 4) = references.len() {
-                references.reserve_exact(3 * length);
+            let mut length = 0;
+            while length < GROUP_LENGTH && !input.is_empty() {
+                let offset = (batch.len() - input.len()) as u32;
+                let record = Record::decode(&mut input).expect("ingest validated the record");
+                let is_image = record.operation.as_image(page_size).is_some();
+                group[length] =
+                    (record.page, RecordReference::new(lsn, batch_index, offset, is_image));
+                length += 1;
             }
-            references.push(reference);
-            record_count += 1;
+            self.index.push_records(&group[..length]);
+            record_count += length as u64;
         }
         record_count
     }
@@ -147,7 +137,7 @@ impl MemoryLayer {
     pub fn new(id: LayerId, page_size: PageSize, previous_commit: CommitInfo) -> Self {
         let content = MemoryContent {
             batches: Vec::new(),
-            pages: FxHashMap::default(),
+            index: RecordIndex::default(),
             table: CommitTable { commits: vec![previous_commit], max_durability_delay_us: 0 },
             shrinks: Vec::new(),
             min_page_count: previous_commit.page_count,

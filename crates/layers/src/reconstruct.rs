@@ -225,7 +225,8 @@ impl PageBuffer {
     #[inline]
     fn apply(&mut self, operation: Operation<'_>) {
         if self.copy.is_empty() {
-            self.copy = self.base.to_vec();
+            // This copies nothing if the base was decompressed for this read.
+            self.copy = std::mem::take(&mut self.base).into();
         }
         operation.apply(&mut self.copy);
     }

@@ -1,0 +1,173 @@
+//! The index of a memory layer: for each page, its records as one slice.
+//!
+//! A busy layer has thousands of short lists that grow on one thread and are freed on another. As
+//! allocations of their own they took a sixth of the ingest thread's time, so they share blocks.
+
+use pagestore_types::Lsn;
+use rustc_hash::FxHashMap;
+
+/// The capacities of a list in a shared block. A longer list has a block to itself.
+const SHARED_CAPACITIES: [u32; 4] = [1, 4, 16, 64];
+const MAX_SHARED_LENGTH: u32 = SHARED_CAPACITIES[SHARED_CAPACITIES.len() - 1];
+/// Shared blocks double in length within these bounds, so a layer with few records stays small.
+const MIN_BLOCK_LENGTH: usize = 4;
+const MAX_BLOCK_LENGTH: usize = 2048;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct RecordReference {
+    pub lsn: Lsn,
+    pub batch_index: u32,
+    /// The offset of the record in its batch, shifted left, with 1 added for an image.
+    offset_and_flag: u32,
+}
+
+impl RecordReference {
+    /// `offset` must be below 2^31.
+    pub fn new(lsn: Lsn, batch_index: u32, offset: u32, is_image: bool) -> Self {
+        Self { lsn, batch_index, offset_and_flag: offset << 1 | u32::from(is_image) }
+    }
+
+    #[inline]
+    pub fn get_offset(&self) -> usize {
+        (self.offset_and_flag >> 1) as usize
+    }
+
+    #[inline]
+    pub fn is_image(&self) -> bool {
+        self.offset_and_flag & 1 == 1
+    }
+}
+
+/// Where a list starts.
+#[derive(Clone, Copy, Debug, Default)]
+struct ListAddress {
+    block_index: u32,
+    offset: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct RecordList {
+    address: ListAddress,
+    length: u32,
+}
+
+#[derive(Debug, Default)]
+struct ListStorage {
+    blocks: Vec<Vec<RecordReference>>,
+    /// The block whose unused capacity the next shared list gets.
+    shared_block_index: usize,
+    /// For each shared capacity, the space that lists have outgrown.
+    free_addresses: [Vec<ListAddress>; SHARED_CAPACITIES.len()],
+}
+
+impl ListStorage {
+    #[inline]
+    fn get_records(&self, RecordList { address, length }: RecordList) -> &[RecordReference] {
+        &self.blocks[address.block_index as usize][address.offset as usize..][..length as usize]
+    }
+
+    fn add_block(&mut self, capacity: usize) -> usize {
+        self.blocks.push(Vec::with_capacity(capacity));
+        self.blocks.len() - 1
+    }
+
+    fn allocate_shared_list(&mut self, class_index: usize) -> ListAddress {
+        if let Some(address) = self.free_addresses[class_index].pop() {
+            return address;
+        }
+        let capacity = SHARED_CAPACITIES[class_index] as usize;
+        let block = self.blocks.get(self.shared_block_index);
+        if block.is_none_or(|block| block.len() + capacity > block.capacity()) {
+            let length = block.map_or(MIN_BLOCK_LENGTH, |block| 2 * block.capacity());
+            self.shared_block_index = self.add_block(length.clamp(capacity, MAX_BLOCK_LENGTH));
+        }
+        let block = &mut self.blocks[self.shared_block_index];
+        let offset = block.len();
+        block.resize(offset + capacity, RecordReference::default());
+        ListAddress { block_index: self.shared_block_index as u32, offset: offset as u32 }
+    }
+
+    /// Moves `list`, which fills the shared capacity of `class_index`, to a larger space.
+    fn grow_list(&mut self, list: RecordList, class_index: usize) -> ListAddress {
+        let mut buffer = [RecordReference::default(); MAX_SHARED_LENGTH as usize];
+        let records = &mut buffer[..list.length as usize];
+        records.copy_from_slice(self.get_records(list));
+        self.free_addresses[class_index].push(list.address);
+        if list.length == MAX_SHARED_LENGTH {
+            let block_index = self.add_block(2 * records.len());
+            self.blocks[block_index].extend_from_slice(records);
+            return ListAddress { block_index: block_index as u32, offset: 0 };
+        }
+        let address = self.allocate_shared_list(class_index + 1);
+        self.blocks[address.block_index as usize][address.offset as usize..][..records.len()]
+            .copy_from_slice(records);
+        address
+    }
+
+    #[inline]
+    fn push_record(&mut self, list: &mut RecordList, record: RecordReference) {
+        if list.length == 0 {
+            list.address = self.allocate_shared_list(0);
+        } else if let Some(class_index) = SHARED_CAPACITIES.iter().position(|&c| c == list.length) {
+            list.address = self.grow_list(*list, class_index);
+        }
+        let block = &mut self.blocks[list.address.block_index as usize];
+        if list.length < MAX_SHARED_LENGTH {
+            block[(list.address.offset + list.length) as usize] = record;
+        } else {
+            block.push(record);
+        }
+        list.length += 1;
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct RecordIndex {
+    lists: FxHashMap<u64, RecordList>,
+    storage: ListStorage,
+}
+
+impl RecordIndex {
+    /// Returns the pages that have records, in no particular order.
+    pub fn iter_pages(&self) -> impl ExactSizeIterator<Item = u64> {
+        self.lists.keys().copied()
+    }
+
+    #[inline]
+    pub fn get_records(&self, page: u64) -> &[RecordReference] {
+        self.lists.get(&page).map_or(&[], |&list| self.storage.get_records(list))
+    }
+
+    /// Appends each record to the list of its page.
+    pub fn push_records(&mut self, records: &[(u64, RecordReference)]) {
+        // These lookups are independent, so their CPU cache misses overlap.
+        let lists = records.iter().filter_map(|(page, _)| self.lists.get(page));
+        std::hint::black_box(lists.fold(0, |sum, list| sum ^ list.length));
+        for &(page, record) in records {
+            self.storage.push_record(self.lists.entry(page).or_default(), record);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn interleaved_lists_of_every_length_keep_their_records() {
+        let (mut index, mut expected) = (RecordIndex::default(), vec![Vec::new(); 300]);
+        for round in 0..300 {
+            // Page `n` starts in round `n`, and so reuses the space that earlier pages outgrew.
+            let create_record = |page| (page, RecordReference::new(Lsn(page), round, round, false));
+            let records: Vec<_> = (0..=u64::from(round)).map(create_record).collect();
+            index.push_records(&records);
+            records.iter().for_each(|&(page, record)| expected[page as usize].push(record));
+        }
+        for (page, records) in expected.iter().enumerate() {
+            assert_eq!(index.get_records(page as u64), records);
+        }
+        assert!(index.get_records(300).is_empty());
+        let slot_count: usize = index.storage.blocks.iter().map(Vec::capacity).sum();
+        assert!(slot_count < 2 * expected.concat().len(), "{slot_count} slots");
+    }
+}
