@@ -32,6 +32,8 @@ pub struct LogConfig {
     pub checkpoint_segment_count: u64,
     /// A checkpoint starts once segments of this total size follow the previous one.
     pub checkpoint_tail_bytes: u64,
+    /// A checkpoint starts once bulk packs of this total size follow the previous one.
+    pub checkpoint_bulk_bytes: u64,
     /// The size of the packs that checkpoints and merges write.
     pub rewritten_pack_bytes: u64,
     /// The fewest groups of packs that one merge combines. A higher value copies less data and
@@ -61,6 +63,7 @@ impl Default for LogConfig {
             checkpoint_interval: Duration::from_secs(5),
             checkpoint_segment_count: 512,
             checkpoint_tail_bytes: 32 << 20,
+            checkpoint_bulk_bytes: 256 << 20,
             rewritten_pack_bytes: 4 << 20,
             min_merge_width: 4,
             bulk_grace_period: Duration::from_secs(10),

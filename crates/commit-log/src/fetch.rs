@@ -18,6 +18,9 @@ use crate::{
 /// Reading this many unneeded bytes costs less than another request.
 const MAX_GAP_BYTES: u64 = 256 << 10;
 
+/// A response is one allocation, and a full heap has no room for a larger one.
+const MAX_COALESCED_BYTES: u64 = 1 << 20;
+
 /// Each concurrent request needs a connection, and all survivors of a failure open theirs at once.
 const MAX_REQUESTS_PER_FETCHER: usize = 64;
 const MAX_REQUESTS_PER_CALL: usize = MAX_REQUESTS_PER_FETCHER / 2;
@@ -134,7 +137,8 @@ fn coalesce_ranges(mut parts: Vec<(PackRange, usize)>) -> Vec<RangeRequest> {
         match requests.last_mut() {
             Some(RangeRequest { range, parts })
                 if range.sequence == next.sequence
-                    && next.offset.saturating_sub(range.get_end()) <= MAX_GAP_BYTES =>
+                    && next.offset.saturating_sub(range.get_end()) <= MAX_GAP_BYTES
+                    && next.get_end() - range.offset <= MAX_COALESCED_BYTES =>
             {
                 range.length = range.length.max(next.get_end() - range.offset);
                 parts.push(part);

@@ -20,7 +20,9 @@ use crate::LogError;
 pub(super) const CONTAINER_MAGIC: [u8; 4] = *b"PSLC";
 
 /// Smaller buffers are copied, because each chunk costs the HTTP client a frame and an iovec.
-const MIN_SHARED_CHUNK_BYTES: usize = 32 << 10;
+const MIN_SHARED_CHUNK_BYTES: usize = 12 << 10;
+/// A pack is built in allocations of this size, which a fragmented heap can still supply.
+const PACK_BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -199,20 +201,19 @@ impl ContainerBuilder {
         let header = postcard::to_slice(&fragment.header, &mut header)
             .expect("MAX_HEADER_BYTES is the size of the largest fragment header");
         self.extend_run(stream, fragment.get_bounds(), header);
-        self.buffer.extend_from_slice(header);
+        self.copy_bytes(header);
         self.add_encoded_fragments(stream, fragment.get_bounds(), &fragment.data);
     }
 
     /// Appends to the open run if it belongs to `stream`, and otherwise starts a run.
     pub fn add_encoded_fragments(&mut self, stream: StreamId, bounds: RunBounds, data: &Bytes) {
         self.extend_run(stream, bounds, data);
-        // A segment is one buffer, which its runs refer to until the next checkpoint.
-        let is_pack = matches!(self.index.kind, ContainerKind::Pack { .. });
-        if is_pack && data.len() >= MIN_SHARED_CHUNK_BYTES {
+
+        if self.is_pack() && data.len() >= MIN_SHARED_CHUNK_BYTES {
             self.end_chunk();
             self.chunks.push(data.clone());
         } else {
-            self.buffer.extend_from_slice(data);
+            self.copy_bytes(data);
         }
     }
 
@@ -257,6 +258,19 @@ impl ContainerBuilder {
         run.bounds.extend(bounds);
         run.length += data.len() as u64;
         self.digest.update(data);
+    }
+
+    fn is_pack(&self) -> bool {
+        matches!(self.index.kind, ContainerKind::Pack { .. })
+    }
+
+    /// A segment stays one buffer, which its runs refer to until the next checkpoint.
+    fn copy_bytes(&mut self, data: &[u8]) {
+        if self.is_pack() && self.buffer.len() + data.len() > self.buffer.capacity() {
+            self.end_chunk();
+            self.buffer = BytesMut::with_capacity(PACK_BUFFER_BYTES);
+        }
+        self.buffer.extend_from_slice(data);
     }
 
     fn end_chunk(&mut self) {

@@ -35,6 +35,16 @@ pub struct LogStatistics {
     pub untrimmed_segment_count: u64,
 }
 
+impl LogStatistics {
+    fn compute_checkpoint_thresholds(&self, config: &LogConfig) -> [u64; 3] {
+        [
+            self.segment_count.saturating_add(config.checkpoint_segment_count),
+            self.segment_bytes.saturating_add(config.checkpoint_tail_bytes),
+            self.bulk_pack_bytes.saturating_add(config.checkpoint_bulk_bytes),
+        ]
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PackInfo {
     pub byte_count: u64,
@@ -101,8 +111,8 @@ pub(super) struct Ledger {
     pending_packs: BTreeSet<u64>,
     next_pack_sequence: u64,
     demand: watch::Sender<CheckpointDemand>,
-    /// The segment count and the segment bytes at which a checkpoint is due immediately.
-    checkpoint_thresholds: (u64, u64),
+    /// The segment count, segment bytes and bulk bytes at which a checkpoint is due immediately.
+    checkpoint_thresholds: [u64; 3],
 }
 
 impl Ledger {
@@ -114,7 +124,7 @@ impl Ledger {
             pending_packs: BTreeSet::new(),
             next_pack_sequence: 0,
             demand: watch::Sender::new(CheckpointDemand::None),
-            checkpoint_thresholds: (config.checkpoint_segment_count, config.checkpoint_tail_bytes),
+            checkpoint_thresholds: LogStatistics::default().compute_checkpoint_thresholds(config),
         }
     }
 
@@ -145,9 +155,10 @@ impl Ledger {
         self.statistics.segment_count += 1;
         self.statistics.segment_bytes += segment.byte_count;
         self.statistics.untrimmed_segment_count += 1;
-        let (max_segment_count, max_segment_bytes) = self.checkpoint_thresholds;
+        let [max_segment_count, max_segment_bytes, max_bulk_bytes] = self.checkpoint_thresholds;
         let is_tail_long = self.statistics.segment_count >= max_segment_count
-            || self.statistics.segment_bytes >= max_segment_bytes;
+            || self.statistics.segment_bytes >= max_segment_bytes
+            || self.statistics.bulk_pack_bytes >= max_bulk_bytes;
         self.request_checkpoint(match is_tail_long {
             true => CheckpointDemand::Immediate,
             false => CheckpointDemand::AfterInterval,
@@ -176,10 +187,7 @@ impl Ledger {
 
     pub fn begin_checkpoint(&mut self, config: &LogConfig) -> CheckpointSnapshot {
         self.demand.send_replace(CheckpointDemand::None);
-        self.checkpoint_thresholds = (
-            self.statistics.segment_count.saturating_add(config.checkpoint_segment_count),
-            self.statistics.segment_bytes.saturating_add(config.checkpoint_tail_bytes),
-        );
+        self.checkpoint_thresholds = self.statistics.compute_checkpoint_thresholds(config);
         CheckpointSnapshot {
             trim_position: self.statistics.segment_count,
             runs: self.runs.clone(),

@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use tokio::time::{Instant, timeout_at};
@@ -17,7 +18,7 @@ use super::{
     shared::SharedState,
 };
 use crate::{
-    LogError,
+    LogConfig, LogError,
     format::{ObjectName, Run},
     run_table::RunTable,
 };
@@ -27,6 +28,10 @@ const MAX_SPACE_AMPLIFICATION: u64 = 4;
 
 /// Less garbage than this in a pack does not justify a rewrite.
 const MIN_RECLAIMED_BYTES: u64 = 256 << 10;
+
+/// A bulk pack that is more than this many times the size of its uncovered runs gets only a fifth of
+/// the grace period. The last commits of a few databases would otherwise retain a whole bulk load.
+const EARLY_SPACE_AMPLIFICATION: u64 = 16;
 
 #[derive(Clone, Copy, Debug)]
 struct PackUsage {
@@ -39,6 +44,13 @@ impl PackUsage {
     fn is_sparse(&self) -> bool {
         self.info.byte_count > self.live_bytes * MAX_SPACE_AMPLIFICATION
             && self.info.byte_count >= self.live_bytes + MIN_RECLAIMED_BYTES
+    }
+
+    fn is_mergeable(&self, now: Instant, grace_period: Duration) -> bool {
+        let is_early =
+            self.is_sparse() && self.info.byte_count > self.live_bytes * EARLY_SPACE_AMPLIFICATION;
+        let advance = if is_early { grace_period * 4 / 5 } else { Duration::ZERO };
+        self.info.earliest_merge_time.is_some_and(|time| time <= now + advance)
     }
 
     /// Concatenating runs that are already large saves recovery few requests per copied byte.
@@ -68,7 +80,7 @@ pub(super) async fn run_merger(shared: Arc<SharedState>) {
         let usages = measure_packs(&runs, &packs);
         let merge_times = usages.values().filter_map(|usage| usage.info.earliest_merge_time);
         grace_period_end = merge_times.max().filter(|&time| time > now);
-        let sources = select_packs(&usages, now, shared.config.min_merge_width);
+        let sources = select_packs(&usages, now, &shared.config);
         if let Some(group) = sources.iter().map(|sequence| packs[sequence].group).max() {
             merge_packs(&shared, &runs, &sources, group).await;
         }
@@ -131,18 +143,17 @@ fn measure_packs(runs: &RunTable, packs: &BTreeMap<u64, PackInfo>) -> BTreeMap<u
 fn select_packs(
     usages: &BTreeMap<u64, PackUsage>,
     now: Instant,
-    min_merge_width: usize,
+    config: &LogConfig,
 ) -> BTreeSet<u64> {
-    let candidates = || {
-        usages.iter().filter(|(_, usage)| usage.info.earliest_merge_time.is_some_and(|t| t <= now))
-    };
+    let candidates =
+        || usages.iter().filter(|(_, usage)| usage.is_mergeable(now, config.bulk_grace_period));
     let mut group_bytes = BTreeMap::<u64, u64>::new();
     for (_, usage) in candidates().filter(|(_, usage)| usage.has_small_runs()) {
         *group_bytes.entry(usage.info.group).or_default() += usage.live_bytes;
     }
     let (mut first_merged_group, mut newer_bytes) = (u64::MAX, 0);
     for (newer_count, (&group, &live_bytes)) in group_bytes.iter().rev().enumerate() {
-        if live_bytes <= newer_bytes && newer_count + 1 >= min_merge_width {
+        if live_bytes <= newer_bytes && newer_count + 1 >= config.min_merge_width {
             first_merged_group = group;
         }
         newer_bytes += live_bytes;

@@ -104,9 +104,7 @@ async fn copy_runs(
     let sources: Vec<_> = plan.iter().flatten().map(|numbered| numbered.run.clone()).collect();
     let contents = RunFetcher::new(bucket.clone()).fetch_runs(shared.log_id, &sources).await?;
 
-    let capacity = contents.iter().map(|content| content.len()).sum();
-    let kind = ContainerKind::Pack { sequence };
-    let mut builder = ContainerBuilder::new(shared.log_id, kind, capacity);
+    let mut builder = ContainerBuilder::new(shared.log_id, ContainerKind::Pack { sequence }, 0);
     let mut contents = contents.into_iter();
     for group in plan.iter() {
         for (NumberedRun { run, .. }, content) in group.iter().zip(&mut contents) {

@@ -94,7 +94,7 @@ impl Writer {
         }
     }
 
-    fn start_segment(&mut self, items: Vec<SegmentItem>) {
+    fn start_segment(&mut self, mut items: Vec<SegmentItem>) {
         let durable_position = *self.shared.durable_position.borrow();
         let kind = ContainerKind::Segment { position: self.next_position, durable_position };
         self.next_position += 1;
@@ -105,6 +105,8 @@ impl Writer {
 
         let byte_count = encoded.get_byte_count();
         let mut segment = DurableSegment { byte_count, runs: encoded.runs, packs: Vec::new() };
+        // Small commits come first, so that they are acknowledged before bulk data is applied.
+        items.sort_by_key(|item| matches!(item, SegmentItem::Pack(_)));
         let mut fragments = Vec::with_capacity(items.len());
         for item in items {
             match item {
@@ -197,9 +199,7 @@ async fn write_pack(
     hedge: Hedge,
 ) -> (StoredPack, HedgedResult<()>) {
     fragments.sort_by_key(|pending| pending.stream);
-    let capacity = fragments.iter().map(|pending| pending.fragment.estimate_byte_count()).sum();
-    let kind = ContainerKind::Pack { sequence };
-    let mut builder = ContainerBuilder::new(shared.log_id, kind, capacity);
+    let mut builder = ContainerBuilder::new(shared.log_id, ContainerKind::Pack { sequence }, 0);
     for pending in &fragments {
         builder.add_fragment(pending.stream, &pending.fragment);
     }

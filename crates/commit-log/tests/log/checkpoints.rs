@@ -134,6 +134,23 @@ async fn stuck_database_does_not_retain_the_bulk_data_of_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn bulk_load_is_trimmed_within_the_grace_period() {
+    let checkpoint_bulk_bytes = 2 * BULK_BYTES as u64;
+    let config =
+        LogConfig { max_inline_commit_bytes: 0, checkpoint_bulk_bytes, ..LogConfig::default() };
+    let fixture = Fixture::with_config(config, 0).await;
+    for lsn in 1..=45 {
+        let stuck_ticket = fixture.append(FIRST, create_small_commit(lsn));
+        let bulk_ticket = fixture.append(SECOND, create_commit(lsn, &[BULK_BYTES]));
+        try_join_all([stuck_ticket, bulk_ticket]).await.unwrap();
+        fixture.mark_flushed(SECOND, lsn, 0);
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(fixture.store.count_bytes("logs/") < 30 * BULK_BYTES as u64);
+    assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=45));
+}
+
+#[tokio::test(start_paused = true)]
 async fn recovery_cost_is_logarithmic_when_no_database_flushes() {
     const DATABASE_COUNT: u128 = 50;
     const COMMIT_COUNT: u64 = 2000;

@@ -81,6 +81,7 @@ fn generate_config(random: &mut StdRng) -> LogConfig {
         checkpoint_interval: Duration::from_millis(random.random_range(1..300)),
         checkpoint_segment_count: random.random_range(1..30),
         checkpoint_tail_bytes: random.random_range(1..50_000),
+        checkpoint_bulk_bytes: 100_000,
         rewritten_pack_bytes: random.random_range(1..10_000),
         min_merge_width: random.random_range(2..5),
         bulk_grace_period: Duration::from_millis(random.random_range(0..300)),
