@@ -17,6 +17,8 @@ use std::{
 
 use pagestore_platform::{list_allowed_cpus, set_affinity, set_idle_thread_priority};
 
+use super::allocator::retains_mappings;
+
 /// How often [`HeapPopulator::record_usage`] must be called.
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const SAMPLES_PER_S: usize = (1000 / SAMPLE_INTERVAL.as_millis()) as usize;
@@ -42,17 +44,13 @@ impl Heap {
     /// Allocates and frees one untouched block. The allocator keeps it, and prefers it to a new
     /// mapping. Returns `None` if it is configured to unmap freed blocks.
     fn reserve(byte_count: usize) -> Option<Self> {
-        let (mut is_retained, mut size) = (false, size_of::<bool>());
-        let (name, value) = (c"opt.retain".as_ptr(), (&raw mut is_retained).cast());
-        // SAFETY: this setting has the type `bool`, and `value` points to one of `size` bytes. The
-        // block is freed once, by its allocator.
+        // SAFETY: the block is freed once, by its allocator.
         let block = unsafe {
-            tikv_jemalloc_sys::mallctl(name, value, &mut size, ptr::null_mut(), 0);
             let block = tikv_jemalloc_sys::malloc(byte_count);
             tikv_jemalloc_sys::free(block);
             block
         };
-        (is_retained && !block.is_null()).then(|| Self {
+        (retains_mappings() && !block.is_null()).then(|| Self {
             start_address: block.expose_provenance(),
             byte_count,
             populated_bytes: AtomicUsize::new(0),
@@ -94,6 +92,10 @@ unsafe fn touch_pages(start: *mut u8, byte_count: usize) {
 }
 
 /// Unlike the variant above, this holds the process's memory map lock, for which others may wait.
+///
+/// # Safety
+///
+/// The range must be mapped and writable.
 #[cfg(not(target_arch = "x86_64"))]
 unsafe fn touch_pages(start: *mut u8, byte_count: usize) {
     use rustix::mm::{Advice, madvise};

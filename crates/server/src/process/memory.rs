@@ -1,67 +1,86 @@
 //! Keeps the process within its memory limit.
 //!
 //! The engine's budgets count allocated bytes only, and the allocator keeps what is freed. A thread
-//! therefore watches the resident size, and takes any excess out of the cache.
+//! therefore shrinks the cache whenever the heap is about to run out of free pages. If the resident
+//! size passes the limit nevertheless, it also purges the free pages, which stalls all threads.
 //!
-//! The executable must use jemalloc with [`ALLOCATOR_OPTIONS`]. See `journal/heap.md`.
+//! The executable must use jemalloc with [`super::ALLOCATOR_OPTIONS`]. See `journal/heap.md`.
 
-use std::{ffi::CStr, fs, io, ptr, sync::Weak, thread, time::Duration};
+use std::{fs, io, sync::Weak, thread, time::Duration};
 
 use pagestore_storage::StorageEngine;
 use rustix::param::page_size;
 
-use super::heap::{HeapPopulator, SAMPLE_INTERVAL};
-
-/// One arena, so that any thread reuses what any other has freed, whatever the sizes. Pages have
-/// sharded bins of 64 KiB slabs, so that most of their allocations take no shared lock.
-pub const ALLOCATOR_OPTIONS: &CStr = c"narenas:1,oversize_threshold:0,lg_extent_max_active_fit:40,\
-    retain:true,dirty_decay_ms:60000,muzzy_decay_ms:0,thp:always,metadata_thp:auto,\
-    cache_oblivious:false,tcache_max:65536,slab_sizes:8192-8192:16,bin_shards:8192-8192:16";
+use super::{
+    allocator::{get_active_bytes, set_purge_delay_ms},
+    heap::{HeapPopulator, SAMPLE_INTERVAL},
+};
 
 const INTERVAL: Duration = Duration::from_millis(10);
 const CHECKS_PER_SAMPLE: u32 = (SAMPLE_INTERVAL.as_millis() / INTERVAL.as_millis()) as u32;
 const CHECKS_PER_PERIOD: u32 = 4 * CHECKS_PER_SAMPLE;
+/// The cache gets back one part in this many of what is withheld, per period.
+const RELEASE_DIVISOR: u64 = 64;
 const MIB: u64 = 1 << 20;
+
+struct MemoryLimits {
+    max_resident_bytes: u64,
+    heap_bytes: u64,
+    max_active_bytes: u64,
+}
+
+impl MemoryLimits {
+    fn new(limit_bytes: u64) -> Self {
+        // The kernel charges the rest to the process for sockets, page tables and files.
+        let max_resident_bytes = limit_bytes - (limit_bytes / 32 + 64 * MIB).min(limit_bytes / 4);
+        let heap_bytes =
+            max_resident_bytes - (max_resident_bytes / 16 + 36 * MIB).min(limit_bytes / 4);
+        // The rest absorbs bursts, and the free ranges that are too short for an allocation.
+        let max_active_bytes = heap_bytes - (heap_bytes / 14).min(256 * MIB);
+        Self { max_resident_bytes, heap_bytes, max_active_bytes }
+    }
+}
 
 /// Starts the threads that manage memory until `engine` is dropped.
 pub(super) fn start_memory_manager(
     engine: Weak<StorageEngine>,
     limit_bytes: u64,
 ) -> io::Result<()> {
-    // The kernel charges the rest to the process for sockets, page tables and files.
-    let max_resident_bytes = limit_bytes - (limit_bytes / 32 + 64 * MIB).min(limit_bytes / 4);
+    let limits = MemoryLimits::new(limit_bytes);
     set_purge_delay_ms(-1);
-    let heap_bytes = max_resident_bytes - (max_resident_bytes / 16 + 36 * MIB).min(limit_bytes / 4);
-    let populator = HeapPopulator::start(heap_bytes as usize)?;
-    let manage = move || manage_memory(&engine, populator, max_resident_bytes);
+    let populator = HeapPopulator::start(limits.heap_bytes as usize)?;
+    let manage = move || manage_memory(&engine, populator, &limits);
     thread::Builder::new().name("memory".into()).spawn(manage).map(drop)
 }
 
 fn manage_memory(
     engine: &Weak<StorageEngine>,
     mut populator: Option<HeapPopulator>,
-    max_resident_bytes: u64,
+    &MemoryLimits { max_resident_bytes, max_active_bytes, .. }: &MemoryLimits,
 ) {
     // What was withheld at the start of this period. The cache takes a period to shrink, so the
     // excesses that are seen within one are the same memory, and do not add up.
     let (mut withheld_bytes, mut base_bytes) = (0_u64, 0);
     for index in (0..CHECKS_PER_PERIOD).cycle() {
-        let (Some(engine), Ok(resident_bytes)) = (engine.upgrade(), get_resident_bytes()) else {
-            return;
-        };
+        let Some(engine) = engine.upgrade() else { return };
         if index == 0 {
-            withheld_bytes -= withheld_bytes.div_ceil(32);
+            withheld_bytes -= withheld_bytes.div_ceil(RELEASE_DIVISOR);
             base_bytes = withheld_bytes;
         }
-        if resident_bytes > max_resident_bytes {
+        // Scattered blocks free whole pages only gradually, so half the excess counts per period.
+        let mut excess_bytes = get_active_bytes().saturating_sub(max_active_bytes) / 2;
+        // A failure, as when descriptors are exhausted, skips this one check.
+        if let Ok(resident_bytes) = get_resident_bytes()
+            && resident_bytes > max_resident_bytes
+        {
             // A delay of zero purges at once.
             set_purge_delay_ms(0);
             set_purge_delay_ms(-1);
             let target_bytes = max_resident_bytes - max_resident_bytes / 24;
-            let excess_bytes =
-                get_resident_bytes().unwrap_or(resident_bytes).saturating_sub(target_bytes);
-            withheld_bytes = withheld_bytes.max(base_bytes + excess_bytes).min(max_resident_bytes);
+            let resident_bytes = get_resident_bytes().unwrap_or(resident_bytes);
+            excess_bytes = excess_bytes.max(resident_bytes.saturating_sub(target_bytes));
         }
+        withheld_bytes = withheld_bytes.max(base_bytes + excess_bytes).min(max_resident_bytes);
         engine.withhold_cache_memory(withheld_bytes);
         populator.take_if(|populator| populator.is_finished());
         if let Some(populator) = populator.as_mut().filter(|_| index % CHECKS_PER_SAMPLE == 0) {
@@ -69,24 +88,6 @@ fn manage_memory(
         }
         drop(engine);
         thread::sleep(INTERVAL);
-    }
-}
-
-/// Sets how long freed memory is kept before it is returned to the kernel. -1 keeps it.
-fn set_purge_delay_ms(mut delay_ms: isize) {
-    let (name, value) = (c"arena.0.dirty_decay_ms", (&raw mut delay_ms).cast());
-    // SAFETY: this setting has the type `ssize_t`, and `value` points to one for the whole call.
-    let code = unsafe {
-        tikv_jemalloc_sys::mallctl(
-            name.as_ptr(),
-            ptr::null_mut(),
-            ptr::null_mut(),
-            value,
-            size_of::<isize>(),
-        )
-    };
-    if code != 0 {
-        tracing::warn!(code, "cannot configure the allocator");
     }
 }
 

@@ -3,6 +3,7 @@
 //! The main thread runs only the accept loop, the heartbeats and the signal handling. Load on the
 //! other threads cannot delay them, and a stuck thread cannot prevent the exit.
 
+mod allocator;
 mod config;
 mod heap;
 mod memory;
@@ -20,7 +21,7 @@ use pagestore_types::ApiError;
 use tokio::{net::lookup_host, runtime::Builder};
 
 pub use self::{
-    config::ServerConfig, memory::ALLOCATOR_OPTIONS, resources::get_default_memory_limit,
+    allocator::ALLOCATOR_OPTIONS, config::ServerConfig, resources::get_default_memory_limit,
 };
 use crate::{Server, ServerError, ServerServices, StorageResources, server::SHUTDOWN_TIMEOUT};
 
