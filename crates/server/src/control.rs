@@ -10,7 +10,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::state::{ATTACH_TIMEOUT, ServerState};
+use crate::state::{ATTACH_TIMEOUT, ServerState, get_wait_timeout};
 
 /// The most administrative operations that a server runs at once.
 pub(crate) const MAX_CONTROL_OPERATIONS: usize = 8192;
@@ -87,8 +87,7 @@ async fn execute_request(
             encode_result(get_attachment().await?.find_version(query).await)
         }
         ServerRequest::ReadChanges { after_lsn, timeout_ms, may_lag } => {
-            let (attachment, timeout) =
-                (get_attachment().await?, Duration::from_millis(timeout_ms.into()));
+            let (attachment, timeout) = (get_attachment().await?, get_wait_timeout(timeout_ms));
             encode_result(
                 attachment.read_changes(after_lsn, MAX_CHANGED_PAGES, timeout, !may_lag).await,
             )

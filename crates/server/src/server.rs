@@ -127,7 +127,7 @@ impl Server {
         &self.address
     }
 
-    pub fn get_log_id(&self) -> LogId {
+    pub(crate) fn get_log_id(&self) -> LogId {
         self.log.get_id()
     }
 

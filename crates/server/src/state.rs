@@ -15,6 +15,13 @@ use crate::{
 
 /// How long a request without a timeout of its own waits for its database to attach.
 pub(crate) const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_WAIT_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Returns how long a request with `timeout_ms` may wait for a commit. A client that needs longer
+/// repeats the request.
+pub(crate) fn get_wait_timeout(timeout_ms: u32) -> Duration {
+    Duration::from_millis(timeout_ms.into()).min(MAX_WAIT_TIMEOUT)
+}
 
 pub(crate) struct ServerState {
     pub settings: ServerSettings,

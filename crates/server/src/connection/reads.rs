@@ -15,12 +15,11 @@ use smallvec::{SmallVec, smallvec};
 use tokio::time::Instant;
 
 use super::{Connection, Event, create_buffer_memory_error, poll_quota::PollQuota};
-use crate::state::ServerState;
+use crate::state::{ServerState, get_wait_timeout};
 
 /// A connection starts no further fetch while this many page bytes are being fetched.
 const MAX_FETCH_BYTES: usize = 4 << 20;
-/// A longer `timeout_ms` is reduced to this. The client retries `lsn_not_durable`.
-const MAX_WAIT_TIMEOUT: Duration = Duration::from_secs(300);
+
 /// Even a read that must not wait for its LSN waits this long for an attach, which is also how it
 /// learns that the database is deleted or elsewhere.
 const MIN_ATTACH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -211,7 +210,7 @@ async fn wait_until_durable(
     arrival_time: Instant,
     mut request: ReadRequest,
 ) -> Result<DurableRead, ApiError> {
-    let mut timeout = Duration::from_millis(request.timeout_ms.into()).min(MAX_WAIT_TIMEOUT);
+    let mut timeout = get_wait_timeout(request.timeout_ms);
     let attachment = match source {
         ReadSource::Attachment(attachment) => attachment,
         ReadSource::Server(server) => {

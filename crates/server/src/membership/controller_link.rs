@@ -26,7 +26,8 @@ impl ControllerLink {
         self.addresses.len()
     }
 
-    /// Tries each controller once, starting with the one that answered last.
+    /// Tries each controller once, starting with the one that answered last. An error has the
+    /// messages of all, since that of a standby does not say why the leader refused.
     pub async fn call<T: DeserializeOwned>(
         &self,
         request: ControllerRequest,
@@ -37,7 +38,7 @@ impl ControllerLink {
         for offset in 0..self.addresses.len() {
             let index = (first_index.unwrap_or(0) + offset) % self.addresses.len();
             let attempt = self.call_at(index, connection.take(), request.clone(), attempt_timeout);
-            last_error = match timeout(attempt_timeout, attempt).await {
+            let mut error = match timeout(attempt_timeout, attempt).await {
                 Ok(Ok(reply)) => return Ok(reply),
                 Ok(Err(error)) => error,
                 Err(_) => ApiError::unavailable(format!(
@@ -45,6 +46,10 @@ impl ControllerLink {
                     self.addresses[index]
                 )),
             };
+            if offset > 0 {
+                error.message = format!("{}; {}", last_error.message, error.message);
+            }
+            last_error = error;
         }
         Err(last_error)
     }
