@@ -17,6 +17,9 @@ const MIN_CPU_COUNT: usize = 4;
 const LENDING_INTERVAL: Duration = Duration::from_millis(100);
 /// The pools may use the CPU of a reactor that is busy for less than this fraction.
 const MAX_LENDING_LOAD: f64 = 0.3;
+/// Lending starts and ends at these loads of the busier pool, relative to its own CPUs.
+const LENDING_START_LOAD: f64 = 0.9;
+const LENDING_END_LOAD: f64 = 0.5;
 
 /// Lists the CPUs on which the calling thread may run.
 pub fn list_allowed_cpus() -> io::Result<Vec<usize>> {
@@ -83,7 +86,8 @@ impl CpuPlan {
             let pool_loads = [&self.foreground, &self.background].map(|pool| {
                 pool.take_running_time().div_duration_f64(LENDING_INTERVAL) / own_cpu_count
             });
-            is_lending = pool_loads.iter().any(|&load| load > if is_lending { 0.5 } else { 0.9 });
+            let threshold = if is_lending { LENDING_END_LOAD } else { LENDING_START_LOAD };
+            is_lending = pool_loads.iter().any(|&load| load > threshold);
             self.assign_pool_cpus(&loads, is_lending);
         }
     }

@@ -27,6 +27,7 @@ use super::{DirectoryEntry, Disk, DiskFile, OperationGuard, validate_path};
 
 /// Files written with `O_DIRECT` are padded to a multiple of this, the largest supported alignment.
 const MAX_ALIGNMENT: usize = 4096;
+const MAX_UNLINKED_FILE_COUNT: usize = 128;
 const SHRINK_STEP_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +52,8 @@ pub struct SystemDisk {
     uses_io_uring: bool,
     /// Lets one removed file at a time release its blocks.
     shrink_lock: tokio::sync::Mutex<()>,
+    /// Bounds the descriptors of the unlinked files that wait for `shrink_lock`.
+    shrink_permits: tokio::sync::Semaphore,
     _root_lock: File,
 }
 
@@ -75,6 +78,7 @@ impl SystemDisk {
             direct_alignment,
             uses_io_uring,
             shrink_lock: Default::default(),
+            shrink_permits: tokio::sync::Semaphore::new(MAX_UNLINKED_FILE_COUNT),
             _root_lock: root_lock,
         };
         if disk.get_options() != options {
@@ -177,13 +181,16 @@ impl Disk for SystemDisk {
 
     async fn remove_file(&self, path: &Path, guard: OperationGuard) -> io::Result<()> {
         let path = self.resolve_path(path)?;
+        // Without a permit, the file system frees all blocks at once.
+        let descriptor_permit = self.shrink_permits.try_acquire();
+        let is_gradual = descriptor_permit.is_ok();
         let unlink = move || {
-            let file = File::options().write(true).open(&path);
+            let file = is_gradual.then(|| File::options().write(true).open(&path));
             fs::remove_file(path).map(|()| file)
         };
         let guard = Arc::new(parking_lot::Mutex::new(guard));
-        if let Ok(file) = run_blocking(Box::new(guard.clone()), unlink).await? {
-            let _permit = self.shrink_lock.lock().await;
+        if let Some(Ok(file)) = run_blocking(Box::new(guard.clone()), unlink).await? {
+            let _shrinker = self.shrink_lock.lock().await;
             run_blocking(Box::new(guard), move || shrink_unlinked_file(&file)).await?;
         }
         Ok(())
