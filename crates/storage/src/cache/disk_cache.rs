@@ -65,6 +65,8 @@ pub(crate) struct DiskCache {
     pub open_files: Cache<u64, Arc<dyn DiskFile>, UnitWeighter, FxBuildHasher>,
     /// Seconds since the start of the engine, as of the last housekeeping tick.
     clock_s: AtomicU32,
+    /// The clock at the last read of the layer that was evicted last.
+    victim_access_s: AtomicU32,
 }
 
 impl DiskCache {
@@ -87,6 +89,7 @@ impl DiskCache {
                 lifecycle,
             ),
             clock_s: AtomicU32::new(0),
+            victim_access_s: AtomicU32::new(0),
         }
     }
 
@@ -111,6 +114,16 @@ impl DiskCache {
     /// Returns whether a file fits without causing eviction.
     pub fn has_free_space(&self, byte_count: u64) -> bool {
         self.get_used_bytes() + byte_count <= self.get_eviction_threshold()
+    }
+
+    /// Returns `None` if the disk has room for a download of `byte_count` bytes. Otherwise it returns
+    /// about how long the layers that the download would evict have not been read, at least 1 s.
+    pub fn estimate_victim_idle_s(&self, byte_count: u64) -> Option<u32> {
+        // What an eviction has just freed does not count as room, or each would cause the next.
+        let is_full = !self.has_free_space(byte_count + self.limit_bytes / 16);
+        let idle_s =
+            self.get_clock_s().saturating_sub(self.victim_access_s.load(Ordering::Relaxed));
+        is_full.then_some(idle_s.max(1))
     }
 
     fn get_eviction_threshold(&self) -> u64 {
@@ -155,7 +168,7 @@ impl DiskCache {
     }
 
     /// Returns the resident layers that were read least recently, `byte_count` bytes in all.
-    pub fn select_victims(&self, byte_count: u64) -> Vec<Arc<Layer>> {
+    fn select_victims(&self, byte_count: u64) -> Vec<Arc<Layer>> {
         let layers: Vec<_> = self.resident_layers.lock().values().cloned().collect();
         let mut layers: Vec<_> = layers.iter().filter_map(Weak::upgrade).collect();
         layers.sort_by_cached_key(|layer| layer.get_last_access_s());
@@ -171,6 +184,7 @@ impl DiskCache {
     /// Starts the eviction of at least `byte_count` bytes.
     pub fn evict_layers(&self, byte_count: u64) {
         for layer in self.select_victims(byte_count.max(self.limit_bytes / 64)) {
+            self.victim_access_s.store(layer.get_last_access_s(), Ordering::Relaxed);
             layer.start_eviction();
         }
     }

@@ -22,6 +22,8 @@ use crate::{Result, cache::PageAdmission, node::Priority};
 const REQUEST_EQUIVALENT_BYTES: u64 = 256 * 1024;
 /// While the disk has free space, a layer is downloaded after this many reads of single blocks.
 const READS_BEFORE_DOWNLOAD: u32 = 4;
+/// A download evicts layers only if they are read this many times less often.
+const MIN_READ_RATE_RATIO: u32 = 4;
 
 impl Layer {
     /// Fetches a block that the cache does not have, and caches it.
@@ -185,12 +187,20 @@ impl Layer {
     }
 
     /// Starts a download once single reads have shown the layer to be in use. If that evicts
-    /// another layer, they must first have cost as much as the download will.
+    /// another layer, they must first have cost as much as the download will, and come at a
+    /// higher rate than those of the victim. See `journal/disk-eviction.md`.
     fn count_remote_read(self: &Arc<Self>) {
         let byte_count = self.descriptor.byte_count;
-        let mut threshold = READS_BEFORE_DOWNLOAD;
-        if !self.store.node.disk_cache.has_free_space(byte_count) {
+        let (disk_cache, mut threshold) = (&self.store.node.disk_cache, READS_BEFORE_DOWNLOAD);
+        if let Some(victim_idle_s) = disk_cache.estimate_victim_idle_s(byte_count) {
             threshold += (byte_count / REQUEST_EQUIVALENT_BYTES) as u32;
+            let clock_s = disk_cache.get_clock_s();
+            let elapsed_s =
+                clock_s.saturating_sub(self.remote_read_start_s.load(Ordering::Relaxed));
+            if elapsed_s > threshold.saturating_mul(victim_idle_s) / MIN_READ_RATE_RATIO {
+                self.remote_read_start_s.store(clock_s, Ordering::Relaxed);
+                self.remote_read_count.fetch_min(1, Ordering::Relaxed);
+            }
         }
         if self.remote_read_count.fetch_add(1, Ordering::Relaxed) >= threshold
             && self.download_lock.try_lock().is_ok()

@@ -32,6 +32,8 @@ pub(crate) struct Layer {
     pub(super) shared_windows: SharedWindows,
     /// The reads from object storage since the layer last had a local file.
     pub(super) remote_read_count: AtomicU32,
+    /// The clock when `remote_read_count` last started from 1.
+    pub(super) remote_read_start_s: AtomicU32,
     last_access_s: AtomicU32,
     is_listed: AtomicBool,
     /// A newer image covers all its pages, so only reads of history need it.
@@ -62,6 +64,7 @@ impl Layer {
             download_lock: tokio::sync::Mutex::new(()),
             shared_windows: SharedWindows::default(),
             remote_read_count: AtomicU32::new(0),
+            remote_read_start_s: AtomicU32::new(0),
             last_access_s: AtomicU32::new(0),
             is_listed: AtomicBool::new(is_listed),
             is_superseded: AtomicBool::new(false),

@@ -194,3 +194,28 @@ async fn concurrent_remote_reads_of_neighboring_pages_share_requests() {
     let request_count = cluster.store.take_requests().len();
     assert!((2..16).contains(&request_count), "request_count is {request_count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_takes_only_layers_that_are_read_more_often_than_the_evicted_ones() {
+    let config = StorageConfig { local_disk_bytes: 2 << 20, ..create_manual_config() };
+    let (cluster, a, _, mut cold) = start_cluster(config).await;
+    let mut busy = cluster.create_database(&a).await;
+    cold.commit_additions(12_000).await;
+    cold.attachment.flush().await.unwrap();
+    cold.attachment.evict().await.unwrap();
+    for second in 1..=50 {
+        busy.commit_additions(12_000).await;
+        busy.attachment.flush().await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if second % 10 == 0 {
+            cold.check_read(0, 1, cold.start_read(0, 1).await.unwrap());
+        }
+    }
+    assert_eq!(a.engine.get_statistics().downloaded_bytes, 0);
+
+    for page in 0..10 {
+        cold.check_read(page, 1, cold.start_read(page, 1).await.unwrap());
+    }
+    wait_for_background_work().await;
+    assert!(a.engine.get_statistics().downloaded_bytes > 0);
+}
