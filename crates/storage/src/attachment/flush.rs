@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use super::{Attachment, DurableState};
 use crate::{
     Result,
-    files::{FileMap, OutputOptions, RunWriter},
+    files::{FLUSH_TASK, FileMap, OutputOptions, RunWriter},
     node::Priority,
 };
 
@@ -73,7 +73,7 @@ impl Attachment {
             attachment.schedule_flush();
             outcome
         };
-        self.run_task(&self.scopes.flush, Priority::Background, "flush", flush).await
+        self.run_task(&self.scopes.flush, Priority::Background, FLUSH_TASK, flush).await
     }
 
     async fn flush_through(self: &Arc<Self>, target: &DurableState) -> Result<()> {
@@ -102,7 +102,7 @@ impl Attachment {
     pub(super) fn schedule_flush(self: &Arc<Self>) {
         if !self.is_flush_scheduled.swap(true, Ordering::SeqCst) {
             let task = self.clone().run_flushes();
-            self.spawn_task(&self.scopes.flush, Priority::Background, "flush", task);
+            self.spawn_task(&self.scopes.flush, Priority::Background, FLUSH_TASK, task);
         }
     }
 

@@ -21,6 +21,7 @@ use pagestore_types::Lsn;
 use super::Attachment;
 use crate::{
     Result,
+    files::COMPACTION_TASK,
     files::{FileMap, Layer},
     node::Priority,
 };
@@ -59,7 +60,7 @@ impl Attachment {
             let flushed_lsn = attachment.load_map()?.flushed.lsn;
             attachment.run_maintenance_steps(Some(flushed_lsn)).await
         };
-        self.run_task(&self.scopes.maintenance, Priority::Background, "compaction", compaction)
+        self.run_task(&self.scopes.maintenance, Priority::Background, COMPACTION_TASK, compaction)
             .await
     }
 
@@ -98,7 +99,7 @@ impl Attachment {
         self.maintenance.is_requested.store(true, Ordering::SeqCst);
         if !self.maintenance.is_running.swap(true, Ordering::SeqCst) {
             let task = self.clone().run_maintenance();
-            self.spawn_task(&self.scopes.maintenance, Priority::Background, "compaction", task);
+            self.spawn_task(&self.scopes.maintenance, Priority::Background, COMPACTION_TASK, task);
         }
     }
 

@@ -11,8 +11,9 @@
 //! 5. Cancel everything else, close the gate and wait for it.
 //! 6. Revoke the handle, and report what is stuck (I7).
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use pagestore_commit_log::Coverage;
 use pagestore_manifest::{CasOutcome, Ownership, replace_manifest, write_tombstone};
 use pagestore_types::{ApiError, ServerAddress};
@@ -109,12 +110,16 @@ impl Attachment {
         let frozen = self.close_ingest(matches!(mode, ShutdownMode::Release { .. })).await;
         self.scopes.flush.cancel();
 
-        let handover = timeout(HANDOVER_TIMEOUT, self.hand_over(mode, frozen)).await;
-        let handover = handover.unwrap_or_else(|_| {
-            Err(ApiError::unavailable(format!(
-                "the final flush of database {database_id} timed out"
-            )))
-        });
+        // After a panic in step 4, the remaining steps must still run.
+        let handover = AssertUnwindSafe(self.hand_over(mode, frozen)).catch_unwind();
+        let create_error = |outcome| {
+            ApiError::unavailable(format!("the final flush of database {database_id} {outcome}"))
+        };
+        let handover = match timeout(HANDOVER_TIMEOUT, handover).await {
+            Ok(Ok(handover)) => handover,
+            Ok(Err(_)) => Err(create_error("panicked")),
+            Err(_) => Err(create_error("timed out")),
+        };
         match &handover {
             Ok(()) => node.log.mark_covered(database_id, store.generation, Coverage::All),
             Err(error) => tracing::warn!(%database_id, %error, "shutting down without a handover"),

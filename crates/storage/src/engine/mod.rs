@@ -125,10 +125,6 @@ impl StorageEngine {
         Ok(engine)
     }
 
-    pub fn get_config(&self) -> &StorageConfig {
-        &self.takeover.node.config
-    }
-
     /// Returns the attachment of a database, which may be shutting down.
     pub fn get_attachment(&self, database_id: DatabaseId) -> Option<Arc<Attachment>> {
         self.slots.read().get(&database_id)?.attachment.load_full()

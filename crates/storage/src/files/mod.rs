@@ -12,6 +12,6 @@ mod store;
 pub(crate) use layer::Layer;
 pub(crate) use provider::{BlockProvider, CacheProvider, ScanProvider};
 pub(crate) use run_writer::{OutputOptions, RunWriter, Uploader};
-pub(crate) use store::LayerStore;
+pub(crate) use store::{COMPACTION_TASK, FLUSH_TASK, LayerStore};
 
 pub(crate) type FileMap = pagestore_layers::LayerMap<Layer>;

@@ -9,7 +9,7 @@ use pagestore_lifecycle::{TaskHandle, TaskScope};
 use pagestore_manifest::{LayerDescriptor, LayerKind};
 use pagestore_types::{Lsn, Operation};
 
-use super::{BlockProvider, CacheProvider, FileMap, Layer, LayerStore};
+use super::{BlockProvider, CacheProvider, FileMap, Layer, LayerStore, store::UPLOAD_TASK};
 use crate::{Result, node::Priority};
 
 /// A job yields after writing this much, so that it can be cancelled and shares its thread.
@@ -47,7 +47,7 @@ impl<'a> Uploader<'a> {
         let layer = Layer::new(self.store, descriptor, false);
         self.layers.push(layer.clone());
         let upload = upload_layer(layer, content, *priority, *is_cached);
-        self.uploads.push_back(self.store.spawn(scope, *priority, "upload", upload)?);
+        self.uploads.push_back(self.store.spawn(scope, *priority, UPLOAD_TASK, upload)?);
         self.wait_for_uploads(self.store.node.get_max_buffered_file_count() - 1).await
     }
 

@@ -32,6 +32,11 @@ use crate::{
     node::{Node, Priority, Resources},
 };
 
+/// The names of the tasks that store objects.
+pub(crate) const FLUSH_TASK: &str = "flush";
+pub(crate) const COMPACTION_TASK: &str = "compaction";
+pub(super) const UPLOAD_TASK: &str = "upload";
+
 const GATE_TIMEOUT: Duration = Duration::from_secs(3);
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -187,8 +192,9 @@ impl LayerStore {
 
     /// Returns whether objects may remain that a manifest with the files of `map` does not list.
     pub fn may_leave_objects(&self, map: &FileMap) -> bool {
-        let is_writing =
-            |(holder, _): &(&str, usize)| ["flush", "compaction", "upload"].contains(holder);
+        let is_writing = |(holder, _): &(&str, usize)| {
+            [FLUSH_TASK, COMPACTION_TASK, UPLOAD_TASK].contains(holder)
+        };
         let objects = self.objects.lock();
         !objects.deletable_keys.is_empty()
             || objects.sweep_time.is_some()

@@ -83,3 +83,14 @@ async fn a_panic_in_ingest_refuses_the_queued_commits() {
     }
     expect_new_attachment(&a, &mut database, panic).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_panic_in_the_final_flush_fails_the_release_and_loses_no_commit() {
+    let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.commit_additions(4).await;
+    let panic = a.arm("shutdown.before_final_flush", &database, FailpointAction::Panic);
+    assert_retryable(expect_timely(a.start_release(&database, &b)).await.unwrap());
+    panic.release();
+    expect_timely(database.attach(&a)).await;
+    cluster.verify_after_crash(&a, &mut database).await;
+}
