@@ -53,8 +53,8 @@ pub(crate) use self::{header::MAX_KEY_LENGTH, index::ListQuery};
 /// Objects up to this size, such as log headers and most manifests, are also kept in memory.
 const MAX_CACHED_OBJECT_SIZE: u64 = 1 << 10;
 const KEY_LOCK_COUNT: usize = 4096;
-const MAX_DELETE_THREAD_COUNT: usize = 32;
-const MIN_KEYS_PER_THREAD: usize = 8;
+const MAX_DELETE_THREAD_COUNT: usize = 8;
+const MIN_KEYS_PER_THREAD: usize = 64;
 
 /// A random number that identifies one write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
