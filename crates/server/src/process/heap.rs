@@ -28,6 +28,8 @@ const THREAD_COUNT: usize = 6;
 /// All threads populate until this much, and the growth of this many seconds, is ready.
 const MIN_MARGIN_BYTES: u64 = 1 << 30;
 const MARGIN_S: u64 = 5;
+/// What a scan adds to the cache within seconds. One thread prepares it while there is time.
+const BURST_BYTES: u64 = 2 << 30;
 
 /// The range from whose start the allocator takes new memory. It is never unmapped.
 struct Heap {
@@ -132,10 +134,11 @@ impl HeapPopulator {
     pub fn record_usage(&mut self, used_bytes: u64) {
         let growth_bytes_per_s = used_bytes.saturating_sub(self.samples.pop_front().unwrap_or(0));
         self.samples.push_back(used_bytes);
-        let target_bytes = used_bytes * 5 / 2;
-        let urgent_bytes = used_bytes + MIN_MARGIN_BYTES + growth_bytes_per_s * MARGIN_S;
-        self.heap.target_bytes.store(target_bytes as usize, Relaxed);
-        self.heap.urgent_target_bytes.store(urgent_bytes.min(target_bytes) as usize, Relaxed);
+
+        let margin_bytes = (used_bytes * 4).min(BURST_BYTES).max(used_bytes * 3 / 2);
+let urgent_bytes = used_bytes + MIN_MARGIN_BYTES + growth_bytes_per_s * MARGIN_S;
+        self.heap.target_bytes.store((used_bytes + margin_bytes) as usize, Relaxed);
+        self.heap.urgent_target_bytes.store(urgent_bytes.min(used_bytes * 2) as usize, Relaxed);
     }
 }
 
