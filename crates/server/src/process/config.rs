@@ -87,7 +87,8 @@ pub struct ServerConfig {
 
     /// Use the kernel page cache for the local cache, instead of direct I/O.
     // Off because pages would be cached twice within one memory limit. It is for file systems on
-    // which direct I/O is slow; no gain has been measured. See `journal/disk-io.md`.
+    // which direct I/O is slow; elsewhere it raised read p99 about twentyfold. See
+    // `journal/disk-io.md`.
     #[arg(long)]
     pub buffered_io: bool,
 

@@ -136,7 +136,7 @@ impl HeapPopulator {
         self.samples.push_back(used_bytes);
 
         let margin_bytes = (used_bytes * 4).min(BURST_BYTES).max(used_bytes * 3 / 2);
-let urgent_bytes = used_bytes + MIN_MARGIN_BYTES + growth_bytes_per_s * MARGIN_S;
+        let urgent_bytes = used_bytes + MIN_MARGIN_BYTES + growth_bytes_per_s * MARGIN_S;
         self.heap.target_bytes.store((used_bytes + margin_bytes) as usize, Relaxed);
         self.heap.urgent_target_bytes.store(urgent_bytes.min(used_bytes * 2) as usize, Relaxed);
     }

@@ -181,15 +181,13 @@ impl Disk for SystemDisk {
 
     async fn remove_file(&self, path: &Path, guard: OperationGuard) -> io::Result<()> {
         let path = self.resolve_path(path)?;
-        // Without a permit, the file system frees all blocks at once.
-        let descriptor_permit = self.shrink_permits.try_acquire();
-        let is_gradual = descriptor_permit.is_ok();
+        let _permit = self.shrink_permits.acquire().await;
         let unlink = move || {
-            let file = is_gradual.then(|| File::options().write(true).open(&path));
+            let file = File::options().write(true).open(&path);
             fs::remove_file(path).map(|()| file)
         };
         let guard = Arc::new(parking_lot::Mutex::new(guard));
-        if let Some(Ok(file)) = run_blocking(Box::new(guard.clone()), unlink).await? {
+        if let Ok(file) = run_blocking(Box::new(guard.clone()), unlink).await? {
             let _shrinker = self.shrink_lock.lock().await;
             run_blocking(Box::new(guard), move || shrink_unlinked_file(&file)).await?;
         }
