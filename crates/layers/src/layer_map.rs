@@ -128,6 +128,9 @@ impl<L: LayerHandle> LayerMap<L> {
             }
             LayerKind::Delta { partition_start } if !is_above_recent => {
                 self.split_partition(partition_start);
+                while let Some(page) = self.find_lost_boundary(descriptor) {
+                    self.split_partition(page);
+                }
                 self.update_partitions(descriptor, |partition| partition.insert(&layer));
             }
             _ => self.recent_deltas.push(layer.clone()),
@@ -141,6 +144,19 @@ impl<L: LayerHandle> LayerMap<L> {
         self.stored_bytes += descriptor.byte_count;
         let replaced = self.files.insert(descriptor.name.id, layer.clone());
         assert!(replaced.is_none(), "layer name {} is reused", descriptor.name);
+    }
+
+    /// Returns a page that separates `delta` from a delta that cannot be in one stack with it.
+    ///
+    /// A boundary is stored only in the files that start or end there. Once they are dropped, the next
+    /// attach lacks it, although the deltas on its two sides may have been merged independently.
+    fn find_lost_boundary(&self, delta: &LayerDescriptor) -> Option<u64> {
+        let (pages, lsns) = (delta.first_page..=delta.last_page, (delta.start_lsn, delta.end_lsn));
+        self.iter_partitions(pages.clone())
+            .flat_map(|(_, partition)| partition.iter_deltas(delta.start_lsn, delta.end_lsn))
+            .map(|other| other.get_descriptor())
+            .find(|other| (other.start_lsn, other.end_lsn) != lsns && !overlaps(other, &pages))
+            .map(|other| other.first_page.max(delta.first_page))
     }
 
     pub fn remove_file(&mut self, id: LayerId) -> Option<Arc<L>> {
@@ -241,6 +257,42 @@ impl<L: LayerHandle> LayerMap<L> {
                     && !overlaps(older, &(newer.first_page..=newer.last_page));
                 assert!(is_same_run || older.end_lsn <= newer.start_lsn, "{older:?} {newer:?}");
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_manifest::ObjectName;
+    use pagestore_types::{DatabaseId, Generation, LogId, Operation, Timestamp};
+
+    use super::*;
+    use crate::{CommitTable, LayerFileWriter};
+
+    fn create_file(kind: LayerKind, page: u64, start_lsn: u64, end_lsn: u64) -> LayerDescriptor {
+        let mut file = LayerFileWriter::new(PageSize::MIN, false);
+        file.push(page, Lsn(end_lsn), Operation::Image { data: &[1; 512] });
+        let id = LayerId { log_id: LogId(1), sequence: end_lsn };
+        let name = ObjectName { generation: Generation(1), id };
+        let lsns = (Lsn(start_lsn), Lsn(end_lsn));
+        file.finish(DatabaseId(1), name, kind, lsns, &CommitTable::default()).0
+    }
+
+    #[test]
+    fn deltas_that_were_merged_across_a_lost_boundary_stay_visible() {
+        for (merged_page, other_page) in [(15, 16), (16, 15)] {
+            let kind = LayerKind::Delta { partition_start: 15 };
+            let merged = create_file(kind, merged_page, 57, 79);
+            let other = create_file(kind, other_page, 62, 74);
+            let image = create_file(LayerKind::Image, 15, 75, 75);
+            let image = LayerDescriptor { last_page: 16, ..image };
+            let flushed = CommitInfo { lsn: Lsn(79), time: Timestamp(0), page_count: 17 };
+            let mut map = LayerMap::new(PageSize::MIN, flushed, Lsn(79));
+            map.insert_files([&merged, &other, &image].map(|file| Arc::new(file.clone())));
+
+            let files = map.list_visible_files(&(merged_page..=merged_page), Lsn(79));
+            assert_eq!(files, [image, merged].map(Arc::new));
+            map.check_invariants();
         }
     }
 }
