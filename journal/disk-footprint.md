@@ -57,3 +57,23 @@ that job was cache misses on the second line of each record. With those prefetch
 
 A run that is long enough still reaches the slow phase through its objects alone. Reads from memory then
 continue, and commits wait for the object server.
+
+## The threshold depends on the host
+
+Commit 1e0168b ran alternately with its objects on the disk and on tmpfs, with the disk's counters sampled every 4 s.
+
+| Objects | Host's CPU wait, s | Write latency in the first 20 s, ms | Small commit p99, ms | Thresholds of 16 |
+|---|---|---|---|---|
+| Disk | 90 | 0.8 to 6.3 | 96 | 4 |
+| Disk | 15 | 1.3 to 5.6 | 193 | 9 |
+| Disk | 0.8 | 0.2 to 0.4 | 12.0 | 16 |
+| tmpfs | 29 | | 15.5 | 11 |
+| tmpfs | 1.2 | | 11.2 | 16 |
+| tmpfs | 0.6 | | 11.2 | 16 |
+
+The disk runs all write 400 to 530 MB/s. On a busy host the slow phase has begun by the end of the initial load, at 13 GB, and the
+commits are slow exactly as long as the disk's writes are.
+
+About 4 GB of that load is log. A checkpoint now also starts after 256 MiB of packs, and a nearly empty pack is merged after 2 s,
+which saved 0.5 to 1 GB. More would need faster checkpoints: they take 2 s on a saturated background CPU. Deleting on 32 threads,
+not 8, made no clear difference.

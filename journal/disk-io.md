@@ -27,3 +27,6 @@ alternating runs of 2 s. Compilers shared the machine (load average 13 to 25), s
 The target p99 of 2 ms was not reached in these runs, nor at 32,000 reads/s without writes (p50 0.46 ms, p99 7.8 ms). One
 writer reached 331 MB/s beside 8,000 reads/s: each chunk waits behind the queued reads, so a busy server needs several
 files in flight or larger chunks. Both need measuring on an idle machine.
+
+`--buffered-io` stays as a switch for file systems with slow direct I/O. On `reference-disk` at half its rate, its read p99 was 99,
+67 and 56 ms, against 92, 3.3 and 3.7 ms with direct I/O.

@@ -47,6 +47,28 @@ The generator distorted these runs: its backlog of commits made it fault in huge
 - More concurrent reads from object storage on a small server, weighted by size. On `small-disk.toml` the tail reads'
   p99 was 292 and 74 ms against 127, and commit p99 24 and 30 ms against 12.
 - A separate cache for volatile databases. The page misses already match the model, so their dead entries cost little.
+- Using the reserve reactors while the pools are busy. The server then used 7.4 CPUs, not 6.7, and the disk's latency rose from
+  1.4 to 2.7 ms at the same 46,000 to 49,000 reads/s. Read p99 was 8.2 s against 3.6 s (one run each). The disk is the limit.
+- No discards in the object server. Neither this workload nor `small-disk.toml` changed beyond the noise. Steps below 1 MiB cost
+  more in all: 0.5 ms per MiB in steps of 1 MiB, and 1.8 to 2.9 ms in steps of 128 KiB.
+
+## What the disk does
+
+Requests per second in the 4 s after a shift of the working set, from the block layer's tracepoints, with the bulk senders slowed:
+
+| Request | Count |
+|---|---|
+| Reads of pages | 57,000 |
+| Reads of small chunks | 10,000 |
+| Writes up to 16 KiB: segments, erased headers, inodes | 4,400 |
+| Cache flushes | 1,200 |
+| Larger reads and writes | 1,800 |
+| Discards | 200 |
+
+Each PUT and each DELETE is a write, an inode write and a flush. One `syncfs` per list of deletes would save an estimated 6 to 8% of
+the disk, but it waits for every other writer of the file system. It was not built.
+
+A reactor spends 54% in system calls (30% sending, 11% submitting reads, 7% receiving), and 24% finding and replaying pages.
 
 ## What remains
 

@@ -22,7 +22,7 @@ Each row is one local run on a shared machine, so only large differences count.
 | The same with one reserved block, populated by three threads of the background pool | No better: the pool has few CPUs, and was only about 1.5 GiB ahead at the end of the load. |
 | **One reserved block, populated by six threads on any CPU, up to 2.5 times what is in use** | No fault in the profile. Read p99 fell from 48 ms to 4.1 ms by this change alone. |
 
-The cost is that a server that uses 40% of its limit occupies all of it. An idle one stays small.
+The cost is that a server that uses 40% of its limit occupies all of it, and since the last section 20% of a small limit. An idle one stays small.
 
 Population itself delayed reads, because a fault cannot be preempted. These are the read p99 per second while it
 lasted:
@@ -51,3 +51,38 @@ backstop, a thread compares the resident size with the limit every 10 ms, purges
 out of the cache. Under sustained overload this is a spiral: queued requests take memory, the cache
 shrinks (to 520 to 770 MiB of 1,016 on `reference-disk`), and more reads miss. See
 [disk-overload.md](disk-overload.md).
+
+## Purges
+
+On `reference-disk` the resident size reached the limit about 10 s into each run, with 120 to 370 MiB of the heap free. The purge
+split two thirds of the huge pages, and reads fell behind by up to 2 s. Each row is one or two local runs.
+
+| Change | Result |
+|---|---|
+| Shrink the cache when the allocator's active pages near the heap's size | The purge came a few seconds later. |
+| Packs are built in 64 KiB buffers and fetched in 1 MiB ranges | The same. Large allocations were not the main cause. |
+| **Slabs of at least 16 KiB** | No purge in the run. jemalloc merges a smaller free extent with its neighbors only while it purges, so the heap had been decaying into 4 to 12 KiB holes. |
+| A margin of 1/10, 1/24 and 1/14 of the heap | The cache ends at 1,067, 1,138 and about 1,090 MiB, against 1,160. With 1/24 a purge came after 30 s. 1/14 was kept, and still has a few while a bulk load runs at full speed. |
+
+In three alternating runs of 30 s, the seconds from 5 to 19 with a read p99 above 50 ms fell from 8, 2 and 2 to 1, 2 and 3, the
+last being the initial backlog on a busy host. Small-commit p99 was 123, 28 and 33 ms before, and 32, 24 and 30 ms after.
+The read p99 of a whole run did not improve: 0.57, 0.67 and 1.2 s before, and 0.85, 0.78 and 3.5 s after. The backlog of the cold
+first seconds sets it, and the cache is now smaller at the start.
+
+## Growth under reads
+
+A scan makes the heap grow by 600 MB/s, and the threads that populate it then delay the reactors by 0.4 ms per fault. The figure
+is the others' p99 during the scan over that before it, in local runs of `roofline/isolation.toml`, without those whose p99 before
+the scan was above 0.5 ms.
+
+| Variant | Ratio |
+|---|---|
+| Populate up to 2.5 times what is in use | 3.7, 3.9, 3.3, 3.1, 3.2 |
+| No population on the reactors' CPUs while there are reads | 3.6, 5.2, 3.8. The first second was right, but faults on demand were worse. |
+| **Up to 5 times, within 2 GiB** | 1.3, 1.05 |
+
+A longer scan on a larger server outruns any margin, until the heap has been filled once.
+
+The stalls of about 5 ms on the allocator's extent lock also come from growth: its metadata takes a huge-page fault under that
+lock. With small pages for metadata, reactors waited 90 ms in 20 s, not 725 ms, but the median read took 0.15 ms, not 0.09, in both
+of two alternating pairs. Huge pages stay.

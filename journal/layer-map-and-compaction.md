@@ -77,3 +77,20 @@ below the depth at which a job can be due. A flag per partition that says whethe
 also skip deep partitions without one. It was not built, because it needs the policy inside the map.
 
 Once history has expired, garbage collection still visits every partition and file in each step.
+
+## Boundaries that are not stored
+
+Boundaries are derived from the files, so a split needs no change to the manifest. One simulation seed in over 200,000 (505433 on b6bc1ee)
+showed what that misses:
+
+1. An image for garbage collection, at an old LSN, split a partition in two.
+2. One half merged its deltas, into an LSN range that encloses a delta of the other half.
+3. A newer image of both halves made the old one garbage, and with it the only record of the boundary.
+4. The next attach put both deltas into one stack. A search stops at the first delta that ends at or below its image, so it could
+   miss the enclosing one and return a wrong page. The invariant check of a debug build caught it first.
+
+| Option | Verdict |
+|---|---|
+| Store the boundaries in the manifest | A format change, and it does not repair manifests that exist. |
+| Keep any file that is the last record of a boundary | It retains expired data, and does not repair them either. |
+| **Split a partition when an inserted delta overlaps another in LSNs only** | Chosen. Such deltas have disjoint pages, so a boundary always exists. |

@@ -45,5 +45,19 @@ One client at 300 commits/s with no added latency had a p50 of 0.55, 0.66 and 1.
 
 ## Open
 
-The p99 targets (12 ms, 50 ms, and 0.7 ms for one client) are unverified until the machine is quiet. With no added
+The interval later became 1.25 ms, and `docs/performance.md` has the p99 on a quiet machine. With no added
 store latency, a 40 MB/s sender's backlog may stay below 64 KiB, and checkpoints would then copy its data.
+
+## The log alone, with the first defaults
+
+These figures come from a shared 32-vCPU AMD EPYC virtual machine that other jobs saturated (load average
+130 to 235). **The p99 values mostly measure that contention**, so they neither confirm nor refute a latency
+target. They were taken with a segment every 2 ms and a pack of up to 4 MiB every 10 ms, not with the later
+defaults. Each cell has three alternated runs, in ms, with objects on tmpfs unless stated.
+
+| Load | Small p50 | Small p99 | Bulk p50 | Bulk p99 | Requests/s |
+|---|---|---|---|---|---|
+| Default | 7.4, 8.1, 10.3 | 16, 26, 650 | 19, 22, 26 | 36, 81, 746 | 434 to 553 |
+| Default, objects on the shared disk | 12.5, 12.8, 15.9 | 30, 48, 50 | 35, 35, 42 | 63, 98, 221 | 445 to 490 |
+| Bulk load is one database at 600 MB/s | 8.2, 9.7, 35 | 23, 28, 233 | 25, 29, 273 | 50, 65, 522 | 350 to 538 |
+| No bulk load; 0.2% of requests stall | 8.0, 8.1, 9.0 | 20, 21, 168 | | | 371 to 381 |

@@ -73,3 +73,5 @@ page completes within the scenario's timeout. No document promises that, and `do
 | f2ee69f | 200,000 to 299,999 | No broken promise. One seed leaked a layer object, and passes since fa58c6a. |
 | 055a3f9 | 30,000 seeds | Passed |
 | 1593cd4 | 10,000 others | Passed |
+| b6bc1ee | 500,000 to 509,999 | Seed 505433 broke an invariant of the layer map, which [could return a wrong page](layer-map-and-compaction.md#boundaries-that-are-not-stored). |
+| f72ae84 | 500,000 to 589,999 | Passed |

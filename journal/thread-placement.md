@@ -72,6 +72,7 @@ With that fixed, these were tried, in one or two local runs each on a noisy host
 
 ## What remains
 
-- About once a second a pool thread is descheduled while it holds the allocator's extent lock, and all reactors
-  wait for 5 ms. That sets p99.9.
+- About once a second all reactors wait 5 ms for the allocator's extent lock, which sets p99.9. The guess was a
+  descheduled holder, but most of it is [page faults](heap.md#growth-under-reads).
 - The foreground pool's one CPU is 55 to 75% busy, mostly with bulk commits, and small commits queue behind them.
+  See [memory-layer-index.md](memory-layer-index.md).
