@@ -22,7 +22,7 @@ Each row is one local run on a shared machine, so only large differences count.
 | The same with one reserved block, populated by three threads of the background pool | No better: the pool has few CPUs, and was only about 1.5 GiB ahead at the end of the load. |
 | **One reserved block, populated by six threads on any CPU, up to 2.5 times what is in use** | No fault in the profile. Read p99 fell from 48 ms to 4.1 ms by this change alone. |
 
-The cost is that a server that uses 40% of its limit occupies all of it, and since the last section 20% of a small limit. An idle one stays small.
+The cost is that a server that uses 40% of its limit occupies all of it, and with a small limit sooner. An idle one stays small.
 
 Population itself delayed reads, because a fault cannot be preempted. These are the read p99 per second while it
 lasted:
@@ -80,6 +80,8 @@ the scan was above 0.5 ms.
 | Populate up to 2.5 times what is in use | 3.7, 3.9, 3.3, 3.1, 3.2 |
 | No population on the reactors' CPUs while there are reads | 3.6, 5.2, 3.8. The first second was right, but faults on demand were worse. |
 | **Up to 5 times, within 2 GiB** | 1.3, 1.05 |
+
+That doubled the memory per idle database, from 21 to 41 KiB, so the larger margin now starts at 256 MiB in use.
 
 A longer scan on a larger server outruns any margin, until the heap has been filled once.
 

@@ -106,6 +106,8 @@ async fn every_object_can_be_described() {
 /// Removes the packs that a merge is about to read, and returns the errors that the owner logs.
 async fn remove_packs_during_merge(is_sealed: bool, is_header_readable: bool) -> String {
     let log_file = tempfile::NamedTempFile::new().unwrap();
+    // With only one subscriber, `tracing` lets a thread of another test disable a callsite for all.
+    let _second_subscriber = tracing::Dispatch::new(tracing::subscriber::NoSubscriber::new());
     let subscriber = tracing_subscriber::fmt().with_max_level(Level::ERROR);
     let _guard = subscriber.with_writer(log_file.reopen().unwrap()).finish().set_default();
     let fixture =

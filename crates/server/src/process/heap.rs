@@ -30,6 +30,8 @@ const MIN_MARGIN_BYTES: u64 = 1 << 30;
 const MARGIN_S: u64 = 5;
 /// What a scan adds to the cache within seconds. One thread prepares it while there is time.
 const BURST_BYTES: u64 = 2 << 30;
+/// A server that uses less than this prepares for no scan, so that idle databases stay cheap.
+const IDLE_BYTES: u64 = 256 << 20;
 
 /// The range from whose start the allocator takes new memory. It is never unmapped.
 struct Heap {
@@ -135,7 +137,8 @@ impl HeapPopulator {
         let growth_bytes_per_s = used_bytes.saturating_sub(self.samples.pop_front().unwrap_or(0));
         self.samples.push_back(used_bytes);
 
-        let margin_bytes = (used_bytes * 4).min(BURST_BYTES).max(used_bytes * 3 / 2);
+        let burst_bytes = (used_bytes.saturating_sub(IDLE_BYTES) * 8).min(BURST_BYTES);
+        let margin_bytes = burst_bytes.max(used_bytes * 3 / 2);
         let urgent_bytes = used_bytes + MIN_MARGIN_BYTES + growth_bytes_per_s * MARGIN_S;
         self.heap.target_bytes.store((used_bytes + margin_bytes) as usize, Relaxed);
         self.heap.urgent_target_bytes.store(urgent_bytes.min(used_bytes * 2) as usize, Relaxed);
