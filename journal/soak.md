@@ -27,17 +27,58 @@ All ran on virtual machines with 8 vCPUs, on busy hosts. None had a violation.
 | 35 minutes | Log objects, growth 1.16 | See below. Their bytes grew by 1.04. | None, and the limit stays. |
 | 60 minutes | Log objects 1.69, log bytes 1.16, read p99 1.97, commit p99 2.50 | Probably the host: the generator's send lag rose from under 0.9 to over 2.3 ms in the same period. | None. |
 | 35 minutes, on 42aa8c8 | Log objects 1.18, read p99 1.83, commit p99 1.31 | The same: from under 1.4 to over 2.3 ms. | None. |
+| 60 minutes, on 0ab515f, seed 10601, objects in `/dev/shm` | Nothing: it passed. | | |
+| The same, seed 10602 | Catalog objects 1.17 | The median of a sawtooth went from 6 to 7; see below. | None. |
+| The same, seed 10603, objects on disk | Catalog objects 1.17 | The same. | None. |
 
 The count of log objects is usually 1,500 to 2,200, but it peaked at 29,525 and 32,957. While the disk
 is slow, deletions of trimmed segments time out and the next checkpoint repeats them. It recovered each
-time. Since f59b519 the object server deletes long lists on several threads. The one run with that
-change had no such timeout, and a peak of 4,141.
+time. Since f59b519 the object server deletes long lists on several threads. The first run with that
+change had no such timeout, and a peak of 4,141. The runs on 0ab515f peaked at 2,146, 2,273 and 3,812.
 
-The report does not record the CPU time that the host steals, which would have settled the cause.
+The report does not record steal time, so `/proc/stat` was sampled every 10 s beside the runs on 0ab515f.
+The p99 follows it, which supports the host as the cause of the earlier p99 failures. With seed 10602, steal
+time fell from 21% in the first 10 minutes to 0.9% in the fourth, and the median read p99 from 6.9 to 1.1 ms.
+
+## Findings on 0ab515f
+
+**The rule misjudges catalog objects.** Their count cycles between 3 and 10 as snapshots replace chunks,
+so the median of a third is 6 or 7 by chance, and 7 / 6 exceeds 1.15. The means of the thirds were 6.25,
+6.56, 6.42 (seed 10601), 6.36, 6.42, 6.72 (10602) and 6.46, 6.56, 6.46 (10603). The growth of their
+bytes was at most 1.00. A ratio of means would pass all three runs. The rule is unchanged, and two runs
+count as failures.
+
+**Two resources passed, but need watching.** With seed 10602, the descriptors of the restarted server had
+a growth of 1.149; the other runs had 1.03 and 1.09. With seed 10601, the object server's resident memory
+rose from 374 to 448 MiB over the hour (growth 1.05). The other runs had 348 to 384, and 375 to 375.
+
+**The generator stalls when it starts a server, and longer as the run proceeds.** With objects in `/dev/shm`,
+the maximum send lag at a restart rose from 11 and 29 ms at the first to 110 to 259 ms at the last three.
+The p99 of unaffected databases during a restart includes this lag. The probable cause is that `pre_exec`
+makes the runner use `fork`, whose cost grows with the runner's memory. That has not been verified.
 
 ## An open regression
 
 Commits were slower on 42aa8c8 than on the build of the 60-minute run. In alternating runs of 30 s, their
 p50 / p99 was 11.5 / 522 and 16.7 / 612 ms, against 8.8 / 180 and 7.5 / 164 ms. Only the older build had
-link-time optimization. It has not been bisected; 51fe8a0, which slows senders while the disk is slow, is
-the first suspect.
+link-time optimization. It has not been bisected.
+
+The first suspect was the ingest pacer of 51fe8a0, which slows senders while the disk is slow. It cannot
+be the cause: its lowest limit is 6 MB/s per database, and the busy databases write 3 MB/s each. On
+0ab515f, every server's limit was also 0 (none) when it was read, after 24 minutes and at the end.
+
+| Objects on 0ab515f | Commit p50 / p99, ms | The same for the 300 small databases | Median p99 of a second, ms | Idle time of the object server's CPU |
+|---|---|---|---|---|
+| `/dev/shm`, seed 10601 | 7.2 / 95 | 7.1 / 75 | 22 to 26 | 41% |
+| `/dev/shm`, seed 10602 | 6.9 / 74 | 6.9 / 64 | 19 to 28 | 48% |
+| Disk, seed 10603 | 58 / 794 | 46 / 584 | 279 to 311 | 3% |
+
+With objects in memory, the median commit takes 2 ms more than the 5 ms of injected latency, so the
+servers' commit path is not slow. With objects on disk, the small databases, which are far below any
+limit of the pacer, are slow too. The object server's one CPU is then saturated, with 63% of its time in
+the kernel, at 9,000 writes and 2,250 flushes per second, while a write takes the disk only 0.2 ms. The
+idle times are from minutes 26 to 59.
+
+The question remains open for objects on disk. The older 60-minute run had a median p99 of 24 to 28 ms in
+its first half, but on another machine, and its CPU use was not recorded. Alternating both builds on one
+machine, with the object server's CPU time per request, would show whether the code or the machine differs.
