@@ -1,0 +1,58 @@
+# The independent check
+
+The project's own fault tests share the reference model and the client library with the code under test. The independent check
+shares nothing: its client follows `docs/protocol.md` and the HTTP API. [docs/testing.md](../docs/testing.md#independent-check)
+has the method and the current results.
+
+## Earlier runs
+
+About 820 databases were live, and 400 of them were deleted together every 70 s. Eight were volatile: they had 1 or 4 MiB of mostly
+compressible pages, and the busiest wrote about 12 MB/s. The servers had pinned threads, 512 MiB to 8 GiB of memory and layers of
+512 KiB to 2 MiB, so two kept volatile files in memory, two overwrote local files, and two cached compressed pages. The load was
+under 1,000 commits and 50 MB per second in all.
+
+| Commit | Machines | Duration | Faults | Requests | Commits | Pages compared | Moves | Deletes | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| `1593cd4` | 10 | 245 s | 58 | 900,377 | 230,657 | 670,476 | 911 | 2,091 | 0 |
+| `801a7ab` | 10 | 795 s | 218 | 2,642,060 | 628,879 | 1,545,780 | 2,997 | 6,045 | 1 |
+| `801a7ab` | 10 | 365 s | 101 | 1,180,384 | 260,156 | 673,246 | 1,262 | 2,763 | 0 |
+| `801a7ab` | 1 | 200 s | 140 | 186,075 | 54,815 | 160,960 | 296 | 183 | 0 |
+
+The run on one machine had old disks and object store outages instead of partitions and power loss. The longest SIGTERM took 9.4 s.
+
+## Two stale lookups
+
+1. **After a partition** (the violation above). A former leader that was partitioned from the object store returned a database
+   that the new leader had deleted, and so resolved a recreated name to the deleted id. Since `1593cd4`, a name is resolved only
+   under the lease; [catalog.md](catalog.md#names-during-an-outage) has the options.
+2. **After a resignation.** The standby takes over at once, while the former leader's lease was still valid. Since `bf94d19`,
+   the lease ends before the resignation is sent.
+
+Each probe recreates a database and looks it up on both controllers.
+
+| Probe | Commit | Result |
+|---|---|---|
+| By name, 2 partitions of the leader from the store | `801a7ab` | 4 of 74 lookups return a deleted id. |
+| By name, 4 such partitions | `1593cd4` | 0 of 120 |
+| By name, 5 such partitions and one of the standby | `b6bc1ee` | 0 of 644 |
+| By name, during the 245 s run | `1593cd4` | 0 of 18,637 |
+| By deleted id, during that run | `1593cd4` | 385 of 37,040 return the outdated route, which is a hint. They follow five takeovers: four for up to 1.5 s, and one for 4 s, until the partition ended. |
+| By name, after SIGTERM of a leader that gets no response to its resignation | `1593cd4` | A deleted id in 3 of 3 runs, until the process exited 1 s after the signal. |
+| The same | `bf94d19` | None in 3 runs |
+| The same, with a lookup every 10 ms | `b6bc1ee` | None in 6 runs. The former leader refused 304 lookups after the deletion. |
+
+## Changes for `b6bc1ee`
+
+- **New loads** reach the record index of memory layers (1 to 400 records per page in one commit), the buffer sizes of packs
+  (commits within 60 bytes of 12, 64 and 512 KiB), and recovery during a bulk load. In the two bulk runs, the servers' counters
+  show 40 checkpoints that followed 256 MiB of packs and fewer than 512 segments. No counter shows whether a merge was an early one.
+- **The checker** now requires a final read of every database, so a recorder that ends early cannot pass.
+- **One probe was outdated and failed.** It expected an HTTP read by name alone to succeed during an object store outage, which
+  `1593cd4` gave up. It now requires the page with `?id=`, and a retryable refusal without.
+
+## A bug that the check missed
+
+Four runs of `b6bc1ee` compared 9.9 million pages without a violation, although that commit lacks the fix of `f72ae84`. The bug
+needs an attach after garbage collection has dropped every file at a partition boundary. The run of `f72ae84` added four
+databases with 4 s of retention and a move about every 4 s. That load was not run against `b6bc1ee`, so it is not known to
+reproduce the bug.
