@@ -61,3 +61,21 @@ defaults. Each cell has three alternated runs, in ms, with objects on tmpfs unle
 | Default, objects on the shared disk | 12.5, 12.8, 15.9 | 30, 48, 50 | 35, 35, 42 | 63, 98, 221 | 445 to 490 |
 | Bulk load is one database at 600 MB/s | 8.2, 9.7, 35 | 23, 28, 233 | 25, 29, 273 | 50, 65, 522 | 350 to 538 |
 | No bulk load; 0.2% of requests stall | 8.0, 8.1, 9.0 | 20, 21, 168 | | | 371 to 381 |
+
+## A store that cannot keep up
+
+Each segment costs the store a PUT and a DELETE. When it is short of CPU or disk operations, a fixed interval fills all 32 writes in
+flight, and leaves nothing for packs, flushes and moves. A [soak run](soak.md) had a commit p50 of 58 ms for that reason.
+
+An interval in proportion to the latency would slow a store that is merely far away. It therefore follows the *queueing* delay: half
+of the median latency's excess over its lowest value. A store that becomes slower for good keeps the longer interval until the
+server restarts, which adds at most 20 ms.
+
+`soak.toml` for 25 or 35 s, alternating on three virtual machines with 8 vCPUs. Times are in ms, and each cell is the range.
+
+| Disk | Interval | Runs | Segments/s | Small p50 / p99 | Bulk p50 / p99 | Runs with a failed action |
+|---|---|---|---|---|---|---|
+| Unlimited | fixed | 9 | 1,215 to 1,302 | 6.8 to 8.3 / 43 to 138 | 6.9 to 9.1 / 58 to 261 | 0 |
+| | adaptive | 9 | 1,108 to 1,283 | 6.8 to 8.0 / 33 to 444 | 7.0 to 8.6 / 47 to 544 | 0 |
+| 3,500 operations/s | fixed | 6 | 376 to 535 | 160 to 243 / 569 to 8,140 | 472 to 696 / 7,410 to 29,300 | 4 |
+| | adaptive | 6 | 181 to 204 | 146 to 156 / 355 to 1,220 | 312 to 344 / 510 to 2,220 | 0 |

@@ -57,7 +57,7 @@ the maximum send lag at a restart rose from 11 and 29 ms at the first to 110 to 
 The p99 of unaffected databases during a restart includes this lag. The probable cause is that `pre_exec`
 makes the runner use `fork`, whose cost grows with the runner's memory. That has not been verified.
 
-## An open regression
+## Slow commits on a slow store
 
 Commits were slower on 42aa8c8 than on the build of the 60-minute run. In alternating runs of 30 s, their
 p50 / p99 was 11.5 / 522 and 16.7 / 612 ms, against 8.8 / 180 and 7.5 / 164 ms. Only the older build had
@@ -82,3 +82,7 @@ idle times are from minutes 26 to 59.
 The question remains open for objects on disk. The older 60-minute run had a median p99 of 24 to 28 ms in
 its first half, but on another machine, and its CPU use was not recorded. Alternating both builds on one
 machine, with the object server's CPU time per request, would show whether the code or the machine differs.
+
+The only change to the object server or the log between the two builds is f59b519, whose deletions keep up, and so take their share
+of that CPU. That is the likely cause, and was not confirmed by a bisection. The log now [writes fewer segments](log-group-commit.md#a-store-that-cannot-keep-up)
+when the store falls behind.

@@ -8,7 +8,8 @@ use std::time::Duration;
 /// `target_bytes`, whichever comes first.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct BatchPolicy {
-    /// The time between the starts of overlapping writes. It bounds the request rate.
+    /// The time between the starts of overlapping writes. It bounds the request rate. That of
+    /// segments grows while the store is slower than it has been.
     pub min_interval: Duration,
     /// An object ends with the first record batch that takes it to this size.
     pub target_bytes: usize,

@@ -93,11 +93,17 @@ pub(crate) struct AdaptiveHedge {
     pub hedge: Hedge,
     hedge_factor: Option<f64>,
     median_latency: Option<Duration>,
+    lowest_median_latency: Duration,
 }
 
 impl AdaptiveHedge {
     pub fn new(policy: &BatchPolicy) -> Self {
-        Self { hedge: Hedge::new(None), hedge_factor: policy.hedge_factor, median_latency: None }
+        Self {
+            hedge: Hedge::new(None),
+            hedge_factor: policy.hedge_factor,
+            median_latency: None,
+            lowest_median_latency: Duration::MAX,
+        }
     }
 
     pub fn record_latency(&mut self, latency: Duration) {
@@ -108,6 +114,12 @@ impl AdaptiveHedge {
         };
         // A multiplicative step cannot leave zero.
         self.median_latency = Some(median.max(Duration::from_micros(100)));
+        self.lowest_median_latency = self.lowest_median_latency.min(median);
         self.hedge.delay = self.hedge_factor.map(|f| median.mul_f64(f).max(MIN_HEDGE_DELAY));
+    }
+
+    /// Returns how much longer a typical write takes now than when the store was fastest.
+    pub fn estimate_queueing_delay(&self) -> Duration {
+        self.median_latency.unwrap_or_default().saturating_sub(self.lowest_median_latency)
     }
 }

@@ -11,7 +11,10 @@
 //!
 //! The queues hold what callers have appended, so the callers' memory budget bounds them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use tokio::time::Instant;
 
@@ -20,6 +23,9 @@ use crate::{
     BatchPolicy, LogConfig, LogPayload,
     format::{Fragment, Run, StreamId, split_payload},
 };
+
+/// How many times its minimum the interval between segments becomes, at most.
+const MAX_INTERVAL_FACTOR: u32 = 16;
 
 /// A fragment that is not durable yet.
 pub(super) struct PendingFragment {
@@ -55,12 +61,19 @@ struct Pacer {
     policy: BatchPolicy,
     queued_bytes: usize,
     in_flight_count: usize,
+    interval: Duration,
     interval_end: Instant,
 }
 
 impl Pacer {
     fn new(policy: BatchPolicy) -> Self {
-        Self { policy, queued_bytes: 0, in_flight_count: 0, interval_end: Instant::now() }
+        Self {
+            policy,
+            queued_bytes: 0,
+            in_flight_count: 0,
+            interval: policy.min_interval,
+            interval_end: Instant::now(),
+        }
     }
 
     /// Returns when the next write is due, or `None` if that depends on an append or a completion.
@@ -103,7 +116,7 @@ impl Pacer {
         }
         self.queued_bytes -= batch_bytes;
         self.in_flight_count += 1;
-        self.interval_end = now + self.policy.min_interval;
+        self.interval_end = now + self.interval;
         Some(batch)
     }
 }
@@ -191,6 +204,14 @@ impl Batcher {
     /// Returns the earliest time at which a segment or a pack is due.
     pub fn get_due_time(&self, now: Instant) -> Option<Instant> {
         [&self.segment_pacer, &self.bulk_pacer].iter().filter_map(|p| p.get_due_time(now)).min()
+    }
+
+    /// Writes fewer, larger segments while the store queues requests. At a fixed rate the queue would
+    /// grow to the limit on writes in flight. See `journal/log-group-commit.md`.
+    pub fn adapt_segment_interval(&mut self, queueing_delay: Duration) {
+        let min_interval = self.segment_pacer.policy.min_interval;
+        self.segment_pacer.interval =
+            (queueing_delay / 2).clamp(min_interval, min_interval * MAX_INTERVAL_FACTOR);
     }
 
     pub fn cut_segment(&mut self, now: Instant) -> Option<Vec<SegmentItem>> {

@@ -141,7 +141,10 @@ impl Writer {
             ledger.statistics.hedged_request_count += u64::from(result.was_hedged);
             ledger.record_segment(segment)
         };
-        let complete = self.shared.update_batcher(|batcher| batcher.complete_segment(&fragments));
+        let complete = self.shared.update_batcher(|batcher| {
+            batcher.adapt_segment_interval(self.segment_hedge.estimate_queueing_delay());
+            batcher.complete_segment(&fragments)
+        });
         for stream in complete.unwrap_or_default() {
             self.shared.ledger.lock().remove_covered_runs(stream, Coverage::All);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{FutureExt, future::try_join_all};
-use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
 use pagestore_commit_log::{LogClosed, LogConfig, LogPayload};
 use pagestore_types::{DatabaseId, Generation, Lsn};
 use tokio::time::{Instant, sleep};
@@ -179,4 +179,23 @@ async fn dropping_the_log_fails_pending_tickets() {
     drop(fixture);
     assert_eq!(queued_ticket.now_or_never(), Some(Err(LogClosed)));
     assert_eq!(in_flight_ticket.await, Err(LogClosed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_become_rarer_while_the_store_is_slower_than_it_has_been() {
+    let fixture = Fixture::new().await;
+    let (mut lsns, mut segment_counts) = (1.., Vec::new());
+    for latency in [5, 25, 5].map(Duration::from_millis) {
+        fixture.store.set_faults(MemoryFaults { latency: latency..=latency, ..Default::default() });
+        let start_count = fixture.log.get_statistics().segment_count;
+        let mut tickets = Vec::new();
+        for lsn in lsns.by_ref().take(5000) {
+            tickets.push(fixture.append(FIRST, create_small_commit(lsn)));
+            sleep(Duration::from_millis(1)).await;
+        }
+        try_join_all(tickets).await.unwrap();
+        segment_counts.push(fixture.log.get_statistics().segment_count - start_count);
+    }
+    let [before, during, after] = segment_counts[..] else { unreachable!() };
+    assert!(during * 3 < before && after * 4 > before * 3, "{segment_counts:?}");
 }
