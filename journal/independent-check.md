@@ -56,3 +56,18 @@ Four runs of `b6bc1ee` compared 9.9 million pages without a violation, although 
 needs an attach after garbage collection has dropped every file at a partition boundary. The run of `f72ae84` added four
 databases with 4 s of retention and a move about every 4 s. That load was not run against `b6bc1ee`, so it is not known to
 reproduce the bug.
+
+## Changes for `4c93d0d`
+
+That commit lengthens the segment interval while the store is slow, so both runs add store latency: 15, 40, 60, 150 or 300 ms
+for 14 s of every 30 s, which gave 35 periods on single object servers, beside 15 periods of stalls. The recorded counters were not
+used to confirm that the interval grew. Neither run had a violation. The longest SIGTERM took 9.7 s, against 6.1 s without latency.
+The directed probes (P3 with inotify, SIGTERM during an outage, resignation) were not repeated.
+
+A model that wrote neither change reviewed two test changes, by reading only:
+
+- **The second `tracing` subscriber** in `remove_packs_during_merge` is as strict. No assertion changed, and events still go to
+  the thread's own subscriber. With one subscriber, `tracing-core` 0.1.37 caches a callsite's interest from the thread that
+  reaches it first. That could also make the two assertions of an empty log pass vacuously.
+- **The replaced outage probe** is as strict for what `docs/controller.md` promises: the same page comparison with `?id=`, and a
+  new assertion that a name alone is refused retryably. The promise itself is narrower since `1593cd4`.
