@@ -24,3 +24,12 @@ copying batches of 12 KiB or more. None of the three was measured alone, and the
 
 A 4 kHz sample of that CPU then showed no long tasks: 0.8% of its time was in stretches of 1.5 ms or more, and checkpoints,
 merges and housekeeping took at most 1.25 ms at a time.
+
+## The first read of a long list
+
+In `roofline/long-history.toml`, about 90,000 records of one page are still in the open layer when reads begin. The first read replays
+them all and leaves a base after every 64, which blocks its reactor for 12 to 13 ms. About 25 of the 3,000 measured reads wait for it, so
+the p99 depends on whether anything else is slow in that window.
+
+Leaving at most eight bases per read shortened that read to 7 to 9 ms in three local runs, with no gain in p99, and was dropped. A bound
+needs images made during ingest, or a flush once one page has too many records. Neither is built.
