@@ -86,3 +86,9 @@ machine, with the object server's CPU time per request, would show whether the c
 The only change to the object server or the log between the two builds is f59b519, whose deletions keep up, and so take their share
 of that CPU. That is the likely cause, and was not confirmed by a bisection. The log now [writes fewer segments](log-group-commit.md#a-store-that-cannot-keep-up)
 when the store falls behind.
+
+## The catalog count
+
+A fourth hour, on f72ae84 with 14 vCPUs, failed as two of the three before it had: the median count of catalog objects went from 6 to 7.
+Its medians per 10 minutes were 6, 7, 7, 6, 7 and 6. The count is a sawtooth that ends at 10, so one object decides the ratio. The rule
+is wrong for so small a count, and has not been replaced: comparing peaks or means needs its own review.
