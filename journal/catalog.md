@@ -58,3 +58,18 @@ outage. For about a second after the takeover it resolved a recreated name to th
 | **Resolve a name only under the lease** | Chosen. Opening by name waits during an outage; routes by id do not. |
 
 The repeated check found a second path: a resignation lets the standby take over at once, so the lease must end before it is sent.
+
+## Listings from a former leader
+
+Listings, the cluster status and lookups with an id still continued without a lease. The independent check saw a former leader
+answer for up to 4 s after a takeover. No server verifies a listing or a protection flag, so those were wrong answers, not hints.
+
+| Option | Verdict |
+|---|---|
+| Confirm each with a write | The status page's polling would add store requests, and a lookup by name would remain the weaker one. |
+| Mark the answer as unconfirmed | Every caller would have to check the mark, and the default would stay wrong. |
+| **Require the lease** | Chosen. It adds no request. The cost is that listings and the status page are refused during an outage. |
+
+Reading the lease code found a third path to a stale name. The first lease of a term started when the response to the takeover
+arrived, not when the write was sent. A controller whose response was delayed past the next takeover therefore began with a valid
+lease and an outdated catalog. `a_delayed_response_to_a_takeover_grants_no_lease` reproduces it.

@@ -53,14 +53,14 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(node: &Node, state: CatalogState) -> Arc<Self> {
+    pub fn new(node: &Node, catalog: Catalog) -> Arc<Self> {
         Arc::new(Self {
             environment: node.environment.clone(),
             bucket: node.bucket.clone(),
             recovery: LogRecovery::new(node.bucket.clone(), node.environment.clone()),
             metrics: node.metrics.clone(),
             is_rebalance_enabled: node.config.rebalance,
-            catalog: Catalog::new(state),
+            catalog,
             links: ServerLinks::new(
                 node.environment.clone(),
                 node.authenticator.get_admin_token().clone(),

@@ -18,7 +18,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     ControllerConfig,
-    catalog::{Candidate, CatalogError, qualify_listen_address},
+    catalog::{Candidate, Catalog, CatalogError, qualify_listen_address},
     leader::Leader,
     metrics::Metrics,
 };
@@ -222,7 +222,7 @@ impl Node {
             let (store, state) = leadership?;
             let (term, database_count) = (store.get_term(), state.databases.len());
             tracing::info!(term, database_count, "this controller is active");
-            let leader = Leader::new(&self, state);
+            let leader = Leader::new(&self, Catalog::new(state, store.get_takeover_start_time()));
             self.leader.send_replace(Some(leader.clone()));
             let result = leader.run_term(store, &stop).await;
             self.leader.send_replace(None);

@@ -48,16 +48,16 @@ impl Node {
         use ControllerRequest::*;
         match request {
             Heartbeat(_) => {}
-            // A client keeps the id of a name forever, so only a leader may resolve one.
-            GetDatabase { ref database } if database.id.is_none() => leader.check_lease().await?,
-            // Routes stay available during an object store outage. A controller that is merely
-            // cut off from the store loses its servers to the standby, and then refuses too.
-            GetDatabase { .. } | ListDatabases { .. } | ListServers | GetCluster => {
+            // Servers verify routes, so route lookups continue during an object store outage. A
+            // controller that is partitioned from the store loses its servers, and then refuses.
+            GetDatabase { ref database } if database.id.is_some() => {
                 let result = leader.check_lease().await;
                 if !leader.health.lock().is_any_server_in_contact() {
                     result?;
                 }
             }
+            // The catalog is read after this check, so it has every change that was acknowledged
+            // before the request arrived, even if the process is paused in between.
             _ => leader.check_lease().await?,
         }
         match request {

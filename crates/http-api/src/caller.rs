@@ -9,7 +9,7 @@ use axum::{
     extract::FromRequestParts,
     http::{HeaderMap, header, request::Parts},
 };
-use pagestore_client::{Client, ClientConfig, Database, DatabaseSelector};
+use pagestore_client::{Client, ClientConfig, Database, DatabaseInfo, DatabaseSelector};
 use pagestore_protocol::{Authenticator, Principal};
 use pagestore_types::ApiError;
 use quick_cache::sync::Cache;
@@ -65,12 +65,35 @@ impl Caller {
         &self,
         selector: DatabaseSelector,
     ) -> Result<Database, ApiError> {
-        match (self.local_lookup)(&selector) {
-            Some(info) if self.principal.authorize_lookup(info.id).is_ok() => {
-                Ok(self.client.open_database_from_info(info))
-            }
-            _ => self.client.open_database(selector).await,
+        match self.find_local_entry(&selector) {
+            Some(info) => Ok(self.client.open_database_from_info(info)),
+            None => self.client.open_database(selector).await,
         }
+    }
+
+    /// Opens a database with a catalog entry that was read under the controller's lease, for calls
+    /// that report the entry. `open_database` accepts an outdated one if `selector` has an id.
+    pub(crate) async fn open_confirmed_database(
+        &self,
+        selector: DatabaseSelector,
+    ) -> Result<Database, ApiError> {
+        if let Some(info) = self.find_local_entry(&selector) {
+            return Ok(self.client.open_database_from_info(info));
+        }
+        if let (Some(name), Some(id)) = (&selector.name, selector.id) {
+            match self.client.get_database(name.clone()).await {
+                Ok(info) if info.id == id => return Ok(self.client.open_database_from_info(info)),
+                Err(error) if error.is_retryable() => return Err(error),
+                // The lookup by id returns the refusal, or an unfinished import.
+                _ => {}
+            }
+        }
+        self.client.open_database(selector).await
+    }
+
+    fn find_local_entry(&self, selector: &DatabaseSelector) -> Option<DatabaseInfo> {
+        (self.local_lookup)(selector)
+            .filter(|info| self.principal.authorize_lookup(info.id).is_ok())
     }
 }
 

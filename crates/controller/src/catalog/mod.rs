@@ -97,14 +97,15 @@ impl Transaction {
 }
 
 impl Catalog {
-    pub fn new(state: CatalogState) -> Self {
+    /// `takeover_start_time` must precede the write that began the term: the first lease starts there.
+    pub fn new(state: CatalogState, takeover_start_time: Instant) -> Self {
         Self {
             committed: watch::Sender::new(Arc::new(state.clone())),
             staged: Mutex::new(Transaction { state, changes: Vec::new(), batch_number: 1 }),
             has_staged_transaction: Notify::new(),
             latest_commit: watch::Sender::new(CommitRecord {
                 batch_number: 0,
-                start_time: Some(Instant::now()),
+                start_time: Some(takeover_start_time),
             }),
             database_signals: Mutex::default(),
             log_end_signal: Notify::new(),

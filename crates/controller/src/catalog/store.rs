@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, BucketError, ObjectVersion, WriteOutcome};
 use pagestore_platform::Backoff;
 use pagestore_types::envelope::{FormatError, StoredFormat};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -65,6 +66,7 @@ pub(crate) struct CatalogStore {
     bucket: Bucket,
     backoff: Backoff,
     stored: StoredHead,
+    takeover_start_time: Instant,
     next_chunk_sequence: u64,
     snapshot: Option<PendingSnapshot>,
     cleanup: Option<AbortOnDropHandle<()>>,
@@ -96,10 +98,22 @@ impl CatalogStore {
         stored.head.tail.iter().for_each(|change| state.apply(change.clone()));
 
         let head = Head { term: stored.head.term + 1, leader: Some(leader), ..stored.head.clone() };
-        let mut store =
-            Self { bucket, backoff, stored, next_chunk_sequence: 0, snapshot: None, cleanup: None };
+        let mut store = Self {
+            bucket,
+            backoff,
+            stored,
+            takeover_start_time: Instant::now(),
+            next_chunk_sequence: 0,
+            snapshot: None,
+            cleanup: None,
+        };
         store.write_head(head).await?;
         Ok((store, state))
+    }
+
+    /// Returns a time just before the first attempt of the write that began this term.
+    pub fn get_takeover_start_time(&self) -> Instant {
+        self.takeover_start_time
     }
 
     pub fn get_term(&self) -> u64 {

@@ -20,7 +20,7 @@ fn create_candidate(store: &MemoryStore, address: &str) -> Candidate {
 
 async fn open_catalog(store: &MemoryStore, address: &str) -> (Arc<Catalog>, CommitTask) {
     let (store, state) = create_candidate(store, address).wait_for_leadership().await.unwrap();
-    let catalog = Arc::new(Catalog::new(state));
+    let catalog = Arc::new(Catalog::new(state, store.get_takeover_start_time()));
     let writer = catalog.clone();
     let commits = async move { writer.run_commits(store, &CancellationToken::new()).await };
     (catalog, AbortOnDropHandle::new(tokio::spawn(commits)))
@@ -126,7 +126,8 @@ async fn the_lease_ends_before_a_resignation_is_sent() {
     let store = MemoryStore::new();
     let (catalog_store, state) =
         create_candidate(&store, "first").wait_for_leadership().await.unwrap();
-    let (catalog, stop) = (Catalog::new(state), CancellationToken::new());
+    let (catalog, stop) =
+        (Catalog::new(state, catalog_store.get_takeover_start_time()), CancellationToken::new());
     assert!(catalog.has_lease());
     store.set_disconnected("first", true);
     stop.cancel();

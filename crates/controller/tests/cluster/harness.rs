@@ -2,11 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use axum::Router;
+use axum::{
+    Router,
+    body::{Body, to_bytes},
+    http::{Request, header},
+};
 use futures::future::join_all;
 use pagestore_bucket::{Bucket, MemoryFaults, MemoryStore};
 use pagestore_client::{Client, ClientConfig, Database};
-use pagestore_controller::{Controller, ControllerConfig, ControllerServices};
+use pagestore_controller::{Controller, ControllerConfig, ControllerServices, RouterContext};
 use pagestore_manifest::{Manifest, Ownership, read_manifest};
 use pagestore_platform::{
     Environment, FailpointAction, FailpointHandle, MemoryDisk, SimulatedNetwork,
@@ -27,6 +31,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tower::ServiceExt;
 
 pub const CONTROLLER: &str = "controller-0";
 pub const STANDBY: &str = "controller-1";
@@ -74,6 +79,7 @@ pub struct Cluster {
     pub client: Client,
     pub is_rebalance_enabled: bool,
     controllers: BTreeMap<&'static str, (Controller, Environment)>,
+    routers: BTreeMap<&'static str, Router>,
     servers: BTreeMap<usize, ServerProcess>,
 }
 
@@ -89,6 +95,7 @@ impl Cluster {
             store,
             is_rebalance_enabled: false,
             controllers: BTreeMap::new(),
+            routers: BTreeMap::new(),
             servers: BTreeMap::new(),
         }
     }
@@ -118,7 +125,15 @@ impl Cluster {
             catalog_bucket: self.store.connect_as(host),
             authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
         };
-        let controller = pagestore_controller::start(config, services, |_| Router::new()).await;
+        let create_router = |context: RouterContext| {
+            let client_config = create_client_config(&self.network, "");
+            let lookup = move |selector: &_| context.catalog.find_database(selector);
+            let router =
+                pagestore_http_api::create_router(client_config, context.authenticator, lookup);
+            self.routers.insert(host, router);
+            Router::new()
+        };
+        let controller = pagestore_controller::start(config, services, create_router).await;
         self.controllers.insert(host, (controller.unwrap(), environment));
     }
 
@@ -128,6 +143,7 @@ impl Cluster {
 
     pub fn crash_controller(&mut self, host: &str) {
         self.controllers.remove(host);
+        self.routers.remove(host);
         self.network.crash_host(host);
     }
 
@@ -191,6 +207,24 @@ impl Cluster {
         request: ControllerRequest,
     ) -> Result<T, ApiError> {
         self.connect(host).await?.call_controller(request, WAIT_TIMEOUT).await
+    }
+
+    /// Calls the HTTP API of `host`, and returns the response body whatever the status.
+    pub async fn call_http_api(
+        &self,
+        host: &str,
+        method: &str,
+        uri: &str,
+        body: &'static str,
+    ) -> serde_json::Value {
+        let request = Request::builder()
+            .method(method)
+            .uri(uri)
+            .header(header::AUTHORIZATION, format!("Bearer {ADMIN_TOKEN}"));
+        let response =
+            self.routers[host].clone().oneshot(request.body(Body::from(body)).unwrap()).await;
+        let content = to_bytes(response.unwrap().into_body(), usize::MAX).await.unwrap();
+        serde_json::from_slice(&content).unwrap()
     }
 
     /// Sends a request and abandons it once the controller has reached `failpoint`.
@@ -294,9 +328,13 @@ impl Cluster {
 }
 
 pub fn create_client(network: &SimulatedNetwork, token: &str) -> Client {
+    Client::new(create_client_config(network, token)).unwrap()
+}
+
+fn create_client_config(network: &SimulatedNetwork, token: &str) -> ClientConfig {
     let environment = Environment::simulated(network, "client");
     let urls = format!("{CONTROLLER}:1,{STANDBY}:1");
-    Client::new(ClientConfig { environment, ..ClientConfig::new(&urls, token) }).unwrap()
+    ClientConfig { environment, ..ClientConfig::new(&urls, token) }
 }
 
 /// Disconnects the remaining tasks of a server from the network and the store when it is dropped.

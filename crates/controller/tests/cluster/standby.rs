@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use pagestore_bucket::{Interception, RequestFilter};
-use pagestore_protocol::control::{ControllerRequest, CreateOptions, DatabaseInfo};
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_protocol::control::{ControllerRequest, CreateOptions, DatabaseInfo, DatabaseUpdate};
 use pagestore_types::ErrorCode;
+use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -68,6 +69,73 @@ async fn a_former_leader_never_resolves_a_name_to_a_deleted_database() {
         assert_eq!(get_error_code(answer), Some(ErrorCode::Unavailable));
     }
     assert_eq!(cluster.client.get_database(parse_name("orders")).await.unwrap().id, counter.id);
+}
+
+/// Returns a cluster whose standby has taken over and protected the database `orders`. The former
+/// leader is partitioned from the store, and still counts its servers as in contact.
+async fn start_with_former_leader() -> (Cluster, DatabaseInfo) {
+    let cluster = start_with_standby(2).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    cluster.store.set_disconnected(CONTROLLER, true);
+    cluster.get_controller(STANDBY).wait_until_active().await;
+    let update = DatabaseUpdate { is_protected: Some(true), ..DatabaseUpdate::default() };
+    let request = ControllerRequest::UpdateDatabase { database: id.into(), update };
+    let info = cluster.call_controller(STANDBY, request).await.unwrap();
+    (cluster, info)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_leader_refuses_listings_and_the_cluster_status() {
+    for request in [
+        ControllerRequest::ListDatabases { cursor: None, limit: None, include_importing: false },
+        ControllerRequest::ListServers,
+        ControllerRequest::GetCluster,
+    ] {
+        let (cluster, _) = start_with_former_leader().await;
+        let answer = cluster.call_controller::<Value>(CONTROLLER, request.clone()).await;
+        assert_eq!(get_error_code(answer), Some(ErrorCode::Unavailable), "{request:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_http_api_of_a_former_leader_reports_the_current_catalog_entry() {
+    for (method, body) in [("GET", ""), ("PUT", r#"{"is_protected": true}"#)] {
+        let (cluster, info) = start_with_former_leader().await;
+        let uri = format!("/v1/databases/orders?id={}", info.id);
+        let details = cluster.call_http_api(CONTROLLER, method, &uri, body).await;
+        assert_eq!(details["is_protected"], true, "{method}: {details}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_http_read_by_id_succeeds_during_a_store_outage() {
+    let cluster = start_with_standby(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    cluster.store.set_outage(true);
+    sleep(Duration::from_secs(20)).await;
+    let uri = format!("/v1/databases/orders/version?lsn=1&id={id}");
+    let version = cluster.call_http_api(CONTROLLER, "GET", &uri, "").await;
+    assert_eq!(version["lsn"], 1, "{version}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_response_to_a_takeover_grants_no_lease() {
+    let mut cluster = start_with_standby(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let filter = RequestFilter::new(RequestKind::Put, "catalog/head").with_client(STANDBY);
+    let stall = cluster.store.intercept_requests(filter, Interception::StallResponse);
+    cluster.terminate_controller(CONTROLLER).await;
+    sleep(Duration::from_millis(500)).await;
+    cluster.start_controller(CONTROLLER).await;
+    cluster.get_controller(CONTROLLER).wait_until_active().await;
+    let deletion = ControllerRequest::DeleteDatabase { database: id.into() };
+    cluster.call_controller::<()>(CONTROLLER, deletion).await.unwrap();
+
+    stall.release();
+    cluster.get_controller(STANDBY).wait_until_active().await;
+    let lookup = ControllerRequest::GetDatabase { database: parse_name("orders").into() };
+    let answer = cluster.call_controller::<DatabaseInfo>(STANDBY, lookup).await;
+    assert_eq!(get_error_code(answer), Some(ErrorCode::Unavailable));
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::Json;
-use pagestore_client::{Client, Database};
+use pagestore_client::Database;
 use pagestore_protocol::{
     Access,
     control::{CreateOptions, DatabaseSelector, DatabaseUpdate},
@@ -62,7 +62,7 @@ pub(super) struct CreateRequest {
     responses((status = OK, description = "The database", body = DatabaseDetails))
 )]
 pub(super) async fn create_database(
-    Caller { client, .. }: Caller,
+    caller: Caller,
     parameters: Parameters,
     JsonBody { value: request, .. }: JsonBody<CreateRequest>,
 ) -> HttpResult<Json<DatabaseDetails>> {
@@ -75,20 +75,20 @@ pub(super) async fn create_database(
     };
     match parameters.into_database()? {
         DatabaseSelector { name: Some(name), id: None } => {
-            let info = client.create_database(name, options).await?;
-            Ok(Json(DatabaseDetails::fetch(&client.open_database_from_info(info)).await?))
+            let info = caller.client.create_database(name, options).await?;
+            Ok(Json(DatabaseDetails::fetch(&caller.client.open_database_from_info(info)).await?))
         }
-        selector => Ok(Json(confirm_settings(&client, selector, &options).await?)),
+        selector => Ok(Json(confirm_settings(&caller, selector, &options).await?)),
     }
 }
 
 /// A create with `id` must never bind the name to a new id, so it only compares.
 async fn confirm_settings(
-    client: &Client,
+    caller: &Caller,
     selector: DatabaseSelector,
     options: &CreateOptions,
 ) -> Result<DatabaseDetails, ApiError> {
-    let details = DatabaseDetails::fetch(&client.open_database(selector).await?).await?;
+    let details = DatabaseDetails::fetch(&caller.open_confirmed_database(selector).await?).await?;
     if options.page_size.is_none_or(|page_size| u64::from(page_size) == details.summary.page_size)
         && (options.retention_s.is_none() || options.retention_s == details.retention_s)
         && (!options.is_protected || details.summary.is_protected)
@@ -113,7 +113,8 @@ pub(super) async fn get_database(
     caller: Caller,
     parameters: Parameters,
 ) -> HttpResult<Json<DatabaseDetails>> {
-    Ok(Json(DatabaseDetails::fetch(&open_database(caller, parameters).await?).await?))
+    let database = caller.open_confirmed_database(parameters.into_database()?).await?;
+    Ok(Json(DatabaseDetails::fetch(&database).await?))
 }
 
 /// An absent field keeps its value.

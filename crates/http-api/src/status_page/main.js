@@ -4,7 +4,8 @@ import { createHtml, formatBytes, formatMicroseconds, formatNumber } from "/stat
 import { drawLayerMap } from "/status/layer-map.js";
 
 const REFRESH_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 5000;
+// Exceeds the API's 10 s of retries, so that the page shows the cause of a refusal.
+const REQUEST_TIMEOUT_MS = 12000;
 const DATABASES_PER_PAGE = 100;
 
 const getElement = (id) => document.getElementById(id);
