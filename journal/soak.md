@@ -91,4 +91,44 @@ when the store falls behind.
 
 A fourth hour, on f72ae84 with 14 vCPUs, failed as two of the three before it had: the median count of catalog objects went from 6 to 7.
 Its medians per 10 minutes were 6, 7, 7, 6, 7 and 6. The count is a sawtooth that ends at 10, so one object decides the ratio. The rule
-is wrong for so small a count, and has not been replaced: comparing peaks or means needs its own review.
+is wrong for so small a count.
+
+### The replacement
+
+The count is sampled every 10 s, 120 times per third. A chunk is written about every 35 s (256 chunks in 2.5 hours) and a cycle has 8,
+so the period is about 280 s, and a third holds 4.3 cycles. That period is derived, not read from a run's samples. Each candidate was
+evaluated on synthetic hours, with the limit 1.15.
+
+False alarms on a sawtooth from 3 to 10, at 32 phases per period, with the highest growth:
+
+| Level of a third | Period 240 to 340 s (832 series) | 80 to 480 s (1,856) | 480 to 600 s (576) | Steps of 35 s ± 30%, one sample of 12 (1,000) |
+|---|---|---|---|---|
+| Median (the old rule) | 25%, 1.167 | 24%, 1.167 | 25%, 1.167 | 28%, 1.167 |
+| Mean | 0, 1.080 | 0, 1.125 | 0, 1.126 | 0, 1.095 |
+| Grouped-data median | 0, 1.148 | 1.6%, 1.229 | 6.2%, 1.222 | 0.1%, 1.160 |
+| Interquartile mean | 0, 1.126 | 0.7%, 1.200 | 2.1%, 1.196 | 0, 1.138 |
+| Maximum | 0, 1.000 | 0, 1.000 | 0, 1.000 | 32%, 1.200 |
+| Interquartile mean if cyclic, else median | 0, 1.126 | 0.7%, 1.200 | 2.1%, 1.196 | 0, 1.138 |
+| **Mean if cyclic, else median** | 0, 1.080 | 0, 1.125 | 0, 1.126 | 0, 1.092 |
+
+Growing series that the old rule fails and the candidate passes. The sawtooths rise by 1 to 8 objects per hour. The last two columns
+add spikes, in 10% of the samples, to all the other shapes.
+
+| Level of a third | Linear (192) | Stepwise (494) | Rising floor (50) | Rising peak (92) | Both rise (392) | Spikes in the middle third (941) | Spikes and dips throughout (1,235) |
+|---|---|---|---|---|---|---|---|
+| Mean | 0 | 20 | 43 | 39 | 13 | 910 | 1,194 |
+| Grouped-data median | 3 | 9 | 27 | 23 | 13 | 72 | 75 |
+| Interquartile mean | 0 | 11 | 25 | 26 | 15 | 69 | 77 |
+| Maximum | 4 | 69 | 50 | 60 | 193 | 941 | 1,235 |
+| **Mean if cyclic, else median** | 0 | 0 | 7 | 16 | 7 | 0 | 15 |
+
+The first guess, an interquartile mean for every series, is looser than the median: a count that steps from 6 to 7 for the last 60%
+of a third has a growth of 1.12. Every smooth statistic has such cases. The chosen rule therefore keeps the median, and so the old
+verdict, unless the last four sixths have the same set of values. One outlier per 50 samples is allowed, because a listing can fall
+between the upload of a snapshot and the deletion of the chunks that it replaces.
+
+**The rule is not as strict for every series.** All its misses are sawtooths that rise by at most 1.5 objects per hour, so that, apart
+from one sample per sixth, they have the same values throughout the last 40 minutes. Their true growth is at most about 1.04. The old
+rule failed them at some phases only, as it did the bounded sawtooth. From 2 objects per hour there is no miss.
+
+Only a sawtooth that repeats its values counts as cyclic. One of large or fractional values is still judged by its medians.
