@@ -55,7 +55,7 @@ rose from 374 to 448 MiB over the hour (growth 1.05). The other runs had 348 to 
 **The generator stalls when it starts a server, and longer as the run proceeds.** With objects in `/dev/shm`,
 the maximum send lag at a restart rose from 11 and 29 ms at the first to 110 to 259 ms at the last three.
 The p99 of unaffected databases during a restart includes this lag. The probable cause is that `pre_exec`
-makes the runner use `fork`, whose cost grows with the runner's memory. That has not been verified.
+makes the runner use `fork`, whose cost grows with the runner's memory. A [later measurement](#the-stall-at-a-restart) supports this.
 
 ## Slow commits on a slow store
 
@@ -132,3 +132,33 @@ from one sample per sixth, they have the same values throughout the last 40 minu
 rule failed them at some phases only, as it did the bounded sawtooth. From 2 objects per hour there is no miss.
 
 Only a sawtooth that repeats its values counts as cyclic. One of large or fractional values is still judged by its medians.
+
+## The stall at a restart
+
+A small program held touched memory without huge pages, as the runner does, and started `true` five times each way, alternately. A second
+thread wrote to 1 MiB in a loop and recorded its longest pause. Builds ran on the same CPUs, which explains pauses of up to 16 ms.
+
+| Memory | `pre_exec` (`fork`): spawn, ms | Pause, ms | `posix_spawn`: spawn, ms | Pause, ms |
+|---|---|---|---|---|
+| 64 MiB | 21 to 43 | 8 to 20 | 0.9 to 8 | 0 to 12 |
+| 1 GiB | 256 to 442 | 104 to 203 | 0.5 to 20 | 0 to 16 |
+| 3 GiB | 723 to 933 | 238 to 480 | 0.5 to 10 | 0 to 16 |
+
+The pause grows with memory only under `fork`, and has the size of the soak's stalls. The runner keeps a sample of each of its 61 million
+requests, so its memory grows throughout the run.
+
+| Option | Result |
+|---|---|
+| `setpriv`, `taskset` and a shell as wrappers | None of them enables transparent huge pages again, which the generator disables. |
+| The hook in a `vfork` child | The child shares the runner's address space, so it would enable huge pages for the runner too. |
+| The node applies its own limits | `--node-binary` could not run an older build, and the node would allocate outside its cgroup first. |
+| A helper process that forks | It needs a protocol for signals and exit statuses. |
+| **A wrapper in the runner's executable** | Chosen. It costs one more `exec` per start. |
+
+The runner starts every node with `posix_spawn` as the hidden command `pagestore bench exec-node`. That sets the parent-death signal, checks
+that the runner is still its parent, applies the CPUs and the cgroup, and executes the node. `pagestore dev` and the tests, which have
+little memory, still use `fork`.
+
+In alternating runs of 6 s with one restart and 1 GiB of extra memory in the runner (development builds), the maximum send lag was 22, 33
+and 39 ms before, and 7.4, 5.5 and 9.0 ms after. The cost of `fork` per GiB thus varies severalfold on this shared machine.
+No hour has been run since, so the send lag at a late restart has not been measured again.

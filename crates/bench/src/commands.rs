@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     BenchError, BenchOptions, Report, Workload,
+    cluster::wrapper::execute_node,
     options::{BenchCommand, PlotCommand},
     plot,
     roofline::{self, bare_socket},
@@ -61,6 +62,7 @@ fn run_subcommand(command: &BenchCommand) -> Result<bool, BenchError> {
             };
             OutputFile::create(Some(output))?.write(|| svg.into())?;
         }
+        BenchCommand::ExecNode(options) => match execute_node(options)? {},
         BenchCommand::ServeCeiling { address } => {
             bare_socket::serve_forever(address)
                 .map_err(BenchError::for_system(format!("serve on {address}")))?;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use crate::shard::Shard;
+use crate::{cluster::wrapper::WrapperOptions, shard::Shard};
 
 /// What to run and where to report it.
 #[derive(Clone, Default, clap::Args)]
@@ -186,6 +186,9 @@ pub enum BenchCommand {
         #[arg(long, value_name = "SECONDS", default_value_t = 5.0, value_parser = parse_positive_number)]
         duration_s: f64,
     },
+    /// Apply a node's limits and execute it; the runner starts its nodes with this
+    #[command(hide = true)]
+    ExecNode(WrapperOptions),
 }
 
 #[derive(Clone, clap::Subcommand)]

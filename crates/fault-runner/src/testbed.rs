@@ -79,6 +79,7 @@ fn create_server_config(index: usize) -> NodeConfig {
         local_disk_bytes: Some(32 << 20),
         extra_arguments: arguments.map(String::from).into(),
         environment_variables: Vec::new(),
+        wrapper_command: Vec::new(),
         // SAFETY: the hook only calls `signal`, which is async-signal-safe.
         pre_exec_hook: Some(unsafe { PreExecHook::new(ignore_file_size_signal) }),
     }

@@ -82,10 +82,14 @@ pub struct NodeConfig {
     pub extra_arguments: Vec<String>,
     pub environment_variables: Vec<(String, String)>,
     pub pre_exec_hook: Option<PreExecHook>,
+    /// If not empty, a program and its arguments, to which the node's command line is appended. It
+    /// must call [`bind_to_launcher`](crate::bind_to_launcher) and then `exec` the node. Without
+    /// a `pre_exec_hook`, the launcher then avoids `fork`, which blocks its threads' page faults
+    /// while it copies the page tables.
+    pub wrapper_command: Vec<String>,
 }
 
-/// Runs in the child between `fork` and `exec`, for example to enter a cgroup or to set the CPU
-/// affinity.
+/// Runs in the child between `fork` and `exec`, for example to ignore a signal.
 #[derive(Clone)]
 pub struct PreExecHook(pub(crate) Arc<dyn Fn() -> io::Result<()> + Send + Sync>);
 

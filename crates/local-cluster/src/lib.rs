@@ -32,5 +32,6 @@ pub use description::{ClusterDescription, NodeDescription, Role};
 pub use error::ClusterError;
 pub use files::write_private_file;
 pub use node::Node;
+pub use process::bind_to_launcher;
 pub use rustix::process::Signal;
 pub use secrets::{Secrets, generate_secret};

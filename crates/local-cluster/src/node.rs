@@ -110,7 +110,8 @@ impl Node {
             let file = File::options().create(true).append(true).open(&self.log_path);
             file.map_err(ClusterError::for_file("open", &self.log_path))
         };
-        let mut command = Command::new(&self.command[0]);
+        let command_line = [&self.config.wrapper_command[..], &self.command].concat();
+        let mut command = Command::new(&command_line[0]);
         // Inherited options could point the node at another cluster's storage or credentials.
         for (name, _) in std::env::vars_os() {
             let text = name.to_string_lossy();
@@ -118,9 +119,12 @@ impl Node {
                 command.env_remove(&name);
             }
         }
-        command.args(&self.command[1..]).envs(self.config.environment_variables.iter().cloned());
+        command.args(&command_line[1..]).envs(self.config.environment_variables.iter().cloned());
         command.stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?);
-        let result = Process::spawn(command, self.config.pre_exec_hook.clone());
+        let result = match self.config.pre_exec_hook.clone() {
+            None if !self.config.wrapper_command.is_empty() => Process::spawn_self_binding(command),
+            hook => Process::spawn(command, hook),
+        };
         *process = Some(result.map_err(|cause| self.wrap_error("start", cause))?);
         Ok(())
     }

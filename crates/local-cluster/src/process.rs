@@ -22,6 +22,17 @@ use tokio::sync::watch;
 
 use crate::PreExecHook;
 
+/// Makes the kernel kill the calling process when its parent ends, also after `exec`. Fails with
+/// `ESRCH` if the parent is not `launcher_pid`, which means that the launcher has already ended.
+/// It is async-signal-safe.
+pub fn bind_to_launcher(launcher_pid: u32) -> io::Result<()> {
+    system::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if std::os::unix::process::parent_id() != launcher_pid {
+        return Err(Errno::SRCH.into());
+    }
+    Ok(())
+}
+
 pub(crate) struct Process {
     pid: Pid,
     exit_status: watch::Receiver<Option<ExitStatus>>,
@@ -30,21 +41,23 @@ pub(crate) struct Process {
 
 impl Process {
     pub(crate) fn spawn(mut command: Command, hook: Option<PreExecHook>) -> io::Result<Self> {
-        // In its own process group, a child does not receive the terminal's SIGINT, so the
-        // launcher decides the shutdown order.
-        command.process_group(0);
-        let launcher_pid = system::getpid();
+        let launcher_pid = std::process::id();
         let prepare_child = move || {
-            system::set_parent_process_death_signal(Some(Signal::KILL))?;
-            if system::getppid() != Some(launcher_pid) {
-                return Err(Errno::SRCH.into());
-            }
+            bind_to_launcher(launcher_pid)?;
             hook.as_ref().map_or(Ok(()), |hook| hook.0())
         };
         // SAFETY: `prepare_child` makes two system calls and runs a hook whose constructor
         // requires async-signal safety.
         unsafe { command.pre_exec(prepare_child) };
+        Self::spawn_self_binding(command)
+    }
 
+    /// Spawns a child that calls [`bind_to_launcher`] itself. If `command` has no `pre_exec`
+    /// closure, this uses `posix_spawn`, whose cost is independent of the launcher's memory.
+    pub(crate) fn spawn_self_binding(mut command: Command) -> io::Result<Self> {
+        // In its own process group, a child does not receive the terminal's SIGINT, so the
+        // launcher decides the shutdown order.
+        command.process_group(0);
         let (pid_sender, pid_receiver) = mpsc::sync_channel(1);
         let (status_sender, exit_status) = watch::channel(None);
         let reaper_thread = thread::Builder::new().name("reaper".into()).spawn(move || {

@@ -66,9 +66,8 @@ impl MemoryCgroups {
         Ok(cgroups)
     }
 
-    /// Opens the file to which a process writes `0` to join the cgroup of a server.
-    pub fn open_process_list(&self, index: usize) -> io::Result<File> {
-        File::options().write(true).open(self.children[index].join("cgroup.procs"))
+    pub fn get_directory(&self, index: usize) -> &Path {
+        &self.children[index]
     }
 
     pub fn read_peak_bytes(&self, index: usize) -> Option<u64> {
@@ -117,7 +116,7 @@ fn parse_membership(text: &str) -> Option<(&'static ControlFiles, PathBuf)> {
     version_1.or_else(|| find_directory("").map(|directory| (&VERSION_2, directory)))
 }
 
-fn join_cgroup(directory: &Path) -> io::Result<()> {
+pub(super) fn join_cgroup(directory: &Path) -> io::Result<()> {
     write_control_file(&directory.join("cgroup.procs"), "0")
 }
 

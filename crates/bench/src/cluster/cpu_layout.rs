@@ -1,6 +1,7 @@
 //! Divides the CPUs among the servers, the generator and the other nodes.
 
-pub(crate) use pagestore_platform::{create_cpu_set, list_allowed_cpus};
+use pagestore_platform::create_cpu_set;
+pub(crate) use pagestore_platform::list_allowed_cpus;
 use rustix::thread::sched_setaffinity;
 use serde::{Deserialize, Serialize};
 

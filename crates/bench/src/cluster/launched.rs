@@ -2,22 +2,18 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File},
+    fs,
     path::{Path, PathBuf},
     process::ExitStatus,
     time::Duration,
 };
 
-use pagestore_local_cluster::{
-    ClusterConfig, LocalCluster, Node, NodeConfig, PreExecHook, Role, Signal,
-};
+use pagestore_local_cluster::{ClusterConfig, LocalCluster, Node, NodeConfig, Role, Signal};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::{
-    NodeOperation,
-    cgroup::MemoryCgroups,
-    cpu_layout::{CpuLayout, create_cpu_set},
+    NodeOperation, cgroup::MemoryCgroups, cpu_layout::CpuLayout, wrapper::create_wrapper_command,
 };
 use crate::{BenchError, options::LaunchOptions, workload::ClusterSettings};
 
@@ -35,7 +31,6 @@ pub(crate) struct LaunchedCluster {
 }
 
 impl LaunchedCluster {
-    /// The object server and the controller inherit the CPUs of the calling thread.
     pub async fn start(
         settings: &ClusterSettings,
         options: &LaunchOptions,
@@ -63,16 +58,17 @@ impl LaunchedCluster {
             extra_arguments.push("--pin-threads".to_owned());
         }
         for (index, cpus) in layout.servers.iter().enumerate() {
-            let process_list = cgroups.as_ref().ok().map(|set| set.open_process_list(index));
-            let process_list =
-                process_list.transpose().map_err(BenchError::for_system("open cgroup.procs"))?;
+            let cgroup_directory = cgroups.as_ref().ok().map(|set| set.get_directory(index));
             config.servers.push(NodeConfig {
                 memory_bytes: Some(memory_bytes),
                 local_disk_bytes: Some(settings.local_disk_mib << 20),
                 extra_arguments: extra_arguments.clone(),
-                pre_exec_hook: Some(create_limit_hook(cpus, process_list)),
+                wrapper_command: create_wrapper_command(cpus, cgroup_directory),
                 ..NodeConfig::default()
             });
+        }
+        for node in config.controllers.iter_mut().chain(&mut config.object_servers) {
+            node.wrapper_command = create_wrapper_command(&layout.support, None);
         }
         Ok(Self {
             nodes: LocalCluster::start(config).await?,
@@ -166,20 +162,4 @@ fn create_directory(parent: &Path) -> Result<TempDir, BenchError> {
     fs::create_dir_all(parent)
         .and_then(|()| TempDir::with_prefix_in("pagestore-bench-", parent))
         .map_err(BenchError::for_system(format!("create a directory in {}", parent.display())))
-}
-
-fn create_limit_hook(cpus: &[usize], cgroup_process_list: Option<File>) -> PreExecHook {
-    let cpu_set = create_cpu_set(cpus);
-    let enter_limits = move || {
-        // The generator disables them for itself, and a child inherits that.
-        rustix::thread::disable_transparent_huge_pages(false)?;
-        rustix::thread::sched_setaffinity(None, &cpu_set)?;
-        if let Some(process_list) = &cgroup_process_list {
-            rustix::io::write(process_list, b"0")?;
-        }
-        Ok(())
-    };
-    // SAFETY: the hook makes at most three system calls, on values that exist before the fork. It
-    // neither allocates nor takes a lock.
-    unsafe { PreExecHook::new(enter_limits) }
 }

@@ -4,6 +4,7 @@ mod cgroup;
 pub(crate) mod cpu_layout;
 mod launched;
 pub(crate) mod usage;
+pub(crate) mod wrapper;
 
 use std::{
     io,

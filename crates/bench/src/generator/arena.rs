@@ -10,7 +10,7 @@ use tikv_jemalloc_sys::mallctl;
 /// If this fails the thread keeps the shared arena, which is only slower.
 pub(super) fn use_private_arena() {
     // A thread's memory grows with its samples and any backlog, and the fault of a huge page would
-    // delay its arrivals by milliseconds. It applies to the process; servers undo it at their start.
+    // delay its arrivals by milliseconds. It applies to the process; nodes undo it at their start.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     let (mut index, mut size): (c_uint, _) = (0, size_of::<c_uint>());
     let value = (&raw mut index).cast();

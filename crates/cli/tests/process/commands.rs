@@ -1,11 +1,12 @@
 //! `pagestore db` and `pagestore node`.
 
-use std::{fs::File, io::Write};
+use std::{fs::File, io::Write, process::Stdio, time::Duration};
 
 use pagestore_local_cluster::Role;
 use pagestore_types::ErrorCode;
 use rustix::pty::{self, OpenptFlags};
 use serde_json::{Value, json};
+use tokio::io::AsyncReadExt;
 
 use crate::support::{
     TestCluster, create_command, create_counter_page, encode_base64, expect_failure, expect_success,
@@ -171,4 +172,45 @@ async fn ci_workload_passes() {
     );
     // Without the right to create cgroups the limits are not enforced, which is not a pass.
     assert_eq!(output.status.success(), report["deviations"] == json!([]));
+}
+
+#[tokio::test]
+async fn bench_wrapper_applies_the_limits_or_does_not_execute_the_node() {
+    let cpu = *pagestore_platform::list_allowed_cpus().unwrap().last().unwrap();
+    let prefix = format!("bench exec-node --cpus={cpu} --runner-pid={}", std::process::id());
+    let directory = tempfile::tempdir().unwrap();
+    let create_wrapper = |arguments| {
+        let mut command = create_command(&format!("{prefix} {arguments}"));
+        command.current_dir(&directory);
+        command
+    };
+    let arguments = "--cgroup-dir=. -- cat cgroup.procs /proc/self/status";
+    expect_failure(&mut create_wrapper(arguments), "cannot join the memory cgroup").await;
+    File::create(directory.path().join("cgroup.procs")).unwrap();
+    let output = expect_success(&mut create_wrapper(arguments)).await;
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(text.starts_with("0Name:"), "{text}");
+    assert!(text.contains(&format!("Cpus_allowed_list:\t{cpu}\n")), "{text}");
+
+    expect_failure(&mut create_wrapper("-- ./missing"), "cannot execute ./missing").await;
+    let mut orphan =
+        create_command(&format!("bench exec-node --cpus={cpu} --runner-pid=0 -- true"));
+    expect_failure(&mut orphan, "cannot bind to the parent process 0").await;
+}
+
+#[tokio::test]
+async fn node_of_the_bench_wrapper_dies_with_its_parent() {
+    let cpu = pagestore_platform::list_allowed_cpus().unwrap()[0];
+    let script = format!(
+        r#""$0" bench exec-node --cpus={cpu} --runner-pid=$$ -- sh -c 'echo; exec sleep 120' & wait"#
+    );
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_pagestore")]).stdout(Stdio::piped());
+    let mut parent = command.kill_on_drop(true).spawn().unwrap();
+    let mut node_output = parent.stdout.take().unwrap();
+    assert_eq!(node_output.read_u8().await.unwrap(), b'\n');
+    parent.kill().await.unwrap();
+    let result = tokio::time::timeout(Duration::from_secs(30), node_output.read_u8()).await;
+    let error = result.expect("the node closes its output within 30 s").unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::UnexpectedEof);
 }
