@@ -1,36 +1,8 @@
 //! The options that select the object storage of a cluster.
 
-use std::{convert::Infallible, fmt, io, path::PathBuf, str::FromStr};
+use std::{io, path::PathBuf};
 
-/// A string whose `Debug` output is redacted.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Secret(String);
-
-impl Secret {
-    pub fn expose_secret(&self) -> &str {
-        &self.0
-    }
-}
-
-impl From<&str> for Secret {
-    fn from(text: &str) -> Self {
-        Self(text.to_owned())
-    }
-}
-
-impl FromStr for Secret {
-    type Err = Infallible;
-
-    fn from_str(text: &str) -> Result<Self, Infallible> {
-        Ok(text.into())
-    }
-}
-
-impl fmt::Debug for Secret {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("<redacted>")
-    }
-}
+use pagestore_types::Secret;
 
 const DEFAULT_BUCKET: &str = "pagestore";
 const DEFAULT_REGION: &str = "us-east-1";

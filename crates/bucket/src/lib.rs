@@ -21,7 +21,7 @@ pub use bucket::Bucket;
 pub use cluster::{
     CLUSTER_KEY, ClusterMarker, StorePosition, VerificationError, verify_cluster, wait_for_cluster,
 };
-pub use config::{BucketConfig, ConfigError, Secret};
+pub use config::{BucketConfig, ConfigError};
 pub use error::{BucketError, Result};
 pub use memory::{
     Interception, InterceptionHandle, LoggedRequest, MemoryFaults, MemoryStore, RequestFilter,

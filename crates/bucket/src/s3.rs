@@ -77,7 +77,7 @@ fn create_backend(
     // Without static credentials the builder selects the instance metadata service.
     let builder = match (&config.s3_access_key_id, &config.s3_secret_access_key) {
         (Some(access_key_id), Some(secret)) if !config.s3_instance_credentials => {
-            builder.with_access_key_id(access_key_id).with_secret_access_key(secret.expose_secret())
+            builder.with_access_key_id(access_key_id).with_secret_access_key(secret.expose())
         }
         (None, None) if config.s3_instance_credentials => builder,
         _ => return Err(ConfigError::InvalidCredentials),

@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use pagestore_client::{Client, ClientConfig};
 use pagestore_local_cluster::{ClusterDescription, Role};
-use pagestore_protocol::Secret;
+use pagestore_types::Secret;
 
 pub const DEFAULT_DATA_DIRECTORY: &str = "pagestore-data";
 pub const DEFAULT_PORT: u16 = 6400;

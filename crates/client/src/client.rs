@@ -3,13 +3,13 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use pagestore_protocol::{
-    Access, Request, Secret,
+    Access, Request,
     control::{
         ClusterInfo, ControllerRequest, CreateOptions, DatabaseInfo, DatabaseList,
         DatabaseSelector, DatabaseUpdate, IssuedToken, ServerInfo,
     },
 };
-use pagestore_types::{ApiError, DatabaseName, ErrorCode, ServerId};
+use pagestore_types::{ApiError, DatabaseName, ErrorCode, Secret, ServerId};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 

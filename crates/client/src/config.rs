@@ -3,9 +3,8 @@
 use std::{path::PathBuf, time::Duration};
 
 use pagestore_platform::Environment;
-use pagestore_protocol::Secret;
 use pagestore_tls::TlsConfig;
-use pagestore_types::ApiError;
+use pagestore_types::{ApiError, Secret};
 
 /// Keeps deadline arithmetic from overflowing.
 pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);

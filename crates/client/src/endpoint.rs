@@ -8,8 +8,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use pagestore_platform::Environment;
-use pagestore_protocol::{Connection, Secret};
-use pagestore_types::ApiError;
+use pagestore_protocol::Connection;
+use pagestore_types::{ApiError, Secret};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

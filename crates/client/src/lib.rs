@@ -24,7 +24,7 @@ pub use commit_queue::CommitAcknowledgement;
 pub use config::ClientConfig;
 pub use database::{Database, ReadOptions};
 pub use pagestore_protocol::{
-    Access, DatabaseGrant, MAX_PAGES_PER_READ, Pages, Secret, WriterState,
+    Access, DatabaseGrant, MAX_PAGES_PER_READ, Pages, WriterState,
     control::{
         ClusterInfo, CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState,
         DatabaseUpdate, IssuedToken, ServerInfo, ServerState,
@@ -32,7 +32,7 @@ pub use pagestore_protocol::{
 };
 pub use pagestore_types::{
     ApiError, ChangeSet, Commit, CommitInfo, DatabaseId, DatabaseName, DatabaseStatus, ErrorCode,
-    Lsn, Operation, PageSize, Record, RecordBatch, RecordBatchBuilder, ReservationOutcome,
+    Lsn, Operation, PageSize, Record, RecordBatch, RecordBatchBuilder, ReservationOutcome, Secret,
     ServerId, Timestamp, VersionQuery, WriterEpoch, WriterToken,
 };
 pub use writer::Writer;

@@ -10,13 +10,13 @@ use clap::Parser;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
-    Connection, Secret,
+    Connection,
     control::{
         ControllerRequest, CreateOptions, DatabaseInfo, Heartbeat, HeartbeatReply, LoadRates,
         ServerLoad,
     },
 };
-use pagestore_types::{ApiError, DatabaseId, DatabaseName, LogId, ServerAddress};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, LogId, Secret, ServerAddress};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, sleep_until},

@@ -10,8 +10,8 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 use pagestore_platform::Environment;
-use pagestore_protocol::{Connection, Secret, control::ServerRequest};
-use pagestore_types::{ApiError, DatabaseId, LogId};
+use pagestore_protocol::{Connection, control::ServerRequest};
+use pagestore_types::{ApiError, DatabaseId, LogId, Secret};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 

@@ -2,11 +2,13 @@
 
 use chrono::{DateTime, SecondsFormat};
 use pagestore_client::Database;
+use pagestore_protocol::Access;
 use pagestore_protocol::control::{
     DatabaseInfo, DatabaseList, DatabaseState, IssuedToken, ServerInfo, ServerLoad, ServerState,
 };
-use pagestore_protocol::{Access, Secret};
-use pagestore_types::{ApiError, CommitInfo, DatabaseId, DatabaseName, ServerId, Timestamp};
+use pagestore_types::{
+    ApiError, CommitInfo, DatabaseId, DatabaseName, Secret, ServerId, Timestamp,
+};
 use serde::Serialize;
 use utoipa::ToSchema;
 

@@ -3,9 +3,9 @@
 use std::{net::SocketAddr, path::PathBuf};
 
 use pagestore_platform::Environment;
-use pagestore_protocol::{Authenticator, Secret};
+use pagestore_protocol::Authenticator;
 use pagestore_tls::TlsConfig;
-use pagestore_types::ApiError;
+use pagestore_types::{ApiError, Secret};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Security")]

@@ -2,8 +2,8 @@ use std::{path::PathBuf, time::Duration};
 
 use bytesize::ByteSize;
 use clap::{Args, Command, FromArgMatches};
-use pagestore_bucket::Secret;
 use pagestore_tls::TlsConfig;
+use pagestore_types::Secret;
 
 use crate::FaultRule;
 

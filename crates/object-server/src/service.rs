@@ -40,7 +40,7 @@ pub(crate) struct Service {
 
 impl Service {
     pub fn open(config: &ObjectServerConfig) -> Result<Self, StartError> {
-        if config.access_key_id.is_empty() || config.secret_access_key.expose_secret().is_empty() {
+        if config.access_key_id.is_empty() || config.secret_access_key.expose().is_empty() {
             let message = "access-key-id and secret-access-key must not be empty";
             return Err(StartError::InvalidConfig(message.to_owned()));
         }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use pagestore_platform::{Environment, Stream};
-use pagestore_types::ApiError;
+use pagestore_types::{ApiError, Secret};
 use serde::{Deserialize, Serialize};
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
-    Authenticator, FrameWriter, Principal, Secret,
+    Authenticator, FrameWriter, Principal,
     frame::{
         Frame, FrameHeader, HEADER_BYTES, RequestId, create_transport_error, decode_json,
         encode_json, kind,

@@ -28,4 +28,4 @@ pub use node_url::parse_node_url;
 pub use request::{CommitRequest, MAX_PAGES_PER_READ, PageNumbers, ReadRequest, Request};
 pub use response::{Pages, Response, WriterState};
 pub use service::serve_requests;
-pub use token::{Authenticator, Secret};
+pub use token::Authenticator;

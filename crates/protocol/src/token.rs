@@ -4,12 +4,11 @@
 //! key that signs database tokens, so one rotation replaces both. The first entry is the one that
 //! a node presents and signs with; all entries are accepted.
 
-use std::{convert::Infallible, fmt, path::Path, str::FromStr, sync::Arc};
+use std::{fmt, path::Path, sync::Arc};
 
 use blake3::Hash;
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, Timestamp};
-use serde::{Deserialize, Serialize};
+use pagestore_types::{ApiError, Secret, Timestamp};
 
 use crate::{Access, DatabaseGrant, Permission, Principal};
 
@@ -17,47 +16,6 @@ const DATABASE_TOKEN_PREFIX: &str = "psdb1";
 const SIGNING_KEY_CONTEXT: &str = "pagestore database token signing key, version 1";
 const MIN_ADMIN_TOKEN_BYTES: usize = 16;
 const MAX_ADMIN_TOKEN_BYTES: usize = 512;
-
-/// A token. `Debug` redacts it and there is no `Display`, so it cannot reach a log by accident.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Secret(Arc<str>);
-
-impl Secret {
-    pub fn new(text: &str) -> Self {
-        Self(text.into())
-    }
-
-    pub fn expose(&self) -> &str {
-        &self.0
-    }
-}
-
-impl fmt::Debug for Secret {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("Secret(<redacted>)")
-    }
-}
-
-impl FromStr for Secret {
-    type Err = Infallible;
-
-    fn from_str(text: &str) -> Result<Self, Infallible> {
-        Ok(Self::new(text))
-    }
-}
-
-impl From<&str> for Secret {
-    fn from(text: &str) -> Self {
-        Self::new(text)
-    }
-}
-
-impl From<String> for Secret {
-    fn from(text: String) -> Self {
-        Self(text.into())
-    }
-}
 
 struct Key {
     admin_token: Secret,

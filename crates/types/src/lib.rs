@@ -7,6 +7,7 @@ mod identifiers;
 mod names;
 mod record;
 mod scalars;
+mod secret;
 mod status;
 pub mod varint;
 
@@ -16,6 +17,7 @@ pub use identifiers::{ClusterId, DatabaseId, LogId, WriterToken};
 pub use names::{DatabaseName, ServerId};
 pub use record::{Operation, Record, RecordError};
 pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};
+pub use secret::Secret;
 pub use status::{
     ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LayerDiagnostics,
     ReservationOutcome, VersionQuery,

@@ -8,7 +8,7 @@ use hyper::{
     header::{AUTHORIZATION, InvalidHeaderValue},
     http::request::Parts,
 };
-use pagestore_bucket::Secret;
+use pagestore_types::Secret;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 
 use super::S3Error;
@@ -106,7 +106,7 @@ impl Credentials {
     }
 
     fn derive_key(&self, scope: &str) -> hmac::Key {
-        let secret = format!("AWS4{}", self.secret_access_key.expose_secret());
+        let secret = format!("AWS4{}", self.secret_access_key.expose());
         let create_key = |bytes: &[u8]| hmac::Key::new(hmac::HMAC_SHA256, bytes);
         scope.split('/').fold(create_key(secret.as_bytes()), |key, part| {
             create_key(hmac::sign(&key, part.as_bytes()).as_ref())

@@ -20,14 +20,14 @@ use std::{
 };
 
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, DatabaseId};
+use pagestore_types::{ApiError, DatabaseId, Secret};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
 
 use self::{request_table::RequestTable, task::ConnectionTask};
 use crate::{
-    ConnectionLimits, Request, Response, Secret,
+    ConnectionLimits, Request, Response,
     control::{ControllerRequest, ServerRequest},
     frame::create_transport_error,
     handshake::initiate_handshake,

@@ -1,11 +1,11 @@
 //! The control messages that the controller answers. Each variant names its reply type.
 
 use pagestore_types::{
-    ApiError, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress, ServerId,
+    ApiError, DatabaseId, DatabaseName, LogId, PageSize, Secret, ServerAddress, ServerId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, DatabaseGrant, Permission, Secret};
+use crate::{Access, DatabaseGrant, Permission};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use pagestore_platform::Environment;
-use pagestore_protocol::{Connection, Secret, control::ControllerRequest};
-use pagestore_types::ApiError;
+use pagestore_protocol::{Connection, control::ControllerRequest};
+use pagestore_types::{ApiError, Secret};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
