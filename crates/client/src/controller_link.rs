@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use pagestore_protocol::{Request, Response, control::ControllerRequest};
+use pagestore_protocol::{ControllerSearch, Request, Response, control::ControllerRequest};
 use pagestore_types::{ApiError, ErrorCode};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -54,12 +54,12 @@ impl ControllerLink {
         retry: &mut Retry,
     ) -> Result<Response, ApiError> {
         let first_index = self.preferred_index.load(Relaxed);
-        let mut messages = Vec::new();
-        for index in (first_index..self.endpoints.len()).chain(0..first_index) {
+        let mut search = ControllerSearch::new(self.endpoints.len(), first_index);
+        while let Some(index) = search.take_next_index() {
             match self.try_controller(&self.endpoints[index], request, retry.deadline).await {
                 Err(error) if error.code == ErrorCode::Unavailable => {
                     retry.record_failure();
-                    messages.push(error.message);
+                    search.record_failure(error);
                     let next_index = (index + 1) % self.endpoints.len();
                     let _ =
                         self.preferred_index.compare_exchange(index, next_index, Relaxed, Relaxed);
@@ -70,7 +70,8 @@ impl ControllerLink {
                 }
             }
         }
-        Err(ApiError::unavailable(messages.join("; ")))
+        // The `retry_after_ms` of one controller must not delay the next attempt at the others.
+        Err(ApiError::unavailable(search.into_error().message))
     }
 
     async fn try_controller(

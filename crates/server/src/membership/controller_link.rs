@@ -1,9 +1,12 @@
 //! Sends requests to whichever of the configured controllers is active.
+//!
+//! The client's link is unsuitable for heartbeats: it retries with delays, shares one deadline among
+//! all controllers, and makes a call wait for another call's connection attempt.
 
 use std::time::Duration;
 
 use pagestore_platform::Environment;
-use pagestore_protocol::{Connection, control::ControllerRequest};
+use pagestore_protocol::{Connection, ControllerSearch, control::ControllerRequest};
 use pagestore_types::{ApiError, Secret};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -26,32 +29,27 @@ impl ControllerLink {
         self.addresses.len()
     }
 
-    /// Tries each controller once, starting with the one that answered last. An error has the
-    /// messages of all, since that of a standby does not say why the leader refused.
+    /// Tries each controller once, starting with the one that answered last. Each has its own
+    /// `attempt_timeout`, and any error leads to the next one.
     pub async fn call<T: DeserializeOwned>(
         &self,
         request: ControllerRequest,
         attempt_timeout: Duration,
     ) -> Result<T, ApiError> {
         let (first_index, mut connection) = self.active.lock().clone().unzip();
-        let mut last_error = ApiError::unavailable("no controller is configured");
-        for offset in 0..self.addresses.len() {
-            let index = (first_index.unwrap_or(0) + offset) % self.addresses.len();
+        let mut search = ControllerSearch::new(self.addresses.len(), first_index.unwrap_or(0));
+        while let Some(index) = search.take_next_index() {
             let attempt = self.call_at(index, connection.take(), request.clone(), attempt_timeout);
-            let mut error = match timeout(attempt_timeout, attempt).await {
+            match timeout(attempt_timeout, attempt).await {
                 Ok(Ok(reply)) => return Ok(reply),
-                Ok(Err(error)) => error,
-                Err(_) => ApiError::unavailable(format!(
+                Ok(Err(error)) => search.record_failure(error),
+                Err(_) => search.record_failure(ApiError::unavailable(format!(
                     "controller {} did not answer within {attempt_timeout:?}",
                     self.addresses[index]
-                )),
-            };
-            if offset > 0 {
-                error.message = format!("{}; {}", last_error.message, error.message);
+                ))),
             }
-            last_error = error;
         }
-        Err(last_error)
+        Err(search.into_error())
     }
 
     async fn call_at<T: DeserializeOwned>(
