@@ -141,8 +141,8 @@ impl Client {
         database: impl Into<DatabaseSelector>,
         server: ServerId,
     ) -> Result<DatabaseInfo, ApiError> {
-        let database = database.into();
-        self.run_operation(ControllerRequest::MoveDatabase { database, server }).await
+        let request = ControllerRequest::MoveDatabase { database: database.into(), server };
+        self.call_controller_with_timeout(request, self.0.config.operation_timeout).await
     }
 
     /// Returns once the deletion is durable.
@@ -197,7 +197,8 @@ impl Client {
 
     /// Returns once the server has no database. It gets none until it is activated.
     pub async fn drain_server(&self, server: ServerId) -> Result<ServerInfo, ApiError> {
-        self.run_operation(ControllerRequest::DrainServer { server }).await
+        let request = ControllerRequest::DrainServer { server };
+        self.call_controller_with_timeout(request, self.0.config.operation_timeout).await
     }
 
     pub async fn activate_server(&self, server: ServerId) -> Result<ServerInfo, ApiError> {
@@ -221,16 +222,15 @@ impl Client {
         &self,
         request: ControllerRequest,
     ) -> Result<T, ApiError> {
-        let mut retry = self.create_retry(self.0.config.request_timeout);
-        self.0.controller.call(request, &mut retry).await
+        self.call_controller_with_timeout(request, self.0.config.request_timeout).await
     }
 
-    async fn run_operation<T: DeserializeOwned>(
+    async fn call_controller_with_timeout<T: DeserializeOwned>(
         &self,
         request: ControllerRequest,
+        timeout: Duration,
     ) -> Result<T, ApiError> {
-        let mut retry = self.create_retry(self.0.config.operation_timeout);
-        self.0.controller.call(request, &mut retry).await
+        self.0.controller.call(request, &mut self.create_retry(timeout)).await
     }
 
     fn create_retry(&self, timeout: Duration) -> Retry {
