@@ -6,6 +6,7 @@
 mod backoff;
 mod cpu_plan;
 mod cpu_pool;
+mod descriptor_limit;
 mod disk;
 mod environment;
 mod failpoints;
@@ -13,10 +14,12 @@ mod network;
 mod process;
 mod runtimes;
 mod simulated;
+mod thread_priority;
 
 pub use backoff::Backoff;
 pub use cpu_plan::list_allowed_cpus;
 pub use cpu_pool::{create_cpu_set, set_affinity};
+pub use descriptor_limit::raise_descriptor_limit;
 pub use disk::{
     DirectoryEntry, Disk, DiskFile, DiskOperation, DiskOperationKind, DiskOptions, MemoryDisk,
     OperationGuard, SystemDisk, shrink_file_gradually,
@@ -25,5 +28,6 @@ pub use environment::Environment;
 pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};
 pub use network::{AcceptedConnection, Listener, Network, Stream, TcpNetwork};
 pub use process::replace_process_image;
-pub use runtimes::{RuntimeConfig, Runtimes, raise_descriptor_limit, set_idle_thread_priority};
+pub use runtimes::{RuntimeConfig, Runtimes};
 pub use simulated::SimulatedNetwork;
+pub use thread_priority::set_idle_thread_priority;

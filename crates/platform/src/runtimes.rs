@@ -8,7 +8,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::process::{Resource, Rlimit, getrlimit, setpriority_process, setrlimit};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::watch,
@@ -17,13 +16,10 @@ use tokio::{
 use crate::{
     cpu_plan::{CpuPlan, list_allowed_cpus},
     cpu_pool::CpuPool,
+    thread_priority::lower_thread_priority,
 };
 
-/// About a tenth of the CPU share of a reactor, so that flushes still advance on a saturated core.
-const BACKGROUND_NICE_VALUE: i32 = 10;
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
-/// A table of this length occupies 512 KiB of kernel memory.
-const DESCRIPTOR_TABLE_LENGTH: u64 = 65_536;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RuntimeConfig {
@@ -183,34 +179,4 @@ fn start_reactor(
         runtime.shutdown_background();
     })?;
     Ok(handle)
-}
-
-/// Gives the calling thread the priority of background work.
-fn lower_thread_priority() {
-    // Linux keeps a nice value per thread. Without privileges it can only be raised, so a failure
-    // means that the process already runs at a lower priority.
-    if let Err(error) = setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICE_VALUE) {
-        tracing::debug!(%error, "kept the nice value of a background thread");
-    }
-}
-
-/// Lets any other thread preempt the calling one. It must hold no lock that others wait for.
-pub fn set_idle_thread_priority() {
-    // SAFETY: `sched_param` is plain data, for which zero is the value that this policy requires.
-    if unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } != 0 {
-        tracing::debug!(error = %io::Error::last_os_error(), "kept the scheduling policy of a thread");
-    }
-}
-
-/// Raises the soft limit on open file descriptors to the hard limit, and returns it.
-///
-/// It also grows the kernel's descriptor table in one step. In a multi-threaded process each later
-/// growth would block `open` and `accept` for an RCU grace period, tens of milliseconds.
-pub fn raise_descriptor_limit() -> io::Result<u64> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    let limit = maximum.unwrap_or(u64::MAX);
-    let highest_descriptor = limit.min(DESCRIPTOR_TABLE_LENGTH) as i32 - 1;
-    drop(rustix::io::fcntl_dupfd_cloexec(std::fs::File::open("/")?, highest_descriptor)?);
-    Ok(limit)
 }
