@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 
 pub(crate) const DEFAULT_MAX_CONNECTIONS: usize = 32_768;
 pub(crate) const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+pub(crate) const DEFAULT_BUSY_POLL: Duration = Duration::ZERO;
 /// With the timeouts of the later shutdown steps, this sums to less than 30 s.
 pub(crate) const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
 /// Connection buffers may use this fraction of the memory limit.
@@ -59,7 +60,7 @@ impl ServerSettings {
             backpressure_timeout: Duration::from_secs(2),
             drain_timeout: MAX_DRAIN_TIMEOUT,
             buffer_memory_bytes: (memory_bytes / BUFFER_MEMORY_DIVISOR) as usize,
-            busy_poll: Duration::ZERO,
+            busy_poll: DEFAULT_BUSY_POLL,
             balance_threshold: None,
             reserve_reactor_count: 0,
             enable_failpoints: false,

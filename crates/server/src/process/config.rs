@@ -16,7 +16,9 @@ use super::{
 use crate::{
     ServerError, ServerSettings,
     balancer::DEFAULT_BALANCE_THRESHOLD,
-    settings::{DEFAULT_MAX_CONNECTIONS, MAX_DRAIN_TIMEOUT},
+    settings::{
+        DEFAULT_BUSY_POLL, DEFAULT_IDLE_TIMEOUT, DEFAULT_MAX_CONNECTIONS, MAX_DRAIN_TIMEOUT,
+    },
 };
 
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
@@ -66,8 +68,8 @@ pub struct ServerConfig {
     /// median latency, but keeps the thread's CPU busy.
     // It nearly halves the median. Off because it leaves no CPU for flushes; turn it on for a
     // server with spare CPUs. See `journal/network-runtime.md`.
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "0s")]
-    pub busy_poll: Duration,
+    #[arg(long, value_name = "DURATION", default_value_t = DEFAULT_BUSY_POLL.into())]
+    pub busy_poll: humantime::Duration,
 
     /// Move connections from busy network threads to idle ones.
     #[arg(long, value_name = "BOOL", action = clap::ArgAction::Set, default_value_t = true)]
@@ -78,12 +80,12 @@ pub struct ServerConfig {
     pub max_connections: usize,
 
     /// Close a connection that has had no request for this long.
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "10m")]
-    pub idle_timeout: Duration,
+    #[arg(long, value_name = "DURATION", default_value_t = DEFAULT_IDLE_TIMEOUT.into())]
+    pub idle_timeout: humantime::Duration,
 
     /// On SIGTERM, how long to wait for databases to move to other servers. At most 6s.
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, default_value = "6s")]
-    pub drain_timeout: Duration,
+    #[arg(long, value_name = "DURATION", default_value_t = MAX_DRAIN_TIMEOUT.into())]
+    pub drain_timeout: humantime::Duration,
 
     /// Use the kernel page cache for the local cache, instead of direct I/O.
     // Off because pages would be cached twice within one memory limit. It is for file systems on
@@ -124,16 +126,16 @@ impl ServerConfig {
         network: &dyn Network,
         descriptor_limit: u64,
     ) -> Result<ServerSettings, ServerError> {
-        if self.drain_timeout > MAX_DRAIN_TIMEOUT {
+        let (drain_timeout, idle_timeout) = (*self.drain_timeout, *self.idle_timeout);
+        if drain_timeout > MAX_DRAIN_TIMEOUT {
             return Err(ServerError::InvalidConfig(format!(
-                "drain_timeout {:?} is above the limit {MAX_DRAIN_TIMEOUT:?}",
-                self.drain_timeout
+                "drain_timeout {drain_timeout:?} is above the limit {MAX_DRAIN_TIMEOUT:?}"
             )));
         }
-        if self.idle_timeout < Duration::from_secs(1) || self.max_connections == 0 {
+        if idle_timeout < Duration::from_secs(1) || self.max_connections == 0 {
             return Err(ServerError::InvalidConfig(format!(
-                "idle_timeout {:?} must be at least 1s, and max_connections {} at least 1",
-                self.idle_timeout, self.max_connections
+                "idle_timeout {idle_timeout:?} must be at least 1s, and max_connections {} at least 1",
+                self.max_connections
             )));
         }
         let parse_url = |option: &str, url: &str| {
@@ -148,9 +150,9 @@ impl ServerConfig {
             controller_addresses: (self.controller.iter())
                 .map(|url| parse_url("controller", url))
                 .collect::<Result<_, _>>()?,
-            idle_timeout: self.idle_timeout,
-            drain_timeout: self.drain_timeout,
-            busy_poll: self.busy_poll,
+            idle_timeout,
+            drain_timeout,
+            busy_poll: *self.busy_poll,
             balance_threshold: self.balance_connections.then_some(DEFAULT_BALANCE_THRESHOLD),
             enable_failpoints: self.enable_failpoints,
             ..ServerSettings::new(self.id.clone(), memory_bytes, disk_bytes)
