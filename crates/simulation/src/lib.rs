@@ -20,4 +20,4 @@ mod scenario;
 mod workload;
 
 pub use report::Report;
-pub use runner::{IS_REPRODUCIBLE, run_seed};
+pub use runner::run_seed;

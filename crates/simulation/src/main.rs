@@ -15,7 +15,7 @@ use std::{
 };
 
 use clap::Parser;
-use pagestore_simulation::{IS_REPRODUCIBLE, Report, run_seed};
+use pagestore_simulation::{Report, run_seed};
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
 #[global_allocator]
@@ -54,9 +54,6 @@ struct Summary {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    if !IS_REPRODUCIBLE {
-        eprintln!("warning: built without `--cfg tokio_unstable`; a seed may not repeat its run");
-    }
     if let Some(filter) = &arguments.trace {
         let timer: fn(&mut Writer<'_>) -> fmt::Result = write_simulated_time;
         let subscriber = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter));

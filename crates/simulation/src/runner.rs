@@ -10,10 +10,6 @@ use tokio::{runtime::Builder, task::LocalSet};
 
 use crate::{Report, context::Context, phases::run_phases};
 
-/// Whether a seed determines its run. `watch` channels wake their receivers in an order drawn from
-/// tokio's own generator, which can be seeded only with `--cfg tokio_unstable`.
-pub const IS_REPRODUCIBLE: bool = cfg!(tokio_unstable);
-
 thread_local! {
     /// `Some` while this thread simulates. tokio catches the panics of tasks, so a hook lists them.
     static PANIC_MESSAGES: RefCell<Option<Vec<String>>> = const { RefCell::new(None) };
@@ -32,7 +28,7 @@ pub fn run_seed(seed: u64) -> Report {
 
 fn simulate(seed: u64) -> Report {
     let mut builder = Builder::new_current_thread();
-    #[cfg(tokio_unstable)]
+    // `watch` channels wake their receivers in an order drawn from tokio's own generator.
     builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
     let runtime = builder.enable_time().start_paused(true).build().expect("it needs no resources");
     // Tasks are dropped inside the runtime, where their destructors may spawn.

@@ -36,7 +36,6 @@ fn promises_hold_under_faults() {
 }
 
 #[test]
-#[cfg_attr(not(tokio_unstable), ignore = "needs the rustflags of .cargo/config.toml")]
 fn seed_reproduces_its_run() {
     let mut digests = BTreeSet::new();
     for seed in 100..116 {
