@@ -30,6 +30,6 @@ pub use file_content::FileContent;
 pub use file_writer::{CommitTable, LayerFileWriter};
 pub use layer_file::{LayerFileDescription, describe_layer_file, visit_blocks};
 pub use layer_map::{LayerHandle, LayerMap};
-pub use memory_layer::{MemoryContent, MemoryLayer};
+pub use memory_layer::{AppendOutcome, MemoryContent, MemoryLayer};
 pub use source::{BaseKey, BlockSource};
 pub use validation::validate_descriptors;

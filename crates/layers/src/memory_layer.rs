@@ -5,6 +5,8 @@
 //!   valid after the lock is released.
 //! - A commit may be partly indexed while the lock is free. Readers never notice, because they read
 //!   at or below the durable LSN, which is published after [`MemoryLayer::append`] returns.
+//! - A replayed image is the state of its page after a fixed number of its records, so any reader
+//!   may add it. There is at most one per `image_interval` records.
 //! - [`MemoryLayer::get_frozen_content`] is called only after the last append.
 
 use std::sync::Arc;
@@ -13,6 +15,7 @@ use bytes::Bytes;
 use pagestore_manifest::LayerId;
 use pagestore_types::{Commit, CommitInfo, Lsn, Operation, PageSize, Record, Timestamp};
 use parking_lot::{RwLock, RwLockReadGuard};
+use rustc_hash::FxHashMap;
 
 use crate::{
     CommitTable, Shrink,
@@ -24,6 +27,18 @@ const BYTES_PER_RECORD: u64 = 32;
 const BYTES_PER_COMMIT: u64 = 160;
 /// Records are indexed and loaded this many at a time, so that their CPU cache misses overlap.
 const GROUP_LENGTH: usize = 32;
+/// Replayed images take at most this much of [`BYTES_PER_RECORD`].
+const IMAGE_BYTES_PER_RECORD: usize = 8;
+const MIN_IMAGE_INTERVAL: usize = 256;
+
+/// The result of [`MemoryLayer::append`].
+#[derive(Debug)]
+pub struct AppendOutcome {
+    /// The size of the layer.
+    pub byte_count: u64,
+    /// The pages that are due for a replayed image, in order. Reading them makes it.
+    pub long_pages: Vec<u64>,
+}
 
 #[derive(Debug)]
 pub struct MemoryContent {
@@ -101,7 +116,13 @@ impl MemoryContent {
         Some(self.batches[record.batch_index as usize].1.slice_ref(image))
     }
 
-    fn index_batch(&mut self, lsn: Lsn, batch: &Bytes, page_size: PageSize) -> u64 {
+    fn index_batch(
+        &mut self,
+        lsn: Lsn,
+        batch: &Bytes,
+        page_size: PageSize,
+        long_pages: &mut Vec<u64>,
+    ) -> u64 {
         let batch_index = self.batches.len().try_into().expect("a layer has under 2^32 batches");
         assert!(batch.len() < 1 << 31, "a batch is smaller than 2 GiB");
         self.batches.push((lsn, batch.clone()));
@@ -117,11 +138,17 @@ impl MemoryContent {
                     (record.page, RecordReference::new(lsn, batch_index, offset, is_image));
                 length += 1;
             }
-            self.index.push_records(&group[..length]);
+            self.index.push_records(&group[..length], get_image_interval(page_size), long_pages);
             record_count += length as u64;
         }
         record_count
     }
+}
+
+/// Returns the number of records of a page between its replayed images, a power of two.
+#[inline]
+fn get_image_interval(page_size: PageSize) -> usize {
+    (page_size.as_usize() / IMAGE_BYTES_PER_RECORD).max(MIN_IMAGE_INTERVAL)
 }
 
 /// The commits above `start_lsn`. It is open while ingest appends to it, and frozen afterwards.
@@ -131,6 +158,9 @@ pub struct MemoryLayer {
     pub start_lsn: Lsn,
     page_size: PageSize,
     content: RwLock<Arc<MemoryContent>>,
+    /// By page and the count of its records that are applied. They bound the replay of a long list,
+    /// which cached bases cannot: those exist only after a read, and may be evicted.
+    replayed_images: RwLock<FxHashMap<(u64, usize), Bytes>>,
 }
 
 impl MemoryLayer {
@@ -144,7 +174,13 @@ impl MemoryLayer {
             byte_count: 0,
         };
         let content = RwLock::new(Arc::new(content));
-        Self { id, start_lsn: previous_commit.lsn, page_size, content }
+        Self {
+            id,
+            start_lsn: previous_commit.lsn,
+            page_size,
+            content,
+            replayed_images: RwLock::default(),
+        }
     }
 
     /// Returns the memory that `commit` will occupy in a layer.
@@ -153,16 +189,24 @@ impl MemoryLayer {
     }
 
     /// Adds a validated commit that was admitted at `time` and becomes the durable LSN at
-    /// `durable_time`. Returns the size of the layer.
-    pub fn append(&self, commit: &Commit, time: Timestamp, durable_time: Timestamp) -> u64 {
+    /// `durable_time`.
+    pub fn append(
+        &self,
+        commit: &Commit,
+        time: Timestamp,
+        durable_time: Timestamp,
+    ) -> AppendOutcome {
+        let mut long_pages = Vec::new();
         // The lock is taken per batch, so that a large commit does not block reads.
         let record_count = (commit.batches.iter())
             .map(|batch| {
-                self.update(|content| content.index_batch(commit.lsn, &batch.0, self.page_size))
+                self.update(|content| {
+                    content.index_batch(commit.lsn, &batch.0, self.page_size, &mut long_pages)
+                })
             })
             .sum();
         let &Commit { previous_lsn, lsn, page_count, .. } = commit;
-        self.update(|content| {
+        let byte_count = self.update(|content| {
             let previous_commit = content.get_last_commit();
             assert_eq!(previous_commit.lsn, previous_lsn, "commits must form a chain");
             if page_count < previous_commit.page_count {
@@ -174,7 +218,26 @@ impl MemoryLayer {
             *max_delay_us = durable_time.0.saturating_sub(time.0).max(*max_delay_us);
             content.byte_count += Self::estimate_bytes(commit, record_count);
             content.byte_count
-        })
+        });
+        long_pages.sort_unstable();
+        long_pages.dedup();
+        AppendOutcome { byte_count, long_pages }
+    }
+
+    /// Returns whether a page can have a replayed image after `position` of its records.
+    #[inline]
+    pub(crate) fn is_image_position(&self, position: usize) -> bool {
+        position & (get_image_interval(self.page_size) - 1) == 0
+    }
+
+    /// Does not wait for the lock, since a miss only lengthens one replay.
+    pub(crate) fn get_replayed_image(&self, page: u64, position: usize) -> Option<Bytes> {
+        self.replayed_images.try_read()?.get(&(page, position)).cloned()
+    }
+
+    pub(crate) fn insert_replayed_image(&self, page: u64, position: usize, image: &[u8]) {
+        let image = Bytes::copy_from_slice(image);
+        self.replayed_images.write().insert((page, position), image);
     }
 
     fn update<T>(&self, change: impl FnOnce(&mut MemoryContent) -> T) -> T {

@@ -112,6 +112,8 @@ impl<'a> Search<'a> {
             }
             if record.is_image() {
                 self.base = content.get_image(record, map.page_size);
+            } else if layer.is_image_position(start) {
+                self.base = layer.get_replayed_image(self.page, start);
             } else if start % MEMORY_BASE_INTERVAL == 0 {
                 let key = BaseKey { layer_id: layer.id, page: self.page, position: start as u64 };
                 self.base = source.get_base(None, key);
@@ -202,7 +204,9 @@ impl<'a> Search<'a> {
             for index in record_indexes.clone() {
                 page.apply(content.get_operation(&records[index]));
                 let position = index + 1;
-                if position % MEMORY_HISTORY_INTERVAL == 0
+                if layer.is_image_position(position) {
+                    layer.insert_replayed_image(self.page, position, page.as_slice());
+                } else if position % MEMORY_HISTORY_INTERVAL == 0
                     || (position == last_base_position && !has_image_base)
                 {
                     let key =

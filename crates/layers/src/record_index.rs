@@ -138,13 +138,26 @@ impl RecordIndex {
         self.lists.get(&page).map_or(&[], |&list| self.storage.get_records(list))
     }
 
-    /// Appends each record to the list of its page.
-    pub fn push_records(&mut self, records: &[(u64, RecordReference)]) {
+    /// Appends each record to the list of its page. Reports a page to `long_pages` whenever its list
+    /// has grown by `interval` records, a power of two, and none of those is an image.
+    pub fn push_records(
+        &mut self,
+        records: &[(u64, RecordReference)],
+        interval: usize,
+        long_pages: &mut Vec<u64>,
+    ) {
         // These lookups are independent, so their CPU cache misses overlap.
         let lists = records.iter().filter_map(|(page, _)| self.lists.get(page));
         std::hint::black_box(lists.fold(0, |sum, list| sum ^ list.length));
         for &(page, record) in records {
-            self.storage.push_record(self.lists.entry(page).or_default(), record);
+            let list = self.lists.entry(page).or_default();
+            self.storage.push_record(list, record);
+            if list.length as usize & (interval - 1) == 0 {
+                let newest_records = self.storage.get_records(*list).iter().rev();
+                if !newest_records.take(interval).any(RecordReference::is_image) {
+                    long_pages.push(page);
+                }
+            }
         }
     }
 }
@@ -160,7 +173,7 @@ mod tests {
             // Page `n` starts in round `n`, and so reuses the space that earlier pages outgrew.
             let create_record = |page| (page, RecordReference::new(Lsn(page), round, round, false));
             let records: Vec<_> = (0..=u64::from(round)).map(create_record).collect();
-            index.push_records(&records);
+            index.push_records(&records, 256, &mut Vec::new());
             records.iter().for_each(|&(page, record)| expected[page as usize].push(record));
         }
         for (page, records) in expected.iter().enumerate() {
@@ -169,5 +182,16 @@ mod tests {
         assert!(index.get_records(300).is_empty());
         let slot_count: usize = index.storage.blocks.iter().map(Vec::capacity).sum();
         assert!(slot_count < 2 * expected.concat().len(), "{slot_count} slots");
+    }
+
+    #[test]
+    fn a_page_is_reported_for_each_interval_without_an_image() {
+        let (mut index, mut long_pages) = (RecordIndex::default(), Vec::new());
+        for position in 1..=13 {
+            let create_record = |is_image| RecordReference::new(Lsn(position), 0, 0, is_image);
+            let records = [(1, create_record(false)), (2, create_record(position == 5))];
+            index.push_records(&records, 4, &mut long_pages);
+        }
+        assert_eq!(long_pages, [1, 2, 1, 1, 2]);
     }
 }

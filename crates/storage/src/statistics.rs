@@ -62,6 +62,7 @@ define_statistics! {
         scanned_bytes: "Bytes read by compaction.",
         ingested_bytes: "Record bytes that became durable.",
         throttled_commits: "Commits refused because of backpressure.",
+        long_page_replays: "Replays, during ingest, of a page with many unflushed records.",
         flushes: "Completed flushes.",
         merges: "Completed merges of delta files.",
         images: "Completed images of a partition.",

@@ -216,12 +216,13 @@ impl Attachment {
         if applied.is_closed {
             return false;
         }
-        let mut durable = self.durable.borrow().clone();
+        let (mut durable, mut long_pages) = (self.durable.borrow().clone(), Vec::new());
         match &payload {
             Some(LogPayload::Commit { commit, time }) => {
                 let layer =
                     applied.open_layer.get_or_insert_with(|| self.open_layer(durable.commit));
-                applied.open_bytes = layer.append(commit, *time, node.environment.get_wall_time());
+                let outcome = layer.append(commit, *time, node.environment.get_wall_time());
+                (applied.open_bytes, long_pages) = (outcome.byte_count, outcome.long_pages);
                 durable.commit =
                     CommitInfo { lsn: commit.lsn, time: *time, page_count: commit.page_count };
                 self.ingested_bytes.add(commit.get_byte_count() as u64);
@@ -253,6 +254,10 @@ impl Attachment {
         if applied.open_bytes >= node.config.get_max_open_bytes_per_database() {
             self.freeze(&mut applied);
             self.schedule_flush();
+        } else if !long_pages.is_empty() {
+            // In the foreground, because a preempted replay would hold the layer's lock against ingest.
+            let task = self.clone().replay_long_pages(long_pages);
+            self.spawn_task(&self.scopes.requests, Priority::Foreground, "replay", task);
         }
         has_next
     }

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use super::{Attachment, DurableState};
 use crate::{
     Result,
-    files::{BlockProvider, CacheProvider, FileMap, Layer},
+    files::{BlockProvider, CacheProvider, FileMap, Layer, ScanProvider},
 };
 
 pub(super) fn create_expired_error(lsn: Lsn, oldest_lsn: Lsn) -> ApiError {
@@ -74,6 +74,22 @@ impl Attachment {
         CacheProvider(self.get_node())
             .resolve(|source| search_page(&map, source, page, lsn))
             .await?
+    }
+
+    /// Reads `pages` in order to leave their images in the memory layer, so that no client's read
+    /// has to replay a long list of records.
+    pub(super) async fn replay_long_pages(self: Arc<Self>, pages: Vec<u64>) {
+        let mut provider = ScanProvider::new(self.get_node());
+        for page in pages {
+            let Ok((map, commit)) = self.load_map_at_durable_commit() else { return };
+            let replay = provider.resolve(|source| map.reconstruct_page(source, page, commit.lsn));
+            // A client's read of the page reports the error.
+            if replay.await.is_err() {
+                return;
+            }
+            self.get_node().counters.long_page_replays.add(1);
+            tokio::task::yield_now().await;
+        }
     }
 
     fn create_not_durable_error(&self, lsn: Lsn) -> ApiError {

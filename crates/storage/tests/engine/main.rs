@@ -7,6 +7,7 @@ mod compaction;
 mod compaction_races;
 mod flush_races;
 mod local_files;
+mod long_pages;
 mod ownership_races;
 mod panics;
 mod random_histories;

@@ -1,0 +1,47 @@
+//! Pages with many unflushed records: ingest leaves images of them in the memory layer.
+
+use pagestore_types::Lsn;
+
+use crate::support::*;
+
+/// Commits 100 additions to page 1, `commit_count` times.
+async fn append_to_page(database: &mut Database, commit_count: usize) {
+    for _ in 0..commit_count {
+        let lsn = database.history.get_last_lsn() + 1;
+        database.commit(create_additions(lsn, 4, [1; 100])).await;
+    }
+    wait_for_background_work().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_a_long_page_stops_at_an_image_in_the_memory_layer() {
+    let (_cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(1).await;
+    // Nothing is cached, so a read that reaches the delta file needs I/O.
+    let needs_io = |database: &Database| {
+        let lsn = Lsn(database.history.get_last_lsn());
+        database.attachment.try_read_page(1, lsn).unwrap().is_none()
+    };
+    append_to_page(&mut database, 2).await;
+    assert!(needs_io(&database));
+    append_to_page(&mut database, 1).await;
+    assert!(!needs_io(&database));
+
+    append_to_page(&mut database, 8).await;
+    assert_eq!(a.engine.get_statistics().long_page_replays, 1100 / 256);
+    database.verify(&[0, 1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_image_in_the_memory_layer_does_not_survive_a_shrink() {
+    let (_cluster, _a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(1).await;
+    for _ in 0..3 {
+        append_to_page(&mut database, 3).await;
+        database.commit_additions(1).await;
+    }
+    append_to_page(&mut database, 1).await;
+    database.verify(&[0, 1]).await;
+    database.attachment.flush().await.unwrap();
+    database.verify(&[0, 1]).await;
+}
