@@ -61,12 +61,15 @@ impl Client {
         *self.0.controller.connector.token.lock() = token;
     }
 
-    /// Looks a database up and opens it.
+    /// Looks a database up and opens it. With an id, this works during an object store outage, and
+    /// [`Database::get_info`] may be outdated.
     pub async fn open_database(
         &self,
         database: impl Into<DatabaseSelector>,
     ) -> Result<Database, ApiError> {
-        Ok(self.open_database_from_info(self.get_database(database).await?))
+        let request =
+            ControllerRequest::GetDatabase { database: database.into(), requires_lease: false };
+        Ok(self.open_database_from_info(self.call_controller(request).await?))
     }
 
     /// Opens a database without a lookup. `info.server` may be out of date.
@@ -89,11 +92,16 @@ impl Client {
         self.call_controller(ControllerRequest::CreateDatabase { name, options }).await
     }
 
+    /// Returns the current catalog entry. A former leader refuses the request.
     pub async fn get_database(
         &self,
         database: impl Into<DatabaseSelector>,
     ) -> Result<DatabaseInfo, ApiError> {
-        self.call_controller(ControllerRequest::GetDatabase { database: database.into() }).await
+        self.call_controller(ControllerRequest::GetDatabase {
+            database: database.into(),
+            requires_lease: true,
+        })
+        .await
     }
 
     /// Returns one page of the catalog, in name order. `cursor` is the previous `next_cursor`.

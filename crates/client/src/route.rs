@@ -336,7 +336,10 @@ impl Route {
     }
 
     async fn look_up_owner(self: Arc<Self>, previous_server: ServerAddress) {
-        let request = ControllerRequest::GetDatabase { database: self.database_id.into() };
+        let request = ControllerRequest::GetDatabase {
+            database: self.database_id.into(),
+            requires_lease: false,
+        };
         let request = Request::Controller(Box::new(request));
         let mut retry = Retry::new(LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
         let response = self.controller.try_each_controller(&request, &mut retry).await;

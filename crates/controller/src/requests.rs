@@ -50,7 +50,7 @@ impl Node {
             Heartbeat(_) => {}
             // Servers verify routes, so route lookups continue during an object store outage. A
             // controller that is partitioned from the store loses its servers, and then refuses.
-            GetDatabase { ref database } if database.id.is_some() => {
+            GetDatabase { ref database, requires_lease: false } if database.id.is_some() => {
                 let result = leader.check_lease().await;
                 if !leader.health.lock().is_any_server_in_contact() {
                     result?;
@@ -64,7 +64,7 @@ impl Node {
             CreateDatabase { name, options } => {
                 encode_result(leader.create_database(&name, &options).await)
             }
-            GetDatabase { database } => {
+            GetDatabase { database, .. } => {
                 let info = leader.get_database(&database).await?;
                 encode_result(principal.authorize_lookup(info.id).map(|()| info))
             }

@@ -77,18 +77,11 @@ impl Caller {
         &self,
         selector: DatabaseSelector,
     ) -> Result<Database, ApiError> {
-        if let Some(info) = self.find_local_entry(&selector) {
-            return Ok(self.client.open_database_from_info(info));
-        }
-        if let (Some(name), Some(id)) = (&selector.name, selector.id) {
-            match self.client.get_database(name.clone()).await {
-                Ok(info) if info.id == id => return Ok(self.client.open_database_from_info(info)),
-                Err(error) if error.is_retryable() => return Err(error),
-                // The lookup by id returns the refusal, or an unfinished import.
-                _ => {}
-            }
-        }
-        self.client.open_database(selector).await
+        let info = match self.find_local_entry(&selector) {
+            Some(info) => info,
+            None => self.client.get_database(selector).await?,
+        };
+        Ok(self.client.open_database_from_info(info))
     }
 
     fn find_local_entry(&self, selector: &DatabaseSelector) -> Option<DatabaseInfo> {

@@ -54,8 +54,8 @@ impl Client {
     }
 
     fn open_database(&self, python: Python<'_>, database: Selector) -> Result<Database> {
-        let lookup = self.client.get_database(parse_selector(database)?);
-        Ok(Database::new(self, self.executor.run_future(python, lookup)?))
+        let lookup = self.client.open_database(parse_selector(database)?);
+        Ok(Database::new(self, self.executor.run_future(python, lookup)?.get_info().clone()))
     }
 
     fn create_database(

@@ -64,7 +64,10 @@ async fn a_former_leader_never_resolves_a_name_to_a_deleted_database() {
     cluster.get_controller(STANDBY).wait_until_active().await;
     // From now on the standby can delete the database, whether or not the servers have noticed it.
     for _ in 0..20 {
-        let lookup = ControllerRequest::GetDatabase { database: parse_name("orders").into() };
+        let lookup = ControllerRequest::GetDatabase {
+            database: parse_name("orders").into(),
+            requires_lease: false,
+        };
         let answer = cluster.call_controller::<DatabaseInfo>(CONTROLLER, lookup).await;
         assert_eq!(get_error_code(answer), Some(ErrorCode::Unavailable));
     }
@@ -95,6 +98,12 @@ async fn a_former_leader_refuses_listings_and_the_cluster_status() {
         let answer = cluster.call_controller::<Value>(CONTROLLER, request.clone()).await;
         assert_eq!(get_error_code(answer), Some(ErrorCode::Unavailable), "{request:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_of_a_former_leader_gets_the_current_catalog_entry_by_id() {
+    let (cluster, expected_info) = start_with_former_leader().await;
+    assert_eq!(cluster.client.get_database(expected_info.id).await.unwrap(), expected_info);
 }
 
 #[tokio::test(start_paused = true)]
@@ -133,7 +142,10 @@ async fn a_delayed_response_to_a_takeover_grants_no_lease() {
 
     stall.release();
     cluster.get_controller(STANDBY).wait_until_active().await;
-    let lookup = ControllerRequest::GetDatabase { database: parse_name("orders").into() };
+    let lookup = ControllerRequest::GetDatabase {
+        database: parse_name("orders").into(),
+        requires_lease: false,
+    };
     let answer = cluster.call_controller::<DatabaseInfo>(STANDBY, lookup).await;
     assert_eq!(get_error_code(answer), Some(ErrorCode::Unavailable));
 }
@@ -152,7 +164,8 @@ async fn a_former_leader_that_continues_a_move_loses_no_data() {
         counter.verify().await;
 
         let new_id = cluster.create_counter("new", 2).await.id;
-        let lookup = ControllerRequest::GetDatabase { database: new_id.into() };
+        let lookup =
+            ControllerRequest::GetDatabase { database: new_id.into(), requires_lease: false };
         let stale_answer = cluster.call_controller::<DatabaseInfo>(CONTROLLER, lookup).await;
         assert_eq!(get_error_code(stale_answer), Some(ErrorCode::Unavailable));
 

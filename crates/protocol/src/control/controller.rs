@@ -12,8 +12,13 @@ use crate::{Access, DatabaseGrant, Permission};
 pub enum ControllerRequest {
     /// -> [`DatabaseInfo`]. Idempotent.
     CreateDatabase { name: DatabaseName, options: CreateOptions },
-    /// -> [`DatabaseInfo`]. This is the route lookup.
-    GetDatabase { database: DatabaseSelector },
+    /// -> [`DatabaseInfo`]. With an id and without `requires_lease`, this is the route lookup: it
+    /// continues during an object store outage, and a former leader may answer it.
+    GetDatabase {
+        database: DatabaseSelector,
+        #[serde(default)]
+        requires_lease: bool,
+    },
     /// -> [`DatabaseList`], in name order.
     ListDatabases {
         cursor: Option<DatabaseName>,
@@ -54,7 +59,7 @@ impl ControllerRequest {
     /// [`Principal::authorize_lookup`]: crate::Principal::authorize_lookup
     pub fn get_required_permission(&self) -> Permission {
         match self {
-            Self::GetDatabase { database } => match database.id {
+            Self::GetDatabase { database, .. } => match database.id {
                 Some(id) => Permission::Database(id, Access::Read),
                 None => Permission::Authenticated,
             },
