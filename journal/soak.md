@@ -45,8 +45,7 @@ time fell from 21% in the first 10 minutes to 0.9% in the fourth, and the median
 **The rule misjudges catalog objects.** Their count cycles between 3 and 10 as snapshots replace chunks,
 so the median of a third is 6 or 7 by chance, and 7 / 6 exceeds 1.15. The means of the thirds were 6.25,
 6.56, 6.42 (seed 10601), 6.36, 6.42, 6.72 (10602) and 6.46, 6.56, 6.46 (10603). The growth of their
-bytes was at most 1.00. A ratio of means would pass all three runs. The rule is unchanged, and two runs
-count as failures.
+bytes was at most 1.00. Two runs count as failures; the rule for this count was [replaced later](#the-catalog-count).
 
 **Two resources passed, but need watching.** With seed 10602, the descriptors of the restarted server had
 a growth of 1.149; the other runs had 1.03 and 1.09. With seed 10601, the object server's resident memory
@@ -93,45 +92,47 @@ A fourth hour, on f72ae84 with 14 vCPUs, failed as two of the three before it ha
 Its medians per 10 minutes were 6, 7, 7, 6, 7 and 6. The count is a sawtooth that ends at 10, so one object decides the ratio. The rule
 is wrong for so small a count.
 
-### The replacement
+### First replacement, reverted: means for a cyclic series
 
-The count is sampled every 10 s, 120 times per third. A chunk is written about every 35 s (256 chunks in 2.5 hours) and a cycle has 8,
-so the period is about 280 s, and a third holds 4.3 cycles. That period is derived, not read from a run's samples. Each candidate was
-evaluated on synthetic hours, with the limit 1.15.
+6753eef used the ratio of means for any series whose last four sixths had the same set of values, apart from 2% of outliers. On synthetic
+hours it had no false alarm, where the median had 25%. The plain mean, the grouped-data median, the interquartile mean and the maximum had
+been rejected: each passed growing series that the median fails (with spikes in the middle third: 910, 72, 69 and 941 of 941).
 
-False alarms on a sawtooth from 3 to 10, at 32 phases per period, with the highest growth:
+An independent review found that it was not as strict as the median, and still wrong:
 
-| Level of a third | Period 240 to 340 s (832 series) | 80 to 480 s (1,856) | 480 to 600 s (576) | Steps of 35 s ± 30%, one sample of 12 (1,000) |
-|---|---|---|---|---|
-| Median (the old rule) | 25%, 1.167 | 24%, 1.167 | 25%, 1.167 | 28%, 1.167 |
-| Mean | 0, 1.080 | 0, 1.125 | 0, 1.126 | 0, 1.095 |
-| Grouped-data median | 0, 1.148 | 1.6%, 1.229 | 6.2%, 1.222 | 0.1%, 1.160 |
-| Interquartile mean | 0, 1.126 | 0.7%, 1.200 | 2.1%, 1.196 | 0, 1.138 |
-| Maximum | 0, 1.000 | 0, 1.000 | 0, 1.000 | 32%, 1.200 |
-| Interquartile mean if cyclic, else median | 0, 1.126 | 0.7%, 1.200 | 2.1%, 1.196 | 0, 1.138 |
-| **Mean if cyclic, else median** | 0, 1.080 | 0, 1.125 | 0, 1.126 | 0, 1.092 |
+- It applied to every resource, although only the catalog count was misjudged.
+- It passed `floor(4.7 + 1.2 t / 3600 + 3 frac(t / 280 + p))`, which the median fails at every phase `p`.
+- It had false alarms when 1% of the samples saw the transient count of 11 or 12 during a snapshot.
 
-Growing series that the old rule fails and the candidate passes. The sawtooths rise by 1 to 8 objects per hour. The last two columns
-add spikes, in 10% of the samples, to all the other shapes.
+The mistake was to look for a better ratio. A ratio hardly responds to a leak of this size: at 2 objects per hour, the median fails 110 of
+1,760 series, fewer than the 365 of 1,760 that it fails without a leak.
 
-| Level of a third | Linear (192) | Stepwise (494) | Rising floor (50) | Rising peak (92) | Both rise (392) | Spikes in the middle third (941) | Spikes and dips throughout (1,235) |
-|---|---|---|---|---|---|---|---|
-| Mean | 0 | 20 | 43 | 39 | 13 | 910 | 1,194 |
-| Grouped-data median | 3 | 9 | 27 | 23 | 13 | 72 | 75 |
-| Interquartile mean | 0 | 11 | 25 | 26 | 15 | 69 | 77 |
-| Maximum | 4 | 69 | 50 | 60 | 193 | 941 | 1,235 |
-| **Mean if cyclic, else median** | 0 | 0 | 7 | 16 | 7 | 0 | 15 |
+### Second replacement: the controller's bounds
 
-The first guess, an interquartile mean for every series, is looser than the median: a count that steps from 6 to 7 for the last 60%
-of a third has a growth of 1.12. Every smooth statistic has such cases. The chosen rule therefore keeps the median, and so the old
-verdict, unless the last four sixths have the same set of values. One outlier per 50 samples is allowed, because a listing can fall
-between the upload of a snapshot and the deletion of the chunks that it replaces.
+Every other resource, catalog bytes included, has the median ratio again. Below 4,608 databases, `catalog/store.rs` starts a snapshot at the
+ninth chunk, and the snapshot is one chunk. With the head and the cluster marker, the count is 3 to 10, and 11 or 12 until the old chunks
+are deleted. The minimum of the last sixth must be at most 3, and the p90 of the last third at most 10. The bounds depend on the database
+count, so `soak.toml` sets them; a workload without them keeps the median.
 
-**The rule is not as strict for every series.** All its misses are sawtooths that rise by at most 1.5 objects per hour, so that, apart
-from one sample per sixth, they have the same values throughout the last 40 minutes. Their true growth is at most about 1.04. The old
-rule failed them at some phases only, as it did the bounded sawtooth. From 2 objects per hour there is no miss.
+| Synthetic hours that fail | Median ratio | Bounds | Source |
+|---|---|---|---|
+| Bounded sawtooth, period 80 to 600 s | 322 of 1,696 | 0 | Second simulation; the review also had 0 |
+| The same with transient counts | | 0 of 3,520 | Review |
+| Leak of 1.5 to 13 objects per hour | 110 of 1,760 at 2 per hour | All | Review |
+| Leak of 1 per hour | 420 of 1,760 | 1,408 | Review |
+| Peak rises by 2 per hour | 7 of 352 | 352 | Review |
+| The counterexample above | 32 of 32 | 32 | Second simulation |
+| Leak of 1 per hour, period 80 to 600 s | 85 of 1,696 | 1,086 | Second simulation |
+| Peak rises by 2 per hour, period 80 to 600 s | 123 of 1,696 | 1,694 | Second simulation |
 
-Only a sawtooth that repeats its values counts as cyclic. One of large or fractional values is still judged by its medians.
+The bounds do not fail every series that the median fails. Of 1,696 series each, they miss 49 such series at a leak of 1 object per hour,
+268 if only the minimum rises by 1, 344 and 19 if only the peak rises by 1 and 1.5, and 387 to 485 at rises of 0.5. From 2 per hour they
+miss none. The median fails 5% to 29% of those slowly rising series, and 19% of the bounded ones, so its verdict there depends on the phase.
+
+The minimum lasts until the next chunk: 35 to 41 s (256 chunks in 2.5 hours; 29 in the 20-minute run), or at least three samples. A cycle
+takes 280 to 330 s, so a sixth contains at least one. The last third would tolerate periods up to 1,200 s instead of 600 s, but it detects
+fewer leaks of 1 per hour (832 instead of 1,086). These durations are derived: no run's samples were kept, and the plot does not resolve
+the count. The range 3 to 10 was observed on 0ab515f, and the peak of 10 on f72ae84. No hour has been run with this rule.
 
 ## The stall at a restart
 

@@ -69,7 +69,7 @@ pub struct RunConditions {
 }
 
 /// The operations of one stream, or all reads, or all commits.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct OperationReport {
     pub name: String,
     pub latency_ms: Summary,

@@ -52,7 +52,12 @@ pub(crate) fn compute_statistic(values: &mut [f32], statistic: Statistic) -> Opt
         Statistic::P999 => 999,
         Statistic::Max => 1000,
     };
-    let index = (values.len() * per_mille).div_ceil(1000) - 1;
+    compute_percentile(values, per_mille)
+}
+
+/// Returns `None` if `values` is empty. `per_mille` is 1 to 1000. The values are reordered.
+pub(crate) fn compute_percentile(values: &mut [f32], per_mille: usize) -> Option<f64> {
+    let index = (values.len() * per_mille).div_ceil(1000).checked_sub(1)?;
     Some((*values.select_nth_unstable_by(index, f32::total_cmp).1).into())
 }
 

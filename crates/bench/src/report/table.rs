@@ -88,6 +88,15 @@ impl Display for Report {
             "pages compared with the reference replay: {}",
             self.verified_page_count
         )?;
+        for bounds in self.trends.iter().filter_map(|trend| trend.bounds.as_ref()) {
+            let [min, p90] = [bounds.min, bounds.p90].map(format_number);
+            let [min_limit, p90_limit] = bounds.limits;
+            writeln!(
+                formatter,
+                "catalog objects: minimum of the last sixth {min} (limit {min_limit}), \
+                 p90 of the last third {p90} (limit {p90_limit}); growth is not judged"
+            )?;
+        }
         for note in &self.conditions.notes {
             writeln!(formatter, "note: {note}")?;
         }

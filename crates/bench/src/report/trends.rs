@@ -1,20 +1,19 @@
 //! Decides whether each resource of a long run levels off.
 
-use std::collections::HashSet;
-
 use serde::Serialize;
 
-use super::{OperationReport, statistics::compute_statistic};
+use super::{
+    OperationReport,
+    statistics::{compute_percentile, compute_statistic},
+};
 use crate::{
     measurements::Measurements,
-    resources::ResourceSample,
+    resources::{ObjectKind, ResourceSample},
     workload::{Statistic, Workload, format_variant},
 };
 
 pub const WINDOW_COUNT: usize = 6;
-/// A window of a cyclic series may have one outlier per this many samples. For example, a sample can
-/// include both a new catalog snapshot and the chunks that it replaces.
-const SAMPLES_PER_OUTLIER: usize = 50;
+const OBJECT_COUNT_QUANTITY: &str = "objects";
 
 /// One quantity of one node, kind of object or kind of operation over time.
 #[derive(Debug, Serialize)]
@@ -24,13 +23,45 @@ pub struct Trend {
     /// The median in each of equal windows of the run.
     pub medians: [Option<f64>; WINDOW_COUNT],
     pub peak: Option<f64>,
-    /// The median in the last third of the run, over that in the middle third. For a cyclic series,
-    /// the ratio of the means.
+    /// The median in the last third of the run, over that in the middle third.
     pub growth: Option<f64>,
-    /// Whether `growth` is within `max_growth`. `None` if it is not judged.
+    /// Only for the count of catalog objects, if the workload sets `catalog_object_count`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bounds: Option<Bounds>,
+    /// Whether `bounds` are within their limits or, without them, `growth` is within `max_growth`.
+    /// `None` if it is not judged.
     pub holds: Option<bool>,
     /// The time and the median of each `interval_s`.
     pub points: Vec<(f64, f64)>,
+}
+
+/// The observed range of a small cyclic count, whose median depends on the phase of the cycle.
+/// See "The catalog count" in `journal/soak.md`.
+#[derive(Debug, Serialize)]
+pub struct Bounds {
+    /// The minimum in the last sixth of the run. One leaked object raises it.
+    pub min: Option<f64>,
+    /// The p90 in the last third. It ignores the transient count during a catalog snapshot.
+    pub p90: Option<f64>,
+    /// The upper limits on `min` and `p90`.
+    pub limits: [u32; 2],
+}
+
+impl Bounds {
+    fn compute(points: &[(f64, f64)], duration_s: f64, limits: [u32; 2]) -> Self {
+        let sixths = split_into_windows(points, duration_s, 6);
+        Self {
+            min: sixths[5].iter().copied().reduce(f32::min).map(f64::from),
+            p90: compute_percentile(&mut sixths[4..].concat(), 900),
+            limits,
+        }
+    }
+
+    /// Returns false if the last sixth has no samples.
+    fn is_within_limits(&self) -> bool {
+        let [min_limit, p90_limit] = self.limits.map(f64::from);
+        self.min.zip(self.p90).is_some_and(|(min, p90)| min <= min_limit && p90 <= p90_limit)
+    }
 }
 
 /// Returns nothing unless the workload has a `[resources]` table.
@@ -54,7 +85,7 @@ pub fn list_trends(
             if kind.is_permanent() {
                 add_point("permanent objects", &name, false, (*time_s, count));
             } else {
-                add_point("objects", &name, true, (*time_s, count));
+                add_point(OBJECT_COUNT_QUANTITY, &name, true, (*time_s, count));
                 add_point("stored MiB", &name, true, (*time_s, totals.size_mib));
             }
         }
@@ -73,7 +104,14 @@ pub fn list_trends(
     }
     let create_trend = |((quantity, subject, is_judged), points): ((_, _, bool), Vec<_>)| {
         let list_medians = |count| list_medians(&points, workload.duration_s, count);
-        let growth = compute_growth(&points, workload.duration_s);
+        let thirds = list_medians(3);
+        let growth = thirds[2].zip(thirds[1]).map(|(last, middle)| last / middle);
+        let is_catalog_count =
+            quantity == OBJECT_COUNT_QUANTITY && subject == format_variant(ObjectKind::Catalog);
+        let bounds = (settings.catalog_object_count.filter(|_| is_catalog_count))
+            .map(|limits| Bounds::compute(&points, workload.duration_s, limits));
+        let growth_holds = (settings.max_growth.filter(|_| is_judged))
+            .map(|limit| growth.is_some_and(|growth| growth.is_nan() || growth <= limit));
         let interval_count = (workload.duration_s / settings.interval_s).ceil();
         let interval_medians = list_medians(interval_count as usize).into_iter().zip(1..);
         Trend {
@@ -82,8 +120,8 @@ pub fn list_trends(
             medians: list_medians(WINDOW_COUNT).try_into().expect("each window has a median"),
             peak: points.iter().map(|&(_, value)| value).reduce(f64::max),
             growth,
-            holds: (settings.max_growth.filter(|_| is_judged))
-                .map(|limit| growth.is_some_and(|growth| growth.is_nan() || growth <= limit)),
+            holds: bounds.as_ref().map(Bounds::is_within_limits).or(growth_holds),
+            bounds,
             points: interval_medians
                 .filter_map(|(median, number)| {
                     Some((f64::from(number) * workload.duration_s / interval_count, median?))
@@ -92,37 +130,6 @@ pub fn list_trends(
         }
     };
     series.into_iter().map(create_trend).collect()
-}
-
-/// Returns the level of the last third over that of the middle third, or `None` if one is empty.
-///
-/// The level is the median, which ignores spikes. The median of a small cyclic count depends on the
-/// phase (6 or 7 for a sawtooth from 3 to 10), so the level of a cyclic series is its mean.
-/// `journal/soak.md` compares the alternatives.
-fn compute_growth(points: &[(f64, f64)], duration_s: f64) -> Option<f64> {
-    let sixths = split_into_windows(points, duration_s, 6);
-    let (windows, statistic) = match extract_cycle(&sixths[2..]) {
-        Some(windows) => (windows, Statistic::Mean),
-        None => (sixths[2..].to_vec(), Statistic::P50),
-    };
-    let compute_level = |third: &[Vec<f32>]| compute_statistic(&mut third.concat(), statistic);
-    Some(compute_level(&windows[2..])? / compute_level(&windows[..2])?)
-}
-
-/// Returns `windows` without outliers if the series is cyclic: all windows have the same set of
-/// values, apart from the outliers that `SAMPLES_PER_OUTLIER` allows. A series whose floor or peak
-/// moves is not cyclic, nor is one with spikes in only some windows.
-fn extract_cycle(windows: &[Vec<f32>]) -> Option<Vec<Vec<f32>>> {
-    let common_values = (windows.iter())
-        .map(|window| window.iter().copied().map(f32::to_bits).collect::<HashSet<_>>())
-        .reduce(|left, right| &left & &right)?;
-    let remove_outliers = |window: &Vec<f32>| {
-        let mut values = window.clone();
-        values.retain(|value| common_values.contains(&value.to_bits()));
-        let outlier_count = window.len() - values.len();
-        (outlier_count <= window.len() / SAMPLES_PER_OUTLIER).then_some(values)
-    };
-    windows.iter().map(remove_outliers).collect()
 }
 
 fn list_medians(points: &[(f64, f64)], duration_s: f64, window_count: usize) -> Vec<Option<f64>> {
@@ -147,124 +154,98 @@ fn split_into_windows(
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// The settings of `workloads/soak.toml`.
-    const DURATION_S: f64 = 3600.0;
-    const INTERVAL_S: f64 = 10.0;
-    const MAX_GROWTH: f64 = 1.15;
+    use crate::resources::ObjectTotals;
 
     type Series = Vec<(f64, f64)>;
 
-    fn sample_series(compute_value: impl Fn(f64) -> f64) -> Series {
-        let times_s = (1..=(DURATION_S / INTERVAL_S) as u32).map(|n| f64::from(n) * INTERVAL_S);
-        times_s.map(|time_s| (time_s, compute_value(time_s))).collect()
+    fn parse_soak_workload() -> Workload {
+        include_str!("../../../../workloads/soak.toml").parse().unwrap()
     }
 
-    /// Samples a count from 3 to 10 at 32 phases. `floor_rise` and `peak_rise` are per run.
-    fn sample_sawtooths(period_s: u32, floor_rise: f64, peak_rise: f64) -> Vec<Series> {
+    /// Samples a count from 3 to 10 every 10 s for an hour, at 32 phases. `min_rise` and `peak_rise`
+    /// are in objects per hour.
+    fn sample_sawtooths(period_s: u32, min_rise: f64, peak_rise: f64) -> Vec<Series> {
         let sample_at_phase = |phase_index| {
-            sample_series(|time_s| {
+            let compute_point = |time_s: f64| {
                 let phase = (time_s / f64::from(period_s) + f64::from(phase_index) / 32.0).fract();
-                let start = 3.0 + floor_rise * time_s / DURATION_S;
-                let end = 11.0 + peak_rise * time_s / DURATION_S;
-                (start + phase * (end - start)).floor()
-            })
+                let start = 3.0 + min_rise * time_s / 3600.0;
+                let end = 11.0 + peak_rise * time_s / 3600.0;
+                (time_s, (start + phase * (end - start)).floor())
+            };
+            (10..=3600).step_by(10).map(f64::from).map(compute_point).collect()
         };
         (0..32).map(sample_at_phase).collect()
     }
 
-    fn compute_median_ratio(series: &Series) -> f64 {
-        let thirds = list_medians(series, DURATION_S, 3);
-        thirds[2].unwrap() / thirds[1].unwrap()
-    }
-
-    /// Asserts that each series fails whose ratio of medians exceeds `MAX_GROWTH`: as it is, with
-    /// spikes in the middle third, and with spikes and dips of constant value throughout.
-    fn assert_as_strict_as_medians(all_series: &[Series]) {
-        let distortions: [fn(f64, f64) -> f64; 3] = [
-            |_, value| value,
-            |time_s, value| {
-                let is_spike = (1210.0..=2400.0).contains(&time_s) && time_s % 200.0 < 20.0;
-                if is_spike { value * 5.0 } else { value }
-            },
-            |time_s, value| match time_s % 200.0 {
-                ..20.0 => 5000.0,
-                ..30.0 => 1.0,
-                _ => value,
-            },
-        ];
-        for (distortion_index, distort_value) in distortions.into_iter().enumerate() {
-            let mut failure_count = 0;
-            for series in all_series {
-                let points = series.iter().map(|&(time_s, v)| (time_s, distort_value(time_s, v)));
-                let series = points.collect();
-                if compute_median_ratio(&series) > MAX_GROWTH {
-                    let growth = compute_growth(&series, DURATION_S).unwrap();
-                    assert!(growth > MAX_GROWTH, "growth {growth} for {series:?}");
-                    failure_count += 1;
-                }
-            }
-            assert!(failure_count > 0, "no series fails with distortion {distortion_index}");
-        }
+    /// Uses `series` as the count and the size of both catalog and log objects. Returns the verdicts
+    /// for the catalog count, the log count, the catalog size and the log size.
+    fn judge_series(workload: &Workload, series: &Series) -> [bool; 4] {
+        let create_sample = |&(time_s, value): &(f64, f64)| ResourceSample {
+            time_s,
+            nodes: Default::default(),
+            objects: [ObjectKind::Catalog, ObjectKind::Log]
+                .map(|kind| (kind, ObjectTotals { count: value as u64, size_mib: value }))
+                .into(),
+            reclaim_delay_s: 0.0,
+        };
+        let resource_samples = series.iter().map(create_sample).collect();
+        let measurements = Measurements { resource_samples, ..Default::default() };
+        let operation = OperationReport::default();
+        let trends = list_trends(workload, &measurements, [&operation; 2]);
+        Vec::from_iter(trends.iter().map(|trend| trend.holds.unwrap())).try_into().unwrap()
     }
 
     #[test]
-    fn bounded_sawtooth_passes_at_every_phase_even_with_an_outlier() {
-        let mut median_failure_count = 0;
-        for period_s in (80..=600).step_by(10) {
+    fn bounded_catalog_count_passes_at_every_phase_even_with_transient_counts() {
+        let workload = parse_soak_workload();
+        for period_s in (80..=600).step_by(40) {
             for mut series in sample_sawtooths(period_s, 0.0, 0.0) {
-                median_failure_count += usize::from(compute_median_ratio(&series) > MAX_GROWTH);
-                let growth = compute_growth(&series, DURATION_S).unwrap();
-                assert!(growth <= MAX_GROWTH, "growth {growth} at period_s {period_s}");
-                series[333].1 = 12.0;
-                let growth = compute_growth(&series, DURATION_S).unwrap();
-                assert!(growth <= MAX_GROWTH, "growth {growth} at period_s {period_s}, outlier");
+                assert!(judge_series(&workload, &series)[0], "{series:?}");
+                // 2% of the samples fall between a snapshot's upload and the deletion of old chunks.
+                series.iter_mut().step_by(50).for_each(|(_, count)| *count = 12.0);
+                assert!(judge_series(&workload, &series)[0], "{series:?}");
             }
         }
-        assert!(median_failure_count > 0, "no series reproduces the false alarm of the medians");
     }
 
     #[test]
-    fn linear_and_stepwise_growth_fail_whenever_the_medians_do() {
-        let mut all_series = Vec::new();
-        for offset in [0.0, 3.0, 5.0, 6.0, 20.0, 1000.0] {
-            for rise in (1..=60).map(|index| f64::from(index) * 0.05 * (offset + 1.0)) {
-                let compute_value = |time_s| offset + rise * time_s / DURATION_S;
-                all_series.push(sample_series(compute_value));
-                all_series.push(sample_series(|time_s| compute_value(time_s).floor()));
-            }
-        }
-        assert_as_strict_as_medians(&all_series);
-    }
-
-    #[test]
-    fn sawtooth_with_a_rising_floor_or_peak_fails_whenever_the_medians_do() {
-        for (floor_factor, peak_factor) in [(1.0, 0.0), (0.0, 1.0), (1.0, 1.0)] {
-            let mut all_series = Vec::new();
-            for period_s in [250, 280, 310] {
-                for rise in [2.0, 2.5, 3.0, 5.0, 7.0] {
-                    let (floor_rise, peak_rise) = (rise * floor_factor, rise * peak_factor);
-                    all_series.extend(sample_sawtooths(period_s, floor_rise, peak_rise));
+    fn catalog_count_fails_if_its_minimum_or_peak_rises() {
+        let workload = parse_soak_workload();
+        for (min_rise, peak_rise) in [(1.5, 1.5), (2.0, 2.0), (13.0, 13.0), (1.5, 0.0), (0.0, 2.0)]
+        {
+            for period_s in [240, 280, 330] {
+                for series in sample_sawtooths(period_s, min_rise, peak_rise) {
+                    assert!(!judge_series(&workload, &series)[0], "{series:?}");
                 }
             }
-            assert_as_strict_as_medians(&all_series);
         }
     }
 
     #[test]
-    fn cyclic_series_fails_if_its_mean_grows() {
-        let series = sample_series(|time_s| {
-            if time_s % 200.0 < 200.0 * time_s / DURATION_S - 20.0 { 10.0 } else { 3.0 }
-        });
-        assert!(extract_cycle(&split_into_windows(&series, DURATION_S, 6)[2..]).is_some());
-        assert!(compute_growth(&series, DURATION_S).unwrap() > MAX_GROWTH);
+    fn catalog_count_fails_with_one_leaked_object_or_no_samples_in_the_last_sixth() {
+        let workload = parse_soak_workload();
+        for mut series in sample_sawtooths(280, 0.0, 0.0) {
+            series[300..].iter_mut().for_each(|(_, count)| *count += 1.0);
+            assert!(!judge_series(&workload, &series)[0], "{series:?}");
+            series.truncate(300);
+            assert!(!judge_series(&workload, &series)[0], "{series:?}");
+        }
     }
 
     #[test]
-    fn sparse_series_uses_the_medians_and_an_empty_third_has_no_growth() {
-        assert_eq!(compute_growth(&[(1.0, 1.0), (2.0, 2.0), (3.0, 3.0)], 3.0), Some(1.5));
-        assert_eq!(compute_growth(&[(1.0, 1.0), (2.0, 2.0)], 3.0), None);
-        assert_eq!(compute_growth(&[], 3.0), None);
+    fn median_ratio_applies_to_other_resources_and_to_a_catalog_count_without_bounds() {
+        let workload = parse_soak_workload();
+        let mut unbounded_workload = workload.clone();
+        unbounded_workload.resources.as_mut().unwrap().catalog_object_count = None;
+        let mut failure_count = 0;
+        for series in sample_sawtooths(280, 0.0, 0.0) {
+            let thirds = list_medians(&series, 3600.0, 3);
+            let expected = thirds[2].unwrap() / thirds[1].unwrap() <= 1.15;
+            failure_count += usize::from(!expected);
+            assert_eq!(judge_series(&workload, &series), [true, expected, expected, expected]);
+            assert_eq!(judge_series(&unbounded_workload, &series), [expected; 4]);
+        }
+        assert!(failure_count > 0, "no phase has a median ratio above 1.15");
     }
 
     #[test]

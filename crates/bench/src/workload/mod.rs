@@ -100,6 +100,9 @@ pub struct ClusterSettings {
 pub struct ResourceSettings {
     pub interval_s: f64,
     pub max_growth: Option<f64>,
+    /// The range in which the count of catalog objects cycles. It replaces `max_growth` for that
+    /// count, and depends on the database count.
+    pub catalog_object_count: Option<[u32; 2]>,
 }
 
 /// A set of databases.

@@ -65,7 +65,8 @@ fn check_cluster(cluster: &ClusterSettings) -> Check {
 
 fn check_resources(settings: &ResourceSettings) -> Check {
     check_value("interval_s", Some(settings.interval_s), 0.1..=MAX_TIME_S)?;
-    check_value("max_growth", settings.max_growth, NUMBERS)
+    check_value("max_growth", settings.max_growth, NUMBERS)?;
+    check_range("catalog_object_count", settings.catalog_object_count, 1..=MAX_COUNT)
 }
 
 fn check_group(workload: &Workload, group: &Group) -> Check {
@@ -272,6 +273,10 @@ mod tests {
             (format!("{event} 'move'\ngroup = 'other'"), "group \"other\" is not defined"),
             (format!("{event} 'kill'\nserver_index = 0"), "downtime_s is required"),
             (format!("{threshold} 'pause_ms'\nsource = 'cluster'"), "needs the name of an event"),
+            (
+                "[resources]\ninterval_s = 1\ncatalog_object_count = [10, 3]".into(),
+                "catalog_object_count[1] is 3; expected 10",
+            ),
         ] {
             let message = parse_test_workload(&sections).unwrap_err().to_string();
             assert!(message.contains(expected_message), "{message}");
