@@ -103,6 +103,10 @@ impl LaunchOptions {
         let get_default = || std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()).into();
         self.data_dir.clone().unwrap_or_else(get_default)
     }
+
+    pub(crate) fn get_object_store_directory(&self) -> PathBuf {
+        self.object_store_dir.clone().unwrap_or_else(|| self.get_data_directory())
+    }
 }
 
 /// How to reach a cluster that is already running.

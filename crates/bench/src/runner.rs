@@ -250,7 +250,7 @@ async fn sleep_until_unix_time(time_s: f64) -> Result<(), BenchError> {
 }
 
 /// Returns a description of each override that prevents a pass.
-fn apply_overrides(workload: &mut Workload, options: &BenchOptions) -> Vec<String> {
+pub(crate) fn apply_overrides(workload: &mut Workload, options: &BenchOptions) -> Vec<String> {
     let mut deviations = Vec::new();
     workload.seed = options.seed.unwrap_or(workload.seed);
     if let Some(scale) = options.rate_scale.filter(|&scale| scale != 1.0) {

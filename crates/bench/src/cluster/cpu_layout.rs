@@ -54,6 +54,19 @@ impl CpuLayout {
         if self.is_generator_exclusive { cpu_count } else { cpu_count.div_ceil(2) }
     }
 
+    /// Returns the affinity of a generator thread, and whether it has a CPU to itself.
+    pub(crate) fn select_generator_cpus(
+        &self,
+        thread_index: usize,
+        thread_count: usize,
+    ) -> (Vec<usize>, bool) {
+        if self.is_generator_exclusive && thread_count <= self.generator.len() {
+            (vec![self.generator[thread_index]], true)
+        } else {
+            (self.generator.clone(), false)
+        }
+    }
+
     /// Returns the number of distinct CPUs that the servers have together.
     pub fn count_server_cpus(&self) -> usize {
         std::collections::BTreeSet::from_iter(self.servers.concat()).len()

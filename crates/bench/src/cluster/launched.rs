@@ -37,7 +37,7 @@ impl LaunchedCluster {
         layout: &CpuLayout,
     ) -> Result<Self, BenchError> {
         let data_parent = &options.get_data_directory();
-        let object_parent = options.object_store_dir.as_ref().unwrap_or(data_parent);
+        let object_parent = &options.get_object_store_directory();
         let directories = [create_directory(data_parent)?, create_directory(object_parent)?];
         let cgroup_prefix = format!("pagestore-bench-{}", std::process::id());
         let memory_bytes = settings.memory_mib << 20;

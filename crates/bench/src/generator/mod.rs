@@ -16,8 +16,8 @@ use pagestore_client::{Client, ServerId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-pub(crate) use self::database::DatabaseActivity;
 use self::worker::{Command, WorkerConfig, run_worker};
+pub(crate) use self::{assignment::assign_slots, database::DatabaseActivity, traffic::Schedule};
 use crate::{
     BenchError,
     cluster::cpu_layout::CpuLayout,
@@ -74,24 +74,19 @@ impl GeneratorPool {
     ) -> Result<Self, BenchError> {
         let mut worker_index_by_slot = vec![0; context.plan.slots.len()];
         let mut workers = Vec::new();
-        let has_cpu_per_thread =
-            layout.is_generator_exclusive && thread_count <= layout.generator.len();
         for (index, slot_indexes) in
-            assignment::assign_slots(&context.plan, thread_count).into_iter().enumerate()
+            assign_slots(&context.plan, thread_count).into_iter().enumerate()
         {
             slot_indexes.iter().for_each(|&slot_index| worker_index_by_slot[slot_index] = index);
             let (sender, receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
+            let (cpus, may_poll) = layout.select_generator_cpus(index, thread_count);
             let config = WorkerConfig {
                 context: context.clone(),
                 client: Client::new(context.create_client_config())
                     .map_err(BenchError::for_request("create a client"))?,
                 slot_indexes,
-                cpus: if has_cpu_per_thread {
-                    vec![layout.generator[index]]
-                } else {
-                    layout.generator.clone()
-                },
-                may_poll: has_cpu_per_thread,
+                cpus,
+                may_poll,
                 statistics: Arc::default(),
             };
             workers.push((sender, config.statistics.clone()));

@@ -29,6 +29,7 @@ use crate::{
     arrivals::ArrivalProcess,
     context::{RunContext, ViolationKind},
     measurements::{LatencySample, UnsampledCounts},
+    plan::Plan,
     verification::PageSample,
     workload::{OperationKind, PAGE_BYTES},
 };
@@ -53,8 +54,7 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(context: &RunContext, slot_indexes: &[usize]) -> Self {
-        let plan = &context.plan;
+    pub fn new(plan: &Plan, slot_indexes: &[usize]) -> Self {
         let mut schedule = Self { processes: Vec::new(), next_arrivals: BinaryHeap::new() };
         for &slot_index in slot_indexes {
             for &stream_index in plan.list_streams(slot_index) {
@@ -68,6 +68,16 @@ impl Schedule {
             }
         }
         schedule
+    }
+
+    /// Removes the earliest arrival, and returns its time, stream index and slot index.
+    pub fn pop_arrival(&mut self, plan: &Plan) -> Option<(f64, usize, usize)> {
+        let Reverse((time_bits, process_index)) = self.next_arrivals.pop()?;
+        let process = &mut self.processes[process_index];
+        if let Some(next_time_s) = process.draw_next_time(plan) {
+            self.next_arrivals.push(Reverse((next_time_s.to_bits(), process_index)));
+        }
+        Some((f64::from_bits(time_bits), process.stream_index, process.slot_index))
     }
 }
 

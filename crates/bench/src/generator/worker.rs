@@ -75,8 +75,10 @@ pub(crate) fn run_worker(
         histories: RefCell::default(),
     });
     let finish_reply = runtime.block_on(async {
-        let mut run_state =
-            Some((Schedule::new(&context, &config.slot_indexes), Pacer::new(config.may_poll)?));
+        let mut run_state = Some((
+            Schedule::new(&context.plan, &config.slot_indexes),
+            Pacer::new(config.may_poll)?,
+        ));
         while let Some(command) = commands.recv().await {
             let worker = worker.clone();
             match command {

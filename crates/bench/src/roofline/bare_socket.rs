@@ -24,10 +24,10 @@ use crate::{
 
 pub(crate) const MAX_DEPTH: usize = 32;
 const ARRAY_BYTES: usize = 1 << 30;
-const REQUEST_BYTES: usize = size_of::<u32>();
+pub(super) const REQUEST_BYTES: usize = size_of::<u32>();
 const MAX_CONNECTION_COUNT: usize = 8192;
 /// How long the clients wait for their last replies.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Load {
@@ -115,16 +115,19 @@ pub(crate) fn serve_forever(address: &str) -> io::Result<()> {
 /// Answers requests until the client disconnects. Returns the thread's CPU time in seconds.
 fn serve_connection(mut socket: TcpStream, array: &[u8]) -> io::Result<f64> {
     socket.set_nodelay(true)?;
-    let pages = array.as_chunks::<PAGE_BYTES>().0;
     let mut requests = [0; MAX_DEPTH * REQUEST_BYTES];
     let mut replies = Vec::with_capacity(MAX_DEPTH);
     while let byte_count @ 1.. = socket.read(&mut requests)? {
         let whole_count = byte_count.next_multiple_of(REQUEST_BYTES);
         socket.read_exact(&mut requests[byte_count..whole_count])?;
         replies.clear();
-        replies.extend(requests[..whole_count].as_chunks().0.iter().map(|&request| {
-            IoSlice::new(&pages[u32::from_le_bytes(request) as usize % pages.len()])
-        }));
+        replies.extend(
+            requests[..whole_count]
+                .as_chunks()
+                .0
+                .iter()
+                .map(|&request| IoSlice::new(select_page(array, request))),
+        );
         let mut remaining_replies = &mut replies[..];
         while !remaining_replies.is_empty() {
             let written_count = io::Write::write_vectored(&mut socket, remaining_replies)?;
@@ -133,6 +136,11 @@ fn serve_connection(mut socket: TcpStream, array: &[u8]) -> io::Result<f64> {
     }
     let cpu_time = clock_gettime(ClockId::ThreadCPUTime);
     Ok(cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9)
+}
+
+pub(super) fn select_page(array: &[u8], request: [u8; REQUEST_BYTES]) -> &[u8] {
+    let pages = array.as_chunks::<PAGE_BYTES>().0;
+    &pages[u32::from_le_bytes(request) as usize % pages.len()]
 }
 
 /// Runs one client thread per CPU. Returns the reply count and the elapsed seconds.
@@ -157,7 +165,32 @@ fn run_client_threads(
 }
 
 fn sum_results(threads: Vec<ScopedJoinHandle<'_, io::Result<f64>>>) -> io::Result<f64> {
-    threads.into_iter().map(|thread| thread.join().expect("the thread does not panic")).sum()
+    Ok(join_threads(threads)?.into_iter().sum())
+}
+
+pub(super) fn join_threads<T>(
+    threads: Vec<ScopedJoinHandle<'_, io::Result<T>>>,
+) -> io::Result<Vec<T>> {
+    threads.into_iter().map(|thread| thread.join().expect("the thread does not panic")).collect()
+}
+
+pub(super) fn convert_to_async(socket: TcpStream) -> io::Result<tokio::net::TcpStream> {
+    socket.set_nonblocking(true)?;
+    tokio::net::TcpStream::from_std(socket)
+}
+
+/// Reads once into `buffer`, which other sockets share. Returns the byte count, or 0 at EOF.
+pub(super) async fn discard_available_bytes(
+    socket: &mut (impl AsyncRead + Unpin),
+    buffer: &RefCell<Vec<u8>>,
+) -> io::Result<usize> {
+    std::future::poll_fn(|context| {
+        let buffer = &mut *buffer.borrow_mut();
+        let mut target = ReadBuf::new(buffer);
+        let result = Pin::new(&mut *socket).poll_read(context, &mut target);
+        result.map_ok(|()| target.filled().len())
+    })
+    .await
 }
 
 /// Keeps `depth` requests in flight on each socket until `deadline`. Returns the reply count.
@@ -166,8 +199,7 @@ fn run_clients(sockets: Vec<TcpStream>, depth: usize, deadline: Instant) -> io::
     let buffer = RefCell::new(vec![0; MAX_DEPTH * PAGE_BYTES]);
     let run_client = async |socket: TcpStream| {
         socket.set_nodelay(true)?;
-        socket.set_nonblocking(true)?;
-        let mut socket = tokio::net::TcpStream::from_std(socket)?;
+        let mut socket = convert_to_async(socket)?;
         let (mut sent_count, mut received_bytes, mut requests) = (0, 0, Vec::new());
         loop {
             if Instant::now() < deadline {
@@ -179,13 +211,7 @@ fn run_clients(sockets: Vec<TcpStream>, depth: usize, deadline: Instant) -> io::
             } else if received_bytes == sent_count * PAGE_BYTES {
                 return Ok(sent_count as f64);
             }
-            let read_replies = std::future::poll_fn(|context| {
-                let buffer = &mut *buffer.borrow_mut();
-                let mut target = ReadBuf::new(buffer);
-                let result = Pin::new(&mut socket).poll_read(context, &mut target);
-                result.map_ok(|()| target.filled().len())
-            });
-            match read_replies.await? {
+            match discard_available_bytes(&mut socket, &buffer).await? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 byte_count => received_bytes += byte_count,
             }

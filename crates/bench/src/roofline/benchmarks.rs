@@ -2,13 +2,17 @@
 
 use serde::Serialize;
 
-use super::{bare_socket::SocketResult, ceiling::Ceiling};
+use super::{
+    bare_socket::SocketResult,
+    ceiling::{Ceiling, LatencyCeiling},
+};
 use crate::{Report, measurements::convert_to_mib, report::OperationReport};
 
 pub(crate) struct Benchmark {
     pub name: &'static str,
     pub workload: &'static str,
     pub server_args: &'static [&'static str],
+    pub latency_ceiling: Option<LatencyCeiling>,
     pub compute_figures: fn(&Report, &Ceiling) -> Vec<Figure>,
 }
 
@@ -36,8 +40,9 @@ impl Figure {
         Self { name: name.into(), value, target, ceiling: None, ratio_to_ceiling: None }
     }
 
-    fn with_ceiling(self, ceiling: f64) -> Self {
-        Self { ceiling: Some(ceiling), ratio_to_ceiling: divide(self.value, Some(ceiling)), ..self }
+    fn with_ceiling(self, ceiling: impl Into<Option<f64>>) -> Self {
+        let ceiling = ceiling.into();
+        Self { ceiling, ratio_to_ceiling: divide(self.value, ceiling), ..self }
     }
 
     pub fn meets_target(&self) -> bool {
@@ -55,6 +60,7 @@ macro_rules! define_benchmark {
             name: $name,
             workload: include_str!(concat!("../../../../workloads/roofline/", $name, ".toml")),
             server_args: &$server_args,
+            latency_ceiling: None,
             compute_figures: $compute_figures,
         }
     };
@@ -72,10 +78,13 @@ pub(crate) const BENCHMARKS: &[Benchmark] = &[
     define_benchmark!("unpipelined-reads", [], |report, ceiling| {
         list_read_figures(report, 1, [Target::AtLeast(330e3), Target::None], ceiling.unpipelined)
     }),
-    define_benchmark!("open-loop-reads", [], |report, ceiling| {
-        let figure = Figure::new("p99, ms", get_p99(report, "reads"), Target::AtMost(0.25));
-        vec![figure.with_ceiling(ceiling.round_trip_ms)]
-    }),
+    Benchmark {
+        latency_ceiling: Some(LatencyCeiling::OpenLoopReads),
+        ..define_benchmark!("open-loop-reads", [], |report, ceiling| {
+            let figure = Figure::new("p99, ms", get_p99(report, "reads"), Target::AtMost(0.25));
+            vec![figure.with_ceiling(ceiling.open_loop_read_ms.unwrap_or_default().p99)]
+        })
+    },
     define_benchmark!("replay-reads", ["--page-cache=false"], |report, ceiling| {
         list_read_figures(report, 3, [Target::AtLeast(700e3), Target::None], ceiling.pipelined)
     }),
@@ -85,14 +94,17 @@ pub(crate) const BENCHMARKS: &[Benchmark] = &[
     define_benchmark!("bulk-ingest", [], |report, ceiling| list_ingest_figures(
         report, ceiling, 600.0
     )),
-    define_benchmark!("commit-latency", [], |report, ceiling| {
-        let latency = report.commits.latency_ms;
-        [("p50, ms", latency.p50, Target::None), ("p99, ms", latency.p99, Target::AtMost(0.7))]
-            .map(|(name, value, target)| {
-                Figure::new(name, value, target).with_ceiling(ceiling.round_trip_ms)
-            })
-            .into()
-    }),
+    Benchmark {
+        latency_ceiling: Some(LatencyCeiling::Commits),
+        ..define_benchmark!("commit-latency", [], |report, ceiling| {
+            let (latency, ceiling) =
+                (report.commits.latency_ms, ceiling.commit_ms.unwrap_or_default());
+            vec![
+                Figure::new("p50, ms", latency.p50, Target::None).with_ceiling(ceiling.p50),
+                Figure::new("p99, ms", latency.p99, Target::AtMost(0.7)).with_ceiling(ceiling.p99),
+            ]
+        })
+    },
     define_benchmark!("move-pause", [], |report, ceiling| {
         let figure =
             Figure::new("longest read, ms", report.reads.latency_ms.max, Target::AtMost(8.0));

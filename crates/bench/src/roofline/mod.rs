@@ -1,5 +1,6 @@
 //! `pagestore bench --roofline`: the machine's ceilings, and the built-in benchmarks beside them.
 
+mod bare_latency;
 pub(crate) mod bare_socket;
 mod benchmarks;
 mod ceiling;
@@ -14,7 +15,7 @@ use self::{
     ceiling::Ceiling,
 };
 use crate::{
-    BenchError, BenchOptions, Report,
+    BenchError, BenchOptions, Report, Workload,
     cluster::cpu_layout::{CpuLayout, list_allowed_cpus},
     report::table::{format_number, write_table},
     run_workload,
@@ -55,17 +56,16 @@ pub(crate) fn run_roofline(
         )));
     }
     eprintln!("measuring the socket and disk ceilings");
-    let ceiling = list_allowed_cpus()
-        .map(|cpus| {
-            CpuLayout::divide(&cpus, 1, options.server_cpus.map_or(SERVER_CPU_COUNT, usize::from))
-        })
-        .and_then(|layout| Ceiling::measure(&layout, &options.launch.get_data_directory()))
+    let cpus = list_allowed_cpus().map_err(BenchError::for_system("list the CPUs"))?;
+    let layout =
+        CpuLayout::divide(&cpus, 1, options.server_cpus.map_or(SERVER_CPU_COUNT, usize::from));
+    let mut ceiling = Ceiling::measure(&layout, &options.launch.get_data_directory())
         .map_err(BenchError::for_system("measure the ceilings"))?;
 
     let mut benchmarks = Vec::new();
     for benchmark in BENCHMARKS {
         if names.is_empty() || names.iter().any(|name| name == benchmark.name) {
-            benchmarks.push(run_benchmark(benchmark, &ceiling, options, stop));
+            benchmarks.push(run_benchmark(benchmark, &mut ceiling, &layout, options, stop));
         }
         if stop.is_cancelled() {
             return Err(BenchError::Interrupted);
@@ -81,15 +81,22 @@ pub(crate) fn run_roofline(
 /// An error ends only this benchmark, so that the others still give their figures.
 fn run_benchmark(
     benchmark: &Benchmark,
-    ceiling: &Ceiling,
+    ceiling: &mut Ceiling,
+    layout: &CpuLayout,
     options: &BenchOptions,
     stop: &CancellationToken,
 ) -> BenchmarkResult {
     let mut options = options.clone();
     options.launch.server_args.extend(benchmark.server_args.iter().map(ToString::to_string));
     options.launch.log_dir = options.launch.log_dir.map(|directory| directory.join(benchmark.name));
-    let workload = benchmark.workload.parse().expect("a built-in workload is valid");
-    let result = run_workload(workload, &options, stop);
+    let workload: Workload = benchmark.workload.parse().expect("a built-in workload is valid");
+    let ceiling_result = benchmark.latency_ceiling.map_or(Ok(()), |kind| {
+        eprintln!("measuring the latency ceiling of {}", benchmark.name);
+        ceiling.measure_latency(kind, workload.clone(), layout, &options)
+    });
+    let result = ceiling_result
+        .map_err(BenchError::for_system("measure the latency ceiling"))
+        .and_then(|()| run_workload(workload, &options, stop));
     match &result {
         Ok(report) => eprintln!("\n{report}"),
         Err(error) => eprintln!("{}: {error}\n", benchmark.name),
@@ -107,7 +114,8 @@ fn run_benchmark(
 
 impl Display for RooflineReport {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let Ceiling { pipelined, unpipelined, round_trip_ms, disk_write_mb_per_s } = self.ceiling;
+        let Ceiling { pipelined, unpipelined, round_trip_ms, disk_write_mb_per_s, .. } =
+            self.ceiling;
         let ceilings = [
             ("socket, 64 connections x 32 in flight: reads/s", pipelined.reads_per_s),
             ("socket, 64 connections x 32 in flight: CPU per read, us", pipelined.cpu_us_per_read),
@@ -120,6 +128,15 @@ impl Display for RooflineReport {
             ("disk, sequential writes: MB/s", disk_write_mb_per_s),
         ];
         let rows = ceilings.map(|(name, value)| [name.to_owned(), format_number(Some(value))]);
+        let mut rows = Vec::from(rows);
+        for (name, latency) in [
+            ("socket, load of open-loop-reads", self.ceiling.open_loop_read_ms),
+            ("relay and fdatasync, load of commit-latency", self.ceiling.commit_ms),
+        ] {
+            let Some(latency) = latency else { continue };
+            rows.push([format!("{name}: p50, ms"), format_number(latency.p50)]);
+            rows.push([format!("{name}: p99, ms"), format_number(latency.p99)]);
+        }
         write_table(formatter, ["ceiling", "value"], rows.into_iter())?;
         let rows = (self.benchmarks.iter()).flat_map(|result| {
             result.figures.iter().map(|figure| format_figure(result.name, figure))
