@@ -5,18 +5,21 @@
 //! thus binds only the heaviest. See `journal/disk-overload.md`.
 //!
 //! The disk is *congested* in an interval if most reads were slow, and those of many databases. One
-//! database that saturates the disk with its own reads therefore slows no sender.
+//! database that saturates the disk with its own reads therefore slows no sender. It is *overloaded*
+//! if many reads also waited in a backlog. Writes then fall to a minimum, so that the backlog drains.
 
 use std::{
-    sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// How often [`IngestPacer::adjust_limit`] must be called.
 pub(crate) const PACING_INTERVAL: Duration = Duration::from_millis(100);
 const SLOW_READ_TIME: Duration = Duration::from_micros(1500);
+/// A read that takes this long has waited in the server's queue, not only in that of the disk.
+const BACKLOG_READ_TIME: Duration = Duration::from_millis(10);
 /// Fewer slow reads per interval affect too few requests to justify slowing a sender.
 const MIN_SLOW_READ_COUNT: u32 = 500;
 const MIN_DELAYED_DATABASE_COUNT: u32 = 32;
@@ -29,14 +32,18 @@ const MAX_LIMIT: u64 = 1_000_000_000;
 const BURST_TIME: Duration = Duration::from_millis(50);
 /// The longest that one commit, however large, delays the next.
 const MAX_COMMIT_DELAY: Duration = Duration::from_secs(1);
+/// The longest that an overload delays a compaction, which also makes reads cheaper.
+const MAX_COMPACTION_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct IngestPacer {
     /// Zero while there is none.
     limit_bytes_per_s: AtomicU64,
+    is_overloaded: AtomicBool,
     interval_index: AtomicU32,
     read_count: AtomicU32,
     slow_read_count: AtomicU32,
+    backlog_read_count: AtomicU32,
     delayed_database_count: AtomicU32,
 }
 
@@ -69,6 +76,7 @@ impl IngestPacer {
         self.read_count.fetch_add(1, Relaxed);
         if duration > SLOW_READ_TIME {
             self.slow_read_count.fetch_add(1, Relaxed);
+            self.backlog_read_count.fetch_add((duration > BACKLOG_READ_TIME).into(), Relaxed);
             let interval_index = self.interval_index.load(Relaxed);
             if marker.0.swap(interval_index, Relaxed) != interval_index {
                 self.delayed_database_count.fetch_add(1, Relaxed);
@@ -84,16 +92,31 @@ impl IngestPacer {
         });
     }
 
+    /// Delays a compaction while the disk is overloaded.
+    pub async fn wait_for_disk_capacity(&self) {
+        let deadline = Instant::now() + MAX_COMPACTION_DELAY;
+        while self.is_overloaded.load(Relaxed) && Instant::now() < deadline {
+            sleep(PACING_INTERVAL).await;
+        }
+    }
+
     /// Ends an interval. The limit falls quickly and recovers slowly, because the writes that it
     /// causes follow about a second later.
     pub fn adjust_limit(&self) {
         self.interval_index.fetch_add(1, Relaxed);
-        let [read_count, slow_read_count, database_count] =
-            [&self.read_count, &self.slow_read_count, &self.delayed_database_count]
-                .map(|count| count.swap(0, Relaxed));
+        let [read_count, slow_read_count, backlog_read_count, database_count] = [
+            &self.read_count,
+            &self.slow_read_count,
+            &self.backlog_read_count,
+            &self.delayed_database_count,
+        ]
+        .map(|count| count.swap(0, Relaxed));
         let is_congested = slow_read_count > (read_count / 2).max(MIN_SLOW_READ_COUNT)
             && database_count >= MIN_DELAYED_DATABASE_COUNT;
+        let is_overloaded = is_congested && backlog_read_count > read_count / 4;
+        self.is_overloaded.store(is_overloaded, Relaxed);
         let limit = match (self.get_limit(), is_congested) {
+            _ if is_overloaded => MIN_LIMIT,
             (0, true) => INITIAL_LIMIT,
             (limit, true) => (limit.min(INITIAL_LIMIT) * 7 / 8).max(MIN_LIMIT),
             (limit, false) if limit < MAX_LIMIT => limit + limit / 24,
@@ -128,6 +151,23 @@ mod tests {
         assert_eq!(pacer.get_limit(), MIN_LIMIT);
         (0..150).for_each(|_| run_interval(&pacer, 0, 0));
         assert_eq!(pacer.get_limit(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_of_reads_sets_the_lowest_limit_and_delays_compactions_for_a_bounded_time() {
+        let pacer = IngestPacer::default();
+        let measure_delay = async || {
+            let start_time = Instant::now();
+            pacer.wait_for_disk_capacity().await;
+            start_time.elapsed()
+        };
+        for _ in 0..400 {
+            pacer.record_disk_read(&SlowReadMarker::default(), 2 * BACKLOG_READ_TIME);
+        }
+        run_interval(&pacer, 100, 0);
+        assert_eq!((pacer.get_limit(), measure_delay().await), (MIN_LIMIT, MAX_COMPACTION_DELAY));
+        run_interval(&pacer, 100, 0);
+        assert_eq!(measure_delay().await, Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

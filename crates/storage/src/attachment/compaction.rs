@@ -28,6 +28,7 @@ impl Attachment {
         }
         // The job is planned again because the wait may be long, and a job pins its input.
         let _permit = node.compaction_permits.acquire().await;
+        node.ingest_pacer.wait_for_disk_capacity().await;
         let map = self.load_map()?;
         let Some(job) = plan(&map) else { return Ok(false) };
         self.store.reach_failpoint("compaction.before_upload").await?;
