@@ -84,7 +84,7 @@ impl Layer {
         let problem = loop {
             store.reach_failpoint("download.before_request").await?;
             let _permit = match priority {
-                Priority::Foreground => Some(store.node.remote_read_permits.acquire().await),
+                Priority::Foreground => Some(store.acquire_remote_read_permit().await),
                 Priority::Background => None,
             };
             let (bucket, _guard) = store.enter_bucket(priority, "read object")?;

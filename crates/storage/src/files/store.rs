@@ -22,7 +22,10 @@ use pagestore_manifest::{LayerId, ObjectName};
 use pagestore_platform::{Disk, OperationGuard};
 use pagestore_types::{ApiError, DatabaseId, Generation, PageSize};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::SemaphorePermit,
+    time::{Instant, timeout},
+};
 
 use super::FileMap;
 use crate::{
@@ -65,6 +68,8 @@ pub(crate) struct LayerStore {
     pub has_directory: AtomicBool,
     pub objects: Mutex<ObjectTracker>,
     pub(super) slow_read_marker: SlowReadMarker,
+    /// Held while a read waits for a permit of the node, so that databases get those in turn.
+    remote_read_queue: tokio::sync::Mutex<()>,
     is_volatile: AtomicBool,
     handle: RevocableHandle<Arc<Resources>>,
 }
@@ -87,6 +92,7 @@ impl LayerStore {
             has_directory: AtomicBool::new(false),
             objects: Mutex::default(),
             slow_read_marker: SlowReadMarker::default(),
+            remote_read_queue: tokio::sync::Mutex::new(()),
             is_volatile: AtomicBool::new(false),
             handle: RevocableHandle::new(gate, resources),
             node,
@@ -120,6 +126,13 @@ impl LayerStore {
     ) -> Result<(&Bucket, GateGuard)> {
         let (resources, guard) = self.handle.enter(operation).map_err(|_| self.create_refusal())?;
         Ok((resources.get_bucket(priority), guard))
+    }
+
+    /// Waits until a client's read may go to object storage. It waits behind at most one read of
+    /// each other database, however many those have queued.
+    pub(super) async fn acquire_remote_read_permit(&self) -> SemaphorePermit<'_> {
+        let _queue_head = self.remote_read_queue.lock().await;
+        self.node.remote_read_permits.acquire().await.expect("it is never closed")
     }
 
     /// Uploads an immutable object. An attempt that failed can still land, even after the object
