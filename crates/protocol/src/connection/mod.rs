@@ -179,7 +179,8 @@ pub struct PendingResponse {
 
 impl PendingResponse {
     /// Polls for the result. Once the request has waited for about 750 ms, the task is woken every
-    /// 250 ms and this calls `check_overdue`, whose error ends the wait.
+    /// 250 ms and this calls `check_overdue`, whose error ends the wait. A request that waits for
+    /// credit is woken only while its queue does not advance.
     #[inline]
     pub fn poll_with_check(
         &mut self,

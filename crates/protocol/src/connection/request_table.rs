@@ -37,7 +37,7 @@ enum Caller {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
-    Blocked,
+    Blocked { queue_index: usize },
     Sent { record_bytes: usize },
     Finished,
 }
@@ -67,6 +67,8 @@ pub(super) struct RequestTable {
     slots: Slab<Slot>,
     /// Requests other than commits, then commits.
     blocked_queues: [VecDeque<(usize, Request)>; 2],
+    /// For each queue, whether a request has left it since the last tick.
+    has_queue_advanced: [bool; 2],
     /// The queue that was first offered the credit returned last.
     preferred_queue_index: usize,
     sent_request_count: usize,
@@ -81,6 +83,7 @@ impl RequestTable {
             limits,
             slots: Slab::new(),
             blocked_queues: Default::default(),
+            has_queue_advanced: [false; 2],
             preferred_queue_index: 0,
             sent_request_count: 0,
             sent_record_bytes: 0,
@@ -95,8 +98,9 @@ impl RequestTable {
     /// Submits a request and returns the index of its slot.
     pub fn insert_request(&mut self, request: &Request, deadline: Instant) -> usize {
         let caller = Caller::Waiting { deadline, waker: None };
-        let index = self.slots.insert(Slot { caller, progress: Progress::Blocked, tick_count: 0 });
         let queue_index = usize::from(matches!(request, Request::Commit(_)));
+        let progress = Progress::Blocked { queue_index };
+        let index = self.slots.insert(Slot { caller, progress, tick_count: 0 });
         if self.blocked_queues[queue_index].is_empty() && self.has_credit_for(request) {
             self.encode_request(index, request);
         } else {
@@ -165,6 +169,7 @@ impl RequestTable {
             if !matches!(self.slots[index].caller, Caller::Waiting { .. }) {
                 self.finish_slot(index);
             } else if self.has_credit_for(&request) {
+                self.has_queue_advanced[queue_index] = true;
                 self.encode_request(index, &request);
             } else {
                 self.blocked_queues[queue_index].push_front((index, request));
@@ -210,11 +215,15 @@ impl RequestTable {
     }
 
     /// Fails the requests whose deadline has passed, and wakes the callers of overdue ones.
+    ///
+    /// Those in a queue that advances are not woken. Waking a long backlog at every tick would take
+    /// the CPU time that is needed to drain it.
     pub fn handle_tick(&mut self, now: Instant, address: &str) {
         if self.slots.is_empty() && self.slots.capacity() > MAX_IDLE_SLOTS {
             self.slots = Slab::new();
             self.blocked_queues = Default::default();
         }
+        let has_queue_advanced = std::mem::take(&mut self.has_queue_advanced);
         for (_, slot) in &mut self.slots {
             slot.tick_count = slot.tick_count.saturating_add(1);
             let Caller::Waiting { deadline, waker } = &slot.caller else { continue };
@@ -223,6 +232,7 @@ impl RequestTable {
                 slot.deliver_result(Err(ApiError::unavailable(message)));
             } else if let Some(waker) = waker
                 && slot.tick_count >= OVERDUE_TICK_COUNT
+                && !matches!(slot.progress, Progress::Blocked { queue_index } if has_queue_advanced[queue_index])
             {
                 waker.wake_by_ref();
             }
@@ -244,10 +254,48 @@ impl RequestTable {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        sync::{
+            Arc,
+            atomic::{AtomicUsize, Ordering::Relaxed},
+        },
+        task::Wake,
+        time::Duration,
+    };
+
     use pagestore_types::{Commit, DatabaseId, Lsn, WriterEpoch};
 
     use super::*;
     use crate::CommitRequest;
+
+    #[derive(Default)]
+    struct WakeCounter(AtomicUsize);
+
+    impl Wake for WakeCounter {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    #[test]
+    fn overdue_requests_in_a_queue_are_woken_only_while_it_does_not_advance() {
+        let (now, counter) = (Instant::now(), Arc::new(WakeCounter::default()));
+        let request = Request::GetStatus { database_id: DatabaseId(1) };
+        let limits = ConnectionLimits { max_requests_in_flight: 1, ..Default::default() };
+        let mut table = RequestTable::new(limits);
+        for _ in 0..10 {
+            let index = table.insert_request(&request, now + Duration::from_secs(60));
+            assert!(table.poll_result(index, &counter.clone().into()).is_pending());
+        }
+        let count_woken = |table: &mut RequestTable| {
+            counter.0.store(0, Relaxed);
+            table.handle_tick(now, "server");
+            counter.0.load(Relaxed)
+        };
+        assert_eq!([(); 3].map(|()| count_woken(&mut table)), [0, 0, 10]);
+        table.complete_request(RequestId(1), Ok(Response::Pong)).unwrap();
+        assert_eq!([(); 2].map(|()| count_woken(&mut table)), [1, 9]);
+    }
 
     #[test]
     fn commits_and_other_requests_share_returned_credit() {
