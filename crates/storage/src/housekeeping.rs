@@ -9,7 +9,10 @@ use std::{
 };
 
 use pagestore_types::ErrorCode;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    task::coop::consume_budget,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     Attachment, StorageEngine,
@@ -25,7 +28,7 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SPARE_CHECKS_PER_SCAN: usize = 32;
 
 pub(crate) async fn run_housekeeping(engine: Arc<StorageEngine>) {
-    let node = &engine.takeover.node;
+    let node = &engine.node;
     tokio::join!(biased; manage_databases(&engine), manage_disk(node), pace_ingest(node), remove_deleted_spares(&engine));
 }
 
@@ -48,7 +51,7 @@ async fn manage_disk(node: &Node) {
 
 /// Removes the spare directories of databases that were deleted through another server.
 async fn remove_deleted_spares(engine: &StorageEngine) {
-    let disk_cache = &engine.takeover.node.disk_cache;
+    let disk_cache = &engine.node.disk_cache;
     loop {
         for database_id in disk_cache.select_spares_to_check(MAX_SPARE_CHECKS_PER_SCAN) {
             let result =
@@ -62,17 +65,20 @@ async fn remove_deleted_spares(engine: &StorageEngine) {
 }
 
 async fn manage_databases(engine: &Arc<StorageEngine>) {
-    let node = &engine.takeover.node;
+    let node = &engine.node;
     let mut next_scan_time = Instant::now();
     loop {
         let unflushed_bytes = node.unflushed_memory.get_used_bytes();
         let is_scan_due = Instant::now() >= next_scan_time;
         if is_scan_due || unflushed_bytes > node.config.max_open_layer_bytes {
             let attachments = engine.list_attachments();
-            start_flushes(node, &attachments);
+            start_flushes(node, &attachments).await;
             if is_scan_due {
                 next_scan_time = Instant::now() + SCAN_INTERVAL;
-                attachments.iter().for_each(Attachment::check_maintenance);
+                for attachment in &attachments {
+                    attachment.check_maintenance();
+                    consume_budget().await;
+                }
                 engine.recover_failed_databases();
                 engine.remove_unused_slots();
             }
@@ -95,7 +101,7 @@ async fn manage_databases(engine: &Arc<StorageEngine>) {
 ///
 /// The product of size and age decides: flushing a large layer frees much memory for one file,
 /// and an old one is unlikely to grow into a large one soon.
-fn start_flushes(node: &Node, attachments: &[Arc<Attachment>]) {
+async fn start_flushes(node: &Node, attachments: &[Arc<Attachment>]) {
     let now = Instant::now();
     let mut candidates = Vec::new();
     for attachment in attachments {
@@ -104,6 +110,8 @@ fn start_flushes(node: &Node, attachments: &[Arc<Attachment>]) {
             Some((byte_count, age, false)) => candidates.push((attachment, byte_count, age)),
             None => {}
         }
+        // Commits share this thread, and a scan of 20,000 databases takes milliseconds.
+        consume_budget().await;
     }
     let mut open_bytes: u64 = candidates.iter().map(|&(_, byte_count, _)| byte_count).sum();
     let limit_bytes = node.config.max_open_layer_bytes;

@@ -84,7 +84,7 @@ impl From<ManifestError> for AttemptError {
 }
 
 pub(crate) struct Takeover {
-    pub node: Arc<Node>,
+    node: Arc<Node>,
     pub resources: Arc<Resources>,
     pub server: ServerAddress,
     foreground_recovery: LogRecovery,

@@ -99,8 +99,8 @@ impl StorageEngine {
             |owner, log_id| takeover.ensure_owner_stopped(database_id, owner, log_id);
         let bucket = takeover.resources.get_bucket(Priority::Foreground);
         write_tombstone(bucket, database_id, ensure_owner_stopped).await?;
-        takeover.node.log.mark_covered(database_id, Generation(u64::MAX), Coverage::All);
-        takeover.node.disk_cache.remove_spare_directory(database_id).await;
+        self.node.log.mark_covered(database_id, Generation(u64::MAX), Coverage::All);
+        self.node.disk_cache.remove_spare_directory(database_id).await;
         Ok(())
     }
 
@@ -138,19 +138,19 @@ impl StorageEngine {
 
     /// Starts to attach the databases again that were abandoned after a panic.
     pub(crate) fn recover_failed_databases(self: &Arc<Self>) {
-        let database_ids = std::mem::take(&mut *self.takeover.node.failed_database_ids.lock());
+        let database_ids = std::mem::take(&mut *self.node.failed_database_ids.lock());
         database_ids.into_iter().for_each(|database_id| self.start_recovery(database_id));
     }
 
     fn start_recovery(self: &Arc<Self>, database_id: DatabaseId) {
-        let runtime = self.takeover.node.get_runtime(Priority::Foreground);
+        let runtime = self.node.get_runtime(Priority::Foreground);
         let _ = self.scope.spawn(runtime, "recovery", self.clone().recover_database(database_id));
     }
 
     /// Attaches a database again after a shutdown without a handover. Until this succeeds, or finds
     /// that a handover took effect after all, the database's commits pin the commit log.
     async fn recover_database(self: Arc<Self>, database_id: DatabaseId) {
-        let environment = &self.takeover.node.environment;
+        let environment = &self.node.environment;
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(200), Duration::from_secs(10));
         loop {
@@ -163,7 +163,7 @@ impl StorageEngine {
     }
 
     async fn is_handed_over(&self, database_id: DatabaseId) -> bool {
-        let own_log_id = self.takeover.node.log.get_id();
+        let own_log_id = self.node.log.get_id();
         self.takeover.read_live_manifest(database_id, Priority::Foreground).await.is_ok_and(|stored| {
             !matches!(stored.manifest.ownership, Ownership::Owned { log_id, .. } if log_id == own_log_id)
         })

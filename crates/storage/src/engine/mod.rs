@@ -95,6 +95,7 @@ impl Slot {
 }
 
 pub struct StorageEngine {
+    pub(crate) node: Arc<Node>,
     pub(crate) takeover: Takeover,
     slots: RwLock<FxHashMap<DatabaseId, Arc<Slot>>>,
     on_demand_permits: Semaphore,
@@ -113,7 +114,8 @@ impl StorageEngine {
         let resources = Arc::new(Resources::new(&services));
         let StorageServices { recovery, server, foreground, .. } = services;
         let engine = Arc::new(Self {
-            takeover: Takeover::new(node, resources, recovery, server),
+            takeover: Takeover::new(node.clone(), resources, recovery, server),
+            node,
             slots: RwLock::default(),
             on_demand_permits: Semaphore::new(MAX_CONCURRENT_ON_DEMAND_ATTACHES),
             ordered_permits: Semaphore::new(MAX_CONCURRENT_ORDERED_ATTACHES),
@@ -175,7 +177,7 @@ impl StorageEngine {
         name: &'static str,
         task: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        let task = self.scope.spawn(self.takeover.node.get_runtime(priority), name, task);
+        let task = self.scope.spawn(self.node.get_runtime(priority), name, task);
         task.map_err(|_| self.create_stopping_error())?
             .await
             .map_err(|_| self.create_stopping_error())?
@@ -241,7 +243,7 @@ impl StorageEngine {
             AttachMode::OnDemand => self.on_demand_permits.acquire().await,
             AttachMode::Ordered => self.ordered_permits.acquire().await,
         };
-        let (priority, _foreground_permit) = self.takeover.node.select_handover_priority();
+        let (priority, _foreground_permit) = self.node.select_handover_priority();
         let engine = self.clone();
         let attach = async move { engine.takeover.attach(database_id, mode, priority).await };
         let attachment = self.run_task(priority, "takeover", attach).await?;
@@ -263,7 +265,7 @@ impl StorageEngine {
         if self.get_attachment(database_id).is_some_and(|attachment| attachment.is_active()) {
             return Ok(());
         }
-        let Takeover { node, resources, .. } = &self.takeover;
+        let (node, resources) = (&self.node, &self.takeover.resources);
         let prefetch = prefetch_layers(
             node.clone(),
             resources.clone(),
@@ -276,7 +278,7 @@ impl StorageEngine {
 
     /// Reserves memory for one part of a commit that is still arriving.
     pub fn reserve_memory(&self, byte_count: u64) -> Result<MemoryReservation> {
-        let node = &self.takeover.node;
+        let node = &self.node;
         let reservation =
             node.partial_commit_memory.try_reserve(byte_count, node.config.max_commit_bytes);
         let in_use_bytes =
@@ -289,20 +291,20 @@ impl StorageEngine {
 
     /// Returns the memory that caches and unflushed commits occupy.
     pub fn get_used_memory_bytes(&self) -> u64 {
-        let node = &self.takeover.node;
+        let node = &self.node;
         node.get_cache_bytes() + node.unflushed_memory.get_used_bytes()
     }
 
     /// Makes the cache smaller than its share by `byte_count`, for a process that is near its limit.
     pub fn withhold_cache_memory(&self, byte_count: u64) {
-        let node = &self.takeover.node;
+        let node = &self.node;
         if node.withheld_cache_bytes.swap(byte_count, Ordering::Relaxed) < byte_count {
             node.memory_pressure.notify_one();
         }
     }
 
     pub fn get_statistics(&self) -> EngineStatistics {
-        let node = &self.takeover.node;
+        let node = &self.node;
         let attachments = self.list_attachments();
         let maps = attachments.iter().filter_map(|attachment| attachment.load_map().ok());
         EngineStatistics {
