@@ -27,6 +27,13 @@ use crate::{
 /// How many times its minimum the interval between segments becomes, at most.
 const MAX_INTERVAL_FACTOR: u32 = 16;
 
+/// For this long after an inline entry, packs start at a limited rate. A burst of them would occupy
+/// the CPU and the store's queue for tens of milliseconds. See `journal/log-group-commit.md`.
+const PACK_PACING_TIME: Duration = Duration::from_millis(100);
+const PACED_BYTES_PER_S: f64 = 1e9;
+/// Packs may be this far ahead of that rate, which allows for the resolution of timers.
+const PACK_BURST_TIME: Duration = Duration::from_millis(2);
+
 /// A fragment that is not durable yet.
 pub(super) struct PendingFragment {
     pub stream: StreamId,
@@ -63,6 +70,8 @@ struct Pacer {
     in_flight_count: usize,
     interval: Duration,
     interval_end: Instant,
+    /// No write starts before this time.
+    pause_end: Instant,
 }
 
 impl Pacer {
@@ -73,6 +82,7 @@ impl Pacer {
             in_flight_count: 0,
             interval: policy.min_interval,
             interval_end: Instant::now(),
+            pause_end: Instant::now(),
         }
     }
 
@@ -84,7 +94,7 @@ impl Pacer {
         }
         let is_immediate =
             self.in_flight_count == 0 || self.queued_bytes >= self.policy.target_bytes;
-        Some(if is_immediate { now } else { self.interval_end })
+        Some(self.pause_end.max(if is_immediate { now } else { self.interval_end }))
     }
 
     fn is_due(&self, now: Instant) -> bool {
@@ -144,6 +154,10 @@ pub(super) struct Batcher {
     /// The followers of each pack in flight, oldest pack first.
     followers: VecDeque<Vec<PendingFragment>>,
     stored_pack_count: u64,
+    /// Until when packs are paced.
+    pacing_end: Instant,
+    /// When the packs so far would have been sent at the paced rate.
+    paced_time: Instant,
 }
 
 impl Batcher {
@@ -158,6 +172,8 @@ impl Batcher {
             bulk_streams: VecDeque::new(),
             followers: VecDeque::new(),
             stored_pack_count: 0,
+            pacing_end: Instant::now(),
+            paced_time: Instant::now(),
         }
     }
 
@@ -195,6 +211,7 @@ impl Batcher {
                 false
             }
             None => {
+                self.pacing_end = now + PACK_PACING_TIME;
                 self.segment_queue.extend(fragments.map(SegmentItem::Inline));
                 self.segment_pacer.record_append(byte_count, now)
             }
@@ -236,6 +253,13 @@ impl Batcher {
             let byte_count = pending.fragment.estimate_byte_count();
             Some((pending, byte_count))
         })?;
+        if now < self.pacing_end {
+            let byte_count: usize =
+                fragments.iter().map(|pending| pending.fragment.estimate_byte_count()).sum();
+            self.paced_time = self.paced_time.max(now)
+                + Duration::from_secs_f64(byte_count as f64 / PACED_BYTES_PER_S);
+            self.bulk_pacer.pause_end = self.paced_time - PACK_BURST_TIME;
+        }
         self.followers.push_back(Vec::new());
         Some(fragments)
     }

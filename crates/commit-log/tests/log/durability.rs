@@ -199,3 +199,18 @@ async fn segments_become_rarer_while_the_store_is_slower_than_it_has_been() {
     let [before, during, after] = segment_counts[..] else { unreachable!() };
     assert!(during * 3 < before && after * 4 > before * 3, "{segment_counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn packs_are_paced_only_after_a_recent_small_commit() {
+    let fixture = Fixture::new().await;
+    let measure_large_commit = async |lsn| {
+        let start_time = Instant::now();
+        fixture.append(FIRST, create_commit(lsn, &[1 << 20; 40])).await.unwrap();
+        start_time.elapsed()
+    };
+    fixture.write_commits(SECOND, 1..=1).await;
+    let paced_time = measure_large_commit(1).await;
+    assert!((45..55).contains(&paced_time.as_millis()), "{paced_time:?}");
+    advance_until_idle().await;
+    assert!(measure_large_commit(2).await < 3 * LATENCY);
+}

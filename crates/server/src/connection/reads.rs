@@ -1,6 +1,6 @@
 //! The path of a `ReadPages` request.
 //!
-//! A short read whose pages are all in memory is answered at once. Any other read takes up to two steps:
+//! A read whose pages are all in memory is answered at once. Any other read takes up to two steps:
 //! it waits for its attachment and LSN, and it fetches its missing pages. Only the second step
 //! holds page memory, so waiting reads do not limit the fetches of a connection.
 
@@ -12,7 +12,7 @@ use pagestore_protocol::{ReadRequest, RequestId};
 use pagestore_storage::Attachment;
 use pagestore_types::{ApiError, Lsn};
 use smallvec::{SmallVec, smallvec};
-use tokio::{task::yield_now, time::Instant};
+use tokio::time::Instant;
 
 use super::{Connection, Event, create_buffer_memory_error, poll_quota::PollQuota};
 use crate::state::{ServerState, get_wait_timeout};
@@ -23,12 +23,6 @@ const MAX_FETCH_BYTES: usize = 4 << 20;
 /// Even a read that must not wait for its LSN waits this long for an attach, which is also how it
 /// learns that the database is deleted or elsewhere.
 const MIN_ATTACH_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A read of more pages is spread over turns even if they are in memory, since each may need a replay.
-const MAX_INLINE_PAGE_COUNT: usize = 32;
-/// Such a read yields after this much time. It reads the clock once per this many pages.
-const TIME_SLICE: Duration = Duration::from_micros(100);
-const PAGES_PER_CLOCK_READ: usize = 8;
 
 type PageList = SmallVec<[Bytes; 1]>;
 
@@ -87,9 +81,7 @@ impl Connection {
             if !self.buffer_account.allows_usage(response_bytes) {
                 return Err(create_buffer_memory_error());
             }
-            if request.pages.len() <= MAX_INLINE_PAGE_COUNT
-                && let Some(pages) = read_cached_pages(attachment, &request)?
-            {
+            if let Some(pages) = read_cached_pages(attachment, &request)? {
                 self.output.push_pages(request_id, request.lsn, page_size, &pages);
                 self.turn_cost_bytes += response_bytes;
                 self.reads.cached_read_count += 1;
@@ -241,33 +233,6 @@ async fn fetch_pages(
     if let [page] = request.pages[..] {
         return Ok(smallvec![attachment.read_page(page, request.lsn).await?]);
     }
-    let mut pages = quota.run_metered(read_cached_prefix(attachment, request)).await?;
     let read_page = |&page: &u64| quota.run_metered(attachment.read_page(page, request.lsn));
-    let mut fetches = FuturesOrdered::from_iter(request.pages[pages.len()..].iter().map(read_page));
-    while let Some(page) = fetches.try_next().await? {
-        pages.push(page);
-    }
-    Ok(pages)
-}
-
-/// Returns the pages before the first one that needs I/O.
-async fn read_cached_prefix(
-    attachment: &Attachment,
-    request: &ReadRequest,
-) -> Result<PageList, ApiError> {
-    let (mut pages, mut slice_start) =
-        (PageList::with_capacity(request.pages.len()), Instant::now());
-    for group in request.pages.chunks(PAGES_PER_CLOCK_READ) {
-        if slice_start.elapsed() >= TIME_SLICE {
-            yield_now().await;
-            slice_start = Instant::now();
-        }
-        for &page in group {
-            let Some(content) = attachment.try_read_page(page, request.lsn)? else {
-                return Ok(pages);
-            };
-            pages.push(content);
-        }
-    }
-    Ok(pages)
+    FuturesOrdered::from_iter(request.pages.iter().map(read_page)).try_collect().await
 }
