@@ -19,6 +19,7 @@
 mod attachment_cache;
 mod commit_assembly;
 mod large_frames;
+mod long_reads;
 mod metered_stream;
 mod poll_quota;
 mod reads;
@@ -45,6 +46,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::{
     attachment_cache::AttachmentCache,
     commit_assembly::CommitAssembler,
+    long_reads::LongReads,
     metered_stream::MeteredStream,
     reads::{ReadEvent, ReadState},
     timeouts::ActivityMonitor,
@@ -102,6 +104,7 @@ struct Connection {
     pending: FuturesUnordered<BoxFuture<'static, Event>>,
     attachments: AttachmentCache,
     reads: ReadState,
+    long_reads: LongReads,
     writes: WriteState,
     assembler: CommitAssembler,
     activity: ActivityMonitor,
@@ -144,6 +147,7 @@ impl Connection {
             pending: FuturesUnordered::new(),
             attachments: AttachmentCache::default(),
             reads: ReadState::default(),
+            long_reads: LongReads::default(),
             writes: WriteState::default(),
             assembler: CommitAssembler::default(),
             activity: ActivityMonitor::new(server.settings.idle_timeout),
@@ -208,6 +212,7 @@ impl Connection {
         self.reads.poll_quota.reset(self.quantum_bytes / PAGE_POLL_COST_BYTES);
         // Earlier requests go first, so that a stream of new ones cannot starve them.
         self.start_fetches();
+        self.continue_long_reads();
         let input_state = self.poll_input(context)?;
         self.poll_pending(context);
         let output_state = self.poll_output(context)?;
@@ -223,7 +228,12 @@ impl Connection {
                 return Poll::Ready(Ok(TurnOutcome::Closed));
             }
             _ if self.stream.has_deferred_io() || self.reads.poll_quota.has_deferred_poll() => true,
-            _ => output_state.is_ready() && (input_state.is_ready() || self.can_start_fetch()),
+            _ => {
+                output_state.is_ready()
+                    && (input_state.is_ready()
+                        || self.can_start_fetch()
+                        || !self.long_reads.queue.is_empty())
+            }
         };
         // A full socket does not end a backlog.
         self.backlog_time = (has_backlog || output_state.is_pending()).then_some(turn_end);
@@ -333,7 +343,10 @@ impl Connection {
     }
 
     fn count_requests_in_flight(&self) -> usize {
-        self.pending.len() + self.reads.count_queued_reads() + self.writes.count_queued_writes()
+        self.pending.len()
+            + self.reads.count_queued_reads()
+            + self.long_reads.queue.len()
+            + self.writes.count_queued_writes()
     }
 
     fn check_request_count(&self) -> Result<(), ApiError> {
@@ -351,6 +364,7 @@ impl Connection {
         self.input.get_allocated_bytes()
             + self.output.get_queued_bytes()
             + self.reads.get_fetch_bytes()
+            + self.long_reads.get_retained_bytes()
             + self.writes.get_unadmitted_bytes()
     }
 

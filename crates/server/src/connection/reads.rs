@@ -1,6 +1,6 @@
 //! The path of a `ReadPages` request.
 //!
-//! A read whose pages are all in memory is answered at once. Any other read takes up to two steps:
+//! A short read whose pages are all in memory is answered at once. Any other read takes up to two steps:
 //! it waits for its attachment and LSN, and it fetches its missing pages. Only the second step
 //! holds page memory, so waiting reads do not limit the fetches of a connection.
 
@@ -14,7 +14,10 @@ use pagestore_types::{ApiError, Lsn};
 use smallvec::{SmallVec, smallvec};
 use tokio::time::Instant;
 
-use super::{Connection, Event, create_buffer_memory_error, poll_quota::PollQuota};
+use super::{
+    Connection, Event, create_buffer_memory_error, long_reads::MAX_SHORT_PAGE_COUNT,
+    poll_quota::PollQuota,
+};
 use crate::state::{ServerState, get_wait_timeout};
 
 /// A connection starts no further fetch while this many page bytes are being fetched.
@@ -50,14 +53,14 @@ impl ReadState {
 
 /// A read whose `request.lsn` is durable in `attachment`.
 pub(super) struct DurableRead {
-    request_id: RequestId,
-    arrival_time: Instant,
-    request: ReadRequest,
-    attachment: Arc<Attachment>,
+    pub request_id: RequestId,
+    pub arrival_time: Instant,
+    pub request: ReadRequest,
+    pub attachment: Arc<Attachment>,
 }
 
 impl DurableRead {
-    fn get_response_bytes(&self) -> usize {
+    pub fn get_response_bytes(&self) -> usize {
         self.request.pages.len() * self.attachment.get_page_size().as_usize()
     }
 }
@@ -81,7 +84,8 @@ impl Connection {
             if !self.buffer_account.allows_usage(response_bytes) {
                 return Err(create_buffer_memory_error());
             }
-            if let Some(pages) = read_cached_pages(attachment, &request)? {
+            let is_short = request.pages.len() <= MAX_SHORT_PAGE_COUNT;
+            if is_short && let Some(pages) = read_cached_pages(attachment, &request)? {
                 self.output.push_pages(request_id, request.lsn, page_size, &pages);
                 self.turn_cost_bytes += response_bytes;
                 self.reads.cached_read_count += 1;
@@ -89,12 +93,12 @@ impl Connection {
             }
             if request.lsn <= attachment.get_durable_lsn() {
                 let (arrival_time, attachment) = (self.turn_start, attachment.clone());
-                self.handle_read_event(ReadEvent::Durable(DurableRead {
-                    request_id,
-                    arrival_time,
-                    request,
-                    attachment,
-                }));
+                let read = DurableRead { request_id, arrival_time, request, attachment };
+                if is_short {
+                    self.handle_read_event(ReadEvent::Durable(read));
+                } else {
+                    self.long_reads.queue.push_back(read);
+                }
                 return Ok(());
             }
         }

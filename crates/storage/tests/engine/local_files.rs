@@ -224,15 +224,16 @@ async fn a_full_disk_takes_only_layers_that_are_read_more_often_than_the_evicted
 async fn a_backlog_of_remote_reads_does_not_delay_another_database() {
     let (cluster, a, _, mut busy_database) = start_cluster(create_manual_config()).await;
     let mut other_database = cluster.create_database(&a).await;
-    for (database, delta_count) in [(&mut busy_database, 40), (&mut other_database, 1)] {
+    for (database, delta_count) in [(&mut busy_database, 512), (&mut other_database, 1)] {
         database.create_deltas(delta_count).await;
         database.attachment.evict().await.unwrap();
     }
-    let backlog: Vec<_> = (0..100).map(|_| busy_database.start_read(0, 40)).collect();
-    tokio::time::sleep(Duration::from_millis(3)).await;
+    // Together these request every layer at once, which takes 16 rounds of 32 requests.
+    let backlog: Vec<_> = (1..=8).map(|index| busy_database.start_read(0, 64 * index)).collect();
+    tokio::time::sleep(Duration::from_millis(1)).await;
 
     let start_time = tokio::time::Instant::now();
     other_database.check_read(0, 1, other_database.start_read(0, 1).await.unwrap());
-    assert!(start_time.elapsed() <= Duration::from_millis(8), "{:?}", start_time.elapsed());
+    assert!(start_time.elapsed() <= Duration::from_millis(4), "{:?}", start_time.elapsed());
     assert!(!backlog.iter().all(|read| read.is_finished()));
 }
