@@ -42,3 +42,15 @@ without shrinking them first, whenever 128 were waiting, and the discards probab
 wait. [Performance](../docs/performance.md) has the runs since then.
 
 The second of a shift remains slow: all 30,000 reads/s go to object storage until about 400 MB have arrived.
+
+## Taking turns at object storage
+
+In that second, the reads of the other databases waited behind those of the hot ones for the server's 32 permits, and had the same p99.
+A database now has at most one read in the queue for those permits. Local runs on two seeds, with p99 in ms:
+
+| | One queue, four runs | In turn, two runs |
+|---|---|---|
+| Other reads | 210; 174; 186; 140 | 21; 17 |
+| Hot reads in the worst second | 205; 180; 160; 153 | 449; 251 |
+
+The hottest databases now bear their own backlog.

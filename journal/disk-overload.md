@@ -70,6 +70,40 @@ the disk, but it waits for every other writer of the file system. It was not bui
 
 A reactor spends 54% in system calls (30% sending, 11% submitting reads, 7% receiving), and 24% finding and replaying pages.
 
+## The budget
+
+`fio` alone, with the server's queue depth and 6.5 KiB reads, in two runs of 3 s each:
+
+| Beside the reads | Reads/s |
+|---|---|
+| Nothing | 75,000; 78,000 |
+| 800 writes of 12 KiB per second, each with `fdatasync` | 66,000; 80,000 |
+| 200 MB/s of large writes | 56,000; 61,000 |
+
+The workload needs 50,000 to 55,000 reads/s in the steady state, of which 6,000 to 10,000 are for the busy databases. At its full rate it also
+writes over 480 MB/s: the log, and each layer twice. That is about 70% of the disk for reads and 55% for writes. After a shift, the server
+reached 77,000 reads/s, which is the figure of `fio`.
+
+A simulation of the other databases' reads, with a cache of 133,000 pages, shows that the replacement policy has little left to give:
+
+| Policy | Misses/s from 3 s on | In seconds 0, 1, 2 and 3, thousands |
+|---|---|---|
+| That of `quick_cache`, starting full of unread pages | 38,700 | 88, 68, 60, 53 |
+| Five other sizes of its protected part and ghost list | 38,700 to 40,800 | at best 84, 65, 56, 50 |
+| Exact decayed frequency, starting empty | 38,100 | 78, 51, 44, 42 |
+| The same with each database's read rate as a prior | 37,400 | 78, 51, 43, 40 |
+| That of `quick_cache`, with 170,000 pages | 34,000 | 87, 67, 59, 52 |
+
+## Reacting to a backlog
+
+The limit on senders took 1.6 s to reach its minimum, while compactions went on. Each row is one or two local runs.
+
+| Change | Result |
+|---|---|
+| Congestion from a quarter of slow reads, not half, and the minimum at once from three quarters | Steady read p99 of 2 to 8 ms on a quiet host. But `analytics.toml`, whose point reads do not need the protection, was throttled in every burst: bulk p99 561 and 1,055 ms, against 112 with no pacer. Dropped. |
+| **The minimum at once, and compactions wait, when a quarter of the reads take over 10 ms** | Chosen. Only a backlog causes such waits. [Performance](../docs/performance.md#reference-workload-on-disk) has the alternating runs. |
+| One thread, not eight, for a checkpoint's deletes | No difference in read p99, or in one client's commit p99 (2.4 against 2.6 ms). Dropped. |
+
 ## What remains
 
 The first 3 to 5 s, while the cache is cold, build a backlog of 1 to 3 s. Afterwards neither the disk nor the reactors

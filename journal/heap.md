@@ -88,3 +88,6 @@ A longer scan on a larger server outruns any margin, until the heap has been fil
 The stalls of about 5 ms on the allocator's extent lock also come from growth: its metadata takes a huge-page fault under that
 lock. With small pages for metadata, reactors waited 90 ms in 20 s, not 725 ms, but the median read took 0.15 ms, not 0.09, in both
 of two alternating pairs. Huge pages stay.
+
+A run with the resident size beside the p99 of each second confirms the cause. While the scan made the heap grow from 923 to 1,801 MiB, the
+others' p99 was 0.71 and 0.69 ms. In the next two seconds of the same scan it was 0.22 and 0.24 ms, as it was without the scan.

@@ -79,3 +79,29 @@ server restarts, which adds at most 20 ms.
 | | adaptive | 9 | 1,108 to 1,283 | 6.8 to 8.0 / 33 to 444 | 7.0 to 8.6 / 47 to 544 | 0 |
 | 3,500 operations/s | fixed | 6 | 376 to 535 | 160 to 243 / 569 to 8,140 | 472 to 696 / 7,410 to 29,300 | 4 |
 | | adaptive | 6 | 181 to 204 | 146 to 156 / 355 to 1,220 | 312 to 344 / 510 to 2,220 | 0 |
+
+## A burst of packs
+
+A commit of 100 MB started 48 packs at once, and the small commits of other databases then had a p99 of 25 to 30 ms. The disk was the
+first suspect, but with objects on tmpfs it was still 24 ms, so segments also wait for the CPU that sends the packs.
+
+Fewer packs in flight would cap the throughput on a store with a high latency, and a fixed rate would cap it on a large server. Packs
+are therefore paced, at 1 GB/s, only within 100 ms of an inline commit. These are the ranges of the p99 per second in one local pair of
+runs each, on the load of `large-commits.toml` with 2 GiB of memory:
+
+| Server CPUs | Small commits before | After | Large commits before | After |
+|---|---|---|---|---|
+| 8 | 18 to 35 ms | 8.2 to 9.6 ms | 44 to 163 ms | 69 to 197 ms |
+| 4 | 17 to 30 ms | 9.0 to 21 ms | 47 to 156 ms | 70 to 186 ms |
+
+The table leaves out one second, in which small commits took 97 to 180 ms in all four runs. Probably one large commit took the unflushed memory
+past the extra eighth that small databases may use, which is 29 MB at this size. That was not verified.
+
+## One client's commit
+
+A scheduler trace of `roofline/commit-latency.toml`, with objects on tmpfs, has six wake-ups of an idle vCPU per commit: reactor,
+foreground, object server, and back. They take 314 µs of the median commit's 668 µs. In the commits around the p99, of 1,543 µs, they take
+545 µs, and every step of work is three to five times slower too, such as 250 to 400 µs, not 60, to sign and send the request. No step waits for a
+lock or for other work, so the likely cause is CPU caches that the host's other tenants have emptied. A bare relay with four wake-ups had a
+p99 of 0.61 and 0.84 ms on that host. Sending the segment from the reactor would save two wake-ups, and put the S3 client on the threads that
+set read latency. It was not built.

@@ -27,9 +27,16 @@ merges and housekeeping took at most 1.25 ms at a time.
 
 ## The first read of a long list
 
-In `roofline/long-history.toml`, about 90,000 records of one page are still in the open layer when reads begin. The first read replays
-them all and leaves a base after every 64, which blocks its reactor for 12 to 13 ms. About 25 of the 3,000 measured reads wait for it, so
-the p99 depends on whether anything else is slow in that window.
+In `roofline/long-history.toml`, about 90,000 records of one page are still in the open layer when reads begin. The first read replayed
+them all and left a base after every 64, which blocked its reactor for 12 to 13 ms. The p99 was 2.2, 1.6 and 8.0 times a fresh page's.
 
-Leaving at most eight bases per read shortened that read to 7 to 9 ms in three local runs, with no gain in p99, and was dropped. A bound
-needs images made during ingest, or a flush once one page has too many records. Neither is built.
+| Option | Verdict |
+|---|---|
+| Leave at most eight bases per read | The read took 7 to 9 ms in three local runs, with no gain in p99. Dropped. |
+| Freeze the layer when one page has 4,096 records | This workload would flush 25 files of 300 KB per second, and merge them. Not built. |
+| Replay during ingest, and leave bases in the page cache | Under memory pressure an unread base is evicted within a second, and each replay then starts from the first record. Not built. |
+| The same on the background runtime | A preempted replay holds the layer's read lock, for which ingest and then reactors wait. Not built. |
+| **Replay on the foreground runtime, and keep the images in the layer** | Chosen. |
+
+A page is replayed when its list has grown by 1,024 records (at 8 KiB) and none of them is an image. That costs 8 bytes per record. The
+hot pages of the reference load are replaced every 30 to 100 records on average, so it has no such replay. In two local runs the ratio was 1.0 and 0.86.

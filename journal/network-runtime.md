@@ -144,3 +144,22 @@ Reading frames in small turns has a cost: all bulk senders then hold a partly fi
 same time. Frames above 64 KiB are therefore admitted against the buffer budget. A test shows the
 bound. It did not change the peak of loading 400 databases into a 512 MiB server (295 and 293 MiB
 before, 305 and 296 MiB after).
+
+## Long reads that need replay
+
+The quantum counts bytes, but a page at a past LSN can cost 20 µs. A read of 256 such pages was looked up in one turn, and held its reactor
+for milliseconds. In `history-ranges.toml`, the p99 of other databases was 0.7 to 0.9 ms per second while all was cached, and 1.3 to 2.4 ms later.
+
+| Option | Result |
+|---|---|
+| Send long reads through the queue of fetches, and yield every 0.1 ms | 0.23 to 0.30 and 0.6 to 1.1 ms in one local run. But a cached read then waited behind a stuck fetch. |
+| **A queue of their own, with 0.1 ms per turn** | Chosen. [Performance](../docs/performance.md#other-workloads) has the alternating runs. |
+
+## A client with a backlog
+
+One database was sent 163,000 operations/s, which is about the limit of one connection. Once a backlog formed, throughput kept falling,
+from 150,000 to 37,000 operations/s within 7 s, and 1.7 million requests timed out. The client woke every overdue request four times per
+second so that it could check its route, which took the CPU that the backlog needed. Requests in a queue that advances are no longer woken.
+At 210,000 offered operations/s, throughput now stays between 130,000 and 190,000. Each figure is from one local run.
+
+One connection still uses at most one core of the server and one task of the client.
