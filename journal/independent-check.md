@@ -71,3 +71,49 @@ A model that wrote neither change reviewed two test changes, by reading only:
   reaches it first. That could also make the two assertions of an empty log pass vacuously.
 - **The replaced outage probe** is as strict for what `docs/controller.md` promises: the same page comparison with `?id=`, and a
   new assertion that a name alone is refused retryably. The promise itself is narrower since `1593cd4`.
+
+## Changes for `65c113b`
+
+Both directed runs were on one machine, at overlapping times, on 8 CPUs and tmpfs. A proxy between each controller and the object
+server made the partitions. The loads aim at replayed images, long reads, pack pacing and the lease for catalog reads.
+
+- **Replayed images were made:** `long_page_replays_total` was above 0 on all six servers, and up to 1,561. The runs had 772 shrinks
+  of those databases, 21,637 successful reads of 33 to 128 pages, and 81 large commits. No counter confirmed that packs were paced.
+- **The probe reached former leaders:** they returned 162 outdated route hints, and no outdated answer that requires the lease.
+  It does not cover the server list or the HTTP API.
+- **The first run's probe of the cluster status was wrong.** It expected `paused` after a pause, but without `--rebalance` the state
+  is always `disabled`, so it flagged 2,210 answers, from the first seconds and before any fault. Only the second run, with
+  `--rebalance`, counts for that row.
+
+These rows of `docs/testing.md` were replaced. Their runs were on ten machines.
+
+| Further check | Commit | Result |
+|---|---|---|
+| Lookups of a recreated name on both controllers, under faults | `b6bc1ee` | No deleted id in 30,014 answers |
+| The same | `f72ae84` | No deleted id in 11,243 answers |
+| The same | `4c93d0d` | No deleted id in 22,166 answers |
+| Lookups by a deleted id | `b6bc1ee` | 389 of 59,049 answers are the outdated route, which is [a hint](controller.md#standby). All come from a former leader, within 4 s of a takeover. |
+| The same | `4c93d0d` | 74 of 44,510, all from a former leader, within 1.5 s of a takeover |
+| The checker itself | `b6bc1ee` | It reports all 44 falsified histories, and a rollback of the object store to an old copy. |
+| The same | `4c93d0d` | It reports all 40 falsified histories. |
+
+### Review of the test changes since `5c7ce70`
+
+A model that wrote none of them reviewed the diff. No assertion was removed or weakened. Existing tests only follow new signatures,
+`requires_lease: false` keeps their former request, and `seed_reproduces_its_run` can no longer be ignored.
+
+**The bounds on the soak's catalog count are an acceptable replacement.** They apply to that count alone, follow from
+`catalog/store.rs`, and fail without samples. A separate simulation had 1,000 hours per row, with periods of 240 to 360 s:
+
+| Series | The median fails | The bounds fail |
+|---|---|---|
+| No leak | 270 | 0 |
+| Leak of 0.5 objects per hour | 186 | 0 |
+| Leak of 1 per hour | 13 | 685 |
+| Leak of 1.5, 2, 4 and 13 per hour | 0, 47, 562, 1,000 | 1,000 each |
+| The peak rises by 1 and 2 per hour | 211, 35 | 205, 1,000 |
+| One object leaks at 1,800, 2,700 and 3,300 s | 25, 565, 510 | 1,000, 1,000, 12 |
+
+The bounds do not fail every series that the median fails. Where they miss a slow rise, the median fails less often than it does
+without a leak. The exception is one object that leaks in about the last cycle of the run: the bounds miss it, and the median's
+failure rate rises from 27% to 51%.
