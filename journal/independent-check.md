@@ -117,3 +117,13 @@ A model that wrote none of them reviewed the diff. No assertion was removed or w
 The bounds do not fail every series that the median fails. Where they miss a slow rise, the median fails less often than it does
 without a leak. The exception is one object that leaks in about the last cycle of the run: the bounds miss it, and the median's
 failure rate rises from 27% to 51%.
+
+## A run of `65c113b` by its author
+
+The existing client and checker ran once on ten virtual machines, with one change: some reads have 40 or 100 pages. The author of the code operated
+them, so this is not an independent check. In 300 s it had 98 faults, 1,124,010 requests, 270,425 commits, 4,029,739 compared pages, 1,068 moves and
+2,172 deletes. No commit was lost, no page was wrong, and no object leaked. One server process replayed 532 long pages during ingest.
+
+**The checker reported one violation:** a route lookup by id returned a database 0.2 s after its deletion had been acknowledged. The logs show that
+a former leader answered it, 0.6 to 0.9 s after the takeover and before it had noticed. `docs/controller.md` allows that for a route, and the separate
+probe has always seen it (137 times in this run). The checker does not, and earlier runs had not hit it. Neither the system nor the checker has been changed.
