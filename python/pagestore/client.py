@@ -51,12 +51,13 @@ class Client:
     ) -> Database:
         """Create and open a database, or open the existing one if it has the same settings."""
         return Database(
-            self._client.create_database(name, page_size, retention_s, server, is_protected)
+            name, self._client.create_database(name, page_size, retention_s, server, is_protected)
         )
 
     def open_database(self, database: str | DatabaseInfo) -> Database:
         """Open an existing database."""
-        return Database(self._client.open_database(_create_selector(database)))
+        name, database_id = _create_selector(database)
+        return Database(name, self._client.open_database((name, database_id)))
 
     def get_database(self, database: str | Database | DatabaseInfo) -> DatabaseInfo:
         """Return the current catalog entry."""

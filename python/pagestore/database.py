@@ -11,7 +11,6 @@ from .models import (
     DatabaseStatus,
     Version,
     convert_to_microseconds,
-    parse_database_info,
     parse_model,
     parse_version,
 )
@@ -21,12 +20,11 @@ from .writer import Writer
 class Database:
     """An open database. It is bound to an id, and follows moves and failovers."""
 
-    def __init__(self, database: _native.Database) -> None:
-        info = parse_database_info(json.loads(database.get_info()))
+    def __init__(self, name: str, database: _native.Database) -> None:
         self._database = database
-        self.id: Final = info.id
-        self.name: Final = info.name
-        self.page_size: Final = info.page_size
+        self.id: Final = database.get_id()
+        self.name: Final = name
+        self.page_size: Final = database.get_page_size()
 
     def __repr__(self) -> str:
         return f"Database(name={self.name!r}, id={self.id!r})"

@@ -9,7 +9,9 @@ use pagestore_protocol::{
         DatabaseSelector, DatabaseUpdate, IssuedToken, ServerInfo,
     },
 };
-use pagestore_types::{ApiError, DatabaseName, ErrorCode, Secret, ServerId};
+use pagestore_types::{
+    ApiError, DatabaseId, DatabaseName, ErrorCode, PageSize, Secret, ServerAddress, ServerId,
+};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
@@ -61,26 +63,51 @@ impl Client {
         *self.0.controller.connector.token.lock() = token;
     }
 
-    /// Looks a database up and opens it. With an id, this works during an object store outage, and
-    /// [`Database::get_info`] may be outdated.
+    /// Looks a database up and opens it. With an id, this works during an object store outage: if
+    /// no controller has the lease, the database is opened at its last known server.
     pub async fn open_database(
         &self,
         database: impl Into<DatabaseSelector>,
     ) -> Result<Database, ApiError> {
-        let request =
-            ControllerRequest::GetDatabase { database: database.into(), requires_lease: false };
-        Ok(self.open_database_from_info(self.call_controller(request).await?))
+        let database = database.into();
+        let id = database.id;
+        let mut retry = self.create_retry(self.0.config.request_timeout);
+        let lookup = self.0.controller.call_with_retry_condition(
+            ControllerRequest::GetDatabase { database },
+            &mut retry,
+            |error| error.is_retryable() && error.page_size.is_none(),
+        );
+        match (lookup.await, id) {
+            (Err(ApiError { owner: Some(server), page_size: Some(page_size), .. }), Some(id)) => {
+                Ok(self.open_database_at(id, page_size, *server))
+            }
+            (result, _) => Ok(self.open_database_from_info(result?)),
+        }
     }
 
     /// Opens a database without a lookup. `info.server` may be out of date.
     pub fn open_database_from_info(&self, info: DatabaseInfo) -> Database {
+        self.open_database_at(info.id, info.page_size, info.server)
+    }
+
+    /// Opens a database that another client has opened, with this client's token and connections.
+    pub fn reopen_database(&self, database: &Database) -> Database {
+        self.open_database_at(database.get_id(), database.get_page_size(), database.get_server())
+    }
+
+    fn open_database_at(
+        &self,
+        id: DatabaseId,
+        page_size: PageSize,
+        server: ServerAddress,
+    ) -> Database {
         let mut pool = self.0.open_pool.lock();
         let database_count = Arc::strong_count(&pool) - 1;
         if database_count >= self.0.config.databases_per_connection {
             *pool = Arc::default();
         }
-        let route = Route::new(&info, self.0.controller.clone(), pool.clone());
-        Database::new(info, route, self.0.config.clone())
+        let route = Route::new(id, server, self.0.controller.clone(), pool.clone());
+        Database::new(page_size, route, self.0.config.clone())
     }
 
     /// Creates a database, or returns the existing one if it has the same settings.
@@ -97,11 +124,7 @@ impl Client {
         &self,
         database: impl Into<DatabaseSelector>,
     ) -> Result<DatabaseInfo, ApiError> {
-        self.call_controller(ControllerRequest::GetDatabase {
-            database: database.into(),
-            requires_lease: true,
-        })
-        .await
+        self.call_controller(ControllerRequest::GetDatabase { database: database.into() }).await
     }
 
     /// Returns one page of the catalog, in name order. `cursor` is the previous `next_cursor`.

@@ -31,10 +31,19 @@ impl ControllerLink {
         request: ControllerRequest,
         retry: &mut Retry,
     ) -> Result<T, ApiError> {
+        self.call_with_retry_condition(request, retry, ApiError::is_retryable).await
+    }
+
+    pub async fn call_with_retry_condition<T: DeserializeOwned>(
+        &self,
+        request: ControllerRequest,
+        retry: &mut Retry,
+        should_retry: impl Fn(&ApiError) -> bool,
+    ) -> Result<T, ApiError> {
         let request = Request::Controller(Box::new(request));
         loop {
             let error = match self.try_each_controller(&request, retry).await {
-                Err(error) if error.is_retryable() => error,
+                Err(error) if should_retry(&error) => error,
                 result => return result?.decode_json(),
             };
             let environment = &self.connector.environment;
@@ -71,7 +80,7 @@ impl ControllerLink {
             }
         }
         // The `retry_after_ms` of one controller must not delay the next attempt at the others.
-        Err(ApiError::unavailable(search.into_error().message))
+        Err(ApiError { retry_after_ms: None, ..search.into_error() })
     }
 
     async fn try_controller(

@@ -13,8 +13,7 @@ use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_protocol::{
     CommitRequest, MAX_PAGES_PER_READ, PageNumbers, Pages, ReadRequest, Request, Response,
-    WriterState,
-    control::{DatabaseInfo, ServerRequest},
+    WriterState, control::ServerRequest,
 };
 use pagestore_types::{
     ApiError, ChangeSet, Commit, CommitInfo, DatabaseDiagnostics, DatabaseId, DatabaseStatus,
@@ -48,7 +47,7 @@ pub struct ReadOptions {
 }
 
 struct Shared {
-    info: DatabaseInfo,
+    page_size: PageSize,
     route: Arc<Route>,
     config: Arc<ClientConfig>,
     /// The highest LSN that a server has reported as durable through this handle.
@@ -61,21 +60,16 @@ struct Shared {
 pub struct Database(Arc<Shared>);
 
 impl Database {
-    pub(crate) fn new(info: DatabaseInfo, route: Route, config: Arc<ClientConfig>) -> Self {
-        Self(Arc::new(Shared { info, route: Arc::new(route), config, durable_lsn: 0.into() }))
+    pub(crate) fn new(page_size: PageSize, route: Route, config: Arc<ClientConfig>) -> Self {
+        Self(Arc::new(Shared { page_size, route: Arc::new(route), config, durable_lsn: 0.into() }))
     }
 
     pub fn get_id(&self) -> DatabaseId {
-        self.0.info.id
+        self.0.route.database_id
     }
 
     pub fn get_page_size(&self) -> PageSize {
-        self.0.info.page_size
-    }
-
-    /// Returns the catalog entry as it was when the database was opened.
-    pub fn get_info(&self) -> &DatabaseInfo {
-        &self.0.info
+        self.0.page_size
     }
 
     /// Returns the server to which the next request will go.
@@ -389,6 +383,6 @@ fn get_remaining_ms(retry: &Retry, timeout: Duration) -> u32 {
 
 impl fmt::Debug for Database {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("Database").field(&self.0.info).finish()
+        formatter.debug_tuple("Database").field(&self.get_id()).finish()
     }
 }

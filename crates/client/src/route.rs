@@ -77,13 +77,14 @@ pub(crate) struct Route {
 
 impl Route {
     pub fn new(
-        info: &DatabaseInfo,
+        database_id: DatabaseId,
+        server: ServerAddress,
         controller: Arc<ControllerLink>,
         pool: Arc<EndpointPool>,
     ) -> Self {
         let state = State {
-            server: info.server.clone(),
-            endpoint: pool.get_endpoint(&info.server.address),
+            endpoint: pool.get_endpoint(&server.address),
+            server,
             previous_endpoint: None,
             connection: None,
             round: Round(0),
@@ -93,7 +94,7 @@ impl Route {
             lookup_refusal: None,
         };
         Self {
-            database_id: info.id,
+            database_id,
             controller,
             pool,
             state: Mutex::new(state),
@@ -336,19 +337,20 @@ impl Route {
     }
 
     async fn look_up_owner(self: Arc<Self>, previous_server: ServerAddress) {
-        let request = ControllerRequest::GetDatabase {
-            database: self.database_id.into(),
-            requires_lease: false,
-        };
+        let request = ControllerRequest::GetDatabase { database: self.database_id.into() };
         let request = Request::Controller(Box::new(request));
         let mut retry = Retry::new(LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
         let response = self.controller.try_each_controller(&request, &mut retry).await;
 
         let mut state = self.state.lock();
         state.is_lookup_running = false;
-        match response.and_then(Response::decode_json::<DatabaseInfo>) {
+        let server = match response.and_then(Response::decode_json::<DatabaseInfo>) {
+            Err(ApiError { owner: Some(server), page_size: Some(_), .. }) => Ok(*server),
+            result => result.map(|info| info.server),
+        };
+        match server {
             // A hint that arrived during the lookup is at least as recent as its result.
-            Ok(info) if state.server == previous_server => self.set_server(&mut state, info.server),
+            Ok(server) if state.server == previous_server => self.set_server(&mut state, server),
             Err(error) if error.code == ErrorCode::DatabaseNotFound => {
                 state.lookup_refusal = Some(error);
                 self.change_signal.notify_waiters();

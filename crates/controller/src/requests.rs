@@ -46,25 +46,19 @@ impl Node {
             result.map(|value| Response::encode_json(&value))
         }
         use ControllerRequest::*;
-        match request {
-            Heartbeat(_) => {}
-            // Servers verify routes, so route lookups continue during an object store outage. A
-            // controller that is partitioned from the store loses its servers, and then refuses.
-            GetDatabase { ref database, requires_lease: false } if database.id.is_some() => {
-                let result = leader.check_lease().await;
-                if !leader.health.lock().is_any_server_in_contact() {
-                    result?;
-                }
-            }
-            // The catalog is read after this check, so it has every change that was acknowledged
-            // before the request arrived, even if the process is paused in between.
-            _ => leader.check_lease().await?,
+        // The catalog is read after this check, so it has every change that was acknowledged before
+        // the request arrived, even if the process is paused in between.
+        if !matches!(request, Heartbeat(_)) {
+            leader.check_lease().await.map_err(|refusal| match &request {
+                GetDatabase { database } => leader.add_route_hint(refusal, database),
+                _ => refusal,
+            })?;
         }
         match request {
             CreateDatabase { name, options } => {
                 encode_result(leader.create_database(&name, &options).await)
             }
-            GetDatabase { database, .. } => {
+            GetDatabase { database } => {
                 let info = leader.get_database(&database).await?;
                 encode_result(principal.authorize_lookup(info.id).map(|()| info))
             }

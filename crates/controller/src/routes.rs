@@ -55,6 +55,21 @@ impl Leader {
         Ok(describe_database(&state, state.select_database(selector)?))
     }
 
+    /// Adds the last known route to the refusal of a lookup, so that clients reach a database
+    /// during an object store outage. Servers verify routes, so an outdated one is safe.
+    ///
+    /// A name alone gets none, because it may have been reused. Nor does any lookup once all servers
+    /// have left this controller, because another one then leads.
+    pub fn add_route_hint(&self, refusal: ApiError, selector: &DatabaseSelector) -> ApiError {
+        if selector.id.is_none() || !self.health.lock().is_any_server_in_contact() {
+            return refusal;
+        }
+        let state = self.catalog.get_state();
+        let Ok(record) = state.select_database(selector) else { return refusal };
+        let info = describe_database(&state, record);
+        ApiError { page_size: Some(info.page_size), ..refusal.with_owner(Some(info.server)) }
+    }
+
     pub async fn run_route_checks(self: Arc<Self>) {
         loop {
             sleep(ROUTE_CHECK_INTERVAL).await;

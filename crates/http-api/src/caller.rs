@@ -14,7 +14,7 @@ use pagestore_protocol::{Authenticator, Principal};
 use pagestore_types::ApiError;
 use quick_cache::sync::Cache;
 
-use crate::{ApiState, LocalLookup, error::HttpError};
+use crate::{ApiState, LocalLookup, error::HttpError, models::DatabaseDetails};
 
 /// Each client holds a connection to the controller and to the servers that it has used.
 const MAX_CLIENT_COUNT: usize = 1024;
@@ -71,17 +71,15 @@ impl Caller {
         }
     }
 
-    /// Opens a database with a catalog entry that was read under the controller's lease, for calls
-    /// that report the entry. `open_database` accepts an outdated one if `selector` has an id.
-    pub(crate) async fn open_confirmed_database(
+    pub(crate) async fn fetch_details(
         &self,
         selector: DatabaseSelector,
-    ) -> Result<Database, ApiError> {
+    ) -> Result<DatabaseDetails, ApiError> {
         let info = match self.find_local_entry(&selector) {
             Some(info) => info,
             None => self.client.get_database(selector).await?,
         };
-        Ok(self.client.open_database_from_info(info))
+        DatabaseDetails::fetch(&self.client, info).await
     }
 
     fn find_local_entry(&self, selector: &DatabaseSelector) -> Option<DatabaseInfo> {

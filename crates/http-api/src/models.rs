@@ -1,7 +1,7 @@
 //! The JSON forms of results. `pagestore --json` prints the same ones.
 
 use chrono::{DateTime, SecondsFormat};
-use pagestore_client::Database;
+use pagestore_client::Client;
 use pagestore_protocol::Access;
 use pagestore_protocol::control::{
     DatabaseInfo, DatabaseList, DatabaseState, IssuedToken, ServerInfo, ServerLoad, ServerState,
@@ -64,10 +64,11 @@ pub struct DatabaseDetails {
 }
 
 impl DatabaseDetails {
-    pub async fn fetch(database: &Database) -> Result<Self, ApiError> {
+    pub async fn fetch(client: &Client, info: DatabaseInfo) -> Result<Self, ApiError> {
+        let database = client.open_database_from_info(info.clone());
         let status = database.get_status().await?;
         // The database may have moved since the lookup.
-        let info = DatabaseInfo { server: database.get_server(), ..database.get_info().clone() };
+        let info = DatabaseInfo { server: database.get_server(), ..info };
         Ok(Self {
             summary: info.into(),
             generation: status.generation.0,

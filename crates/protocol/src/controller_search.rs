@@ -26,14 +26,17 @@ impl ControllerSearch {
     }
 
     pub fn record_failure(&mut self, mut error: ApiError) {
-        if let Some(previous_error) = &self.error {
+        if let Some(previous_error) = self.error.take() {
             error.message = format!("{}; {}", previous_error.message, error.message);
+            if error.page_size.is_none() {
+                (error.owner, error.page_size) = (previous_error.owner, previous_error.page_size);
+            }
         }
         self.error = Some(error);
     }
 
-    /// Returns the last error with the messages of all, since that of a standby does not say why
-    /// the leader refused.
+    /// Returns the last error with the messages of all and any route hint, since that of a standby
+    /// does not say why the leader refused.
     pub fn into_error(self) -> ApiError {
         self.error.unwrap_or_else(|| ApiError::unavailable("no controller is configured"))
     }

@@ -55,7 +55,7 @@ impl Client {
 
     fn open_database(&self, python: Python<'_>, database: Selector) -> Result<Database> {
         let lookup = self.client.open_database(parse_selector(database)?);
-        Ok(Database::new(self, self.executor.run_future(python, lookup)?.get_info().clone()))
+        Ok(Database::new(self, self.executor.run_future(python, lookup)?))
     }
 
     fn create_database(
@@ -75,7 +75,8 @@ impl Client {
             ..api::CreateOptions::default()
         };
         let creation = self.client.create_database(name.parse()?, options);
-        Ok(Database::new(self, self.executor.run_future(python, creation)?))
+        let info = self.executor.run_future(python, creation)?;
+        Ok(Database::new(self, self.client.open_database_from_info(info)))
     }
 
     fn get_database(&self, python: Python<'_>, database: Selector) -> Result<String> {

@@ -27,11 +27,11 @@ pub struct Database {
 }
 
 impl Database {
-    pub fn new(client: &Client, info: api::DatabaseInfo) -> Self {
+    pub fn new(client: &Client, database: api::Database) -> Self {
         Self {
-            database: client.client.open_database_from_info(info.clone()),
+            read_database: client.read_client.reopen_database(&database),
+            database,
             executor: client.executor.clone(),
-            read_database: client.read_client.open_database_from_info(info),
             read_executor: client.read_executor.clone(),
             request_timeout: client.request_timeout,
         }
@@ -57,8 +57,12 @@ impl Database {
 
 #[pymethods]
 impl Database {
-    fn get_info(&self) -> String {
-        encode_json(self.database.get_info())
+    fn get_id(&self) -> String {
+        self.database.get_id().to_string()
+    }
+
+    fn get_page_size(&self) -> u64 {
+        self.database.get_page_size().into()
     }
 
     fn read_page<'py>(

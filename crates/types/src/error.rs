@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Lsn, ServerId};
+use crate::{Lsn, PageSize, ServerId};
 
 /// A page server and the `host:port` at which clients reach it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,6 +24,9 @@ pub struct ApiError {
     /// With `unavailable`: the server to try next.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<Box<ServerAddress>>,
+    /// With the `owner` of a refused lookup by id: the page size, which never changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub page_size: Option<PageSize>,
     /// With `writer_fenced`: the last LSN that became durable before the refused epoch ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub final_lsn: Option<Lsn>,
@@ -31,7 +34,14 @@ pub struct ApiError {
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), retry_after_ms: None, owner: None, final_lsn: None }
+        Self {
+            code,
+            message: message.into(),
+            retry_after_ms: None,
+            owner: None,
+            page_size: None,
+            final_lsn: None,
+        }
     }
 
     pub fn is_retryable(&self) -> bool {

@@ -149,9 +149,7 @@ impl DatabaseCommand {
                 output
                     .print(&DatabaseList { databases, next_cursor: None }.into(), format_databases)
             }
-            Self::Show(database) => {
-                show_database(&database.open_database(client).await?, output).await
-            }
+            Self::Show(database) => show_database(client, &database, output).await,
             Self::Update(arguments) => update_database(client, arguments, output).await,
             Self::Move { database, destination, server } => {
                 let Some(server) = destination.or(server) else { bail!("SERVER is required") };
@@ -210,7 +208,7 @@ async fn create_database(
         ..arguments.settings.to_options()
     };
     let info = client.create_database(arguments.name, options).await?;
-    let details = DatabaseDetails::fetch(&client.open_database_from_info(info)).await?;
+    let details = DatabaseDetails::fetch(client, info).await?;
     output.print(&details, |details| format_placement(&details.summary))
 }
 
@@ -232,24 +230,27 @@ async fn update_database(
     let database = arguments.database.open_database(client).await?;
     if let Some(Retention(retention_s)) = retention {
         if arguments.confirmation.is_required() {
-            confirm_retention(&database, retention_s).await?;
+            confirm_retention(&database, &arguments.database.name, retention_s).await?;
         }
         database.set_retention(retention_s).await?;
     }
     let info = client.update_database(database.get_id(), update).await?;
-    output.print(&DatabaseDetails::fetch(&client.open_database_from_info(info)).await?, |details| {
+    output.print(&DatabaseDetails::fetch(client, info).await?, |details| {
         let DatabaseSummary { name, is_protected, is_pinned, .. } = &details.summary;
         let retention = format_retention(details.retention_s);
         format!("{name}: retention {retention}, protected {is_protected}, pinned {is_pinned}.")
     })
 }
 
-async fn confirm_retention(database: &Database, retention_s: Option<u64>) -> Result<()> {
+async fn confirm_retention(
+    database: &Database,
+    name: &DatabaseName,
+    retention_s: Option<u64>,
+) -> Result<()> {
     let current_retention_s = database.get_status().await?.retention_s;
     if retention_s.unwrap_or(u64::MAX) >= current_retention_s.unwrap_or(u64::MAX) {
         return Ok(());
     }
-    let name = &database.get_info().name;
     let warning = format!(
         "This shortens the retention of {name} from {} to {}. Older versions are deleted permanently.",
         format_retention(current_retention_s),

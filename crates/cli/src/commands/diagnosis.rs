@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use pagestore_client::Database;
-use pagestore_http_api::models::{DatabaseDetails, DatabaseSummary};
-use pagestore_types::{ApiError, DatabaseDiagnostics, DatabaseStatus};
+use pagestore_client::{Client, Database, DatabaseInfo};
+use pagestore_http_api::models::DatabaseDetails;
+use pagestore_types::{ApiError, DatabaseDiagnostics, DatabaseName, DatabaseStatus};
 use serde::Serialize;
 use tokio::time::timeout;
 
+use super::arguments::DatabaseArgument;
 use crate::output::{Output, format_bytes, format_table, format_variant, print_line};
 
-/// A stuck owner must not delay the rest of the explanation by the whole request timeout.
-const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A stuck node must not delay the rest of the explanation by the whole request timeout.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize)]
 struct Report {
@@ -24,45 +25,62 @@ struct Report {
 
 /// Prints what is known, and then fails if the owner could not confirm the status.
 ///
-/// The status needs the object store. The diagnostics are the owner's local state, so they are
-/// available during an outage too.
-pub async fn show_database(database: &Database, output: Output) -> Result<()> {
-    let info = database.get_info();
+/// The catalog entry and the status need the object store. The diagnostics are the owner's local
+/// state, so they are available during an outage too.
+pub async fn show_database(
+    client: &Client,
+    argument: &DatabaseArgument,
+    output: Output,
+) -> Result<()> {
     if output.json {
-        let details = DatabaseDetails::fetch(database).await?;
-        let report = Report { details, diagnostics: database.describe().await.ok() };
-        return print_line(serde_json::to_string_pretty(&report)?);
+        let info = client.get_database(argument.to_selector()).await?;
+        let details = DatabaseDetails::fetch(client, info.clone()).await?;
+        let diagnostics = client.open_database_from_info(info).describe().await.ok();
+        return print_line(serde_json::to_string_pretty(&Report { details, diagnostics })?);
     }
-    let (status, diagnostics) = tokio::join!(
-        timeout(OWNER_TIMEOUT, database.get_status()),
-        timeout(OWNER_TIMEOUT, database.describe())
+    let database = argument.open_database(client).await?;
+    let (info, status, diagnostics) = tokio::join!(
+        timeout(REPLY_TIMEOUT, client.get_database(database.get_id())),
+        timeout(REPLY_TIMEOUT, database.get_status()),
+        timeout(REPLY_TIMEOUT, database.describe())
     );
     let status = status.unwrap_or_else(|_| {
         Err(ApiError::unavailable(format!(
-            "{} did not confirm the status within {OWNER_TIMEOUT:?}; it or the object store is \
+            "{} did not confirm the status within {REPLY_TIMEOUT:?}; it or the object store is \
              unreachable",
-            info.server.id
+            database.get_server().id
         )))
     });
-    let diagnostics = diagnostics.ok().and_then(Result::ok);
-    print_line(format_diagnosis(&info.clone().into(), status.as_ref().ok(), diagnostics.as_ref()))?;
+    let (info, diagnostics) =
+        (info.ok().and_then(Result::ok), diagnostics.ok().and_then(Result::ok));
+    let rows = list_entry(&argument.name, &database, info.as_ref());
+    print_line(format_diagnosis(rows, status.as_ref().ok(), diagnostics.as_ref()))?;
     Ok(status.map(drop)?)
 }
 
+fn list_entry(
+    name: &DatabaseName,
+    database: &Database,
+    info: Option<&DatabaseInfo>,
+) -> Vec<(&'static str, String)> {
+    let format_field =
+        |format: fn(&DatabaseInfo) -> String| info.map_or("unknown".to_owned(), format);
+    vec![
+        ("name", name.to_string()),
+        ("id", database.get_id().to_string()),
+        ("state", format_field(|info| format_variant(&info.state))),
+        ("server", database.get_server().id.to_string()),
+        ("protected", format_field(|info| info.is_protected.to_string())),
+        ("pinned", format_field(|info| info.is_pinned.to_string())),
+        ("page size", u64::from(database.get_page_size()).to_string()),
+    ]
+}
+
 fn format_diagnosis(
-    summary: &DatabaseSummary,
+    mut rows: Vec<(&'static str, String)>,
     status: Option<&DatabaseStatus>,
     diagnostics: Option<&DatabaseDiagnostics>,
 ) -> String {
-    let mut rows = vec![
-        ("name", summary.name.to_string()),
-        ("id", summary.id.to_string()),
-        ("state", format_variant(&summary.state)),
-        ("server", summary.server.to_string()),
-        ("protected", summary.is_protected.to_string()),
-        ("pinned", summary.is_pinned.to_string()),
-        ("page size", summary.page_size.to_string()),
-    ];
     let status = status.or(diagnostics.map(|diagnostics| &diagnostics.status));
     rows.extend(status.map(list_status).unwrap_or_default());
     rows.extend(diagnostics.map(list_diagnostics).unwrap_or_default());

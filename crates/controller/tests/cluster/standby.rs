@@ -64,10 +64,7 @@ async fn a_former_leader_never_resolves_a_name_to_a_deleted_database() {
     cluster.get_controller(STANDBY).wait_until_active().await;
     // From now on the standby can delete the database, whether or not the servers have noticed it.
     for _ in 0..20 {
-        let lookup = ControllerRequest::GetDatabase {
-            database: parse_name("orders").into(),
-            requires_lease: false,
-        };
+        let lookup = ControllerRequest::GetDatabase { database: parse_name("orders").into() };
         let answer = cluster.call_controller::<DatabaseInfo>(CONTROLLER, lookup).await;
         assert_eq!(get_error_code(answer), Some(ErrorCode::Unavailable));
     }
@@ -107,6 +104,27 @@ async fn a_client_of_a_former_leader_gets_the_current_catalog_entry_by_id() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_former_leader_answers_a_lookup_by_id_only_with_a_route_hint() {
+    let (cluster, info) = start_with_former_leader().await;
+    let lookup = ControllerRequest::GetDatabase { database: info.id.into() };
+    let error = cluster.call_controller::<DatabaseInfo>(CONTROLLER, lookup).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert_eq!((error.owner, error.page_size), (Some(info.server.into()), Some(info.page_size)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_of_a_former_leader_does_not_open_a_deleted_database() {
+    let cluster = start_with_standby(2).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    cluster.store.set_disconnected(CONTROLLER, true);
+    cluster.get_controller(STANDBY).wait_until_active().await;
+    let deletion = ControllerRequest::DeleteDatabase { database: id.into() };
+    cluster.call_controller::<()>(STANDBY, deletion).await.unwrap();
+    let result = cluster.client.open_database(id).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::DatabaseNotFound));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_http_api_of_a_former_leader_reports_the_current_catalog_entry() {
     for (method, body) in [("GET", ""), ("PUT", r#"{"is_protected": true}"#)] {
         let (cluster, info) = start_with_former_leader().await;
@@ -142,10 +160,7 @@ async fn a_delayed_response_to_a_takeover_grants_no_lease() {
 
     stall.release();
     cluster.get_controller(STANDBY).wait_until_active().await;
-    let lookup = ControllerRequest::GetDatabase {
-        database: parse_name("orders").into(),
-        requires_lease: false,
-    };
+    let lookup = ControllerRequest::GetDatabase { database: parse_name("orders").into() };
     let answer = cluster.call_controller::<DatabaseInfo>(STANDBY, lookup).await;
     assert_eq!(get_error_code(answer), Some(ErrorCode::Unavailable));
 }
@@ -164,8 +179,7 @@ async fn a_former_leader_that_continues_a_move_loses_no_data() {
         counter.verify().await;
 
         let new_id = cluster.create_counter("new", 2).await.id;
-        let lookup =
-            ControllerRequest::GetDatabase { database: new_id.into(), requires_lease: false };
+        let lookup = ControllerRequest::GetDatabase { database: new_id.into() };
         let stale_answer = cluster.call_controller::<DatabaseInfo>(CONTROLLER, lookup).await;
         assert_eq!(get_error_code(stale_answer), Some(ErrorCode::Unavailable));
 

@@ -76,7 +76,7 @@ pub(super) async fn create_database(
     match parameters.into_database()? {
         DatabaseSelector { name: Some(name), id: None } => {
             let info = caller.client.create_database(name, options).await?;
-            Ok(Json(DatabaseDetails::fetch(&caller.client.open_database_from_info(info)).await?))
+            Ok(Json(DatabaseDetails::fetch(&caller.client, info).await?))
         }
         selector => Ok(Json(confirm_settings(&caller, selector, &options).await?)),
     }
@@ -88,7 +88,7 @@ async fn confirm_settings(
     selector: DatabaseSelector,
     options: &CreateOptions,
 ) -> Result<DatabaseDetails, ApiError> {
-    let details = DatabaseDetails::fetch(&caller.open_confirmed_database(selector).await?).await?;
+    let details = caller.fetch_details(selector).await?;
     if options.page_size.is_none_or(|page_size| u64::from(page_size) == details.summary.page_size)
         && (options.retention_s.is_none() || options.retention_s == details.retention_s)
         && (!options.is_protected || details.summary.is_protected)
@@ -113,8 +113,7 @@ pub(super) async fn get_database(
     caller: Caller,
     parameters: Parameters,
 ) -> HttpResult<Json<DatabaseDetails>> {
-    let database = caller.open_confirmed_database(parameters.into_database()?).await?;
-    Ok(Json(DatabaseDetails::fetch(&database).await?))
+    Ok(Json(caller.fetch_details(parameters.into_database()?).await?))
 }
 
 /// An absent field keeps its value.
@@ -150,11 +149,10 @@ pub(super) async fn update_database(
     let UpdateRequest { retention_s, is_protected, is_pinned } = request;
     let update = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
     let info = client.update_database(parameters.into_database()?, update).await?;
-    let database = client.open_database_from_info(info);
     if let Some(retention_s) = retention_s {
-        database.set_retention(retention_s).await?;
+        client.open_database_from_info(info.clone()).set_retention(retention_s).await?;
     }
-    Ok(Json(DatabaseDetails::fetch(&database).await?))
+    Ok(Json(DatabaseDetails::fetch(&client, info).await?))
 }
 
 /// Deletes a database with all its history. It answers once the deletion is durable.

@@ -12,13 +12,9 @@ use crate::{Access, DatabaseGrant, Permission};
 pub enum ControllerRequest {
     /// -> [`DatabaseInfo`]. Idempotent.
     CreateDatabase { name: DatabaseName, options: CreateOptions },
-    /// -> [`DatabaseInfo`]. With an id and without `requires_lease`, this is the route lookup: it
-    /// continues during an object store outage, and a former leader may answer it.
-    GetDatabase {
-        database: DatabaseSelector,
-        #[serde(default)]
-        requires_lease: bool,
-    },
+    /// -> [`DatabaseInfo`]. A controller without the lease refuses it. If `database` has an id, the
+    /// refusal can have the last known `owner` and the `page_size`, which suffice to reach it.
+    GetDatabase { database: DatabaseSelector },
     /// -> [`DatabaseList`], in name order.
     ListDatabases {
         cursor: Option<DatabaseName>,
@@ -59,7 +55,7 @@ impl ControllerRequest {
     /// [`Principal::authorize_lookup`]: crate::Principal::authorize_lookup
     pub fn get_required_permission(&self) -> Permission {
         match self {
-            Self::GetDatabase { database, .. } => match database.id {
+            Self::GetDatabase { database } => match database.id {
                 Some(id) => Permission::Database(id, Access::Read),
                 None => Permission::Authenticated,
             },

@@ -61,10 +61,7 @@ fn generate_request() -> impl Strategy<Value = Request> {
             }
         }),
         id().prop_map(|id| {
-            Request::Controller(
-                ControllerRequest::GetDatabase { database: id.into(), requires_lease: false }
-                    .into(),
-            )
+            Request::Controller(ControllerRequest::GetDatabase { database: id.into() }.into())
         }),
     ]
 }
