@@ -94,8 +94,10 @@ runs each, on the load of `large-commits.toml` with 2 GiB of memory:
 | 8 | 18 to 35 ms | 8.2 to 9.6 ms | 44 to 163 ms | 69 to 197 ms |
 | 4 | 17 to 30 ms | 9.0 to 21 ms | 47 to 156 ms | 70 to 186 ms |
 
-The table leaves out one second, in which small commits took 97 to 180 ms in all four runs. Probably one large commit took the unflushed memory
-past the extra eighth that small databases may use, which is 29 MB at this size. That was not verified.
+The table leaves out one second, in which small commits took 97 to 180 ms in all four runs. One large commit took the unflushed memory
+past the extra eighth that small databases may use, which is 29 MB at this size. That eighth now starts where the last large commit ended, and a large
+commit to an empty database no longer counts as small. In alternating local runs on three seeds, the p99 of small commits fell from 132, 54 and 151 ms
+to 13, 13 and 30 ms. Large commits took 293, 356 and 442 ms before, and 296, 328 and 393 ms after. The worst second stayed at 77 to 201 ms.
 
 ## One client's commit
 

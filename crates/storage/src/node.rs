@@ -73,6 +73,8 @@ pub(crate) struct Node {
     pub disk_cache: DiskCache,
     pub ingest_pacer: IngestPacer,
     pub unflushed_memory: Arc<ByteBudget>,
+    /// By how much the last commit that was admitted below `max_unflushed_bytes` exceeded it.
+    pub unflushed_excess_bytes: AtomicU64,
     pub partial_commit_memory: Arc<ByteBudget>,
     /// Asks housekeeping to look for layers to flush before its next tick.
     pub memory_pressure: Notify,
@@ -105,6 +107,7 @@ impl Node {
             disk_cache: DiskCache::new(&config, services.disk.clone()),
             ingest_pacer: IngestPacer::default(),
             unflushed_memory: Arc::default(),
+            unflushed_excess_bytes: AtomicU64::new(0),
             partial_commit_memory: Arc::default(),
             memory_pressure: Notify::new(),
             withheld_cache_bytes: AtomicU64::new(0),

@@ -157,7 +157,7 @@ impl Connection {
         match (attachment, operation) {
             (Some(attachment), WriteOperation::Commit { epoch, commit, .. })
                 if header.record_bytes <= MAX_INLINE_COMMIT_BYTES
-                    && attachment.has_ingest_capacity() =>
+                    && attachment.has_ingest_capacity(commit.get_byte_count() as u64) =>
             {
                 let result = attachment.submit_commit(epoch, commit);
                 self.finish_admission(header, Admission::Submitted(result));
@@ -251,7 +251,8 @@ async fn wait_for_admission(
         WriteOperation::Commit { epoch, commit, reservations } => {
             // After the deadline the engine refuses the commit and gives the reason.
             let deadline = header.arrival_time + server.settings.backpressure_timeout;
-            let _ = timeout_at(deadline, attachment.wait_for_ingest_capacity()).await;
+            let capacity = attachment.wait_for_ingest_capacity(commit.get_byte_count() as u64);
+            let _ = timeout_at(deadline, capacity).await;
             let submit = move || {
                 // The engine charges the commit from here on.
                 drop(reservations);

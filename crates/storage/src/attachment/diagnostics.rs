@@ -51,7 +51,7 @@ impl Attachment {
     pub fn describe(&self) -> DatabaseDiagnostics {
         let (admitted_lsn, unflushed_bytes, is_throttled) = {
             let admission = self.admission.lock();
-            let is_throttled = self.find_throttling_cause(&admission).is_some();
+            let is_throttled = self.find_throttling_cause(&admission, 0).is_some();
             (admission.last_lsn, admission.memory.get_byte_count(), is_throttled)
         };
         let state = match (self.is_active(), self.is_shutdown_finished()) {

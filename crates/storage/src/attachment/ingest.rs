@@ -36,8 +36,8 @@ use crate::{
 };
 
 const MAX_QUEUED_ENTRY_COUNT: usize = 65_536;
-/// A database with less unflushed data than this may exceed the server-wide limit by an eighth,
-/// so that bulk loads do not throttle small commits.
+/// A database whose unflushed data stays below this with a commit may use an eighth more memory than
+/// the others have taken, so that bulk loads do not throttle small commits.
 const SMALL_DATABASE_BYTES: u64 = 1 << 20;
 /// The longest that a waiting sender goes without checking for capacity.
 const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -123,28 +123,33 @@ impl AppliedState {
 }
 
 impl Attachment {
-    /// Returns whether a commit would be admitted now.
-    pub fn has_ingest_capacity(&self) -> bool {
-        !self.is_active() || self.find_throttling_cause(&self.admission.lock()).is_none()
+    /// Returns whether a commit of `byte_count` bytes would be admitted now.
+    pub fn has_ingest_capacity(&self, byte_count: u64) -> bool {
+        !self.is_active()
+            || self.find_throttling_cause(&self.admission.lock(), byte_count).is_none()
     }
 
     /// Waits until [`Self::has_ingest_capacity`] holds. The caller bounds the wait.
-    pub async fn wait_for_ingest_capacity(&self) {
+    pub async fn wait_for_ingest_capacity(&self, byte_count: u64) {
         loop {
             let released = self.get_node().unflushed_memory.released.notified();
-            if self.has_ingest_capacity() {
+            if self.has_ingest_capacity(byte_count) {
                 return;
             }
             let _ = timeout(CAPACITY_POLL_INTERVAL, released).await;
         }
     }
 
-    pub(super) fn find_throttling_cause(&self, admission: &AdmissionState) -> Option<&'static str> {
+    pub(super) fn find_throttling_cause(
+        &self,
+        admission: &AdmissionState,
+        byte_count: u64,
+    ) -> Option<&'static str> {
         let node = self.get_node();
         let database_bytes = admission.memory.get_byte_count();
         let mut server_limit = node.config.max_unflushed_bytes;
-        if database_bytes < SMALL_DATABASE_BYTES {
-            server_limit += server_limit / 8;
+        if database_bytes + byte_count < SMALL_DATABASE_BYTES {
+            server_limit += server_limit / 8 + node.unflushed_excess_bytes.load(Ordering::Relaxed);
         }
         if database_bytes >= node.config.get_max_unflushed_bytes_per_database() {
             Some("this database's flushes are behind")
@@ -159,6 +164,18 @@ impl Attachment {
         } else {
             None
         }
+    }
+
+    /// Charges an admitted commit to the server's memory for unflushed commits.
+    pub(super) fn reserve_commit_memory(&self, admission: &mut AdmissionState, byte_count: u64) {
+        let node = self.get_node();
+        let limit = node.config.max_unflushed_bytes;
+        let used_bytes = node.unflushed_memory.get_used_bytes();
+        if used_bytes < limit {
+            let excess_bytes = (used_bytes + byte_count).saturating_sub(limit);
+            node.unflushed_excess_bytes.store(excess_bytes, Ordering::Relaxed);
+        }
+        admission.memory.grow(byte_count);
     }
 
     /// Queues `payload`, or a barrier. The ticket resolves once it and every earlier entry have

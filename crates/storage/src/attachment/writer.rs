@@ -120,13 +120,13 @@ impl Attachment {
             drop(admission);
             return self.start_resend_check(barrier, epoch, (commit.previous_lsn, commit.lsn));
         }
-        if let Some(cause) = self.find_throttling_cause(&admission) {
+        if let Some(cause) = self.find_throttling_cause(&admission, byte_count) {
             node.counters.throttled_commits.add(1);
             node.memory_pressure.notify_one();
             return Err(ApiError::throttled(cause).with_retry_after_ms(THROTTLED_RETRY_AFTER_MS));
         }
         let time = admission.last_time.max(wall_time);
-        admission.memory.grow(memory_bytes);
+        self.reserve_commit_memory(&mut admission, memory_bytes);
         node.ingest_pacer.record_commit(&mut admission.pace, byte_count);
         admission.last_lsn = commit.lsn;
         admission.last_time = time;

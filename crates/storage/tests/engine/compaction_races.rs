@@ -135,7 +135,7 @@ async fn a_sender_that_outruns_compaction_is_throttled() {
     let (cluster, a, _, mut database) = start_cluster(create_small_config()).await;
     let mut neighbor = cluster.create_database(&a).await;
     let pause = a.pause_at("compaction.before_upload", &database);
-    while database.attachment.has_ingest_capacity() {
+    while database.attachment.has_ingest_capacity(0) {
         database.create_deltas(1).await;
         assert!(database.attachment.describe().read_depth <= 18);
     }

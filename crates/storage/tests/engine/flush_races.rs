@@ -177,6 +177,29 @@ async fn many_small_open_layers_stay_within_the_memory_budget() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_commit_that_exceeds_the_memory_budget_throttles_only_large_commits() {
+    let config = StorageConfig { max_unflushed_bytes: 200_000, ..create_small_config() };
+    let (cluster, a, _, mut large) = start_cluster(config).await;
+    let _flush = a.pause_at("flush.before_upload", &large);
+    large.commit_additions(20_000).await;
+    let used_bytes = a.engine.get_statistics().unflushed_bytes;
+    assert!(used_bytes > 400_000, "{used_bytes}");
+
+    let mut small_commit_count = 0;
+    loop {
+        let mut small = cluster.create_database(&a).await;
+        assert!(!small.attachment.has_ingest_capacity(2 << 20));
+        if !small.attachment.has_ingest_capacity(0) {
+            break;
+        }
+        small.commit_additions(8).await;
+        small_commit_count += 1;
+        assert!(a.engine.get_statistics().unflushed_bytes < used_bytes + 30_000);
+    }
+    assert!(small_commit_count > 1, "{small_commit_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn commits_wait_through_an_outage_while_local_reads_go_on() {
     let (mut cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
     database.create_deltas(2).await;

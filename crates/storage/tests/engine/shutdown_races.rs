@@ -133,13 +133,13 @@ async fn a_queued_compaction_does_not_delay_a_deletion() {
 async fn a_throttled_sender_is_refused_when_shutdown_begins() {
     let (_cluster, a, b, mut database) = start_cluster(create_small_config()).await;
     let flush = a.pause_at("flush.before_upload", &database);
-    while database.attachment.has_ingest_capacity() {
+    while database.attachment.has_ingest_capacity(0) {
         database.commit_additions(4).await;
     }
     flush.wait_until_reached().await;
     assert_eq!(database.submit_next().1.unwrap_err().code, ErrorCode::Throttled);
     let release = a.start_release(&database, &b);
-    expect_prompt(database.attachment.wait_for_ingest_capacity()).await;
+    expect_prompt(database.attachment.wait_for_ingest_capacity(0)).await;
     assert_eq!(database.submit_next().1.unwrap_err().code, ErrorCode::Unavailable);
     expect_prompt(release).await.unwrap().unwrap();
     assert_eq!(a.engine.get_statistics().unflushed_bytes, 0);

@@ -262,8 +262,8 @@ impl Database {
     }
 
     pub async fn commit(&mut self, commit: reference::Commit) {
-        self.attachment.wait_for_ingest_capacity().await;
         let encoded = encode_commit(self.history.get_last_lsn(), &commit);
+        self.attachment.wait_for_ingest_capacity(encoded.get_byte_count() as u64).await;
         let ticket = self.attachment.submit_commit(self.epoch, encoded).unwrap();
         assert_eq!(ticket.await, Ok(Lsn(commit.lsn)));
         self.history.append_commit(commit);
