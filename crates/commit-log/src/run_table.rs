@@ -1,6 +1,8 @@
 //! The index of a log: the runs of each stream, in log order.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc};
+
+use imbl::OrdMap;
 
 use crate::{
     Coverage,
@@ -23,8 +25,8 @@ pub(crate) struct Relocation {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RunTable {
-    /// No vector is empty. They are copy-on-write, so that a snapshot holds the ledger's lock briefly.
-    streams: BTreeMap<StreamId, Arc<Vec<NumberedRun>>>,
+    /// No vector is empty. They and the map are copy-on-write, so a snapshot takes constant time.
+    streams: OrdMap<StreamId, Arc<Vec<NumberedRun>>>,
     next_number: u64,
 }
 
@@ -64,14 +66,17 @@ impl RunTable {
             Coverage::Through { .. } => stream..=stream,
             Coverage::All => stream.get_generation_range(),
         };
+        let streams: Vec<_> = self.streams.range(streams).map(|(&stream, _)| stream).collect();
         let mut has_changed = false;
-        let remove_runs = |_: &StreamId, runs: &mut Arc<Vec<NumberedRun>>| {
+        for stream in streams {
+            let runs = Arc::make_mut(&mut self.streams[&stream]);
             let run_count = runs.len();
-            Arc::make_mut(runs).retain(|numbered| !numbered.run.bounds.is_covered_by(coverage));
+            runs.retain(|numbered| !numbered.run.bounds.is_covered_by(coverage));
             has_changed |= runs.len() < run_count;
-            runs.is_empty()
-        };
-        self.streams.extract_if(streams, remove_runs).for_each(drop);
+            if runs.is_empty() {
+                self.streams.remove(&stream);
+            }
+        }
         has_changed
     }
 

@@ -3,7 +3,7 @@
 //! database, so a stuck one cannot stall it.
 
 use std::{
-    cmp::Reverse,
+    collections::BinaryHeap,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -71,16 +71,12 @@ async fn manage_databases(engine: &Arc<StorageEngine>) {
         let unflushed_bytes = node.unflushed_memory.get_used_bytes();
         let is_scan_due = Instant::now() >= next_scan_time;
         if is_scan_due || unflushed_bytes > node.config.max_open_layer_bytes {
-            let attachments = engine.list_attachments();
-            start_flushes(node, &attachments).await;
+            start_flushes(engine).await;
             if is_scan_due {
                 next_scan_time = Instant::now() + SCAN_INTERVAL;
-                for attachment in &attachments {
-                    attachment.check_maintenance();
-                    consume_budget().await;
-                }
+                check_attachments(engine).await;
                 engine.recover_failed_databases();
-                engine.remove_unused_slots();
+                engine.remove_unused_slots().await;
             }
         }
         // The cache always leaves room for the usual memory layers: the scattered blocks that it
@@ -97,32 +93,43 @@ async fn manage_databases(engine: &Arc<StorageEngine>) {
     }
 }
 
+async fn check_attachments(engine: &StorageEngine) {
+    let mut layer_count = 0;
+    let check = |attachment: &Arc<Attachment>| {
+        attachment.check_maintenance();
+        layer_count += attachment.load_map().map_or(0, |map| map.iter_files().len() as u64);
+    };
+    engine.visit_attachments(check).await;
+    engine.node.layer_count.store(layer_count, Ordering::Relaxed);
+}
+
 /// Flushes the open layers that are too old, and then more until the rest fit their budget.
 ///
 /// The product of size and age decides: flushing a large layer frees much memory for one file,
 /// and an old one is unlikely to grow into a large one soon.
-async fn start_flushes(node: &Node, attachments: &[Arc<Attachment>]) {
+async fn start_flushes(engine: &StorageEngine) {
     let now = Instant::now();
-    let mut candidates = Vec::new();
-    for attachment in attachments {
-        match attachment.inspect_open_layer(now) {
-            Some((_, _, true)) => attachment.start_flush(),
-            Some((byte_count, age, false)) => candidates.push((attachment, byte_count, age)),
-            None => {}
+    let (mut candidates, mut open_bytes) = (Vec::new(), 0);
+    let inspect = |attachment: &Arc<Attachment>| match attachment.inspect_open_layer(now) {
+        Some((_, _, true)) => attachment.start_flush(),
+        Some((byte_count, age, false)) => {
+            let priority = byte_count.saturating_mul(age.as_micros() as u64);
+            candidates.push((priority, attachment.get_id(), byte_count));
+            open_bytes += byte_count;
         }
-        // Commits share this thread, and a scan of 20,000 databases takes milliseconds.
-        consume_budget().await;
+        None => {}
+    };
+    engine.visit_attachments(inspect).await;
+    let limit_bytes = engine.node.config.max_open_layer_bytes;
+    if open_bytes <= limit_bytes {
+        return;
     }
-    let mut open_bytes: u64 = candidates.iter().map(|&(_, byte_count, _)| byte_count).sum();
-    let limit_bytes = node.config.max_open_layer_bytes;
-    if open_bytes > limit_bytes {
-        candidates
-            .sort_by_key(|&(_, byte_count, age)| Reverse(u128::from(byte_count) * age.as_micros()));
-        for (attachment, byte_count, _) in candidates {
-            if open_bytes > limit_bytes - limit_bytes / 16 {
-                attachment.start_flush();
-                open_bytes -= byte_count;
-            }
-        }
+    let mut candidates = BinaryHeap::from(candidates);
+    while open_bytes > limit_bytes - limit_bytes / 16
+        && let Some((_, database_id, byte_count)) = candidates.pop()
+    {
+        engine.get_attachment(database_id).inspect(|attachment| attachment.start_flush());
+        open_bytes -= byte_count;
+        consume_budget().await;
     }
 }

@@ -79,6 +79,9 @@ pub(crate) struct Node {
     /// Asks housekeeping to look for layers to flush before its next tick.
     pub memory_pressure: Notify,
     pub withheld_cache_bytes: AtomicU64,
+    pub active_attachment_count: AtomicU64,
+    /// As of the last scan of housekeeping.
+    pub layer_count: AtomicU64,
     pub compaction_permits: Semaphore,
     pub download_permits: Semaphore,
     /// Bounds the connections and buffers of reads from object storage.
@@ -108,6 +111,8 @@ impl Node {
             ingest_pacer: IngestPacer::default(),
             unflushed_memory: Arc::default(),
             unflushed_excess_bytes: AtomicU64::new(0),
+            active_attachment_count: AtomicU64::new(0),
+            layer_count: AtomicU64::new(0),
             partial_commit_memory: Arc::default(),
             memory_pressure: Notify::new(),
             withheld_cache_bytes: AtomicU64::new(0),

@@ -4,7 +4,7 @@
 //! flushed, or its whole commit log is sealed and is replayed here. The manifest CAS at the end
 //! decides between competing attaches, and any conflict starts the protocol again.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use futures::{
     TryStreamExt,
@@ -232,6 +232,7 @@ impl Takeover {
         };
         self.node.log.mark_covered(store.database_id, previous.generation, Coverage::All);
         self.node.counters.attaches.add(1);
+        self.node.active_attachment_count.fetch_add(1, Ordering::Relaxed);
         if stored.manifest.may_have_orphans {
             store.schedule_orphan_sweep();
         }

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::{
     ledger::{CheckpointDemand, CheckpointSnapshot, RetainedPacks},
-    rewrite::rewrite_runs,
+    rewrite::{plan_packs, rewrite_runs},
     shared::SharedState,
 };
 use crate::{
@@ -22,7 +22,7 @@ use crate::{
     format::{ContainerBuilder, ContainerKind, HeaderCas, ObjectName, Run, StoredHeader},
     garbage::delete_garbage,
     retry::retry_until_success,
-    run_table::RunTable,
+    run_table::{Relocation, RunTable},
 };
 
 pub(super) async fn run_checkpointer(shared: Arc<SharedState>, mut header: StoredHeader) {
@@ -53,24 +53,25 @@ async fn write_checkpoint(
     current: &mut StoredHeader,
 ) -> Result<(), LogError> {
     let failpoints = &shared.environment.failpoints;
-    let snapshot = shared.ledger.lock().begin_checkpoint(&shared.config);
-    let retained_packs = snapshot.list_retained_packs();
-    let CheckpointSnapshot { trim_position, mut runs, next_pack_sequence, .. } = snapshot;
-
-    let is_in_segment = |run: &Run| run.get_pack_sequence().is_none();
-    for relocation in rewrite_runs(shared, &runs, is_in_segment, next_pack_sequence).await? {
-        runs.relocate_runs(relocation);
-    }
+    let snapshot = Arc::new(shared.ledger.lock().begin_checkpoint(&shared.config));
+    let (trim_position, pack_bytes) = (snapshot.trim_position, shared.config.rewritten_pack_bytes);
+    let plan_checkpoint = move |snapshot: &CheckpointSnapshot| {
+        let is_in_segment = |run: &Run| run.get_pack_sequence().is_none();
+        (snapshot.list_retained_packs(), plan_packs(&snapshot.runs, is_in_segment, pack_bytes))
+    };
+    let (retained_packs, plans) = shared.analyze_snapshot(&snapshot, plan_checkpoint).await?;
+    let relocations = Arc::new(rewrite_runs(shared, plans, snapshot.next_pack_sequence).await?);
 
     // Nothing may fail between the PUT and the CAS: a later attempt would reuse the key.
     failpoints.reach("log.checkpoint.before_store", None).await?;
     let version = current.header.version + 1;
-    let checkpoint = (!runs.is_empty()).then_some(version);
+    let checkpoint = (!snapshot.runs.is_empty()).then_some(version);
     if checkpoint.is_some() {
-        let runs = Arc::new(runs);
-        shared
-            .run_job(|bucket| store_checkpoint(shared.clone(), bucket, version, runs.clone()))
-            .await?;
+        let store = |bucket| {
+            let (runs, relocations) = (snapshot.runs.clone(), relocations.clone());
+            store_checkpoint(shared.clone(), bucket, version, runs, relocations)
+        };
+        shared.run_job(store).await?;
     }
     let update_header = || {
         current.update(&shared.bucket, |header| {
@@ -90,15 +91,18 @@ async fn write_checkpoint(
     failpoints.reach("log.checkpoint.before_delete", None).await?;
     let delete =
         |bucket| delete_trimmed_objects(bucket, current.header.clone(), retained_packs.clone());
-    shared.run_job(delete).await?
+    let (result, _) = tokio::join!(biased; shared.run_job(delete), shared.drop_snapshot(snapshot));
+    result?
 }
 
 async fn store_checkpoint(
     shared: Arc<SharedState>,
     bucket: Bucket,
     version: u64,
-    runs: Arc<RunTable>,
+    mut runs: RunTable,
+    relocations: Arc<Vec<Vec<Relocation>>>,
 ) {
+    relocations.iter().flatten().for_each(|relocation| runs.relocate_runs(relocation.clone()));
     let kind = ContainerKind::Checkpoint { version };
     let mut builder = ContainerBuilder::new(shared.log_id, kind, 0);
     runs.iter_runs().for_each(|run| builder.add_reference(run));

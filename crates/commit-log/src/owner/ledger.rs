@@ -1,7 +1,7 @@
 //! What the owner knows about its durable entries: where each uncovered run is stored.
 //!
-//! Invariant: a pack is *pending* from the allocation of its sequence number until the runs that
-//! refer to it enter the table. A pack that is neither pending nor referred to is therefore never
+//! Invariant: a pack is *pending* from the allocation of its sequence number until all runs that
+//! refer to it have entered the table. A pack that is neither pending nor referred to is therefore never
 //! referred to again, which is what makes it garbage after the next checkpoint.
 
 use std::{
@@ -15,7 +15,7 @@ use tokio::{sync::watch, time::Instant};
 use crate::{
     Coverage, LogConfig,
     format::{Run, StreamId},
-    run_table::{Relocation, RunTable},
+    run_table::RunTable,
 };
 
 /// Counters since the creation of the log, and two gauges.
@@ -50,7 +50,7 @@ pub(super) struct PackInfo {
     pub byte_count: u64,
     /// The packs of one checkpoint or merge share a group. Newer data has a higher group.
     pub group: u64,
-    /// When a merge may first read the pack. `None` means never, because it is corrupt.
+    /// When a merge may first read the pack. `None` while it is pending, or if it is corrupt.
     pub earliest_merge_time: Option<Instant>,
 }
 
@@ -166,10 +166,10 @@ impl Ledger {
         self.statistics.segment_count
     }
 
-    pub fn record_rewritten_pack(&mut self, sequence: u64, info: PackInfo, moved: &[Relocation]) {
-        self.insert_pack(sequence, info);
+    /// Records a stored pack, to which runs may now be relocated. It stays pending.
+    pub fn record_rewritten_pack(&mut self, sequence: u64, info: PackInfo) {
+        self.packs.insert(sequence, PackInfo { earliest_merge_time: None, ..info });
         self.statistics.rewritten_bytes += info.byte_count;
-        moved.iter().for_each(|relocation| self.runs.relocate_runs(relocation.clone()));
     }
 
     pub fn remove_covered_runs(&mut self, stream: StreamId, coverage: Coverage) {
@@ -203,7 +203,8 @@ impl Ledger {
         self.statistics.untrimmed_segment_count = self.statistics.segment_count - trim_position;
     }
 
-    fn insert_pack(&mut self, sequence: u64, info: PackInfo) {
+    /// Ends the pending state of a pack whose runs are all in the table.
+    pub fn insert_pack(&mut self, sequence: u64, info: PackInfo) {
         self.pending_packs.remove(&sequence);
         self.packs.insert(sequence, info);
     }

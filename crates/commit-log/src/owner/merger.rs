@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{
     confirmer::ensure_header_open,
     ledger::{CheckpointDemand, PackInfo},
-    rewrite::{TARGET_RUN_BYTES, rewrite_runs},
+    rewrite::{PackPlan, TARGET_RUN_BYTES, plan_packs, rewrite_runs},
     shared::SharedState,
 };
 use crate::{
@@ -72,29 +72,53 @@ pub(super) async fn run_merger(shared: Arc<SharedState>) {
         if shared.stopped.run_until_cancelled(wait_until_due).await.is_none() {
             return;
         }
-        let (runs, packs) = {
+        let snapshot = {
             let ledger = shared.ledger.lock();
-            (ledger.runs.clone(), ledger.packs.clone())
+            Arc::new((ledger.runs.clone(), ledger.packs.clone()))
         };
-        let now = Instant::now();
-        let usages = measure_packs(&runs, &packs);
-        let merge_times = usages.values().filter_map(|usage| usage.info.earliest_merge_time);
-        grace_period_end = merge_times.max().filter(|&time| time > now);
-        let sources = select_packs(&usages, now, &shared.config);
-        if let Some(group) = sources.iter().map(|sequence| packs[sequence].group).max() {
-            merge_packs(&shared, &runs, &sources, group).await;
+        let (config, now) = (shared.config.clone(), Instant::now());
+        let analysis = shared.analyze_snapshot(&snapshot, move |(runs, packs)| {
+            plan_merge(runs, packs, now, &config)
+        });
+        let (Ok(plan), Ok(())) = (analysis.await, shared.drop_snapshot(snapshot).await) else {
+            return;
+        };
+        grace_period_end = plan.grace_period_end;
+        if let Some(group) = plan.group {
+            merge_packs(&shared, plan.packs, group).await;
         }
     }
 }
 
-async fn merge_packs(
-    shared: &Arc<SharedState>,
+struct MergePlan {
+    packs: Vec<PackPlan>,
+    /// The group of the new packs, or `None` if no merge is due.
+    group: Option<u64>,
+    /// When the last pack becomes mergeable, if that is in the future.
+    grace_period_end: Option<Instant>,
+}
+
+fn plan_merge(
     runs: &RunTable,
-    sources: &BTreeSet<u64>,
-    group: u64,
-) {
+    packs: &BTreeMap<u64, PackInfo>,
+    now: Instant,
+    config: &LogConfig,
+) -> MergePlan {
+    let usages = measure_packs(runs, packs);
+    let merge_times = usages.values().filter_map(|usage| usage.info.earliest_merge_time);
+    let sources = select_packs(&usages, now, config);
+    let group = sources.iter().map(|sequence| packs[sequence].group).max();
     let is_selected = |run: &Run| run.get_pack_sequence().is_some_and(|id| sources.contains(&id));
-    let mut result = rewrite_runs(shared, runs, is_selected, group).await;
+    MergePlan {
+        packs: group
+            .map_or(Vec::new(), |_| plan_packs(runs, is_selected, config.rewritten_pack_bytes)),
+        group,
+        grace_period_end: merge_times.max().filter(|&time| time > now),
+    }
+}
+
+async fn merge_packs(shared: &Arc<SharedState>, plans: Vec<PackPlan>, group: u64) {
+    let mut result = rewrite_runs(shared, plans, group).await;
     if matches!(result, Err(LogError::Corrupt { .. })) {
         // A pack is also missing if another process has sealed and trimmed the log.
         match shared.stopped.run_until_cancelled(ensure_header_open(shared)).await {

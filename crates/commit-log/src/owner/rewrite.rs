@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use pagestore_bucket::Bucket;
+use tokio::task::coop::consume_budget;
 
 use super::{ledger::PackInfo, shared::SharedState};
 use crate::{
@@ -24,29 +25,30 @@ const MAX_CONCURRENT_PACKS: usize = 4;
 /// Adjacent runs of one stream that become one run.
 type RunGroup = Vec<NumberedRun>;
 
-/// Copies the runs of `table` that `is_selected` accepts into packs of `group`, and updates the
-/// ledger as each pack is stored. After an error, the other packs have still been written.
+/// The content of one new pack.
+pub(super) type PackPlan = Arc<[RunGroup]>;
+
+/// Writes the packs of `plans` into `group`, and updates the ledger as each is stored. Returns the
+/// relocations of each pack. After an error, the other packs have still been written.
 pub(super) async fn rewrite_runs(
     shared: &Arc<SharedState>,
-    table: &RunTable,
-    is_selected: impl Fn(&Run) -> bool,
+    plans: Vec<PackPlan>,
     group: u64,
-) -> Result<Vec<Relocation>, LogError> {
-    let plans = plan_packs(table, is_selected, shared.config.rewritten_pack_bytes);
+) -> Result<Vec<Vec<Relocation>>, LogError> {
     let results: Vec<_> = stream::iter(plans)
         .map(|plan| rewrite_pack(shared, plan, group))
         .buffer_unordered(MAX_CONCURRENT_PACKS)
         .collect()
         .await;
-    Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+    results.into_iter().collect()
 }
 
-/// Returns the content of each new pack.
-fn plan_packs(
+/// Divides the runs of `table` that `is_selected` accepts into packs.
+pub(super) fn plan_packs(
     table: &RunTable,
     is_selected: impl Fn(&Run) -> bool,
     target_pack_bytes: u64,
-) -> Vec<Vec<RunGroup>> {
+) -> Vec<PackPlan> {
     let mut packs: Vec<Vec<RunGroup>> = Vec::new();
     let mut pack_bytes = target_pack_bytes;
     for (_, runs) in table.iter_streams() {
@@ -72,25 +74,30 @@ fn plan_packs(
             pack_bytes += byte_count;
         }
     }
-    packs
+    packs.into_iter().map(PackPlan::from).collect()
 }
 
 async fn rewrite_pack(
     shared: &Arc<SharedState>,
-    plan: Vec<RunGroup>,
+    plan: PackPlan,
     group: u64,
 ) -> Result<Vec<Relocation>, LogError> {
     if shared.stopped.is_cancelled() {
         return Err(LogClosed.into());
     }
     let sequence = shared.ledger.lock().allocate_pack();
-    let plan = Arc::<[RunGroup]>::from(plan);
     let copy = |bucket| copy_runs(shared.clone(), bucket, sequence, plan.clone());
     let result = shared.run_job(copy).await?;
-    let mut ledger = shared.ledger.lock();
-    let (byte_count, relocations) = result.inspect_err(|_| ledger.abandon_pack(sequence))?;
+    let (byte_count, relocations) =
+        result.inspect_err(|_| shared.ledger.lock().abandon_pack(sequence))?;
     let info = PackInfo::new(byte_count, group, Duration::ZERO);
-    ledger.record_rewritten_pack(sequence, info, &relocations);
+    shared.ledger.lock().record_rewritten_pack(sequence, info);
+    for relocation in &relocations {
+        shared.ledger.lock().runs.relocate_runs(relocation.clone());
+        // Commits share this thread, and a pack can have thousands of runs.
+        consume_budget().await;
+    }
+    shared.ledger.lock().insert_pack(sequence, info);
     Ok(relocations)
 }
 
@@ -99,7 +106,7 @@ async fn copy_runs(
     shared: Arc<SharedState>,
     bucket: Bucket,
     sequence: u64,
-    plan: Arc<[RunGroup]>,
+    plan: PackPlan,
 ) -> Result<(u64, Vec<Relocation>), LogError> {
     let sources: Vec<_> = plan.iter().flatten().map(|numbered| numbered.run.clone()).collect();
     let contents = RunFetcher::new(bucket.clone()).fetch_runs(shared.log_id, &sources).await?;

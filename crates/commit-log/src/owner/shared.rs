@@ -3,7 +3,7 @@
 //! No lock is held across an await, and no two are held at once. The tasks on the background
 //! runtime take no lock, so their low priority cannot delay a commit.
 
-use std::{panic::resume_unwind, time::Duration};
+use std::{panic::resume_unwind, sync::Arc, time::Duration};
 
 use pagestore_bucket::Bucket;
 use pagestore_platform::Environment;
@@ -91,6 +91,29 @@ impl SharedState {
         };
         result
             .map_err(|error| error.try_into_panic().map_or(LogClosed, |panic| resume_unwind(panic)))
+    }
+
+    /// Like [`Self::run_job`], for a pass over a snapshot of the ledger. That takes tens of
+    /// milliseconds with 20,000 active databases, which would delay every commit.
+    pub async fn analyze_snapshot<S: Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        snapshot: &Arc<S>,
+        analyze: impl Fn(&S) -> T + Clone + Send + 'static,
+    ) -> Result<T, LogClosed> {
+        self.run_job(|_| {
+            let (snapshot, analyze) = (snapshot.clone(), analyze.clone());
+            async move { analyze(&snapshot) }
+        })
+        .await
+    }
+
+    /// Drops a snapshot in a job, for the same reason.
+    pub async fn drop_snapshot(&self, snapshot: impl Send + 'static) -> Result<(), LogClosed> {
+        self.analyze_snapshot(&Arc::new(Mutex::new(Some(snapshot))), |slot| {
+            let snapshot = slot.lock().take();
+            drop(snapshot);
+        })
+        .await
     }
 
     /// Returns `None` if the log has stopped.

@@ -30,17 +30,19 @@ struct LoadSample {
 
 /// Publishes a report at once and then every [`SAMPLE_INTERVAL`]. It never returns.
 pub(crate) async fn sample_load(server: Arc<ServerState>, reports: watch::Sender<LoadReport>) {
-    let mut previous = take_sample(&server);
+    let mut previous = take_sample(&server).await;
     loop {
-        let current = take_sample(&server);
+        let current = take_sample(&server).await;
         reports.send_replace(create_report(&server, &previous, &current));
         previous = current;
         sleep(SAMPLE_INTERVAL).await;
     }
 }
 
-fn take_sample(server: &ServerState) -> LoadSample {
-    let attachments = server.engine.list_attachments();
+async fn take_sample(server: &ServerState) -> LoadSample {
+    let database_count = server.engine.get_statistics().attachment_count as usize;
+    let mut databases = FxHashMap::with_capacity_and_hasher(database_count, Default::default());
+    server.engine.visit_attachments(|it| _ = databases.insert(it.get_id(), it.get_load())).await;
     let metrics = &server.request_metrics;
     let read_latencies = [
         metrics.sum_latencies(|reactor| &reactor.cached_read_latency),
@@ -48,7 +50,7 @@ fn take_sample(server: &ServerState) -> LoadSample {
     ];
     LoadSample {
         time: Instant::now(),
-        databases: attachments.iter().map(|it| (it.get_id(), it.get_load())).collect(),
+        databases,
         read_latency: read_latencies.into_iter().sum(),
         commit_latency: metrics.sum_latencies(|reactor| &reactor.commit_latency),
     }

@@ -11,7 +11,12 @@
 //! 5. Cancel everything else, close the gate and wait for it.
 //! 6. Revoke the handle, and report what is stuck (I7).
 
-use std::{panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
+use std::{
+    panic::AssertUnwindSafe,
+    pin::pin,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use futures::FutureExt;
 use pagestore_commit_log::Coverage;
@@ -78,6 +83,7 @@ impl Attachment {
             Shutdown { mode, progress: watch::Sender::default() }
         });
         if is_first {
+            self.get_node().active_attachment_count.fetch_sub(1, Ordering::Relaxed);
             self.get_node().get_runtime(Priority::Foreground).spawn(self.clone().run_shutdown());
         }
         &shutdown.mode

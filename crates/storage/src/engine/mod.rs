@@ -26,7 +26,7 @@ use pagestore_platform::{Disk, Environment};
 use pagestore_types::{ApiError, DatabaseId, ServerAddress};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::{runtime::Handle, sync::Semaphore, time::timeout};
+use tokio::{runtime::Handle, sync::Semaphore, task::coop::consume_budget, time::timeout};
 
 use crate::{
     Attachment, EngineStatistics, HotSet, MemoryReservation, Result, StorageConfig,
@@ -139,21 +139,40 @@ impl StorageEngine {
         attachments.filter(|attachment| attachment.is_active()).collect()
     }
 
-    pub(crate) fn remove_unused_slots(&self) {
-        let is_unused = |slot: &Arc<Slot>| Arc::strong_count(slot) == 1 && slot.is_unused();
-        let unused_ids: Vec<_> = self
-            .slots
-            .read()
-            .iter()
-            .filter(|(_, slot)| is_unused(slot))
-            .map(|(&id, _)| id)
-            .collect();
-        for database_id in unused_ids {
-            let mut slots = self.slots.write();
-            if slots.get(&database_id).is_some_and(is_unused) {
-                slots.remove(&database_id);
+    /// Calls `visit` with each attachment that is active throughout. It yields in between, because
+    /// commits share the thread and a pass over 20,000 databases takes milliseconds.
+    pub async fn visit_attachments(&self, mut visit: impl FnMut(&Arc<Attachment>)) {
+        self.visit_slots(|_, slot| {
+            if let Some(attachment) = slot.attachment.load().as_ref().filter(|it| it.is_active()) {
+                visit(attachment);
             }
+        })
+        .await;
+    }
+
+    async fn visit_slots(&self, mut visit: impl FnMut(DatabaseId, &Arc<Slot>)) {
+        let database_ids: Vec<_> = self.slots.read().keys().copied().collect();
+        for database_id in database_ids {
+            let slot = self.slots.read().get(&database_id).cloned();
+            if let Some(slot) = slot {
+                visit(database_id, &slot);
+            }
+            consume_budget().await;
         }
+    }
+
+    pub(crate) async fn remove_unused_slots(&self) {
+        let is_unused = |slot: &Arc<Slot>| Arc::strong_count(slot) == 2 && slot.is_unused();
+        self.visit_slots(|database_id, slot| {
+            // The map and this visit hold the two references. Others are taken under the lock.
+            if is_unused(slot) {
+                let mut slots = self.slots.write();
+                if is_unused(slot) {
+                    slots.remove(&database_id);
+                }
+            }
+        })
+        .await;
     }
 
     fn create_stopping_error(&self) -> ApiError {
@@ -305,11 +324,9 @@ impl StorageEngine {
 
     pub fn get_statistics(&self) -> EngineStatistics {
         let node = &self.node;
-        let attachments = self.list_attachments();
-        let maps = attachments.iter().filter_map(|attachment| attachment.load_map().ok());
         EngineStatistics {
-            attachment_count: attachments.len() as u64,
-            layer_count: maps.map(|map| map.iter_files().len() as u64).sum(),
+            attachment_count: node.active_attachment_count.load(Ordering::Relaxed),
+            layer_count: node.layer_count.load(Ordering::Relaxed),
             unflushed_bytes: node.unflushed_memory.get_used_bytes(),
             cache_bytes: node.get_cache_bytes(),
             ingest_limit_bytes_per_second: node.ingest_pacer.get_limit(),
