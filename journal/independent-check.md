@@ -127,3 +127,107 @@ them, so this is not an independent check. In 300 s it had 98 faults, 1,124,010 
 **The checker reported one violation:** a route lookup by id returned a database 0.2 s after its deletion had been acknowledged. The logs show that
 a former leader answered it, 0.6 to 0.9 s after the takeover and before it had noticed. `docs/controller.md` allows that for a route, and the separate
 probe has always seen it (137 times in this run). The checker does not, and earlier runs had not hit it. Neither the system nor the checker has been changed.
+
+## Results of the first checker, through `65c113b`
+
+The first checker no longer exists. Its load reached about 1,100 commits/s.
+
+A mixed or bulk run uses release builds on ten virtual machines: four servers, two controllers, two object servers and two clients.
+The servers have 4 cores and 512 MiB to 8 GiB of memory, and one has a local disk limit of 64 MiB. A run ends with a power
+loss on every node. The servers' disks are then erased, and sampled versions of every database are read in full.
+A directed run has three servers, two controllers and one object server on one machine, with their files in memory. It ends
+with SIGKILL instead of a power loss, so **it tests neither `fsync` nor partitions of a server.**
+
+| Load | Requests | Faults |
+|---|---|---|
+| Mixed | About 830 databases, with competing writers, moves, flushes, compactions, evictions, deletes and retention changes. Commits have 1 to 400 records per page, and sizes around 12 and 64 KiB. Former owners get requests too. | SIGKILL, SIGTERM, SIGSTOP, power loss, one-way and two-way partitions, erased and damaged local disks, object store errors and stalls |
+| Bulk | Two databases write about 80 MB/s to one server, beside six with small commits. | SIGKILL of that server after 2 to 12 s, sometimes with an erased disk |
+| Directed, on one machine | 18 databases with moves, deletes and drains. Eight get 6.8 million records per run without a page image, mostly on six pages, and shrink and grow. Two get about 40 commits of 20 to 48 MiB per run. About a fifth of the reads have 33 to 128 pages. | SIGKILL, SIGTERM, SIGSTOP, erased local disks, partitions of the leader from the store, object store errors and latency |
+
+| Commit | Load | Duration | Faults | Requests | Commits | Pages compared | Moves | Deletes | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| `65c113b` | Directed | 270 s | 56 | 257,958 | 83,191 | 892,273 | 612 | 258 | 0 |
+| `65c113b` | Directed, with rebalancing | 270 s | 51 | 274,659 | 87,451 | 935,988 | 639 | 280 | 0 |
+| `4c93d0d` | Mixed, with drains and store latency | 330 s | 117 | 1,339,360 | 314,309 | 2,793,298 | 1,303 | 2,663 | 0 |
+| `4c93d0d` | Both, with the faults of mixed and store latency | 300 s | 110 | 1,147,860 | 275,322 | 3,976,215 | 1,071 | 2,195 | 0 |
+| `f72ae84` | Mixed, with drains | 300 s | 89 | 1,392,414 | 341,854 | 2,730,791 | 1,503 | 2,272 | 0 |
+| `b6bc1ee` | Mixed, with drains | 330 s | 101 | 1,419,880 | 368,823 | 2,882,312 | 1,402 | 2,319 | 0 |
+| `b6bc1ee` | Both, with the faults of mixed | 300 s | 83 | 1,284,554 | 336,949 | 4,545,299 | 1,354 | 2,305 | 0 |
+| `b6bc1ee` | Bulk | 240 s | 19 | 81,757 | 24,536 | 1,526,130 | 0 | 28 | 0 |
+| `b6bc1ee` | Bulk, with controller partitions | 180 s | 20 | 73,338 | 23,206 | 984,925 | 0 | 16 | 0 |
+
+In mixed and bulk runs, store latency is 15 to 300 ms, added to each request of one or both object servers for 14 s of every 30 s.
+No process panicked or exited by itself, and the longest SIGTERM took 9.7 s. Each deleted database kept only its tombstone;
+the directed runs do not check that.
+**The runs of `b6bc1ee` missed the layer map bug that `f72ae84` fixes,** so the check does not show that such bugs are absent.
+
+| Further check | Commit | Result |
+|---|---|---|
+| Lookups of a recreated name on both controllers, under faults | `65c113b` | No deleted id in 9,941 answers |
+| The same after SIGTERM of a leader that gets no response to its resignation | `b6bc1ee` | No deleted id in 6 runs |
+| Database lists, and lookups by a deleted id with `requires_lease` | `65c113b` | No deleted database in 9,943 and 18,830 answers |
+| The cluster status, while rebalancing is paused and resumed | `65c113b` | No outdated state in 4,593 answers |
+| Lookups by a deleted id without `requires_lease` | `65c113b` | 162 of 18,992 answers are the outdated route, which is [a hint](../docs/controller.md#standby). All come from a former leader that is partitioned from the store. |
+| P3, with inotify and the request log on one machine | `b6bc1ee` | No file access after any of 300 moves and deletes, and no layer request after a delete |
+| SIGTERM during an object store outage | `b6bc1ee` | The servers exit in 13.3 s, and the acknowledged commit is readable afterwards. |
+| The checker itself | `65c113b` | It reports all 24 falsified histories. |
+| A rollback of the object store to an old copy | `b6bc1ee` | The checker reports it. |
+| Old copies of local disks, on one machine | `801a7ab`, not repeated | No violation |
+| Flipped bits in 30% of the layer objects | before `1593cd4`, not repeated | `data_corrupt`, and no wrong page |
+
+## A second checker, for `782555b`
+
+Another model that wrote none of the code wrote a new client and checker in Python, with record generation and replay in C. Twelve
+client processes each own 56 names and record their requests on one monotonic clock, so no ordering rule needs a clock tolerance.
+A response is recorded whenever it arrives, also after its caller has timed out, which keeps the late answers of a paused node.
+
+### Promises and rules
+
+| Promise | Rule |
+|---|---|
+| P1 | A confirmed durable LSN (status, a new writer, the change feed, the HTTP API) is not below any LSN that an earlier response showed to be durable, reads included. It is the LSN of a commit in the log. Every acknowledged commit is in the log. |
+| P2 | Each page has the CRC-32 of the replayed page. No read succeeds beyond the log, before its commit was sent, or beyond the page count. |
+| P3 | After a move or a delete is acknowledged, the former server only unlinks the database's files. After a delete, no layer is read or written. |
+| P4 | A process exits within 30 s of SIGTERM. No request gets an error that is neither retryable nor explained. |
+| Atomic commits and resends | Through P2: `add` and `copy` records are not idempotent, and some acknowledged commits are sent again. A commit after a gap never succeeds. |
+| Fencing | A token has one epoch and an epoch one token. Epochs and generations never decrease. No commit sent after a later epoch was opened is acknowledged. `final_lsn` is where the next epoch starts. |
+| Deletion | No commit, status, new writer or token succeeds after the acknowledgement. Only the tombstone remains. |
+| Catalog reads | No lookup, listing, create, move or update returns a database after its deletion, or an outdated pin. No lookup or listing omits a live one. The rebalancing state and drained servers are current. |
+| Retention | `lsn_expired` and `oldest_lsn` need an elapsed retention or an `expire_versions`, and respect holds, within 0.25 s. |
+| Versions and the change feed | `find_version` by LSN returns the last commit at or before it. The feed names every changed page. |
+| Recovery | Every live database is read in full after the final power loss. |
+
+### The probe detects outdated lookups
+
+Since `265c0a5`, a controller without the lease refuses a lookup by id. The rule for catalog reads therefore has no exception.
+
+| Commit | Machines | Duration | Answers for a deleted id | With the deleted database | Outdated pins |
+|---|---|---|---|---|---|
+| `37e0345` | 1 | 75 s | 7,986 | 79 | 17 |
+| `37e0345` | 10 | 170 s | 64,129 | 619 | 102 |
+| `265c0a5` | 1 | 155 s and 105 s | 29,900 | 0 | 0 |
+| `782555b` | 1 | 155 s | 18,093 | 0 | 0 |
+| `782555b` | 10 | 303 s and 316 s | 245,861 | 0 | 0 |
+
+In the last row, controllers became active 34 times, and 1,883 refusals had a route hint for a deleted database. The runs had 146
+commits above 16 MiB, 128,406 successful reads of 33 to 128 pages, and 24,184 shrinks.
+
+### Findings that no rule covers
+
+- **A partitioned former owner serves reads of a deleted database.** 1,757 reads that started after the acknowledgement succeeded, all with
+  exact pages, and all while their server could reach neither the store nor a controller. The latest was 2 s after the deletion, which is
+  when the client stops sending. A read needs no confirmation, so this follows from the design. At `782555b`, `docs/guarantees.md` says
+  without that exception that the answer after a deletion is `database_not_found`.
+- **Both object servers ran out of file descriptors** around the end of the 33 s outage, at a limit of 20,000. They logged 167 failed disk
+  operations within 8 s and recovered without a restart. The default of 8,192 connections, with up to 6 descriptors each, exceeds that limit.
+
+### What went wrong
+
+All of these were fixed before the runs of `782555b`.
+
+- The checker had no explanation for two correct refusals: a move to a drained server, and a drain of the last active server.
+  It now requires a recorded drain for the first, and for the second that server lists within 2 s show each other server as not active.
+- A falsified history made the checker crash, because it changed a dictionary while iterating over it.
+- The fault schedules of the nodes started up to 5 s apart.
+
+A power loss interrupted two of the 33 SIGTERMs of the final runs, after about 1 s and 9 s, so those have no exit time.
