@@ -73,3 +73,17 @@ answer for up to 4 s after a takeover. No server verifies a listing or a protect
 Reading the lease code found a third path to a stale name. The first lease of a term started when the response to the takeover
 arrived, not when the write was sent. A controller whose response was delayed past the next takeover therefore began with a valid
 lease and an outdated catalog. `a_delayed_response_to_a_takeover_grants_no_lease` reproduces it.
+
+## Route hints
+
+Lookups by id still needed no lease, so that clients find routes during a store outage. A checker then saw a former leader return a database 0.2 s after its
+successor had deleted it. The documentation called that answer a hint, but nothing in the answer did.
+
+| Option | Verdict |
+|---|---|
+| Refuse without the lease | A client that starts during an outage could not read. |
+| Confirm with the owner | The owner may be partitioned together with the former leader. |
+| A second request type for hints | A client would still take a former leader's hint although the leader is reachable. |
+| **Refuse, with the route and page size in the refusal** | Chosen. Every successful answer is current, clients try the other controllers first, and the `requires_lease` flag is gone. |
+
+An open database therefore holds only its id and page size, not a catalog entry. The independent check found 619 outdated answers before, and none in 245,861 after.

@@ -101,10 +101,12 @@ The limit on senders took 1.6 s to reach its minimum, while compactions went on.
 | Change | Result |
 |---|---|
 | Congestion from a quarter of slow reads, not half, and the minimum at once from three quarters | Steady read p99 of 2 to 8 ms on a quiet host. But `analytics.toml`, whose point reads do not need the protection, was throttled in every burst: bulk p99 561 and 1,055 ms, against 112 with no pacer. Dropped. |
-| **The minimum at once, and compactions wait, when a quarter of the reads take over 10 ms** | Chosen. Only a backlog causes such waits. [Performance](../docs/performance.md#reference-workload-on-disk) has the alternating runs. |
+| **The minimum at once, and compactions wait, when a quarter of the reads take over 10 ms** | Chosen. Only a backlog causes such waits. In alternating full runs, read p99 was 688, 1,367 and 453 ms on 4c93d0d, and 43, 272 and 306 ms on 782555b, which has other changes too. Bulk commits timed out in all six. |
 | One thread, not eight, for a checkpoint's deletes | No difference in read p99, or in one client's commit p99 (2.4 against 2.6 ms). Dropped. |
 
 ## What remains
 
 The first 3 to 5 s, while the cache is cold, build a backlog of 1 to 3 s. Afterwards neither the disk nor the reactors
 have the slack for a p99 of 2 ms. A second disk for the object server would remove over half of the writes.
+That is not enough: in one local run of 30 s with objects on tmpfs, read p99 from 3 s on was 10 to 26 ms, the disk was still 96% busy, and bulk commits were 11 s behind.
+At half the rate on one disk, a trace showed that reads above 2 ms were issued behind about 1.2 MB of writes and 0.3 MB of discards, against 0.2 and 0.07 MB for reads below 1 ms.

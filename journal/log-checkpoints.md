@@ -40,6 +40,29 @@ Three choices kept the code small:
   the durable position, and the sealer reads the last segment when it sees a hole.
 - **Stuck background threads would have stopped the trim.** A job is now repeated in the foreground after 2 s.
 
+## Passes over all databases
+
+With 30,000 commits/s over 20,000 databases, commit p99 was about 40 ms in every second. The first guess was a saturated foreground CPU, and the
+flat profile agreed. Timing each poll of that pool showed stalls as well (one local run each, in builds without link-time optimization):
+
+| Task | Longest poll before, ms | After | Change |
+|---|---|---|---|
+| Checkpointer | 39 | 1.7 | The index is a persistent map, so a snapshot is free. Planning, relocating and dropping it are background jobs. The ledger takes relocations one at a time. |
+| Merger | 70 | 1.3 | The same |
+| Load report | 43 | 2.0 | It yields between attachments. |
+| Housekeeping | 8.9 | 0.8 | It no longer lists all attachments in one poll, and takes flush candidates from a heap. |
+
+Commit p99 fell from 71 to 28 ms. A metrics scrape also walked every layer map, on a reactor; it now reads two counters. Read p99 fell from 3.6 to 0.7 ms.
+The changes were not measured separately. On the reference workload the same tasks had stalled for 2 to 3 ms, too little to separate from the noise.
+
+In alternating runs of `many-writers.toml`, at 15,000 commits/s, commit p99 was 28, 30 and 34 ms on 4c93d0d, and 23, 16 and 22 ms on 782555b. Read p99 was 0.69, 0.33 and
+0.33 ms against 0.88, 0.36 and 2.0 ms, with a CPU wait of 61, 3.4 and 2.5 s against 36, 30 and 27 s. In the same runs, pipelined reads were 1.25 to 1.32 against
+1.27 to 1.36 M/s, unpipelined reads 492 to 509 against 413 to 483 k/s, the open-loop p99 0.21 to 0.24 against 0.21 to 2.5 ms, and one client's commit p99 0.66 to 0.83 against
+0.71 to 1.16 ms. The host's load may explain the last three; a regression of a few percent is not excluded.
+
+What remains is 30 µs per commit, spread over a flat profile. Applying a commit on its reactor would spread that over six CPUs and save a wake-up. It was not
+built: a stuck ingest task would then stop a reactor, and with it other databases. Some runs also have one second at 40 to 100 ms that no poll explains.
+
 ## Open
 
 After 120 s of the full load, 14 survivors took 4.3 s and one took 2.2 s, at a load average above 130. The 3 s

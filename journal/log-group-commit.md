@@ -99,6 +99,9 @@ past the extra eighth that small databases may use, which is 29 MB at this size.
 commit to an empty database no longer counts as small. In alternating local runs on three seeds, the p99 of small commits fell from 132, 54 and 151 ms
 to 13, 13 and 30 ms. Large commits took 293, 356 and 442 ms before, and 296, 328 and 393 ms after. The worst second stayed at 77 to 201 ms.
 
+In alternating runs of `large-commits.toml` itself, the p99 of small commits was 36, 36 and 40 ms without pacing (1e0168b), and 11.5, 11.7 and 10.6 ms with it (65c113b).
+That of large commits rose from 196, 248 and 220 ms to 263, 341 and 296 ms.
+
 ## One client's commit
 
 A scheduler trace of `roofline/commit-latency.toml`, with objects on tmpfs, has six wake-ups of an idle vCPU per commit: reactor,

@@ -153,7 +153,7 @@ for milliseconds. In `history-ranges.toml`, the p99 of other databases was 0.7 t
 | Option | Result |
 |---|---|
 | Send long reads through the queue of fetches, and yield every 0.1 ms | 0.23 to 0.30 and 0.6 to 1.1 ms in one local run. But a cached read then waited behind a stuck fetch. |
-| **A queue of their own, with 0.1 ms per turn** | Chosen. [Performance](../docs/performance.md#other-workloads) has the alternating runs. |
+| **A queue of their own, with 0.1 ms per turn** | Chosen. In alternating runs of `history-ranges.toml`, the p99 of single past pages was 2.7, 3.1 and 2.7 ms on 1e0168b, and 1.2, 1.8 and 0.92 ms on 65c113b. |
 
 ## A client with a backlog
 

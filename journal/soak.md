@@ -132,7 +132,7 @@ miss none. The median fails 5% to 29% of those slowly rising series, and 19% of 
 The minimum lasts until the next chunk: 35 to 41 s (256 chunks in 2.5 hours; 29 in the 20-minute run), or at least three samples. A cycle
 takes 280 to 330 s, so a sixth contains at least one. The last third would tolerate periods up to 1,200 s instead of 600 s, but it detects
 fewer leaks of 1 per hour (832 instead of 1,086). These durations are derived: no run's samples were kept, and the plot does not resolve
-the count. The range 3 to 10 was observed on 0ab515f, and the peak of 10 on f72ae84. No hour has been run with this rule.
+the count. The range 3 to 10 was observed on 0ab515f, and the peak of 10 on f72ae84. Two later hours met both bounds exactly.
 
 ## The stall at a restart
 
@@ -162,4 +162,51 @@ little memory, still use `fork`.
 
 In alternating runs of 6 s with one restart and 1 GiB of extra memory in the runner (development builds), the maximum send lag was 22, 33
 and 39 ms before, and 7.4, 5.5 and 9.0 ms after. The cost of `fork` per GiB thus varies severalfold on this shared machine.
-No hour has been run since, so the send lag at a late restart has not been measured again.
+In two later hours, the maximum send lag was 33 and 35 ms.
+
+## Figures of the runs on 0ab515f and f72ae84
+
+Three runs of an hour used a release build of commit 0ab515f, each on its own virtual machine with 8 AMD EPYC vCPUs on a shared
+host. Two had `--object-store-dir /dev/shm`, and one kept the objects on the servers' disk, which is the default.
+
+**One run passed, and two failed on the count of catalog objects alone.** These builds judged that count by its medians. It cycles between 3 and 10 in every run, and its median was 6 in the middle third
+and 7 in the last. Every other judged resource levelled off, including those not listed.
+
+| Median in the last 10 minutes (growth) | Seed 10601, `/dev/shm` | Seed 10602, `/dev/shm` | Seed 10603, disk |
+|---|---|---|---|
+| Resident MiB: the server without restarts | 884 (1.00) | 870 (1.00) | 905 (1.00) |
+| Resident MiB: controller | 38 (1.05) | 36 (1.00) | 40 (0.98) |
+| Resident MiB: object server | 448 (1.05) | 384 (1.05) | 375 (1.00) |
+| Descriptors: the server without restarts | 1,002 (1.04) | 882 (0.88) | 1,022 (0.97) |
+| Descriptors: controller | 37 (1.00) | 37 (1.00) | 39 (0.91) |
+| Descriptors: object server | 757 (0.99) | 767 (1.03) | 1,108 (0.98) |
+| Local disk of all servers, MiB | 1,338 (1.01) | 1,293 (1.00) | 1,344 (0.98) |
+| Layers, MiB | 1,514 (1.00) | 1,462 (1.00) | 1,513 (1.00) |
+| Layer objects | 2,537 (1.03) | 2,387 (1.00) | 2,697 (1.00) |
+| Commit log, MiB | 119 (1.00) | 124 (1.01) | 126 (0.99) |
+| Commit log objects | 1,011 (0.90) | 933 (0.94) | 2,274 (0.96) |
+| Catalog objects | 7 (0.86) | 7 (**1.17**) | 6 (**1.17**) |
+| Read p99 of a second, ms | 3.8 (1.10) | 1.7 (1.00) | 2.1 (0.71) |
+| Commit p99 of a second, ms | 26 (1.00) | 25 (1.12) | 281 (0.91) |
+| Not judged: tombstones | 4,316 (1.67) | 4,356 (1.70) | 3,662 (1.67) |
+| Whole run: read p50 / p99 / maximum, ms | 0.13 / 5.1 / 4,132 | 0.11 / 12 / 3,647 | 0.16 / 30 / 7,412 |
+| Whole run: commit p50 / p99 / maximum, ms | 7.2 / 95 / 3,599 | 6.9 / 74 / 2,595 | 58 / 794 / 6,834 |
+| Whole run: longest SIGTERM restart, s | 4.2 | 3.4 | 7.9 |
+| Whole run: SQLite transfers | 276,563 | 290,608 | 100,210 |
+| Steal time: whole run / worst 10 minutes | 4.1% / 6.5% | 4.7% / 21% | 1.6% / 3.1% |
+| Result | Pass | **Fail** | **Fail** |
+
+No run had a violation. Each had 54 million reads, 7.2 million commits, 1.1 million verified pages, 11,100 moves, 3,590 deletes,
+18 restarts and 9 kills. No deleted database had a layer in more than one 10 s sample. With objects on disk, the object server
+saturates its one CPU, and commits are eight times slower at the median.
+
+A fourth hour, of commit f72ae84 with seed 41, had 14 vCPUs and a faster disk for the objects. It too had no violation, and failed on the
+catalog's count alone (6 to 7, peak 10). Every other growth was at most 1.11, and the p99 of a second ended at 1.2 ms for reads and 17 ms
+for commits. Builds and tests used the machine's other CPUs during its first 45 minutes.
+
+## The read p99 on 782555b
+
+An hour of 65c113b passed, and one of 782555b failed with a growth of 1.33 in the read p99 ([figures](../docs/testing.md#results)). It was not repeated, and the rule is unchanged.
+Medians of two minutes range from 0.7 to 2.4 ms without a trend: minutes 52 to 54 had 0.75 ms, as the first two had 0.77. Each period above 2 ms also had a median send lag
+of 0.13 to 0.37 ms, against 0.06 otherwise. The servers' CPU use stayed at 2.1 to 2.2 cores. Steal time was not sampled, so the host is the probable cause, not a proven one.
+The last third and the middle third differ by more than 15% whenever the host's noise does, so this rule needs a machine without other tenants.
