@@ -208,5 +208,5 @@ for commits. Builds and tests used the machine's other CPUs during its first 45 
 
 An hour of 65c113b passed, and one of 782555b failed with a growth of 1.33 in the read p99 ([figures](../docs/testing.md#results)). It was not repeated, and the rule is unchanged.
 Medians of two minutes range from 0.7 to 2.4 ms without a trend: minutes 52 to 54 had 0.75 ms, as the first two had 0.77. Each period above 2 ms also had a median send lag
-of 0.13 to 0.37 ms, against 0.06 otherwise. The servers' CPU use stayed at 2.1 to 2.2 cores. Steal time was not sampled, so the host is the probable cause, not a proven one.
+of 0.13 to 0.37 ms, against 0.05 to 0.09 otherwise. The servers' CPU use stayed at 2.1 to 2.2 cores. Steal time was not sampled, so the host is the probable cause, not a proven one.
 The last third and the middle third differ by more than 15% whenever the host's noise does, so this rule needs a machine without other tenants.
