@@ -3,7 +3,7 @@
 ## Problem
 
 A cached read through the Rust client takes one loopback round trip. Through Python and through HTTP it took three to seven times as
-long. All numbers are from `python/benchmarks/reads.py` and `wrk -t2 -c32`, with the variants run alternately on 32 cores under a load
+long. All numbers are from `clients/python/benchmarks/reads.py` and `wrk -t2 -c32`, with the variants run alternately on 32 cores under a load
 average near 170. The Rust median was either about 25 µs or 50 to 66 µs from run to run, probably by whether the two threads shared a
 core. CPU time per read is the steadier figure.
 

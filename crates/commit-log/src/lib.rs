@@ -2,7 +2,7 @@
 //!
 //! Each server process writes one log for all its databases through a [`CommitLog`]. Any process
 //! can seal a log and read it through a [`LogRecovery`]. `docs/commit-log.md` describes the
-//! protocol and the byte layouts, and `crates/protocol-model` checks the protocol.
+//! protocol and the byte layouts, and `testing/protocol-model` checks the protocol.
 //!
 //! Terms:
 //! - A *stream* is the entries of one generation of one database.

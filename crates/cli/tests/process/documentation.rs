@@ -8,7 +8,8 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 #[test]
 fn guarantees_name_existing_tests() {
-    let mut paths = list_files(&Path::new(ROOT).join("crates"));
+    let directories = ["clients", "crates", "testing", "tools"];
+    let mut paths = directories.map(|name| list_files(&Path::new(ROOT).join(name))).concat();
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "rs"));
     let source: String = paths.iter().map(|path| fs::read_to_string(path).unwrap()).collect();
     let document = fs::read_to_string(format!("{ROOT}/docs/guarantees.md")).unwrap();

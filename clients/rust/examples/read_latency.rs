@@ -1,4 +1,4 @@
-//! Times sequential random reads of one database, as the baseline of `python/benchmarks/reads.py`.
+//! Times sequential random reads of one database, as the baseline of `clients/python/benchmarks/reads.py`.
 //!
 //! Usage: `read_latency DATABASE READ_COUNT`, with `PAGESTORE_URL` and `PAGESTORE_TOKEN` set. It
 //! prints the latency of each read in nanoseconds.

@@ -78,5 +78,5 @@ def test_invalid_settings_are_named(client, monkeypatch):
 
 def test_every_error_code_of_the_api_has_a_class():
     codes = {subclass.code for subclass in errors.PagestoreError.__subclasses__()}
-    source = (Path(__file__).parents[2] / "crates/types/src/error.rs").read_text()
+    source = (Path(__file__).parents[3] / "crates/types/src/error.rs").read_text()
     assert codes == set(re.findall(r"^    \w+, (\w+), \d{3};$", source, re.MULTILINE))

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::frames::{encode_requests, encode_responses};
 
 const FIXTURE_DIRECTORY: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../cli/tests/fixtures/0.1.0/objects");
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates/cli/tests/fixtures/0.1.0/objects");
 
 /// Content by object key.
 pub(crate) static CORPUS: LazyLock<BTreeMap<String, Bytes>> = LazyLock::new(|| {

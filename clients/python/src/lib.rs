@@ -1,5 +1,5 @@
 //! `pagestore._native`: blocking calls over the Rust client. The public API is the Python code in
-//! `python/pagestore`, which converts the JSON results of administration calls to typed classes.
+//! `clients/python/pagestore`, which converts the JSON results of administration calls to typed classes.
 
 #![cfg(feature = "extension-module")]
 
