@@ -11,11 +11,15 @@
 use std::{
     fmt,
     ops::Range,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use pagestore_types::envelope::FormatLevel;
 use tokio::time::Instant;
 
 use crate::{
@@ -32,6 +36,7 @@ pub struct Bucket {
     routes: Arc<Routes>,
     counters: Arc<BucketCounters>,
     retry_policy: RetryPolicy,
+    format_level: Arc<AtomicU32>,
 }
 
 impl Bucket {
@@ -40,7 +45,18 @@ impl Bucket {
             routes: Arc::new(routes),
             counters: Arc::default(),
             retry_policy: RetryPolicy::default(),
+            format_level: Arc::new(AtomicU32::new(FormatLevel::V1.0)),
         }
+    }
+
+    /// Returns the formats that may be written. It can rise at any time.
+    pub fn get_format_level(&self) -> FormatLevel {
+        FormatLevel(self.format_level.load(Relaxed))
+    }
+
+    /// Records, for all clones, that the cluster marker has at least `level`.
+    pub fn raise_format_level(&self, level: FormatLevel) {
+        self.format_level.fetch_max(level.0, Relaxed);
     }
 
     #[must_use]

@@ -2,9 +2,23 @@
 //! CRC-32C (u32) of everything before it. Integers are little-endian.
 
 use bytes::Bytes;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::compute_checksum;
+
+/// The set of stored formats that every node of a cluster can read, and so may be written.
+/// `pagestore cluster finalize` raises it, and nothing lowers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FormatLevel(pub u32);
+
+impl FormatLevel {
+    /// The formats of release 0.1.0.
+    pub const V1: Self = Self(1);
+    /// The formats of release 0.2.0.
+    pub const V2: Self = Self(2);
+    /// The highest level that this build reads and writes.
+    pub const LATEST: Self = Self::V2;
+}
 
 /// A value that is stored in an envelope.
 pub trait StoredFormat: Serialize + DeserializeOwned {
@@ -30,12 +44,23 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
             return Err(FormatError::ChecksumMismatch);
         }
         let version = u32::from_le_bytes(*version);
-        if version != Self::FORMAT_VERSION {
-            let supported = Self::FORMAT_VERSION;
-            return Err(FormatError::UnsupportedVersion { version, supported });
+        if version == Self::FORMAT_VERSION {
+            return decode_body(body);
         }
-        postcard::from_bytes(body).map_err(|error| FormatError::Malformed(error.to_string()))
+        Self::decode_earlier_version(version, body).unwrap_or_else(|| {
+            Err(FormatError::UnsupportedVersion { version, supported: Self::FORMAT_VERSION })
+        })
     }
+
+    /// Converts the `body` of a released `version`. Returns `None` if there is no such version.
+    fn decode_earlier_version(_version: u32, _body: &[u8]) -> Option<Result<Self, FormatError>> {
+        None
+    }
+}
+
+/// Decodes the part of an envelope between the version and the checksum.
+pub fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, FormatError> {
+    postcard::from_bytes(body).map_err(|error| FormatError::Malformed(error.to_string()))
 }
 
 /// Why stored bytes cannot be decoded.
@@ -55,8 +80,6 @@ pub enum FormatError {
 
 #[cfg(test)]
 mod tests {
-    use serde::Deserialize;
-
     use super::*;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
