@@ -58,7 +58,7 @@ impl FrameWriter {
 
     /// Queues a frame whose payload is `fields` followed by `bodies`.
     #[inline]
-    pub(crate) fn push_frame(
+    pub fn push_frame(
         &mut self,
         kind: u32,
         request_id: RequestId,

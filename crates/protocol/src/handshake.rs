@@ -104,7 +104,7 @@ async fn read_hello(stream: &mut dyn Stream) -> Result<Hello, ApiError> {
 }
 
 /// Runs the client's side of the handshake. The caller applies a timeout.
-pub(crate) async fn initiate_handshake(
+pub async fn initiate_handshake(
     stream: &mut dyn Stream,
     token: &Secret,
 ) -> Result<ConnectionLimits, ApiError> {

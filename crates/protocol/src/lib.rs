@@ -25,7 +25,9 @@ pub use detection::{DetectedProtocol, detect_protocol};
 pub use frame::{Frame, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, RequestId};
 pub use frame_reader::FrameReader;
 pub use frame_writer::FrameWriter;
-pub use handshake::{ConnectionLimits, HANDSHAKE_TIMEOUT, PROTOCOL_VERSION, accept_handshake};
+pub use handshake::{
+    ConnectionLimits, HANDSHAKE_TIMEOUT, PROTOCOL_VERSION, accept_handshake, initiate_handshake,
+};
 pub use node_url::parse_node_url;
 pub use request::{CommitRequest, MAX_PAGES_PER_READ, PageNumbers, ReadRequest, Request};
 pub use response::{Pages, Response, WriterState};

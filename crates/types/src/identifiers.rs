@@ -89,6 +89,16 @@ define_identifier! {
     WriterToken(u128), "writer token"
 }
 
+define_identifier! {
+    /// Identifies the data directory of a log server. An emptied directory gets a new one.
+    DiskId(u64), "disk id"
+}
+
+define_identifier! {
+    /// Identifies one log server process. It is random, since a counter on the disk could be rolled back.
+    Incarnation(u64), "incarnation"
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

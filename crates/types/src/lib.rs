@@ -1,6 +1,7 @@
 //! The data model of pagestore: identifiers, records, commits and client-visible errors.
 
 mod commit;
+mod ensemble;
 pub mod envelope;
 mod error;
 mod identifiers;
@@ -12,9 +13,10 @@ mod status;
 pub mod varint;
 
 pub use commit::{Commit, CommitInfo, RecordBatch, RecordBatchBuilder, WriterEpochStart};
+pub use ensemble::{ENSEMBLE_SIZE, Ensemble, EnsembleMembers, LogMember, QUORUM_SIZE};
 pub use error::{ApiError, ErrorCode, ServerAddress};
-pub use identifiers::{ClusterId, DatabaseId, LogId, WriterToken};
-pub use names::{DatabaseName, ServerId};
+pub use identifiers::{ClusterId, DatabaseId, DiskId, Incarnation, LogId, WriterToken};
+pub use names::{DatabaseName, ServerId, Zone};
 pub use record::{Operation, Record, RecordError};
 pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};
 pub use secret::Secret;

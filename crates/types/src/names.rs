@@ -68,8 +68,13 @@ define_name! {
 }
 
 define_name! {
-    /// The name of a page server. It stays the same across restarts.
+    /// The name of a page server or a log server. It stays the same across restarts.
     ServerId, "server id"
+}
+
+define_name! {
+    /// The name of a failure domain, such as an availability zone or a rack.
+    Zone, "zone"
 }
 
 #[cfg(test)]

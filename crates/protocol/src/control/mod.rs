@@ -4,7 +4,9 @@
 //! message without a result is answered with `null`.
 
 mod controller;
+mod log_servers;
 mod server;
 
 pub use controller::*;
+pub use log_servers::*;
 pub use server::*;
