@@ -19,6 +19,24 @@ pub struct LogEntry {
     pub payload: LogPayload,
 }
 
+/// What an [`EntryReader`](crate::EntryReader) yields.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RecoveredEntry {
+    CommitPart(CommitPart),
+    WriterEpoch(WriterEpochStart),
+}
+
+/// Consecutive record batches of a commit whose last batch is durable. The parts of a commit follow
+/// each other directly, and most commits have one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommitPart {
+    /// The commit, with only the batches of this part.
+    pub commit: Commit,
+    pub time: Timestamp,
+    pub is_first: bool,
+    pub is_last: bool,
+}
+
 /// The entries of one generation that a committed manifest makes unnecessary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Coverage {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, BucketError};
-use pagestore_types::{LogId, Lsn, compute_checksum, envelope::FormatError};
+use pagestore_types::{LogId, compute_checksum, envelope::FormatError};
 use tokio::sync::Semaphore;
 
 use crate::{
-    LogError, LogPayload,
-    format::{Location, ObjectName, PackRange, PayloadDecoder, Run, get_log_prefix},
+    LogError,
+    format::{ObjectRange, Run},
     recovery::WindowCache,
     retry::Hedge,
 };
@@ -27,8 +27,8 @@ const MAX_REQUESTS_PER_CALL: usize = MAX_REQUESTS_PER_FETCHER / 2;
 
 /// One ranged GET, and the ranges that it contains, each with the index of its run.
 struct RangeRequest {
-    range: PackRange,
-    parts: Vec<(PackRange, usize)>,
+    range: ObjectRange,
+    parts: Vec<(ObjectRange, usize)>,
 }
 
 #[derive(Clone)]
@@ -47,19 +47,7 @@ impl RunFetcher {
         }
     }
 
-    /// Returns the entries in `runs`, which belong to one stream and are in log order.
-    pub async fn fetch_payloads(
-        &self,
-        log_id: LogId,
-        runs: &[Run],
-        above_lsn: Lsn,
-    ) -> Result<Vec<LogPayload>, LogError> {
-        PayloadDecoder::new(above_lsn)
-            .decode_runs(self.fetch_runs(log_id, runs).await?)
-            .map_err(|error| LogError::corrupt(get_log_prefix(log_id), error))
-    }
-
-    /// Returns the content of each run. A missing pack is reported as corrupt.
+    /// Returns the content of each run. A missing object is reported as corrupt.
     pub async fn fetch_runs(&self, log_id: LogId, runs: &[Run]) -> Result<Vec<Bytes>, LogError> {
         self.fetch_runs_through(None, log_id, runs).await
     }
@@ -74,28 +62,30 @@ impl RunFetcher {
         let mut contents = vec![Bytes::new(); runs.len()];
         let mut parts = Vec::new();
         for (index, run) in runs.iter().enumerate() {
-            match &run.location {
-                Location::Segment { content, .. } => contents[index] = content.clone(),
-                Location::Pack(range) => parts.push((*range, index)),
+            match &run.content {
+                Some(content) => contents[index] = content.clone(),
+                None => parts.push((run.range, index)),
             }
         }
         let mut responses = stream::iter(coalesce_ranges(parts))
             .map(|request| self.send_request(windows, log_id, request))
             .buffer_unordered(MAX_REQUESTS_PER_CALL);
         while let Some((request, content)) = responses.try_next().await? {
+            let used_bytes: u64 = request.parts.iter().map(|(range, _)| range.length).sum();
             for (range, index) in request.parts {
                 let start = (range.offset - request.range.offset) as usize;
                 let end = (range.get_end() - request.range.offset) as usize;
-                contents[index] = content.slice(start..end);
+                // A slice would keep the gaps of the response allocated.
+                contents[index] = match used_bytes < request.range.length {
+                    true => Bytes::copy_from_slice(&content[start..end]),
+                    false => content.slice(start..end),
+                };
             }
         }
         for (run, content) in runs.iter().zip(&contents) {
             if compute_checksum(content) != run.checksum {
-                let name = match run.location {
-                    Location::Segment { position, .. } => ObjectName::Segment(position),
-                    Location::Pack(range) => ObjectName::Pack(range.sequence),
-                };
-                return Err(LogError::corrupt(name.get_key(log_id), FormatError::ChecksumMismatch));
+                let key = run.range.object.get_key(log_id);
+                return Err(LogError::corrupt(key, FormatError::ChecksumMismatch));
             }
         }
         Ok(contents)
@@ -108,10 +98,12 @@ impl RunFetcher {
         request: RangeRequest,
     ) -> Result<(RangeRequest, Bytes), LogError> {
         let range = request.range;
-        let key = ObjectName::Pack(range.sequence).get_key(log_id);
+        let key = range.object.get_key(log_id);
         let content = match windows {
-            Some(windows) => windows.read_range(range, |range| self.read_pack(&key, range)).await?,
-            None => self.read_pack(&key, range).await?,
+            Some(windows) => {
+                windows.read_range(range, |range| self.read_range(&key, range)).await?
+            }
+            None => self.read_range(&key, range).await?,
         };
         if content.len() as u64 != range.length {
             return Err(LogError::corrupt(key, FormatError::Truncated));
@@ -119,8 +111,8 @@ impl RunFetcher {
         Ok((request, content))
     }
 
-    /// The result is shorter than `range` if the pack ends within it.
-    async fn read_pack(&self, key: &str, range: PackRange) -> Result<Bytes, LogError> {
+    /// The result is shorter than `range` if the object ends within it.
+    async fn read_range(&self, key: &str, range: ObjectRange) -> Result<Bytes, LogError> {
         let _permit = self.request_permits.acquire().await.expect("the semaphore is never closed");
         let get_range = || self.bucket.get_range(key, range.offset..range.get_end());
         self.hedge.run_request(get_range).await.value.map_err(|error| match error {
@@ -130,13 +122,13 @@ impl RunFetcher {
     }
 }
 
-fn coalesce_ranges(mut parts: Vec<(PackRange, usize)>) -> Vec<RangeRequest> {
+fn coalesce_ranges(mut parts: Vec<(ObjectRange, usize)>) -> Vec<RangeRequest> {
     parts.sort_unstable();
     let mut requests: Vec<RangeRequest> = Vec::new();
     for part @ (next, _) in parts {
         match requests.last_mut() {
             Some(RangeRequest { range, parts })
-                if range.sequence == next.sequence
+                if range.object == next.object
                     && next.offset.saturating_sub(range.get_end()) <= MAX_GAP_BYTES
                     && next.get_end() - range.offset <= MAX_COALESCED_BYTES =>
             {

@@ -23,7 +23,7 @@ mod retry;
 mod run_table;
 
 pub use config::{BatchPolicy, LogConfig};
-pub use entry::{Coverage, LogEntry, LogPayload};
+pub use entry::{CommitPart, Coverage, LogEntry, LogPayload, RecoveredEntry};
 pub use error::{LogClosed, LogError};
 pub use format::{LogHeader, LogState, ObjectDescription, describe_object, is_log_object};
 pub use owner::{BackgroundServices, CommitLog, DurabilityTicket, LogStatistics};

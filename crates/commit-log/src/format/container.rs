@@ -14,7 +14,7 @@ use pagestore_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Fragment, Location, ObjectName, PackRange, Run, RunBounds, StreamId};
+use super::{Fragment, ObjectName, ObjectRange, Run, RunBounds, StreamId};
 use crate::LogError;
 
 pub(super) const CONTAINER_MAGIC: [u8; 4] = *b"PSLC";
@@ -62,7 +62,11 @@ pub(super) enum StoredLocation {
     Inline {
         length: u64,
     },
-    Pack(PackRange),
+    Pack {
+        sequence: u64,
+        offset: u64,
+        length: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -137,19 +141,28 @@ impl Container {
     ) -> Result<Self, FormatError> {
         let kind = index.kind;
         let resolve_entry = |IndexEntry { stream, bounds, checksum, location }| {
-            let location = match (location, kind) {
-                (StoredLocation::Pack(range), _) => Location::Pack(range),
-                (StoredLocation::Inline { length }, ContainerKind::Segment { position, .. }) => {
-                    Location::Segment { position, content: take_inline_content(&mut data, length)? }
+            let (range, content) = match location {
+                StoredLocation::Pack { sequence, offset, length } => {
+                    (ObjectRange { object: ObjectName::Pack(sequence), offset, length }, None)
                 }
-                (StoredLocation::Inline { length }, ContainerKind::Pack { sequence }) => {
-                    let range = PackRange { sequence, offset, length };
+                StoredLocation::Inline { length } => {
+                    let content = match kind {
+                        ContainerKind::Segment { .. } => {
+                            Some(take_inline_content(&mut data, length)?)
+                        }
+                        ContainerKind::Pack { .. } => None,
+                        _ => {
+                            return Err(FormatError::Malformed(format!(
+                                "{kind:?} has an inline run"
+                            )));
+                        }
+                    };
+                    let range = ObjectRange { object: kind.get_name(), offset, length };
                     offset = range.get_end();
-                    Location::Pack(range)
+                    (range, content)
                 }
-                _ => return Err(FormatError::Malformed(format!("{kind:?} has an inline run"))),
             };
-            Ok(Run { stream, bounds, checksum, location })
+            Ok(Run { stream, bounds, checksum, range, content })
         };
         let runs = index.entries.into_iter().map(resolve_entry).collect::<Result<_, _>>()?;
         Ok(Self { kind, runs })
@@ -220,11 +233,10 @@ impl ContainerBuilder {
     /// # Panics
     /// If `run` is not in a pack.
     pub fn add_reference(&mut self, run: &Run) {
-        let Run { stream, bounds, checksum, location: Location::Pack(range) } = *run else {
-            panic!("a container can refer only to a run in a pack");
-        };
+        let sequence = run.get_pack_sequence().expect("a container refers only to runs in packs");
+        let Run { stream, bounds, checksum, range: ObjectRange { offset, length, .. }, .. } = *run;
         self.end_run();
-        let location = StoredLocation::Pack(range);
+        let location = StoredLocation::Pack { sequence, offset, length };
         self.index.entries.push(IndexEntry { stream, bounds, checksum, location });
     }
 

@@ -8,9 +8,9 @@ use pagestore_types::{
 use serde::Serialize;
 
 use super::{
-    ContainerKind, Fragment, LogHeader,
+    ContainerKind, LogHeader,
     container::{CONTAINER_MAGIC, ContainerIndex, IndexEntry, StoredLocation, take_inline_content},
-    fragment::FragmentHeader,
+    fragment::{FragmentHeader, decode_fragments},
 };
 
 /// The content of a log object without its records. Serialize it to display it.
@@ -47,12 +47,12 @@ pub fn describe_object(content: &Bytes) -> Result<ObjectDescription, FormatError
     let describe_run = |entry: IndexEntry| {
         let mut fragments = Vec::new();
         if let StoredLocation::Inline { length } = entry.location {
-            let mut content = take_inline_content(&mut data, length)?;
+            let content = take_inline_content(&mut data, length)?;
             if compute_checksum(&content) != entry.checksum {
                 return Err(FormatError::ChecksumMismatch);
             }
-            while !content.is_empty() {
-                fragments.push(Fragment::decode(&mut content)?.header);
+            for fragment in decode_fragments(content) {
+                fragments.push(fragment?.header);
             }
         }
         Ok(RunDescription { entry, fragments })

@@ -1,12 +1,8 @@
 //! The encoding of entries. An entry is one fragment per record batch, so that a large commit can
 //! span objects.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use pagestore_types::{
-    Commit, Lsn, RecordBatch, Timestamp, WriterEpochStart, envelope::FormatError,
-};
+use pagestore_types::{Lsn, Timestamp, WriterEpochStart, envelope::FormatError};
 use serde::{Deserialize, Serialize};
 
 use super::RunBounds;
@@ -14,18 +10,24 @@ use crate::LogPayload;
 
 /// The fields that every fragment of a commit repeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct CommitHeader {
-    previous_lsn: Lsn,
-    lsn: Lsn,
-    page_count: u64,
-    time: Timestamp,
+pub(crate) struct CommitHeader {
+    pub previous_lsn: Lsn,
+    pub lsn: Lsn,
+    pub page_count: u64,
+    pub time: Timestamp,
     /// A commit without batches has one empty fragment.
-    batch_count: u64,
+    pub batch_count: u64,
+}
+
+impl CommitHeader {
+    pub fn is_last_batch(&self, batch_index: u64) -> bool {
+        batch_index >= self.batch_count.saturating_sub(1)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum FragmentHeader {
+pub(crate) enum FragmentHeader {
     /// Followed by `byte_count` bytes of records.
     Batch {
         commit: CommitHeader,
@@ -37,7 +39,7 @@ pub(super) enum FragmentHeader {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Fragment {
-    pub(super) header: FragmentHeader,
+    pub header: FragmentHeader,
     pub(super) data: Bytes,
 }
 
@@ -62,7 +64,7 @@ impl Fragment {
     }
 
     /// Removes one fragment from the front of `input`.
-    pub(super) fn decode(input: &mut Bytes) -> Result<Self, FormatError> {
+    fn decode(input: &mut Bytes) -> Result<Self, FormatError> {
         let (header, rest) = postcard::take_from_bytes(input)
             .map_err(|error| FormatError::Malformed(error.to_string()))?;
         let byte_count = match header {
@@ -102,54 +104,12 @@ pub(crate) fn split_payload(payload: &LogPayload) -> impl ExactSizeIterator<Item
     })
 }
 
-/// Decodes the runs of one stream into writer epochs and the commits above `above_lsn`.
-///
-/// An incomplete commit is omitted: either its end never became durable, or a manifest covers it
-/// and its start has been trimmed.
-pub(crate) struct PayloadDecoder {
-    above_lsn: Lsn,
-    current_commit: Option<CommitHeader>,
-    batches: Vec<RecordBatch>,
-}
-
-impl PayloadDecoder {
-    pub fn new(above_lsn: Lsn) -> Self {
-        Self { above_lsn, current_commit: None, batches: Vec::new() }
-    }
-
-    /// Returns the entries that end in `runs`, which follow the runs of the previous call.
-    pub fn decode_runs(
-        &mut self,
-        runs: impl IntoIterator<Item = Bytes>,
-    ) -> Result<Vec<LogPayload>, FormatError> {
-        let mut payloads = Vec::new();
-        for mut run in runs {
-            while !run.is_empty() {
-                payloads.extend(self.add_fragment(Fragment::decode(&mut run)?));
-            }
-        }
-        Ok(payloads)
-    }
-
-    fn add_fragment(&mut self, Fragment { header, data }: Fragment) -> Option<LogPayload> {
-        let (commit, batch_index) = match header {
-            FragmentHeader::Batch { commit, batch_index, .. } => (commit, batch_index),
-            FragmentHeader::WriterEpoch(start) => return Some(LogPayload::WriterEpoch(start)),
-        };
-        if self.current_commit.replace(commit) != Some(commit) {
-            self.batches.clear();
-        }
-        if commit.lsn <= self.above_lsn || batch_index != self.batches.len() as u64 {
-            return None;
-        }
-        if commit.batch_count > 0 {
-            self.batches.push(RecordBatch(data));
-        }
-        (self.batches.len() as u64 == commit.batch_count).then(|| {
-            let CommitHeader { previous_lsn, lsn, page_count, time, .. } = commit;
-            let batches = std::mem::take(&mut self.batches);
-            let commit = Arc::new(Commit { previous_lsn, lsn, page_count, batches });
-            LogPayload::Commit { commit, time }
-        })
-    }
+/// Decodes the content of a run. Iteration ends after the first error.
+pub(crate) fn decode_fragments(
+    mut content: Bytes,
+) -> impl Iterator<Item = Result<Fragment, FormatError>> {
+    std::iter::from_fn(move || {
+        (!content.is_empty())
+            .then(|| Fragment::decode(&mut content).inspect_err(|_| content.clear()))
+    })
 }

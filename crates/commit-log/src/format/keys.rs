@@ -8,7 +8,7 @@ pub(crate) fn get_log_prefix(log_id: LogId) -> String {
 }
 
 /// The name of an object within a log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ObjectName {
     Header,
     /// A segment or a seal, by position.

@@ -1,6 +1,7 @@
 //! The keys and byte layouts of a log's objects.
 
 mod container;
+mod decoder;
 mod describe;
 mod fragment;
 mod header;
@@ -10,9 +11,10 @@ mod run;
 mod tests;
 
 pub(crate) use container::{Container, ContainerBuilder, ContainerKind};
+pub(crate) use decoder::EntryDecoder;
 pub use describe::{ObjectDescription, describe_object, is_log_object};
-pub(crate) use fragment::{Fragment, PayloadDecoder, split_payload};
+pub(crate) use fragment::{Fragment, split_payload};
 pub(crate) use header::{HeaderCas, StoredHeader};
 pub use header::{LogHeader, LogState};
 pub(crate) use keys::{ObjectName, get_log_prefix};
-pub(crate) use run::{Location, PackRange, Run, RunBounds, StreamId};
+pub(crate) use run::{ObjectRange, Run, RunBounds, StreamId};

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use pagestore_types::{DatabaseId, Generation, Lsn, WriterEpoch};
 use serde::{Deserialize, Serialize};
 
+use super::ObjectName;
 use crate::Coverage;
 
 /// Identifies the entries of one generation of one database.
@@ -45,28 +46,18 @@ impl RunBounds {
     }
 }
 
-/// A byte range of a pack.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct PackRange {
-    pub sequence: u64,
+/// A byte range of a segment or a pack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ObjectRange {
+    pub object: ObjectName,
     pub offset: u64,
     pub length: u64,
 }
 
-impl PackRange {
+impl ObjectRange {
     pub fn get_end(self) -> u64 {
         self.offset.saturating_add(self.length)
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Location {
-    /// The run is in the segment at `position`, and `content` is a copy of it.
-    Segment {
-        position: u64,
-        content: Bytes,
-    },
-    Pack(PackRange),
 }
 
 /// Consecutive fragments of one stream.
@@ -75,21 +66,20 @@ pub(crate) struct Run {
     pub stream: StreamId,
     pub bounds: RunBounds,
     pub checksum: u32,
-    pub location: Location,
+    pub range: ObjectRange,
+    /// A copy of `range`. The owner has one for every run that is in a segment.
+    pub content: Option<Bytes>,
 }
 
 impl Run {
     pub fn get_byte_count(&self) -> u64 {
-        match &self.location {
-            Location::Segment { content, .. } => content.len() as u64,
-            Location::Pack(range) => range.length,
-        }
+        self.range.length
     }
 
     pub fn get_pack_sequence(&self) -> Option<u64> {
-        match self.location {
-            Location::Segment { .. } => None,
-            Location::Pack(range) => Some(range.sequence),
+        match self.range.object {
+            ObjectName::Pack(sequence) => Some(sequence),
+            _ => None,
         }
     }
 }

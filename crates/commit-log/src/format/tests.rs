@@ -5,12 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagestore_types::{
     Commit, DatabaseId, Generation, LogId, Lsn, RecordBatch, Timestamp, WriterEpoch,
-    WriterEpochStart, WriterToken, compute_checksum, envelope::StoredFormat,
+    WriterEpochStart, WriterToken, compute_checksum,
+    envelope::{FormatError, StoredFormat},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
 
 use super::*;
-use crate::LogPayload;
+use crate::{LogPayload, RecoveredEntry};
 
 const LOG_ID: LogId = LogId(1);
 const STREAM: StreamId = StreamId { database_id: DatabaseId(2), generation: Generation(3) };
@@ -48,10 +49,23 @@ fn encode_container(kind: ContainerKind, payloads: &[LogPayload]) -> (Bytes, Vec
 }
 
 fn get_run_content(object: &Bytes, run: &Run) -> Bytes {
-    match &run.location {
-        Location::Segment { content, .. } => content.clone(),
-        Location::Pack(range) => object.slice(range.offset as usize..range.get_end() as usize),
-    }
+    object.slice(run.range.offset as usize..run.range.get_end() as usize)
+}
+
+fn decode_payloads(runs: impl IntoIterator<Item = Bytes>) -> Result<Vec<LogPayload>, FormatError> {
+    let convert_entry = |entry| match entry {
+        RecoveredEntry::WriterEpoch(start) => LogPayload::WriterEpoch(start),
+        RecoveredEntry::CommitPart(part) => {
+            LogPayload::Commit { commit: Arc::new(part.commit), time: part.time }
+        }
+    };
+    Ok(EntryDecoder::new(Lsn::ZERO).decode_runs(runs)?.into_iter().map(convert_entry).collect())
+}
+
+fn encode_fragments<'a>(fragments: impl IntoIterator<Item = &'a Fragment>) -> Vec<Bytes> {
+    let mut builder = ContainerBuilder::new(LOG_ID, SEGMENT, 0);
+    fragments.into_iter().for_each(|fragment| builder.add_fragment(STREAM, fragment));
+    builder.finish().chunks.split_off(1)
 }
 
 /// Recomputes the checksum of an envelope, so that a mutation reaches the decoder behind it.
@@ -96,7 +110,15 @@ fn largest_fragment_header_fits() {
     let payloads = [create_commit(u64::MAX, u64::MAX, vec![vec![1; 20_000]; 130])];
     let (object, runs) = encode_container(SEGMENT, &payloads);
     let content = get_run_content(&object, &runs[0]);
-    assert_eq!(PayloadDecoder::new(Lsn::ZERO).decode_runs([content]).unwrap(), payloads);
+    assert_eq!(decode_payloads([content]).unwrap(), payloads);
+}
+
+#[test]
+fn attempts_with_equal_headers_are_not_mixed() {
+    let [first, second] = [1, 2].map(|byte| create_commit(7, 9, vec![vec![byte]; 3]));
+    let fragments: Vec<_> = split_payload(&first).take(2).chain(split_payload(&second)).collect();
+    let error = decode_payloads(encode_fragments(&fragments)).unwrap_err();
+    assert!(error.to_string().contains("lsn 7 lacks batch_index 2"), "{error}");
 }
 
 proptest! {
@@ -107,20 +129,23 @@ proptest! {
         prop_assert_eq!(&Container::decode(LOG_ID, kind.get_name(), &object).unwrap().runs, &runs);
         let content = get_run_content(&object, &runs[0]);
         prop_assert_eq!(compute_checksum(&content), runs[0].checksum);
-        prop_assert_eq!(PayloadDecoder::new(Lsn::ZERO).decode_runs([content]).unwrap(), payloads);
+        prop_assert_eq!(decode_payloads([content]).unwrap(), payloads);
         prop_assert!(Container::decode(LogId(2), kind.get_name(), &object).is_err());
     }
 
     #[test]
-    fn commit_with_a_missing_fragment_is_omitted(mut payloads in generate_payloads(), gap: Index) {
+    fn commit_with_a_missing_fragment_is_never_returned(mut payloads in generate_payloads(), gap: Index) {
         let mut fragments: Vec<_> = (payloads.iter().enumerate())
             .flat_map(|(index, payload)| split_payload(payload).map(move |next| (index, next)))
             .collect();
-        payloads.remove(fragments.remove(gap.index(fragments.len())).0);
-        let mut builder = ContainerBuilder::new(LOG_ID, SEGMENT, 0);
-        fragments.iter().for_each(|(_, fragment)| builder.add_fragment(STREAM, fragment));
-        let runs = builder.finish().chunks.split_off(1);
-        prop_assert_eq!(PayloadDecoder::new(Lsn::ZERO).decode_runs(runs).unwrap(), payloads);
+        let gap_index = gap.index(fragments.len());
+        let payload = payloads.remove(fragments.remove(gap_index).0);
+        let result = decode_payloads(encode_fragments(fragments.iter().map(|(_, next)| next)));
+        if gap_index == fragments.len() || split_payload(&payload).len() == 1 {
+            prop_assert_eq!(result, Ok(payloads));
+        } else {
+            prop_assert!(result.is_err());
+        }
     }
 
     #[test]
@@ -146,9 +171,9 @@ proptest! {
         let container = Container::decode(LOG_ID, SEGMENT.get_name(), &object);
         let description = describe_object(&object);
         for run in container.map_or(Vec::new(), |container| container.runs) {
-            let Location::Segment { content, .. } = run.location else { continue };
+            let Some(content) = run.content else { continue };
             prop_assert!(description.is_err() || compute_checksum(&content) == run.checksum);
-            let decoded = PayloadDecoder::new(Lsn::ZERO).decode_runs([content]).unwrap_or_default();
+            let decoded = decode_payloads([content]).unwrap_or_default();
             let fragments = decoded.iter().flat_map(split_payload);
             prop_assert!(fragments.map(|next| 1 + next.data.len()).sum::<usize>() <= object.len());
         }

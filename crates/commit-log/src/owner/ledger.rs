@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -93,12 +94,13 @@ pub(super) struct CheckpointSnapshot {
     pub runs: RunTable,
     /// Higher than the group of any pack that `runs` refer to.
     pub next_pack_sequence: u64,
-    pending_packs: BTreeSet<u64>,
+    /// The packs that are pending or pinned.
+    reserved_packs: BTreeSet<u64>,
 }
 
 impl CheckpointSnapshot {
     pub fn list_retained_packs(&self) -> RetainedPacks {
-        let mut sequences = self.pending_packs.clone();
+        let mut sequences = self.reserved_packs.clone();
         sequences.extend(self.runs.iter_runs().filter_map(Run::get_pack_sequence));
         RetainedPacks { sequences, first_unallocated_sequence: self.next_pack_sequence }
     }
@@ -109,6 +111,8 @@ pub(super) struct Ledger {
     pub packs: BTreeMap<u64, PackInfo>,
     pub statistics: LogStatistics,
     pending_packs: BTreeSet<u64>,
+    /// The packs of each reader of this log.
+    pinned_packs: Vec<Weak<BTreeSet<u64>>>,
     next_pack_sequence: u64,
     demand: watch::Sender<CheckpointDemand>,
     /// The segment count, segment bytes and bulk bytes at which a checkpoint is due immediately.
@@ -122,6 +126,7 @@ impl Ledger {
             packs: BTreeMap::new(),
             statistics: LogStatistics::default(),
             pending_packs: BTreeSet::new(),
+            pinned_packs: Vec::new(),
             next_pack_sequence: 0,
             demand: watch::Sender::new(CheckpointDemand::None),
             checkpoint_thresholds: LogStatistics::default().compute_checkpoint_thresholds(config),
@@ -172,6 +177,15 @@ impl Ledger {
         self.statistics.rewritten_bytes += info.byte_count;
     }
 
+    /// Returns the runs of `stream`, and their packs. None is deleted while that set exists.
+    pub fn pin_runs(&mut self, stream: StreamId) -> (Vec<Run>, Arc<BTreeSet<u64>>) {
+        let runs: Vec<_> = self.runs.iter_stream_runs(stream).cloned().collect();
+        let packs = Arc::new(runs.iter().filter_map(Run::get_pack_sequence).collect());
+        self.pinned_packs.retain(|packs| packs.strong_count() > 0);
+        self.pinned_packs.push(Arc::downgrade(&packs));
+        (runs, packs)
+    }
+
     pub fn remove_covered_runs(&mut self, stream: StreamId, coverage: Coverage) {
         if self.runs.remove_covered_runs(stream, coverage) {
             self.request_checkpoint(CheckpointDemand::AfterInterval);
@@ -188,11 +202,17 @@ impl Ledger {
     pub fn begin_checkpoint(&mut self, config: &LogConfig) -> CheckpointSnapshot {
         self.demand.send_replace(CheckpointDemand::None);
         self.checkpoint_thresholds = self.statistics.compute_checkpoint_thresholds(config);
+        let mut reserved_packs = self.pending_packs.clone();
+        for packs in self.pinned_packs.iter().filter_map(Weak::upgrade) {
+            reserved_packs.extend(packs.iter());
+            // A later checkpoint deletes the packs that only a reader still needs.
+            self.demand.send_replace(CheckpointDemand::AfterInterval);
+        }
         CheckpointSnapshot {
             trim_position: self.statistics.segment_count,
             runs: self.runs.clone(),
             next_pack_sequence: self.next_pack_sequence,
-            pending_packs: self.pending_packs.clone(),
+            reserved_packs,
         }
     }
 

@@ -37,11 +37,10 @@ use self::{
 };
 pub use self::{ledger::LogStatistics, shared::BackgroundServices, ticket::DurabilityTicket};
 use crate::{
-    Coverage, LogClosed, LogConfig, LogEntry, LogError, LogHeader, LogPayload, LogRecovery,
-    LogState,
-    fetch::RunFetcher,
+    Coverage, EntryReader, LogClosed, LogConfig, LogEntry, LogError, LogHeader, LogPayload,
+    LogRecovery, LogState,
     format::{HeaderCas, StoredHeader, StreamId},
-    recovery::{discard_sealed_log, seal_log},
+    recovery::{RunSource, discard_sealed_log, seal_log},
 };
 
 /// How long `close` lets a checkpoint or merge finish its uploads, so that none lands after the
@@ -55,7 +54,7 @@ pub struct CommitLog(Arc<LogHandle>);
 struct LogHandle {
     shared: Arc<SharedState>,
     confirmer: Confirmer,
-    fetcher: RunFetcher,
+    recovery: LogRecovery,
     tasks: Mutex<JoinSet<()>>,
 }
 
@@ -96,7 +95,7 @@ impl CommitLog {
         background: BackgroundServices,
     ) -> Result<Self, LogError> {
         let header = create_header(&bucket, &environment, server_id).await?;
-        let fetcher = RunFetcher::new(bucket.clone());
+        let recovery = LogRecovery::new(bucket.clone(), environment.clone());
         let log_id = header.header.log_id;
         let shared = Arc::new(SharedState::new(log_id, config, environment, bucket, background));
         let (confirmer, confirmer_task) = Confirmer::new(shared.clone());
@@ -105,7 +104,7 @@ impl CommitLog {
         tasks.spawn(supervise_task(&shared, run_checkpointer(shared.clone(), header)));
         tasks.spawn(supervise_task(&shared, run_merger(shared.clone())));
         tasks.spawn(supervise_task(&shared, confirmer_task));
-        Ok(Self(Arc::new(LogHandle { shared, confirmer, fetcher, tasks: Mutex::new(tasks) })))
+        Ok(Self(Arc::new(LogHandle { shared, confirmer, recovery, tasks: Mutex::new(tasks) })))
     }
 
     pub fn get_id(&self) -> LogId {
@@ -149,30 +148,34 @@ impl CommitLog {
         shared.ledger.lock().remove_covered_runs(stream, coverage);
     }
 
-    /// Waits until the appended entries of a generation are durable, and returns the uncovered
-    /// ones in log order. Some covered entries may be included. Appends must have stopped.
+    /// Reads all that [`Self::find_own_entries`] locates above the manifest's flushed LSN.
     pub async fn read_own_entries(
         &self,
         database_id: DatabaseId,
         generation: Generation,
     ) -> Result<Vec<LogPayload>, LogError> {
+        let stored = pagestore_manifest::read_manifest(&self.0.shared.bucket, database_id).await?;
+        let above_lsn = stored.map_or(Lsn::ZERO, |stored| stored.manifest.flushed.lsn);
+        self.find_own_entries(database_id, generation, above_lsn).await?.read_all().await
+    }
+
+    /// Waits until the appended entries of a generation are durable, and then is like
+    /// [`LogRecovery::find_entries`]. Appends to that generation must have stopped.
+    pub async fn find_own_entries(
+        &self,
+        database_id: DatabaseId,
+        generation: Generation,
+        above_lsn: Lsn,
+    ) -> Result<EntryReader, LogError> {
         let (shared, stream) = (&self.0.shared, StreamId { database_id, generation });
         let mut durable_position = shared.durable_position.subscribe();
         while shared.update_batcher(|batcher| batcher.has_backlog(stream)).ok_or(LogClosed)? {
             shared.stopped.run_until_cancelled(durable_position.changed()).await;
         }
 
-        let list_runs = || shared.ledger.lock().runs.iter_stream_runs(stream).cloned().collect();
-        let mut runs: Vec<_> = list_runs();
-        loop {
-            let result = self.0.fetcher.fetch_payloads(shared.log_id, &runs, Lsn::ZERO).await;
-            let Err(LogError::Corrupt { .. }) = result else { return result };
-            // A pack may have been merged and deleted, or the log sealed and trimmed.
-            if std::mem::replace(&mut runs, list_runs()) == runs {
-                self.confirm_ownership().await?;
-                return result;
-            }
-        }
+        let (runs, _pinned_packs) = shared.ledger.lock().pin_runs(stream);
+        let source = RunSource::OwnLog { _pinned_packs };
+        Ok(EntryReader::new(self.0.recovery.clone(), shared.log_id, source, &runs, above_lsn))
     }
 
     pub fn get_statistics(&self) -> LogStatistics {
@@ -206,8 +209,7 @@ impl CommitLog {
         if is_backlog_covered && shared.ledger.lock().runs.is_empty() {
             return discard_sealed_log(&shared.bucket, header).await;
         }
-        let recovery = LogRecovery::new(shared.bucket.clone(), shared.environment.clone());
-        recovery.trim_sealed_log(shared.log_id).await.map(drop)
+        self.0.recovery.trim_sealed_log(shared.log_id).await.map(drop)
     }
 }
 

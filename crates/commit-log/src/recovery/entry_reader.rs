@@ -1,85 +1,204 @@
-//! Reads the entries of one stream of a sealed log, in batches.
+//! Reads the entries of one stream in batches, with memory that does not depend on the size of the
+//! stream or of any commit.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, panic::resume_unwind, sync::Arc};
 
-use futures::{Stream, StreamExt, stream};
-use pagestore_types::Lsn;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use pagestore_types::{LogId, Lsn, WriterEpoch};
+use tokio_util::task::AbortOnDropHandle;
 
-use super::{
-    LogRecovery,
-    sealed_log::{SealedLog, has_header_changed},
-};
+use super::{LogRecovery, sealed_log::SealedLog};
 use crate::{
-    LogError, LogPayload,
-    format::{PayloadDecoder, Run, get_log_prefix},
+    Coverage, LogClosed, LogError, LogPayload, RecoveredEntry,
+    format::{EntryDecoder, Run, get_log_prefix},
 };
 
 /// A larger stream has runs that are far apart, so shared windows would waste bandwidth.
 const MAX_WINDOWED_STREAM_BYTES: u64 = 1 << 20;
 const MAX_CONCURRENT_BATCHES: usize = 2;
 
+#[derive(Clone)]
+pub(crate) enum RunSource {
+    SealedLog(Arc<SealedLog>),
+    /// The log of this process, which deletes none of these packs while the set exists.
+    OwnLog {
+        _pinned_packs: Arc<BTreeSet<u64>>,
+    },
+}
+
 /// The runs of one stream that may have entries above `above_lsn`. None has been read yet.
 pub struct EntryReader {
-    pub(super) recovery: LogRecovery,
-    pub(super) log: Arc<SealedLog>,
-    pub(super) runs: Vec<Run>,
-    pub(super) above_lsn: Lsn,
+    downloader: Downloader,
+    runs: Vec<Run>,
+    above_lsn: Lsn,
 }
 
 impl EntryReader {
+    pub(crate) fn new<'a>(
+        recovery: LogRecovery,
+        log_id: LogId,
+        source: RunSource,
+        runs: impl IntoIterator<Item = &'a Run>,
+        above_lsn: Lsn,
+    ) -> Self {
+        let coverage =
+            Coverage::Through { flushed_lsn: above_lsn, writer_epoch: WriterEpoch::ZERO };
+        let runs: Vec<_> =
+            runs.into_iter().filter(|run| !run.bounds.is_covered_by(coverage)).cloned().collect();
+        let is_windowed = count_bytes(&runs) <= MAX_WINDOWED_STREAM_BYTES;
+        Self { downloader: Downloader { recovery, log_id, source, is_windowed }, runs, above_lsn }
+    }
+
     pub fn get_byte_count(&self) -> u64 {
-        self.runs.iter().map(Run::get_byte_count).sum()
+        count_bytes(&self.runs)
+    }
+
+    /// Returns the most log content that [`Self::read_parts`] and one yielded batch hold together.
+    pub fn estimate_buffer_bytes(&self, batch_bytes: u64) -> u64 {
+        let max_run_bytes = self.runs.iter().map(Run::get_byte_count).max().unwrap_or(0);
+        // The decoder holds up to one further batch of a commit that it has not split.
+        let batch_count = MAX_CONCURRENT_BATCHES as u64 + 1;
+        let limit = batch_bytes.saturating_add(max_run_bytes).saturating_mul(batch_count);
+        self.get_byte_count().min(limit)
     }
 
     /// Sends the requests through the connections of `recovery`.
     #[must_use]
-    pub fn with_recovery(self, recovery: LogRecovery) -> Self {
-        Self { recovery, ..self }
+    pub fn with_recovery(mut self, recovery: LogRecovery) -> Self {
+        self.downloader.recovery = recovery;
+        self
     }
 
-    /// Yields the whole commits and the writer epochs, in log order and without duplicates. Each
-    /// batch but the last comes from at least `batch_bytes` of the log.
+    /// Yields the writer epochs and the complete commits, in log order and without duplicates, in
+    /// batches of about `batch_bytes`. Only a commit of at least that size has several parts.
+    pub fn read_parts(
+        self,
+        batch_bytes: u64,
+    ) -> impl Stream<Item = Result<Vec<RecoveredEntry>, LogError>> + Send {
+        let Self { downloader, runs, above_lsn } = self;
+        let last_run = runs.last().cloned();
+        let batch_downloader = downloader.clone();
+        let downloads = stream::iter(split_runs(runs, batch_bytes))
+            .map(move |runs| batch_downloader.clone().download_in_task(runs))
+            .buffered(MAX_CONCURRENT_BATCHES)
+            .boxed();
+        let decoder = EntryDecoder::new(above_lsn);
+        let parts = PartStream { downloader, downloads, decoder, last_run, batch_bytes };
+        stream::try_unfold(parts, |mut parts| async move {
+            Ok(parts.read_batch().await?.map(|entries| (entries, parts)))
+        })
+    }
+
+    /// Like [`Self::read_parts`], but joins the parts of each commit, whatever its size.
     pub fn read_batches(
         self,
         batch_bytes: u64,
     ) -> impl Stream<Item = Result<Vec<LogPayload>, LogError>> + Send {
-        let is_windowed = self.get_byte_count() <= MAX_WINDOWED_STREAM_BYTES;
-        let Self { recovery, log, runs, above_lsn } = self;
-        let log_id = log.stored.header.log_id;
-        let fetch_batch = {
-            let (fetcher, log) = (recovery.fetcher.clone(), log.clone());
-            move |runs: Vec<Run>| {
-                let (fetcher, log) = (fetcher.clone(), log.clone());
-                async move {
-                    let windows = is_windowed.then_some(&log.windows);
-                    fetcher.fetch_runs_through(windows, log_id, &runs).await
+        let mut batches = Vec::new();
+        self.read_parts(batch_bytes).map_ok(move |entries| {
+            let join_part = |entry| match entry {
+                RecoveredEntry::WriterEpoch(start) => Some(LogPayload::WriterEpoch(start)),
+                RecoveredEntry::CommitPart(mut part) => {
+                    batches.append(&mut part.commit.batches);
+                    part.is_last.then(|| {
+                        part.commit.batches = std::mem::take(&mut batches);
+                        LogPayload::Commit { commit: Arc::new(part.commit), time: part.time }
+                    })
                 }
-            }
-        };
-        let mut decoder = PayloadDecoder::new(above_lsn);
-        stream::iter(split_runs(runs, batch_bytes))
-            .map(fetch_batch)
-            .buffered(MAX_CONCURRENT_BATCHES)
-            .map(move |contents| {
-                let payloads = decoder.decode_runs(contents?);
-                payloads.map_err(|error| LogError::corrupt(get_log_prefix(log_id), error))
-            })
-            .then(move |result| {
-                let (recovery, log) = (recovery.clone(), log.clone());
-                async move {
-                    if let Err(LogError::Corrupt { .. }) = result {
-                        recovery.scans.evict(log_id);
-                        if has_header_changed(&recovery.bucket, &log.stored).await? {
-                            return Err(LogError::Changed(log_id));
-                        }
-                    }
-                    result
-                }
-            })
+            };
+            entries.into_iter().filter_map(join_part).collect()
+        })
+    }
+
+    /// Reads the whole stream into memory.
+    pub async fn read_all(self) -> Result<Vec<LogPayload>, LogError> {
+        self.read_batches(u64::MAX).try_concat().await
     }
 }
 
-fn split_runs(runs: Vec<Run>, batch_bytes: u64) -> Vec<Vec<Run>> {
+struct PartStream {
+    downloader: Downloader,
+    downloads: stream::BoxStream<'static, Result<Vec<Bytes>, LogError>>,
+    decoder: EntryDecoder,
+    last_run: Option<Run>,
+    batch_bytes: u64,
+}
+
+impl PartStream {
+    async fn read_batch(&mut self) -> Result<Option<Vec<RecoveredEntry>>, LogError> {
+        let log_id = self.downloader.log_id;
+        let wrap_error = |error| LogError::corrupt(get_log_prefix(log_id), error);
+        while let Some(contents) = self.downloads.try_next().await? {
+            let mut entries = self.decoder.decode_runs(contents).map_err(wrap_error)?;
+            if self.decoder.count_open_bytes() >= self.batch_bytes.max(1) {
+                let last_run = self.read_last_run().await?;
+                if self.decoder.is_open_commit_incomplete(last_run).map_err(wrap_error)? {
+                    self.downloads = stream::empty().boxed();
+                } else {
+                    entries.extend(self.decoder.take_open_part());
+                }
+            }
+            if !entries.is_empty() {
+                return Ok(Some(entries));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Only the first call sends a request.
+    async fn read_last_run(&mut self) -> Result<Bytes, LogError> {
+        let run = self.last_run.as_mut().expect("a stream with an open commit has a run");
+        if run.content.is_none() {
+            run.content = self.downloader.download(std::slice::from_ref(run)).await?.pop();
+        }
+        Ok(run.content.clone().expect("a download returns the content of each run"))
+    }
+}
+
+#[derive(Clone)]
+struct Downloader {
+    recovery: LogRecovery,
+    log_id: LogId,
+    source: RunSource,
+    is_windowed: bool,
+}
+
+impl Downloader {
+    /// In a task, the requests finish and release their permits while the consumer is not polling.
+    async fn download_in_task(self, runs: Vec<Run>) -> Result<Vec<Bytes>, LogError> {
+        let task = AbortOnDropHandle::new(tokio::spawn(async move { self.download(&runs).await }));
+        task.await.map_err(|error| {
+            error.try_into_panic().map_or(LogClosed, |panic| resume_unwind(panic))
+        })?
+    }
+
+    async fn download(&self, runs: &[Run]) -> Result<Vec<Bytes>, LogError> {
+        let Self { recovery, log_id, source, is_windowed } = self;
+        let log = match source {
+            RunSource::SealedLog(log) => Some(log),
+            RunSource::OwnLog { .. } => None,
+        };
+        let windows = log.filter(|_| *is_windowed).map(|log| &log.windows);
+        let result = recovery.fetcher.fetch_runs_through(windows, *log_id, runs).await;
+        if let Err(LogError::Corrupt { .. }) = result {
+            // An object is also missing if another process has trimmed the sealed log.
+            recovery.scans.evict(*log_id);
+            let header = recovery.get_header(*log_id).await?;
+            if header.is_sealed() && log.is_none_or(|log| log.stored.header != header) {
+                return Err(LogError::Changed(*log_id));
+            }
+        }
+        result
+    }
+}
+
+fn count_bytes(runs: &[Run]) -> u64 {
+    runs.iter().map(Run::get_byte_count).sum()
+}
+
+/// Each batch but the last has at least `batch_bytes`.
+pub(super) fn split_runs(runs: Vec<Run>, batch_bytes: u64) -> Vec<Vec<Run>> {
     let mut batches: Vec<Vec<Run>> = Vec::new();
     let mut last_batch_bytes = 0;
     for run in runs {

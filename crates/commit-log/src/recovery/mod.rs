@@ -8,17 +8,23 @@ mod window_cache;
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
 use pagestore_bucket::{Bucket, LOG_PREFIX};
 use pagestore_platform::Environment;
-use pagestore_types::{DatabaseId, Generation, LogId, Lsn, WriterEpoch};
+use pagestore_types::{DatabaseId, Generation, LogId, Lsn};
 use tokio::sync::Semaphore;
 
 pub use self::entry_reader::EntryReader;
-use self::{request_cache::RequestCache, sealed_log::SealedLog, window_cache::MAX_WINDOW_COUNT};
-pub(crate) use self::{seal::seal_log, sealed_log::discard_sealed_log, window_cache::WindowCache};
+pub(crate) use self::{
+    entry_reader::RunSource, seal::seal_log, sealed_log::discard_sealed_log,
+    window_cache::WindowCache,
+};
+use self::{
+    request_cache::RequestCache,
+    sealed_log::{MAX_CACHED_SEGMENT_BYTES, SealedLog},
+    window_cache::MAX_WINDOW_COUNT,
+};
 use crate::{
-    Coverage, LogError, LogHeader, LogPayload,
+    LogError, LogHeader, LogPayload,
     fetch::RunFetcher,
     format::{StoredHeader, StreamId},
 };
@@ -33,6 +39,7 @@ pub struct LogRecovery {
     seals: Arc<RequestCache<()>>,
     scans: Arc<RequestCache<Arc<SealedLog>>>,
     window_permits: Arc<Semaphore>,
+    segment_budget: Arc<Semaphore>,
 }
 
 impl LogRecovery {
@@ -44,6 +51,7 @@ impl LogRecovery {
             seals: Arc::new(RequestCache::new()),
             scans: Arc::new(RequestCache::new()),
             window_permits: Arc::new(Semaphore::new(MAX_WINDOW_COUNT)),
+            segment_budget: Arc::new(Semaphore::new(MAX_CACHED_SEGMENT_BYTES)),
         }
     }
 
@@ -83,13 +91,9 @@ impl LogRecovery {
         above_lsn: Lsn,
     ) -> Result<EntryReader, LogError> {
         let log = self.get_sealed_log(log_id).await?;
-        let coverage =
-            Coverage::Through { flushed_lsn: above_lsn, writer_epoch: WriterEpoch::ZERO };
-        let runs = (log.runs.iter_stream_runs(StreamId { database_id, generation }))
-            .filter(|run| !run.bounds.is_covered_by(coverage))
-            .cloned()
-            .collect();
-        Ok(EntryReader { recovery: self.clone(), log, runs, above_lsn })
+        let runs = log.runs.iter_stream_runs(StreamId { database_id, generation });
+        let source = RunSource::SealedLog(log.clone());
+        Ok(EntryReader::new(self.clone(), log_id, source, runs, above_lsn))
     }
 
     /// Reads all that [`Self::find_entries`] locates.
@@ -100,8 +104,7 @@ impl LogRecovery {
         generation: Generation,
         above_lsn: Lsn,
     ) -> Result<Vec<LogPayload>, LogError> {
-        let reader = self.find_entries(log_id, database_id, generation, above_lsn).await?;
-        reader.read_batches(u64::MAX).try_concat().await
+        self.find_entries(log_id, database_id, generation, above_lsn).await?.read_all().await
     }
 
     /// Returns the sorted databases that have entries in a sealed log. It reads no manifest, so
@@ -136,9 +139,11 @@ impl LogRecovery {
 
     async fn get_sealed_log(&self, log_id: LogId) -> Result<Arc<SealedLog>, LogError> {
         let scan_log = || {
-            let bucket = self.bucket.clone();
+            let (bucket, budget) = (self.bucket.clone(), self.segment_budget.clone());
             let windows = WindowCache::new(self.window_permits.clone());
-            let scan = async move { SealedLog::scan(&bucket, log_id, windows).await.map(Arc::new) };
+            let scan = async move {
+                SealedLog::scan(&bucket, log_id, windows, budget).await.map(Arc::new)
+            };
             self.scans.get_or_run(log_id, scan)
         };
         match scan_log().await {

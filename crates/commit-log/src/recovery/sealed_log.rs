@@ -1,9 +1,12 @@
 //! The index of a sealed log, and its trim.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
 use pagestore_manifest::{Manifest, Ownership, read_manifest};
 use pagestore_types::{DatabaseId, Generation, LogId};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::WindowCache;
 use crate::{
@@ -17,10 +20,14 @@ use crate::{
 /// All survivors of a failure scan at once, through the store that their own logs depend on.
 const MAX_CONCURRENT_READS: usize = 16;
 
+/// The limit for the segments that all scans of a process keep. Others are read again by range.
+pub(super) const MAX_CACHED_SEGMENT_BYTES: usize = 48 << 20;
+
 pub(crate) struct SealedLog {
     pub stored: StoredHeader,
     pub runs: RunTable,
     pub windows: WindowCache,
+    _segment_permits: Vec<OwnedSemaphorePermit>,
 }
 
 impl SealedLog {
@@ -29,6 +36,7 @@ impl SealedLog {
         bucket: &Bucket,
         log_id: LogId,
         windows: WindowCache,
+        segment_budget: Arc<Semaphore>,
     ) -> Result<Self, LogError> {
         let hedge = &Hedge::for_reads();
         loop {
@@ -36,15 +44,20 @@ impl SealedLog {
             let header = &stored.header;
             let segments = (header.trim_position..header.get_end()?).map(ObjectName::Segment);
             let names = header.checkpoint.map(ObjectName::Checkpoint).into_iter().chain(segments);
-            let scan = stream::iter(names)
+            let mut objects = stream::iter(names)
                 .map(|name| read_runs(bucket, hedge, log_id, name))
-                .buffered(MAX_CONCURRENT_READS)
-                .try_fold(RunTable::default(), async |mut table, runs| {
-                    table.append_runs(runs);
-                    Ok(table)
-                });
+                .buffered(MAX_CONCURRENT_READS);
+            let (mut runs, mut _segment_permits) = (RunTable::default(), Vec::new());
+            let scan = async {
+                while let Some(mut object_runs) = objects.try_next().await? {
+                    _segment_permits
+                        .extend(charge_or_drop_content(&mut object_runs, &segment_budget));
+                    runs.append_runs(object_runs);
+                }
+                Ok(())
+            };
             match scan.await {
-                Ok(runs) => return Ok(Self { stored, runs, windows }),
+                Ok(()) => return Ok(Self { stored, runs, windows, _segment_permits }),
                 Err(LogError::Corrupt { .. }) if has_header_changed(bucket, &stored).await? => {}
                 Err(error) => return Err(error),
             }
@@ -98,6 +111,20 @@ async fn read_runs(
     }
 }
 
+/// Charges the segment that contains `runs` to `budget`, or drops it if it does not fit.
+fn charge_or_drop_content(
+    runs: &mut [Run],
+    budget: &Arc<Semaphore>,
+) -> Option<OwnedSemaphorePermit> {
+    let segment_bytes = runs.iter().rfind(|run| run.content.is_some())?.range.get_end();
+    let permit =
+        budget.clone().try_acquire_many_owned(segment_bytes.try_into().unwrap_or(u32::MAX));
+    if permit.is_err() {
+        runs.iter_mut().for_each(|run| run.content = None);
+    }
+    permit.ok()
+}
+
 /// Returns what `manifest` covers of the entries of `generation`.
 fn get_coverage(manifest: &Manifest, generation: Generation) -> Option<Coverage> {
     if manifest.is_owned_in(generation) {
@@ -109,10 +136,7 @@ fn get_coverage(manifest: &Manifest, generation: Generation) -> Option<Coverage>
 }
 
 /// A missing or unexpected object is corruption only if the header is unchanged.
-pub(crate) async fn has_header_changed(
-    bucket: &Bucket,
-    stored: &StoredHeader,
-) -> Result<bool, LogError> {
+async fn has_header_changed(bucket: &Bucket, stored: &StoredHeader) -> Result<bool, LogError> {
     Ok(StoredHeader::read(bucket, stored.header.log_id).await?.header != stored.header)
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
-use crate::{LogError, format::PackRange};
+use crate::{LogError, format::ObjectRange};
 
 /// Windows start at multiples of this offset.
 const WINDOW_STRIDE_BYTES: u64 = 256 << 10;
@@ -26,7 +26,7 @@ struct Window {
 
 pub(crate) struct WindowCache {
     window_permits: Arc<Semaphore>,
-    windows: Mutex<BTreeMap<PackRange, Arc<Window>>>,
+    windows: Mutex<BTreeMap<ObjectRange, Arc<Window>>>,
 }
 
 impl WindowCache {
@@ -37,11 +37,11 @@ impl WindowCache {
     /// Returns what `read(range)` would, from a shared window if `range` is short.
     pub async fn read_range<F: Future<Output = Result<Bytes, LogError>>>(
         &self,
-        range: PackRange,
-        read: impl FnOnce(PackRange) -> F,
+        range: ObjectRange,
+        read: impl FnOnce(ObjectRange) -> F,
     ) -> Result<Bytes, LogError> {
-        let window_range = PackRange {
-            sequence: range.sequence,
+        let window_range = ObjectRange {
+            object: range.object,
             offset: range.offset - range.offset % WINDOW_STRIDE_BYTES,
             length: WINDOW_STRIDE_BYTES + MAX_RANGE_BYTES,
         };
@@ -53,7 +53,7 @@ impl WindowCache {
     }
 
     /// Returns `None` if the window is new and [`MAX_WINDOW_COUNT`] windows exist.
-    fn open_window(&self, range: PackRange) -> Option<Arc<Window>> {
+    fn open_window(&self, range: ObjectRange) -> Option<Arc<Window>> {
         let mut windows = self.windows.lock();
         if let Some(window) = windows.get(&range) {
             return Some(window.clone());
@@ -74,7 +74,7 @@ mod tests {
     #[tokio::test]
     async fn short_ranges_share_windows_up_to_the_limit() {
         let pack: Bytes = (0..600_000_u32).map(|index| (index % 251) as u8).collect();
-        let get_content = |range: PackRange| {
+        let get_content = |range: ObjectRange| {
             pack.slice(range.offset as usize..pack.len().min(range.get_end() as usize))
         };
         let (cache, request_count) = (WindowCache::new(Arc::new(Semaphore::new(2))), Cell::new(0));
@@ -87,7 +87,7 @@ mod tests {
             (WINDOW_STRIDE_BYTES, 100, 4),
             (WINDOW_STRIDE_BYTES, 100, 5),
         ] {
-            let range = PackRange { sequence: 0, offset, length };
+            let range = ObjectRange { object: crate::format::ObjectName::Pack(0), offset, length };
             let read = async |range| {
                 request_count.set(request_count.get() + 1);
                 Ok(get_content(range))

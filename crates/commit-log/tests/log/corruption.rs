@@ -63,7 +63,7 @@ async fn corrupt_run_affects_one_database_and_does_not_stop_merges() {
         sleep(Duration::from_secs(10)).await;
     }
     assert!(fixture.list_keys(".pack").len() < 10);
-    assert_corrupt(fixture.log.read_own_entries(SECOND, GENERATION).await, &key);
+    assert_corrupt(fixture.read_own_entries(SECOND, 0).await, &key);
     assert_corrupt(fixture.recover(SECOND, 0).await, &key);
     assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=40));
 }

@@ -23,7 +23,7 @@ async fn every_kind_of_entry_is_recovered_in_order() {
     ];
     let tickets = payloads.iter().map(|payload| fixture.append(FIRST, payload.clone()));
     try_join_all(tickets).await.unwrap();
-    assert_eq!(fixture.log.read_own_entries(FIRST, GENERATION).await.unwrap(), payloads);
+    assert_eq!(fixture.read_own_entries(FIRST, 0).await.unwrap(), payloads);
     assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), payloads);
     assert_eq!(fixture.recover(FIRST, 3).await.unwrap(), [&payloads[..1], &payloads[4..]].concat());
     assert_eq!(fixture.recover(SECOND, 0).await.unwrap(), []);
@@ -165,7 +165,7 @@ async fn reading_own_entries_waits_for_pending_appends() {
     fixture.write_commits(FIRST, 1..=2).await;
     advance_until_idle().await;
     drop(fixture.append(FIRST, create_small_commit(3)));
-    let payloads = fixture.log.read_own_entries(FIRST, GENERATION).await.unwrap();
+    let payloads = fixture.read_own_entries(FIRST, 0).await.unwrap();
     assert_eq!(payloads, create_small_commits(1..=3));
 }
 

@@ -115,6 +115,14 @@ impl Fixture {
         recovery.read_entries(log_id, database_id, GENERATION, Lsn(above_lsn)).await
     }
 
+    pub async fn read_own_entries(
+        &self,
+        database_id: DatabaseId,
+        above_lsn: u64,
+    ) -> Result<Vec<LogPayload>, LogError> {
+        self.log.find_own_entries(database_id, GENERATION, Lsn(above_lsn)).await?.read_all().await
+    }
+
     pub fn intercept_owner_puts(&self, key: &str, action: Interception) -> InterceptionHandle {
         let filter = RequestFilter::new(RequestKind::Put, key).with_client("owner");
         self.store.intercept_requests(filter, action)

@@ -4,5 +4,6 @@ mod checkpoints;
 mod corruption;
 mod durability;
 mod fixture;
+mod large_commits;
 mod randomized;
 mod sealing;

@@ -117,7 +117,7 @@ async fn run_history(seed: u64) -> u64 {
                 history.flush_random_prefix(random);
                 fixture.mark_flushed(database_id, history.flushed_lsn, history.flushed_epoch);
             }
-            8 => match fixture.log.read_own_entries(database_id, GENERATION).await {
+            8 => match fixture.read_own_entries(database_id, history.flushed_lsn).await {
                 Ok(payloads) => history.verify_recovery(payloads, seed),
                 Err(error) => assert!(!matches!(error, LogError::Corrupt { .. }), "seed {seed}"),
             },
