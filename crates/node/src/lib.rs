@@ -1,12 +1,14 @@
-//! What page servers and controllers share: the listener, security options, monitoring endpoints
-//! and process signals.
+//! What page servers and controllers share: the listener, security options, monitoring endpoints,
+//! data directories and process signals.
 
 mod acceptor;
+mod data_directory;
 mod http;
 mod process;
 mod security;
 
 pub use acceptor::{Acceptor, AuthenticatedConnection, close_with_error};
+pub use data_directory::{claim_directory, list_directory_entries};
 pub use http::create_monitoring_router;
 pub use process::ProcessSignals;
 pub use security::SecurityConfig;

@@ -54,11 +54,11 @@ impl Service {
         let (latency_ms, rules) = (config.latency_ms, config.faults.clone());
         (faults.set_faults(Faults { latency_ms, rules, ..Faults::default() }))
             .map_err(StartError::InvalidConfig)?;
+        let store = Store::open(&config.data_dir, config.bulk_io_depth.into())
+            .map_err(|source| StartError::Open { path: config.data_dir.clone(), source })?;
         let request_log = config.request_log.as_ref().map(|path| {
             RequestLog::open(path).map_err(|source| StartError::Open { path: path.clone(), source })
         });
-        let store = Store::open(&config.data_dir, config.bulk_io_depth.into())
-            .map_err(|source| StartError::Open { path: config.data_dir.clone(), source })?;
         Ok(Self {
             credentials: Credentials {
                 access_key_id: config.access_key_id.clone(),

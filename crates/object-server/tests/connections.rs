@@ -119,7 +119,8 @@ async fn refuses_connections_above_the_limit() {
 async fn serves_tls_to_a_client_that_trusts_the_certificate() {
     let server = TestServer::start_with(|config| {
         let certified_key = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-        let (cert_file, key_file) = (config.data_dir.join("cert"), config.data_dir.join("key"));
+        let (cert_file, key_file) =
+            (config.data_dir.with_file_name("cert"), config.data_dir.with_file_name("key"));
         std::fs::write(&cert_file, certified_key.cert.pem()).unwrap();
         std::fs::write(&key_file, certified_key.signing_key.serialize_pem()).unwrap();
         (config.tls.tls_cert_file, config.tls.tls_key_file) = (Some(cert_file), Some(key_file));

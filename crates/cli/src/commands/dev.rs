@@ -1,12 +1,16 @@
 //! `pagestore dev`: a cluster on this machine.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use futures::{StreamExt, future::join, stream::FuturesUnordered};
-use pagestore_local_cluster::{ClusterConfig, LocalCluster, NodeConfig};
-use pagestore_node::ProcessSignals;
+use pagestore_local_cluster::{ClusterConfig, LocalCluster, NodeConfig, Secrets};
+use pagestore_node::{ProcessSignals, claim_directory};
 use pagestore_server::get_default_memory_limit;
 
 use super::demo::{EXAMPLE_DATABASE, run_demo};
@@ -84,7 +88,16 @@ impl DevOptions {
     }
 }
 
+/// Recognizes a cluster directory of release 0.1.0 by the two files that every start created.
+fn has_unmarked_layout(directory: &Path) -> io::Result<bool> {
+    let secrets = fs::read(directory.join("secrets.json")).unwrap_or_default();
+    Ok(directory.join("cluster.lock").try_exists()?
+        && serde_json::from_slice::<Secrets>(&secrets).is_ok())
+}
+
 pub async fn run_cluster(options: DevOptions) -> Result<()> {
+    claim_directory(&options.data_dir, "dev", has_unmarked_layout)
+        .with_context(|| format!("cannot use --data-dir {}", options.data_dir.display()))?;
     let mut stop_signals = ProcessSignals::install()?;
     let cluster = tokio::select! {
         result = LocalCluster::start(options.to_cluster_config()?) => result?,

@@ -3,6 +3,7 @@
 mod access_control;
 mod bad_input;
 mod commands;
+mod data_directories;
 mod deployment;
 mod dev;
 mod documentation;

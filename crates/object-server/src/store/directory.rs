@@ -1,15 +1,20 @@
 //! The data directory: a lock file, and `objects/` with files that are named by number.
 
 use std::{
-    fs::{self, DirBuilder, File, TryLockError},
+    ffi::OsStr,
+    fs::{self, DirBuilder, DirEntry, File, TryLockError},
     io,
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, FileExt},
     path::{Path, PathBuf},
 };
 
+use pagestore_node::{claim_directory, list_directory_entries};
 use rustix::fs::{AtFlags, Mode, OFlags};
 
+use super::header::MAGIC;
+
 pub(super) const OBJECTS_DIRECTORY: &str = "objects";
+const LOCK_FILE: &str = "lock";
 const FILE_MODE: Mode = Mode::RUSR.union(Mode::WUSR);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,6 +24,27 @@ impl FileId {
     fn format_name(self) -> String {
         format!("{:016x}", self.0)
     }
+
+    fn parse_name(name: &OsStr) -> Option<Self> {
+        let id = Self(u64::from_str_radix(name.to_str()?, 16).ok()?);
+        (name == id.format_name().as_str()).then_some(id)
+    }
+}
+
+/// Recognizes the layout of release 0.1.0: only numbered files in `objects/`, and either the empty
+/// lock file or a file with a header.
+fn has_unmarked_layout(root: &Path) -> io::Result<bool> {
+    let Some(files) = list_directory_entries(&root.join(OBJECTS_DIRECTORY))? else {
+        return Ok(false);
+    };
+    let has_header = |entry: &DirEntry| {
+        let mut magic = [0; MAGIC.len()];
+        File::open(entry.path()).and_then(|file| file.read_exact_at(&mut magic, 0)).is_ok()
+            && magic == MAGIC
+    };
+    let has_lock_file = root.join(LOCK_FILE).metadata().is_ok_and(|metadata| metadata.len() == 0);
+    Ok(files.iter().all(|entry| FileId::parse_name(&entry.file_name()).is_some())
+        && (has_lock_file || files.iter().any(has_header)))
 }
 
 pub(super) struct Directory {
@@ -32,14 +58,11 @@ pub(super) struct Directory {
 impl Directory {
     /// Creates `root` if necessary and locks it against other processes.
     pub fn open(root: &Path) -> io::Result<Self> {
+        claim_directory(root, "object-server", has_unmarked_layout)?;
         let path = std::path::absolute(root)?.join(OBJECTS_DIRECTORY);
-        let created_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        // At least `root` is synced, because an earlier process may have crashed at this point.
-        for parent in path.ancestors().skip(1).take(created_count.max(1)) {
-            File::open(parent)?.sync_all()?;
-        }
-        let lock_path = root.join("lock");
+        File::open(root)?.sync_all()?;
+        let lock_path = root.join(LOCK_FILE);
         let lock_file = File::create(&lock_path)?;
         lock_file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => io::Error::other("another object server is using it"),
@@ -55,9 +78,7 @@ impl Directory {
     pub fn list_files(&self) -> io::Result<Vec<FileId>> {
         let mut ids = Vec::new();
         for entry in fs::read_dir(&self.path)? {
-            let name = entry?.file_name();
-            let id = name.to_str().and_then(|name| u64::from_str_radix(name, 16).ok()).map(FileId);
-            ids.extend(id.filter(|id| name == id.format_name().as_str()));
+            ids.extend(FileId::parse_name(&entry?.file_name()));
         }
         Ok(ids)
     }

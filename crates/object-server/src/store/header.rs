@@ -16,7 +16,7 @@ use zerocopy::{
 
 use super::{Metadata, Version};
 
-const MAGIC: [u8; 4] = *b"PSOB";
+pub(super) const MAGIC: [u8; 4] = *b"PSOB";
 const FORMAT_VERSION: u16 = 1;
 
 pub(crate) const MAX_KEY_LENGTH: usize = 456;

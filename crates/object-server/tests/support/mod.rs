@@ -26,8 +26,11 @@ impl TestServer {
 
     pub async fn start_with(configure: impl FnOnce(&mut ObjectServerConfig)) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let mut config =
-            ObjectServerConfig::new(directory.path(), ACCESS_KEY_ID, SECRET_ACCESS_KEY);
+        let mut config = ObjectServerConfig::new(
+            directory.path().join("data"),
+            ACCESS_KEY_ID,
+            SECRET_ACCESS_KEY,
+        );
         configure(&mut config);
         let server = ObjectServer::start(config.clone(), &Environment::system()).await.unwrap();
         Self { server, config, directory }

@@ -5,6 +5,7 @@
 
 mod allocator;
 mod config;
+mod data_directory;
 mod heap;
 mod memory;
 mod resources;
@@ -88,7 +89,8 @@ async fn start_server(
 ) -> Result<Server, ServerError> {
     let authenticator = config.security.load_authenticator().map_err(wrap_config_error)?;
     let environment = config.security.create_environment().map_err(wrap_config_error)?;
-    let disk = SystemDisk::open(&config.data_dir, config.create_disk_options())
+    let disk = data_directory::claim_cache_directory(&config.data_dir)
+        .and_then(|()| SystemDisk::open(&config.data_dir, config.create_disk_options()))
         .map_err(|cause| ServerError::DataDirectory { path: config.data_dir.clone(), cause })?;
     tracing::info!(options = ?disk.get_options(), "opened the local cache");
     let mut settings = config.resolve_settings(&*environment.network, descriptor_limit)?;
