@@ -59,6 +59,13 @@ impl Bucket {
         self.format_level.fetch_max(level.0, Relaxed);
     }
 
+    /// Returns this handle with the format level of `other`, another handle to the same cluster.
+    /// From then on, raising the level of either raises that of both.
+    #[must_use]
+    pub fn with_format_level_of(self, other: &Self) -> Self {
+        Self { format_level: other.format_level.clone(), ..self }
+    }
+
     #[must_use]
     pub fn with_retry_policy(self, retry_policy: RetryPolicy) -> Self {
         Self { retry_policy, ..self }

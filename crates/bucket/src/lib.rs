@@ -19,7 +19,8 @@ mod statistics;
 pub use backend::RequestKind;
 pub use bucket::Bucket;
 pub use cluster::{
-    CLUSTER_KEY, ClusterMarker, StorePosition, VerificationError, verify_cluster, wait_for_cluster,
+    CLUSTER_KEY, ClusterMarker, StorePosition, VerificationError, create_cluster_at_level,
+    verify_cluster, wait_for_cluster,
 };
 pub use config::{BucketConfig, ConfigError};
 pub use error::{BucketError, Result};

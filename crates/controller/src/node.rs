@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use axum::Router;
 use futures::FutureExt;
-use pagestore_bucket::{Bucket, ConfigError, VerificationError};
+use pagestore_bucket::{Bucket, ConfigError, VerificationError, wait_for_cluster};
 use pagestore_node::{Acceptor, AuthenticatedConnection, create_monitoring_router};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
@@ -88,13 +88,13 @@ pub(crate) struct Node {
 /// A running controller. Dropping it stops all its tasks at once, like a crash.
 pub struct Controller {
     node: Arc<Node>,
-    local_address: String,
     stop: CancellationToken,
     terms: AbortOnDropHandle<Result<(), CatalogError>>,
     _acceptor: AbortOnDropHandle<()>,
 }
 
-/// Starts a controller on the current runtime. It is a standby until it has taken over.
+/// Starts a controller on the current runtime. It is a standby until it has taken over. It first
+/// verifies the object store, and waits for as long as that is unreachable.
 ///
 /// `/health` and `/metrics` are added to the router that `create_router` returns.
 pub async fn start(
@@ -104,6 +104,8 @@ pub async fn start(
 ) -> Result<Controller, ControllerError> {
     let ControllerServices { environment, bucket, catalog_bucket, authenticator, reactors } =
         services;
+    let catalog_bucket = catalog_bucket.with_format_level_of(&bucket);
+    let cluster_id = wait_for_cluster(&bucket, &environment).await?;
     let listener = (environment.network.listen(&config.listen).await)
         .map_err(|source| ControllerError::Listen { address: config.listen.clone(), source })?;
     let local_address = listener.get_local_address();
@@ -146,9 +148,9 @@ pub async fn start(
         qualify_listen_address(&local_address, &host_name),
         stop.clone(),
     );
+    tracing::info!(%cluster_id, address = local_address, "controller started");
     Ok(Controller {
         node,
-        local_address,
         stop,
         terms: AbortOnDropHandle::new(tokio::spawn(terms)),
         _acceptor: AbortOnDropHandle::new(tokio::spawn(accept)),
@@ -156,10 +158,6 @@ pub async fn start(
 }
 
 impl Controller {
-    pub(crate) fn get_local_address(&self) -> &str {
-        &self.local_address
-    }
-
     pub fn is_active(&self) -> bool {
         self.node.get_leader().is_ok()
     }

@@ -1,7 +1,7 @@
 //! Runs a controller as an operating system process.
 
 use axum::Router;
-use pagestore_bucket::{Bucket, wait_for_cluster};
+use pagestore_bucket::Bucket;
 use pagestore_node::ProcessSignals;
 use pagestore_platform::{RuntimeConfig, Runtimes, raise_descriptor_limit};
 use tokio::net::lookup_host;
@@ -32,13 +32,15 @@ pub fn run(
         addresses.try_for_each(|address| security.check_listen_address(address))?;
         let environment = security.create_environment()?;
         let (bucket, catalog_bucket) = (Bucket::connect(&bucket)?, Bucket::connect(&bucket)?);
-        let cluster_id = wait_for_cluster(&bucket, &environment).await?;
 
         let mut signals = ProcessSignals::install()?;
         let services =
             ControllerServices { environment, bucket, catalog_bucket, authenticator, reactors };
-        let controller = start(config, services, create_router).await?;
-        tracing::info!(%cluster_id, address = controller.get_local_address(), "controller started");
+        let controller = tokio::select! {
+            biased;
+            controller = start(config, services, create_router) => controller?,
+            _ = signals.wait_for_termination() => return Ok(()),
+        };
         controller.run_until(signals.wait_for_termination()).await
     })
 }

@@ -56,6 +56,11 @@ impl Server {
         services: ServerServices,
     ) -> Result<Self, ServerError> {
         let ServerServices { environment, authenticator, listener, reactors, storage } = services;
+        let storage = StorageResources {
+            log_bucket: storage.log_bucket.with_format_level_of(&storage.bucket),
+            background_bucket: storage.background_bucket.with_format_level_of(&storage.bucket),
+            ..storage
+        };
         let pool_runtimes = vec![storage.foreground.clone(), storage.background.clone()];
         let primary_reactor_count = reactors.len() - settings.reserve_reactor_count;
         let advertised = settings.advertise_address.clone();

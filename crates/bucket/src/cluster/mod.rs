@@ -5,53 +5,25 @@
 //! in three steps, which any number of processes may run concurrently or resume after a crash:
 //! create the first store's marker, create the others, then set `is_complete` in the first.
 
+mod marker;
 #[cfg(test)]
 mod tests;
 
-use std::{fmt, time::Duration};
+use std::time::Duration;
 
+use marker::Store;
+pub use marker::{CLUSTER_KEY, ClusterMarker, StorePosition};
 use pagestore_platform::{Backoff, Environment};
 use pagestore_types::{
     ClusterId,
-    envelope::{FormatError, StoredFormat},
+    envelope::{FormatError, FormatLevel},
 };
-use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, BucketError, ObjectVersion, StoredObject, WriteOutcome};
+use crate::{Bucket, BucketError, ObjectVersion, WriteOutcome};
 
-/// The key of the marker in each store.
-pub const CLUSTER_KEY: &str = "cluster";
-
-/// The position of a store in the configuration. Log stores follow the main stores.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StorePosition {
-    pub index: usize,
-    pub main_store_count: usize,
-    pub log_store_count: usize,
-}
-
-impl fmt::Display for StorePosition {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { index, main_store_count, log_store_count } = self;
-        write!(formatter, "store {index} of {main_store_count} main + {log_store_count} log stores")
-    }
-}
-
-/// The content of [`CLUSTER_KEY`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ClusterMarker {
-    cluster_id: ClusterId,
-    position: StorePosition,
-    /// In the first store: all markers have been created, so a missing one means lost data.
-    is_complete: bool,
-    /// Makes the bytes of each write distinct.
-    nonce: u64,
-}
-
-impl StoredFormat for ClusterMarker {
-    const MAGIC: [u8; 4] = *b"PSCL";
-    const FORMAT_VERSION: u32 = 1;
-}
+/// Objects under these prefixes are written only after the markers, so they prove that a cluster
+/// exists.
+const DATA_DIRECTORIES: [&str; 3] = ["catalog", "databases", "logs"];
 
 /// Why a process must not use the configured object storage.
 #[derive(Debug, thiserror::Error)]
@@ -74,29 +46,51 @@ pub enum VerificationError {
          bucket name is wrong, or it has lost its data"
     )]
     MissingMarker { position: StorePosition },
+    #[error(
+        "the cluster has been finalized at format level {}, but this release supports only level \
+         {}; start a newer release",
+        required.0,
+        FormatLevel::LATEST.0
+    )]
+    UnsupportedLevel { required: FormatLevel },
 }
 
 type Result<T> = std::result::Result<T, VerificationError>;
 
 /// Returns the id of the cluster that owns `bucket`, and creates the cluster if `bucket` is new.
+/// `bucket` learns the cluster's format level.
 ///
 /// Fails unless the stores are those of the cluster, in the same order, and each of them enforces
 /// both kinds of conditional write.
 pub async fn verify_cluster(bucket: &Bucket, environment: &Environment) -> Result<ClusterId> {
-    let stores: Vec<_> = (bucket.split_into_stores())
-        .map(|(position, bucket)| Store { position, bucket, environment })
-        .collect();
+    create_cluster_at_level(bucket, environment, FormatLevel::LATEST).await
+}
+
+/// Like [`verify_cluster`], but a new cluster starts at `initial_level`, as if an earlier release
+/// had created it.
+pub async fn create_cluster_at_level(
+    bucket: &Bucket,
+    environment: &Environment,
+    initial_level: FormatLevel,
+) -> Result<ClusterId> {
+    let stores = Store::list_all(bucket, environment);
     let (first_store, other_stores) = stores.split_first().expect("a bucket has a store");
 
     // The first store is read last, because a concurrent creator writes it first.
-    let mut has_other_marker = false;
+    let mut is_existing_cluster = false;
+    if first_store.read_marker().await?.is_none() {
+        let directories = bucket.list_directories("").await?;
+        is_existing_cluster = directories.iter().any(|name| DATA_DIRECTORIES.contains(&&**name));
+    }
     for store in other_stores {
-        has_other_marker |= store.read_marker().await?.is_some();
+        is_existing_cluster |= store.read_marker().await?.is_some();
     }
     let (first_marker, first_version) = match first_store.read_marker().await? {
         Some(stored) => stored,
-        None if has_other_marker => return Err(first_store.create_missing_marker_error()),
-        None => first_store.create_marker(ClusterId(environment.generate_u128())).await?,
+        None if is_existing_cluster => return Err(first_store.create_missing_marker_error()),
+        None => {
+            first_store.create_marker(ClusterId(environment.generate_u128()), initial_level).await?
+        }
     };
     first_store.check_conditions(first_marker).await?;
 
@@ -105,7 +99,7 @@ pub async fn verify_cluster(bucket: &Bucket, environment: &Environment) -> Resul
         let (marker, _) = match store.read_marker().await? {
             Some(stored) => stored,
             None if first_marker.is_complete => return Err(store.create_missing_marker_error()),
-            None => store.create_marker(expected).await?,
+            None => store.create_marker(expected, first_marker.format_level).await?,
         };
         if marker.cluster_id != expected {
             let (position, actual) = (store.position, marker.cluster_id);
@@ -120,6 +114,7 @@ pub async fn verify_cluster(bucket: &Bucket, environment: &Environment) -> Resul
         // A conflict means that another process has completed the cluster.
         let _ = first_store.bucket.replace(CLUSTER_KEY, &first_version, content).await?;
     }
+    bucket.raise_format_level(first_marker.format_level);
     Ok(expected)
 }
 
@@ -137,28 +132,7 @@ pub async fn wait_for_cluster(bucket: &Bucket, environment: &Environment) -> Res
     }
 }
 
-struct Store<'a> {
-    position: StorePosition,
-    bucket: Bucket,
-    environment: &'a Environment,
-}
-
 impl Store<'_> {
-    async fn read_marker(&self) -> Result<Option<(ClusterMarker, ObjectVersion)>> {
-        self.bucket.get(CLUSTER_KEY).await?.map(|object| self.decode_marker(object)).transpose()
-    }
-
-    /// Returns the new marker, or that of a concurrent creator.
-    async fn create_marker(&self, cluster_id: ClusterId) -> Result<(ClusterMarker, ObjectVersion)> {
-        let marker =
-            ClusterMarker { cluster_id, position: self.position, is_complete: false, nonce: 0 };
-        match self.bucket.create(CLUSTER_KEY, self.encode_marker(marker)).await? {
-            WriteOutcome::Written(version) => Ok((marker, version)),
-            WriteOutcome::Conflict(Some(object)) => self.decode_marker(object),
-            WriteOutcome::Conflict(None) => Err(self.create_missing_marker_error()),
-        }
-    }
-
     /// Sends two writes that must fail. If the store applies them, only the nonce changes.
     async fn check_conditions(&self, marker: ClusterMarker) -> Result<()> {
         let expect_conflict = |outcome, header| match outcome {
@@ -175,24 +149,5 @@ impl Store<'_> {
             self.bucket.replace(CLUSTER_KEY, &wrong_version, content).await?,
             "If-Match",
         )
-    }
-
-    fn encode_marker(&self, marker: ClusterMarker) -> bytes::Bytes {
-        ClusterMarker { nonce: self.environment.generate_u64(), ..marker }.encode()
-    }
-
-    fn decode_marker(&self, object: StoredObject) -> Result<(ClusterMarker, ObjectVersion)> {
-        let position = self.position;
-        let marker = ClusterMarker::decode(&object.content)
-            .map_err(|source| VerificationError::InvalidMarker { position, source })?;
-        if marker.position != position {
-            let stored = marker.position;
-            return Err(VerificationError::WrongPosition { configured: position, stored });
-        }
-        Ok((marker, object.version))
-    }
-
-    fn create_missing_marker_error(&self) -> VerificationError {
-        VerificationError::MissingMarker { position: self.position }
     }
 }

@@ -86,6 +86,39 @@ async fn refuses_a_store_that_ignores_a_condition() {
     }
 }
 
+#[tokio::test]
+async fn every_handle_learns_the_level_at_which_the_cluster_was_created() {
+    for level in [FormatLevel::V1, FormatLevel::V2] {
+        let (store, environment) = (MemoryStore::new(), Environment::system());
+        create_cluster_at_level(&store.connect(), &environment, level).await.unwrap();
+        let bucket = store.connect();
+        let other_bucket = store.connect().with_format_level_of(&bucket);
+        verify_cluster(&bucket, &environment).await.unwrap();
+        assert_eq!(other_bucket.get_format_level(), level);
+        // Release 0.1.0 starts only if the envelope has version 1.
+        let content = bucket.get(CLUSTER_KEY).await.unwrap().unwrap().content;
+        assert_eq!(content[4..8], level.0.to_le_bytes());
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_cluster_of_a_higher_format_level() {
+    let (store, level) = (MemoryStore::new(), FormatLevel(FormatLevel::LATEST.0 + 1));
+    create_cluster_at_level(&store.connect(), &Environment::system(), level).await.unwrap();
+    let error = verify_stores(&[&store], &[]).await.unwrap_err();
+    assert!(matches!(error, VerificationError::UnsupportedLevel { required } if required == level));
+}
+
+#[tokio::test]
+async fn a_store_with_data_and_no_marker_is_not_a_new_cluster() {
+    let store = MemoryStore::new();
+    verify_stores(&[&store], &[]).await.unwrap();
+    store.connect().put("catalog/head", "content").await.unwrap();
+    store.remove_object(CLUSTER_KEY);
+    assert!(matches!(verify_stores(&[&store], &[]).await, Err(MissingMarker { .. })));
+    assert_eq!(store.list_keys(""), ["catalog/head"]);
+}
+
 struct FaultyBackend {
     inner: Arc<dyn Backend>,
     ignored_header: &'static str,

@@ -1,0 +1,146 @@
+//! The cluster marker: its stored form, and the reads and writes of one store's marker.
+
+use std::fmt;
+
+use bytes::Bytes;
+use pagestore_platform::Environment;
+use pagestore_types::{
+    ClusterId,
+    envelope::{FormatError, FormatLevel, StoredFormat, decode_body},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Result, VerificationError};
+use crate::{Bucket, ObjectVersion, StoredObject, WriteOutcome};
+
+/// The key of the marker in each store.
+pub const CLUSTER_KEY: &str = "cluster";
+
+/// The position of a store in the configuration. Log stores follow the main stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorePosition {
+    pub index: usize,
+    pub main_store_count: usize,
+    pub log_store_count: usize,
+}
+
+impl fmt::Display for StorePosition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { index, main_store_count, log_store_count } = self;
+        write!(formatter, "store {index} of {main_store_count} main + {log_store_count} log stores")
+    }
+}
+
+/// The content of [`CLUSTER_KEY`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMarker {
+    pub cluster_id: ClusterId,
+    pub position: StorePosition,
+    /// In the first store: all markers have been created, so a missing one means lost data.
+    pub is_complete: bool,
+    /// Makes the bytes of each write distinct.
+    pub nonce: u64,
+    /// A process that does not support this level must not start.
+    pub required_level: FormatLevel,
+    /// The formats that may be written. It is below `required_level` during a finalization.
+    pub format_level: FormatLevel,
+}
+
+impl StoredFormat for ClusterMarker {
+    const MAGIC: [u8; 4] = *b"PSCL";
+    const FORMAT_VERSION: u32 = 2;
+
+    fn decode_earlier_version(
+        version: u32,
+        body: &[u8],
+    ) -> Option<std::result::Result<Self, FormatError>> {
+        let convert = |MarkerV1 { cluster_id, position, is_complete, nonce }| {
+            let (required_level, format_level) = (FormatLevel::V1, FormatLevel::V1);
+            Self { cluster_id, position, is_complete, nonce, required_level, format_level }
+        };
+        (version == MarkerV1::FORMAT_VERSION).then(|| decode_body(body).map(convert))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct MarkerV1 {
+    cluster_id: ClusterId,
+    position: StorePosition,
+    is_complete: bool,
+    nonce: u64,
+}
+
+impl StoredFormat for MarkerV1 {
+    const MAGIC: [u8; 4] = ClusterMarker::MAGIC;
+    const FORMAT_VERSION: u32 = 1;
+}
+
+/// One bucket at one endpoint.
+pub(super) struct Store<'a> {
+    pub position: StorePosition,
+    pub bucket: Bucket,
+    pub environment: &'a Environment,
+}
+
+impl<'a> Store<'a> {
+    /// Returns the stores of `bucket` in order. There is at least one.
+    pub fn list_all(bucket: &Bucket, environment: &'a Environment) -> Vec<Self> {
+        (bucket.split_into_stores())
+            .map(|(position, bucket)| Self { position, bucket, environment })
+            .collect()
+    }
+
+    pub async fn read_marker(&self) -> Result<Option<(ClusterMarker, ObjectVersion)>> {
+        self.bucket.get(CLUSTER_KEY).await?.map(|object| self.decode_marker(object)).transpose()
+    }
+
+    /// Returns the new marker, or that of a concurrent creator.
+    pub async fn create_marker(
+        &self,
+        cluster_id: ClusterId,
+        format_level: FormatLevel,
+    ) -> Result<(ClusterMarker, ObjectVersion)> {
+        let marker = ClusterMarker {
+            cluster_id,
+            position: self.position,
+            is_complete: false,
+            nonce: 0,
+            required_level: format_level,
+            format_level,
+        };
+        match self.bucket.create(CLUSTER_KEY, self.encode_marker(marker)).await? {
+            WriteOutcome::Written(version) => Ok((marker, version)),
+            WriteOutcome::Conflict(Some(object)) => self.decode_marker(object),
+            WriteOutcome::Conflict(None) => Err(self.create_missing_marker_error()),
+        }
+    }
+
+    /// Uses version 1 for as long as processes of release 0.1.0 may start.
+    pub fn encode_marker(&self, marker: ClusterMarker) -> Bytes {
+        let ClusterMarker { cluster_id, position, is_complete, .. } = marker;
+        let nonce = self.environment.generate_u64();
+        if marker.required_level == FormatLevel::V1 {
+            MarkerV1 { cluster_id, position, is_complete, nonce }.encode()
+        } else {
+            ClusterMarker { nonce, ..marker }.encode()
+        }
+    }
+
+    pub fn decode_marker(&self, object: StoredObject) -> Result<(ClusterMarker, ObjectVersion)> {
+        let position = self.position;
+        let marker = ClusterMarker::decode(&object.content)
+            .map_err(|source| VerificationError::InvalidMarker { position, source })?;
+        if marker.position != position {
+            let stored = marker.position;
+            return Err(VerificationError::WrongPosition { configured: position, stored });
+        }
+        if marker.required_level > FormatLevel::LATEST {
+            return Err(VerificationError::UnsupportedLevel { required: marker.required_level });
+        }
+        Ok((marker, object.version))
+    }
+
+    pub fn create_missing_marker_error(&self) -> VerificationError {
+        VerificationError::MissingMarker { position: self.position }
+    }
+}
