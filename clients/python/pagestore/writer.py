@@ -1,18 +1,37 @@
 """Commits of one writer epoch."""
 
+import os
+import weakref
+
 from . import _native
 from ._native import Records
+
+
+class _Finalizer:
+    """Waits for the commits that the program submitted and never waited for."""
+
+    def __init__(self, writer: _native.Writer) -> None:
+        self._writer = writer
+        self._process_id = os.getpid()
+        self.awaited_lsn = writer.get_submitted_lsn()
+
+    def wait_for_commits(self) -> None:
+        if os.getpid() == self._process_id and self._writer.get_submitted_lsn() > self.awaited_lsn:
+            self._writer.wait_until_durable(self._writer.get_submitted_lsn())
 
 
 class Writer:
     """The only writer of a database, until a later one is opened.
 
     Commits become durable in call order, and are resent through moves and failovers. Leaving a
-    `with` block without an exception waits until all of them are durable.
+    `with` block without an exception waits until all of them are durable. So does the garbage
+    collection of the writer, or the interpreter's exit, for commits that nothing has waited for.
     """
 
     def __init__(self, writer: _native.Writer) -> None:
         self._writer = writer
+        self._finalizer = _Finalizer(writer)
+        weakref.finalize(self, self._finalizer.wait_for_commits)
 
     def __enter__(self) -> "Writer":
         return self
@@ -20,6 +39,8 @@ class Writer:
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         if exception_type is None:
             self.wait_until_durable()
+        else:
+            self._finalizer.awaited_lsn = self.submitted_lsn
 
     @property
     def epoch(self) -> int:
@@ -56,4 +77,8 @@ class Writer:
 
     def wait_until_durable(self, lsn: int | None = None) -> None:
         """Wait until `lsn`, by default `submitted_lsn`, is durable."""
-        self._writer.wait_until_durable(self.submitted_lsn if lsn is None else lsn)
+        submitted_lsn = self.submitted_lsn
+        lsn = submitted_lsn if lsn is None else lsn
+        if self._finalizer.awaited_lsn < lsn <= submitted_lsn:
+            self._finalizer.awaited_lsn = lsn
+        self._writer.wait_until_durable(lsn)

@@ -2,6 +2,8 @@
 
 import multiprocessing
 import signal
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
@@ -152,3 +154,14 @@ def test_forked_child_needs_its_own_client(client, name):
     child.join()
     assert child.exitcode == 0
     assert read_counter(databases[0]) == 2
+
+
+def test_exit_waits_for_submitted_commits(database):
+    program = f"""
+from pagestore import Client, Records
+writer = Client().open_database({database.name!r}).open_writer()
+for _ in range(20_000):
+    writer.submit_commit(Records().add_integer(0, 0, 1), page_count=1)
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)
+    assert database.get_status().durable_lsn == 20_000

@@ -17,6 +17,7 @@ mod database;
 mod endpoint;
 mod retry;
 mod route;
+mod version;
 mod writer;
 
 pub use client::Client;

@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use crate::{
     PageSource, Progress, Result, TransferError,
     source::{run_blocking, stream_chunks},
-    sqlite_file::find_pending_log,
+    sqlite_file::{find_pending_log, is_locked},
 };
 
 const WRITEBACK_INTERVAL_BYTES: usize = 8 << 20;
@@ -31,7 +31,7 @@ pub async fn export_to_stream<Output: Write + Send + 'static>(
         output = run_blocking(write).await.map_err(TransferError::Output)?;
         progress(byte_count);
     }
-    source.check_unchanged()?;
+    source.check_unchanged().await?;
     Ok(output)
 }
 
@@ -44,7 +44,7 @@ pub async fn export_to_file(
     progress: Progress<'_>,
 ) -> Result<()> {
     let to_error = TransferError::wrap_io("write", path);
-    check_destination(path, may_overwrite)?;
+    check_destination(source, path, may_overwrite)?;
     let absolute_path = path::absolute(path).map_err(&to_error)?;
     let directory = absolute_path.parent().unwrap_or(&absolute_path).to_owned();
     let temporary_file =
@@ -55,8 +55,10 @@ pub async fn export_to_file(
         TransferError::Output(error) => to_error(error),
         error => error,
     })?;
+    run_blocking(move || output.file.sync_all()).await.map_err(&to_error)?;
+    // A program may have opened the destination during the transfer.
+    check_destination(source, path, may_overwrite)?;
     let publish = move || -> io::Result<()> {
-        output.file.sync_all()?;
         if may_overwrite {
             temporary_path.persist(absolute_path)?;
         } else {
@@ -67,12 +69,19 @@ pub async fn export_to_file(
     run_blocking(publish).await.map_err(to_error)
 }
 
-fn check_destination(path: &Path, may_overwrite: bool) -> Result<()> {
+fn check_destination(source: &impl PageSource, path: &Path, may_overwrite: bool) -> Result<()> {
     let reason = match (path.symlink_metadata(), find_pending_log(path)?) {
         (Ok(metadata), _) if !metadata.is_file() => "exists and is not a regular file".to_owned(),
         (Ok(_), _) if !may_overwrite => "already exists".to_owned(),
         (_, Some(log_path)) => {
             format!("would be corrupted when SQLite applies {} to it", log_path.display())
+        }
+        (Ok(metadata), _) if metadata.len() > 0 && source.get_page_count() == 0 => format!(
+            "has {} bytes, and the selected version has no pages; remove the file to replace it",
+            metadata.len()
+        ),
+        (Ok(_), _) if is_locked(path).map_err(TransferError::wrap_io("open", path))? => {
+            "is in use by an SQLite connection, whose later commits would be lost".to_owned()
         }
         (_, None) => return Ok(()),
     };

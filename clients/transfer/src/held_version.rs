@@ -68,15 +68,7 @@ async fn hold_commit(
     hold_id: u64,
     query: Option<VersionQuery>,
 ) -> Result<CommitInfo, ApiError> {
-    let durable_lsn = database.get_status().await?.durable_lsn;
-    let query = match query {
-        Some(VersionQuery::Lsn(lsn)) if lsn > durable_lsn => {
-            let message = format!("lsn {lsn} is above durable_lsn {durable_lsn}");
-            return Err(ApiError::lsn_not_durable(message));
-        }
-        query => query.unwrap_or(VersionQuery::Lsn(durable_lsn)),
-    };
-    let commit = database.find_version(query).await?;
+    let commit = database.select_version(query).await?;
     database.hold_version(hold_id, commit.lsn, HOLD_DURATION).await?;
     Ok(commit)
 }
@@ -106,7 +98,7 @@ impl PageSource for HeldVersion {
         Ok(self.database.read_pages(&Vec::from_iter(pages), self.commit.lsn).await?.content)
     }
 
-    fn check_unchanged(&self) -> Result<()> {
+    async fn check_unchanged(&self) -> Result<()> {
         Ok(())
     }
 }

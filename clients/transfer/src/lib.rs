@@ -9,7 +9,8 @@
 //! | export | [`HeldVersion`] | [`export_to_file`], [`export_to_stream`] |
 //! | verify | [`HeldVersion`], and optionally a [`PageFile`] | [`verify_pages`] |
 //!
-//! Memory use does not depend on the size of a database. Dropping a future cancels its operation.
+//! Memory use is constant, plus 32 bytes for each MiB of a file. Dropping a future cancels its
+//! operation.
 
 mod error;
 mod export;

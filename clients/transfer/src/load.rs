@@ -72,7 +72,7 @@ pub async fn load_database(
         _ => LoadOutcome::AlreadyLoaded,
     };
     if outcome != LoadOutcome::AlreadyLoaded {
-        source.check_unchanged()?;
+        source.check_unchanged().await?;
         let update = DatabaseUpdate { publish: true, is_protected, ..DatabaseUpdate::default() };
         client.update_database(id, update).await?;
     }

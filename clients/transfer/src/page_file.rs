@@ -1,4 +1,8 @@
 //! A local file as a source of pages.
+//!
+//! Metadata does not prove that a file is unchanged: a store through a shared mapping updates no
+//! timestamp. So a file is identified by its content. Opening it hashes each chunk, and a later
+//! read returns a chunk only if it still has that hash.
 
 use std::{
     fs::{self, File, Metadata},
@@ -9,11 +13,12 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_client::PageSize;
 
 use crate::{
     PageSource, Result, TransferError,
-    source::run_blocking,
+    source::{CHUNK_BYTES, MAX_CONCURRENT_CHUNKS, run_blocking},
     sqlite_file::{AUXILIARY_SUFFIXES, acquire_shared_lock, find_pending_log, read_header},
 };
 
@@ -24,15 +29,19 @@ pub struct PageFile {
     path: Arc<Path>,
     page_size: PageSize,
     page_count: u64,
-    identity: Arc<str>,
+    /// The path after which SQLite names a WAL or journal: it has no symbolic link.
+    canonical_path: Arc<Path>,
+    change_stamp: ChangeStamp,
+    chunk_hashes: Arc<[blake3::Hash]>,
 }
 
 impl PageFile {
-    /// Opens `path`. An SQLite header determines the page size; `page_size` must not contradict it.
+    /// Opens `path` and reads it once. An SQLite header determines the page size; `page_size` must
+    /// not contradict it.
     ///
     /// Closing any descriptor of a file releases the process's POSIX locks on it, so the calling
     /// process must not have the file open in SQLite.
-    pub fn open(path: &Path, page_size: Option<PageSize>) -> Result<Self> {
+    pub async fn open(path: &Path, page_size: Option<PageSize>) -> Result<Self> {
         let refuse = |reason: String| Err(TransferError::refuse_file(path, reason));
         let to_error = TransferError::wrap_io("open", path);
         // Opening a FIFO would block.
@@ -41,10 +50,10 @@ impl PageFile {
         }
         let file = File::open(path).map_err(&to_error)?;
         acquire_shared_lock(&file, path)?;
-        // The identity is taken first, so that a checkpoint after the next check is noticed.
+        // The metadata is read first, so that a checkpoint after the next check is noticed.
         let metadata = file.metadata().map_err(&to_error)?;
-        // SQLite resolves symbolic links before it names a WAL or journal.
-        if let Some(log_path) = find_pending_log(&fs::canonicalize(path).map_err(&to_error)?)? {
+        let canonical_path = fs::canonicalize(path).map_err(&to_error)?;
+        if let Some(log_path) = find_pending_log(&canonical_path)? {
             return refuse(format!(
                 "has pending changes in {}; stop its writers and run `PRAGMA \
                  wal_checkpoint(TRUNCATE)` on it in SQLite, or use a copy made by `VACUUM INTO`",
@@ -72,20 +81,68 @@ impl PageFile {
                 "is truncated: it has {page_count} pages, and its header says {expected_count}"
             ));
         }
-        let identity = format_identity(&metadata).into();
-        Ok(Self { file: file.into(), path: path.into(), page_size, page_count, identity })
+        let mut file = Self {
+            file: file.into(),
+            path: path.into(),
+            page_size,
+            page_count,
+            canonical_path: canonical_path.into(),
+            change_stamp: ChangeStamp::new(&metadata),
+            chunk_hashes: Arc::default(),
+        };
+        file.chunk_hashes = file.hash_chunks().await?.into();
+        file.check_metadata()?;
+        Ok(file)
+    }
+
+    async fn hash_chunks(&self) -> Result<Vec<blake3::Hash>> {
+        stream::iter(0..self.get_byte_count().div_ceil(CHUNK_BYTES as u64))
+            .map(|index| async move { Ok(self.read_chunk(index).await?.1) })
+            .buffered(MAX_CONCURRENT_CHUNKS)
+            .try_collect()
+            .await
+    }
+
+    /// Returns the current content of the chunk at `index`, and its hash.
+    async fn read_chunk(&self, index: u64) -> Result<(Vec<u8>, blake3::Hash)> {
+        let (file, offset) = (self.file.clone(), index * CHUNK_BYTES as u64);
+        let byte_count = (self.get_byte_count() - offset).min(CHUNK_BYTES as u64);
+        let result = run_blocking(move || {
+            let mut content = vec![0; byte_count as usize];
+            file.read_exact_at(&mut content, offset)?;
+            let hash = blake3::hash(&content);
+            Ok((content, hash))
+        });
+        result.await.or_else(|error| {
+            self.check_metadata()?;
+            Err(TransferError::wrap_io("read", &self.path)(error))
+        })
+    }
+
+    fn check_metadata(&self) -> Result<()> {
+        let metadata = self.file.metadata().map_err(TransferError::wrap_io("read", &self.path))?;
+        self.ensure_unchanged(ChangeStamp::new(&metadata) == self.change_stamp)
+    }
+
+    fn ensure_unchanged(&self, is_unchanged: bool) -> Result<()> {
+        let create_error =
+            || TransferError::refuse_file(&self.path, "changed while it was being read");
+        is_unchanged.then_some(()).ok_or_else(create_error)
     }
 }
 
-/// Every write sets the status change time, which unlike the modification time cannot be reset.
-fn format_identity(metadata: &Metadata) -> String {
-    format!(
-        "the file with inode {}, size {} and ctime {}.{:09}",
-        metadata.ino(),
-        metadata.len(),
-        metadata.ctime(),
-        metadata.ctime_nsec()
-    )
+/// Every `write` call changes it, even one whose effect is undone before the next read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct ChangeStamp {
+    byte_count: u64,
+    status_change_time: (i64, i64),
+}
+
+impl ChangeStamp {
+    fn new(metadata: &Metadata) -> Self {
+        let status_change_time = (metadata.ctime(), metadata.ctime_nsec());
+        Self { byte_count: metadata.len(), status_change_time }
+    }
 }
 
 impl PageSource for PageFile {
@@ -98,27 +155,27 @@ impl PageSource for PageFile {
     }
 
     fn get_identity(&self) -> String {
-        self.identity.to_string()
+        let mut hasher = blake3::Hasher::new();
+        for hash in self.chunk_hashes.iter() {
+            hasher.update(hash.as_bytes());
+        }
+        format!("the file with {} bytes and digest {}", self.get_byte_count(), hasher.finalize())
     }
 
     async fn read_pages(&self, pages: Range<u64>) -> Result<Bytes> {
-        let (file, page_size) = (self.file.clone(), u64::from(self.page_size));
-        let result = run_blocking(move || {
-            let mut content = vec![0; ((pages.end - pages.start) * page_size) as usize];
-            file.read_exact_at(&mut content, pages.start * page_size).map(|()| content.into())
-        });
-        result.await.or_else(|error| {
-            self.check_unchanged()?;
-            Err(TransferError::wrap_io("read", &self.path)(error))
-        })
+        let index = pages.start * u64::from(self.page_size) / CHUNK_BYTES as u64;
+        let (content, hash) = self.read_chunk(index).await?;
+        self.ensure_unchanged(hash == self.chunk_hashes[index as usize])?;
+        let get_offset =
+            |page| (page * u64::from(self.page_size) - index * CHUNK_BYTES as u64) as usize;
+        Ok(Bytes::from(content).slice(get_offset(pages.start)..get_offset(pages.end)))
     }
 
-    fn check_unchanged(&self) -> Result<()> {
-        let metadata = self.file.metadata().map_err(TransferError::wrap_io("read", &self.path))?;
-        if *format_identity(&metadata) != *self.identity {
-            return Err(TransferError::refuse_file(&self.path, "changed while it was being read"));
-        }
-        Ok(())
+    async fn check_unchanged(&self) -> Result<()> {
+        self.ensure_unchanged(self.hash_chunks().await? == *self.chunk_hashes)?;
+        // The shared lock does not stop a commit in WAL mode, which changes only the WAL.
+        self.ensure_unchanged(find_pending_log(&self.canonical_path)?.is_none())?;
+        self.check_metadata()
     }
 }
 

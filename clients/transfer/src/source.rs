@@ -11,8 +11,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Result;
 
 /// The unit of reads and commits. It is a multiple of every page size.
-const CHUNK_BYTES: usize = 1 << 20;
-const MAX_CONCURRENT_CHUNKS: usize = 16;
+pub(crate) const CHUNK_BYTES: usize = 1 << 20;
+pub(crate) const MAX_CONCURRENT_CHUNKS: usize = 16;
 
 /// Pages that do not change while they are read. Clones are cheap.
 pub trait PageSource: Clone + Send + Sync + 'static {
@@ -23,11 +23,11 @@ pub trait PageSource: Clone + Send + Sync + 'static {
     /// Returns a text that is equal only for sources with equal pages.
     fn get_identity(&self) -> String;
 
-    /// Returns the concatenated content of `pages`.
+    /// Returns the concatenated content of `pages`, which lie within one aligned MiB.
     fn read_pages(&self, pages: Range<u64>) -> impl Future<Output = Result<Bytes>> + Send;
 
     /// Fails if the pages that have been read may not belong to one version.
-    fn check_unchanged(&self) -> Result<()>;
+    fn check_unchanged(&self) -> impl Future<Output = Result<()>> + Send;
 
     fn get_byte_count(&self) -> u64 {
         self.get_page_count().saturating_mul(self.get_page_size().into())
@@ -50,10 +50,13 @@ pub(crate) fn stream_chunks<T: Send + 'static>(
     convert: fn(Chunk) -> T,
 ) -> impl Stream<Item = Result<T>> + Unpin {
     let page_count = source.get_page_count();
-    let chunk_page_count = CHUNK_BYTES / source.get_page_size().as_usize();
-    stream::iter((first_page..page_count).step_by(chunk_page_count))
-        .map(move |start| {
-            let pages = start..page_count.min(start.saturating_add(chunk_page_count as u64));
+    let chunk_page_count = (CHUNK_BYTES / source.get_page_size().as_usize()) as u64;
+    let get_boundary =
+        move |index: u64| index.saturating_mul(chunk_page_count).max(first_page).min(page_count);
+    let ranges = (first_page / chunk_page_count..page_count.div_ceil(chunk_page_count))
+        .map(move |index| get_boundary(index)..get_boundary(index + 1));
+    stream::iter(ranges.filter(|pages| !pages.is_empty()))
+        .map(move |pages| {
             let source = source.clone();
             AbortOnDropHandle::new(tokio::spawn(async move {
                 let content = source.read_pages(pages.clone()).await?;

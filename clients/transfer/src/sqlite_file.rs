@@ -54,13 +54,7 @@ pub(crate) fn read_header(file: &File, path: &Path) -> Result<Option<SqliteHeade
 /// Takes SQLite's SHARED lock until `file` is closed. With a rollback journal, no process can then
 /// write to the file. A WAL checkpoint still can.
 pub(crate) fn acquire_shared_lock(file: &File, path: &Path) -> Result<()> {
-    let lock = libc::flock {
-        l_type: libc::F_RDLCK as _,
-        l_whence: libc::SEEK_SET as _,
-        l_start: SHARED_LOCK_OFFSET,
-        l_len: SHARED_LOCK_LENGTH,
-        l_pid: 0,
-    };
+    let lock = describe_lock(libc::F_RDLCK);
     // SAFETY: the descriptor is open, and `lock` is a valid `flock` that outlives the call.
     if unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const lock) } == 0 {
         return Ok(());
@@ -71,6 +65,26 @@ pub(crate) fn acquire_shared_lock(file: &File, path: &Path) -> Result<()> {
         }
         error => TransferError::wrap_io("lock", path)(error),
     })
+}
+
+/// Returns whether an SQLite connection holds a lock on `path`. One in WAL mode always does.
+pub(crate) fn is_locked(path: &Path) -> io::Result<bool> {
+    let (file, mut lock) = (File::open(path)?, describe_lock(libc::F_WRLCK));
+    // SAFETY: the descriptor is open, and `lock` is a valid `flock` that outlives the call.
+    if unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_GETLK, &raw mut lock) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(libc::c_int::from(lock.l_type) != libc::F_UNLCK)
+}
+
+fn describe_lock(lock_type: libc::c_int) -> libc::flock {
+    libc::flock {
+        l_type: lock_type as _,
+        l_whence: libc::SEEK_SET as _,
+        l_start: SHARED_LOCK_OFFSET,
+        l_len: SHARED_LOCK_LENGTH,
+        l_pid: 0,
+    }
 }
 
 /// Returns the WAL or rollback journal that SQLite would apply when it opens `database_path`.

@@ -39,8 +39,10 @@ pub async fn verify_pages(
         }
         progress(hasher.update(&chunk.content).count());
     }
-    source.check_unchanged()?;
-    expected_file.map_or(Ok(()), PageFile::check_unchanged)?;
+    source.check_unchanged().await?;
+    if let Some(file) = expected_file {
+        file.check_unchanged().await?;
+    }
     Ok(hasher.finalize())
 }
 

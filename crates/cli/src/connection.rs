@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pagestore_client::{Client, ClientConfig};
 use pagestore_local_cluster::{ClusterDescription, Role};
 use pagestore_types::Secret;
@@ -61,6 +61,15 @@ impl ConnectionOptions {
                      dev` in this directory",
                 )?,
         };
+        // A flag overrides the environment, but two flags must not name different clusters.
+        if let Some(url) = &self.url {
+            ensure!(
+                *url == cluster.controller_url
+                    || std::env::var("PAGESTORE_URL").is_ok_and(|variable| variable == *url),
+                "--url is {url}, but the cluster in --data-dir is at {}; give only one of them",
+                cluster.controller_url
+            );
+        }
         create_local_config(cluster)
     }
 }

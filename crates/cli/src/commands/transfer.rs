@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::OptionFuture, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pagestore_client::{ApiError, Client, DatabaseName, ErrorCode, PageSize};
 use pagestore_http_api::models::Version;
@@ -173,7 +173,8 @@ impl TransferCommand {
             Self::Verify { source, file, cold } => {
                 let verification = source.run_with_version(client, async |version, progress| {
                     let open_file = |path| PageFile::open(path, Some(version.get_page_size()));
-                    let expected_file = file.as_deref().map(open_file).transpose()?;
+                    let expected_file =
+                        OptionFuture::from(file.as_deref().map(open_file)).await.transpose()?;
                     if cold {
                         version.get_database().flush().await?;
                         version.get_database().evict().await?;
@@ -201,7 +202,8 @@ impl ImportArguments {
         path: &Path,
         bar: &ProgressBar,
     ) -> Result<LoadReport> {
-        let file = PageFile::open(path, self.page_size.map(PageSize::try_from).transpose()?)?;
+        let file =
+            PageFile::open(path, self.page_size.map(PageSize::try_from).transpose()?).await?;
         let reported_bytes = AtomicU64::new(0);
         let progress = |byte_count| bar.inc(byte_count - reported_bytes.swap(byte_count, Relaxed));
         load_database(client, name, self.settings.to_options(), &file, &progress)
@@ -268,7 +270,9 @@ fn get_file_size(path: &Path) -> u64 {
 fn format_load_report(report: &LoadReport) -> String {
     let LoadReport { name, id, page_size, page_count, outcome } = report;
     let LoadOutcome::Loaded { lsn, first_page } = *outcome else {
-        return format!("{name} (id {id}) was already created from this source.");
+        return format!(
+            "{name} (id {id}) was already created from this source; nothing was changed."
+        );
     };
     let resumption = match first_page {
         0 => String::new(),

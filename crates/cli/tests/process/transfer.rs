@@ -5,7 +5,7 @@ use std::{
     fs,
     ops::Range,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use bytes::Bytes;
@@ -84,7 +84,7 @@ impl Fixture {
 
     /// Starts an import of `name`, and abandons it once exactly the first 2 MiB are durable.
     async fn abandon_import(&self, name: &str, options: CreateOptions) {
-        let file = PageFile::open(&self.get_path(name), None).unwrap();
+        let file = PageFile::open(&self.get_path(name), None).await.unwrap();
         let source = HookedSource::new(file, 256, || Box::pin(std::future::pending()));
         let import = load_database(&self.client, name.parse().unwrap(), options, &source, &|_| {});
         let is_half_loaded = async || {
@@ -138,8 +138,8 @@ impl<Source: PageSource> PageSource for HookedSource<Source> {
         self.source.read_pages(pages).await
     }
 
-    fn check_unchanged(&self) -> pagestore_transfer::Result<()> {
-        self.source.check_unchanged()
+    async fn check_unchanged(&self) -> pagestore_transfer::Result<()> {
+        self.source.check_unchanged().await
     }
 }
 
@@ -226,7 +226,7 @@ async fn import_never_mixes_two_versions_of_a_file() {
     fixture.expect_failure("import input", "unfinished import of the file").await;
     fixture.run_command("delete input").await;
 
-    let source = HookedSource::new(PageFile::open(&path, None).unwrap(), 256, move || {
+    let source = HookedSource::new(PageFile::open(&path, None).await.unwrap(), 256, move || {
         fs::write(&path, vec![1; 4 * MIB]).unwrap();
         Box::pin(async {})
     });
@@ -234,6 +234,106 @@ async fn import_never_mixes_two_versions_of_a_file() {
     let error = load_database(&fixture.client, name, options, &source, &|_| {}).await.unwrap_err();
     assert!(error.to_string().contains("changed while it was being read"), "{error}");
     assert_eq!(fixture.list_names("").await, [""; 0]);
+}
+
+/// Maps `path` and dirties every page, after which a store changes none of the file's metadata.
+fn map_file(path: &Path) -> memmap2::MmapMut {
+    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    // SAFETY: the file is in the test's own directory, and nothing else writes to it.
+    let mut mapping = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+    mapping.fill(1);
+    mapping
+}
+
+#[tokio::test]
+async fn import_detects_a_change_through_a_shared_mapping() {
+    let fixture = Fixture::start(1).await;
+    fixture.create_file("input", 4 * MIB);
+    let path = fixture.get_path("input");
+    let mapping = Arc::new(Mutex::new(map_file(&path)));
+    fixture.abandon_import("input", CreateOptions::default()).await;
+    mapping.lock().unwrap().fill(2);
+    fixture.expect_failure("import input", "unfinished import of the file").await;
+
+    for (name, range) in [("start", 0..1), ("end", 4 * MIB - 1..4 * MIB), ("all", 0..4 * MIB)] {
+        let (file, mapping) = (PageFile::open(&path, None).await.unwrap(), mapping.clone());
+        let source = HookedSource::new(file, 256, move || {
+            mapping.lock().unwrap()[range.clone()].fill(3);
+            Box::pin(async {})
+        });
+        let (name, options) = (name.parse().unwrap(), CreateOptions::default());
+        let result = load_database(&fixture.client, name, options, &source, &|_| {}).await;
+        let error = result.unwrap_err();
+        assert!(error.to_string().contains("changed while it was being read"), "{error}");
+    }
+    assert_eq!(fixture.list_names("").await, [""; 0]);
+
+    fixture.run_command("import finished input").await;
+    mapping.lock().unwrap()[0] = 4;
+    fixture.expect_failure("import finished input", "was not imported from this source").await;
+}
+
+#[tokio::test]
+async fn transfers_lose_no_commit_of_an_open_wal_connection() {
+    let fixture = Fixture::start(1).await;
+    let path = fixture.get_path("live");
+    let connection = create_sqlite_file(&path, "PRAGMA journal_mode = WAL");
+    connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    fixture.run_command("import live").await;
+    fixture.expect_failure("export live live --overwrite", "in use by an SQLite connection").await;
+
+    let file = PageFile::open(&path, None).await.unwrap();
+    connection.execute_batch("INSERT INTO items VALUES (1)").unwrap();
+    let (name, options) = ("copy".parse().unwrap(), CreateOptions::default());
+    let error = load_database(&fixture.client, name, options, &file, &|_| {}).await.unwrap_err();
+    assert!(error.to_string().contains("changed while it was being read"), "{error}");
+}
+
+#[tokio::test]
+async fn point_before_the_first_commit_is_refused_and_names_the_earliest_version() {
+    let fixture = Fixture::start(1).await;
+    let backup = fixture.create_file("backup", 8192);
+    fixture.run_command("create source").await;
+    let early_time = "--time 2020-01-01T00:00:00Z";
+    fixture.expect_failure(&format!("restore source copy {early_time}"), "has no commit").await;
+    fixture.expect_failure("export source backup --overwrite", "has no pages").await;
+
+    let writer = fixture.open_database("source").await.open_writer().await.unwrap();
+    for lsn in [1000, 1001, 1 << 40] {
+        writer.submit(Lsn(lsn), 1, Vec::new()).unwrap().await.unwrap();
+    }
+    let imported_lsn = fixture.run_command("import backup").await["lsn"].as_u64().unwrap();
+    for (name, lsn) in [("source", 1000), ("backup", imported_lsn)] {
+        let time = fixture.run_command(&format!("version {name} --lsn {lsn}")).await["time"].take();
+        let expected_text = format!("lsn {lsn} and time {}", time.as_str().unwrap());
+        for point in [early_time.to_owned(), format!("--lsn {}", lsn - 1)] {
+            for command in
+                ["export _ backup --overwrite", "export _ -", "restore _ copy", "verify _"]
+            {
+                let command = format!("{} {point}", command.replace('_', name));
+                fixture.expect_failure(&command, &expected_text).await;
+            }
+        }
+    }
+    assert!(fs::read(fixture.get_path("backup")).unwrap() == backup);
+    assert_eq!(fixture.list_names("--all").await, ["backup", "source"]);
+}
+
+#[tokio::test]
+async fn argument_that_names_another_target_is_never_ignored() {
+    let fixture = Fixture::start(1).await;
+    fixture.run_command("create kept").await;
+    let reply =
+        fixture.cluster.send("DELETE /v1/databases/kept", &json!({"id": "0".repeat(32)})).await;
+    reply.expect_invalid_argument("unknown field `id`");
+
+    let description = json!({
+        "controller_url": fixture.cluster.url, "admin_token": fixture.cluster.token, "nodes": []
+    });
+    fs::write(fixture.get_path("cluster.json"), description.to_string()).unwrap();
+    let command = format!("delete kept --data-dir . --url {}/other", fixture.cluster.url);
+    fixture.expect_failure(&command, "give only one of them").await;
+    assert_eq!(fixture.list_names("").await, ["kept"]);
 }
 
 #[tokio::test]
@@ -263,15 +363,15 @@ async fn sqlite_file_with_a_pending_wal_or_journal_is_refused() {
     assert!(fixture.export_content("c").await == fixture.export_content("b").await);
 }
 
-#[test]
-fn sqlite_cannot_commit_to_a_file_that_is_being_imported() {
+#[tokio::test]
+async fn sqlite_cannot_commit_to_a_file_that_is_being_imported() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("input");
     let connection = create_sqlite_file(&path, "PRAGMA busy_timeout = 0");
-    let file = PageFile::open(&path, None).unwrap();
+    let file = PageFile::open(&path, None).await.unwrap();
     let error = connection.execute_batch("DELETE FROM items").unwrap_err();
     assert_eq!(error.sqlite_error_code(), Some(rusqlite::ErrorCode::DatabaseBusy));
-    file.check_unchanged().unwrap();
+    file.check_unchanged().await.unwrap();
 }
 
 #[tokio::test]

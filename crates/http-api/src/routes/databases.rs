@@ -163,6 +163,8 @@ pub(super) async fn update_database(
 pub(super) async fn delete_database(
     Caller { client, .. }: Caller,
     parameters: Parameters,
+    // Ignoring an `id` in the body would delete a database that the caller meant to exclude.
+    _: JsonBody<Empty>,
 ) -> HttpResult<Json<Empty>> {
     client.delete_database(parameters.into_database()?).await?;
     Ok(Json(Empty {}))

@@ -5,7 +5,7 @@ mod databases;
 mod servers;
 
 use axum::{Json, Router, routing::get};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::{
     OpenApi, ToSchema,
     openapi::{
@@ -25,8 +25,9 @@ use crate::{ApiState, HttpError};
 )]
 struct ApiDocument;
 
-/// The result of a call that has nothing to report.
-#[derive(Serialize, ToSchema)]
+/// The result of a call that has nothing to report, or the body of one that takes no fields.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 struct Empty {}
 
 pub(crate) fn create_router() -> Router<ApiState> {
