@@ -61,7 +61,7 @@ def test_tokens_limit_access(client, database):
     with pytest.raises(errors.PermissionDeniedError):
         restricted_database.open_writer()
     writable_client = Client(token=client.issue_token(database, can_write=True))
-    assert writable_client.open_database(database.name).open_writer().epoch == 1
+    assert writable_client.open_database(database.name).open_writer().epoch > 0
     with pytest.raises(errors.UnauthenticatedError):
         Client(token="invalid")
 

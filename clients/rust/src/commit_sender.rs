@@ -157,9 +157,14 @@ impl CommitSender {
                 result = response => result,
                 () = self.submission_signal.notified() => continue,
             };
-            let response = result
-                .map_err(|error| CommitRequest::convert_refusal(oldest.is_pipelined, error))?;
-            decode_acknowledgement(response, oldest.lsn)?;
+            match result {
+                Ok(response) => drop(decode_acknowledgement(response, oldest.lsn)?),
+                // The epoch is current and the log has passed this LSN, so the commit is ours.
+                Err(error) if error.code == ErrorCode::LsnExpired => {}
+                Err(error) => {
+                    return Err(CommitRequest::convert_refusal(oldest.is_pipelined, error));
+                }
+            }
             self.update_queue(|queue| queue.acknowledge_through(oldest.lsn));
             pipeline.record_bytes -= oldest.record_bytes;
             pipeline.commits.pop_front();

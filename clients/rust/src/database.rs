@@ -242,6 +242,7 @@ impl Database {
         let create_request = |retry: &Retry| {
             let timeout_ms = get_remaining_ms(retry, timeout);
             self.create_server_request(ServerRequest::ReadChanges {
+                after_epoch: None,
                 after_lsn,
                 timeout_ms,
                 may_lag,
@@ -342,7 +343,15 @@ impl Database {
 
     /// Returns the owner's diagnostics and layer map.
     pub async fn describe(&self) -> Result<DatabaseDiagnostics, ApiError> {
-        self.call_server(ServerRequest::Describe, self.0.config.request_timeout).await
+        self.call_server(ServerRequest::Describe { may_lag: false }, self.0.config.request_timeout)
+            .await
+    }
+
+    /// Like [`Self::describe`], but it also works during an object store outage or a shutdown. A
+    /// former owner may report old LSNs.
+    pub async fn describe_unconfirmed(&self) -> Result<DatabaseDiagnostics, ApiError> {
+        self.call_server(ServerRequest::Describe { may_lag: true }, self.0.config.request_timeout)
+            .await
     }
 
     async fn send_request(&self, request: &Request) -> Result<Response, ApiError> {

@@ -172,6 +172,8 @@ mod tests {
                 let range = &versions[after_lsn as usize + 1..];
                 let min_page_count = range.iter().map(|(pages, _)| pages.len() as u64).min();
                 let changes = ChangeSet {
+                    is_diverged: false,
+                    writer_epoch: Default::default(),
                     lsn: Lsn(lsn),
                     page_count,
                     min_page_count: min_page_count.unwrap(),

@@ -115,7 +115,14 @@ impl Transaction {
             batches: records.finish(),
         })?;
 
-        let changes = ChangeSet { lsn, page_count, min_page_count: page_count, pages: Some(pages) };
+        let changes = ChangeSet {
+            lsn,
+            page_count,
+            min_page_count: page_count,
+            pages: Some(pages),
+            is_diverged: false,
+            writer_epoch: Default::default(),
+        };
         let snapshot = self.database.apply_commit(&changes);
         let mut buffer = vec![0; self.database.get_page_size()];
         for &page in changes.pages.iter().flatten() {

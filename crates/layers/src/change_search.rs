@@ -1,6 +1,6 @@
 //! Finds the pages that changed in a range of LSNs, for readers that keep a page cache.
 
-use pagestore_types::{ChangeSet, CommitInfo, Lsn};
+use pagestore_types::{ChangeSet, CommitInfo, Lsn, WriterEpoch};
 
 use crate::{BlockSource, LayerHandle, LayerMap, commit_search::get_commit_range};
 
@@ -13,11 +13,18 @@ impl<L: LayerHandle> LayerMap<L> {
         &self,
         source: &mut impl BlockSource<L>,
         start_lsn: Lsn,
-        end: CommitInfo,
+        (end, writer_epoch): (CommitInfo, WriterEpoch),
         max_page_count: usize,
     ) -> Option<ChangeSet> {
         let CommitInfo { lsn, page_count, .. } = end;
-        let unknown = ChangeSet { lsn, page_count, min_page_count: 0, pages: None };
+        let unknown = ChangeSet {
+            lsn,
+            page_count,
+            min_page_count: 0,
+            pages: None,
+            is_diverged: false,
+            writer_epoch,
+        };
         if start_lsn < self.oldest_lsn {
             return Some(unknown);
         }
@@ -60,6 +67,6 @@ impl<L: LayerHandle> LayerMap<L> {
         pages.sort_unstable();
         pages.dedup();
         let pages = (pages.len() <= max_page_count).then_some(pages);
-        Some(ChangeSet { lsn, page_count, min_page_count, pages })
+        Some(ChangeSet { lsn, page_count, min_page_count, pages, is_diverged: false, writer_epoch })
     }
 }

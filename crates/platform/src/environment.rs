@@ -9,7 +9,10 @@ use std::{
 use pagestore_types::Timestamp;
 use rand::{RngCore, TryRngCore, rngs::OsRng};
 
-use crate::{Failpoints, Network, TcpNetwork};
+use crate::{
+    ClockReading, ClockSource, Failpoints, Network, TcpNetwork, TimeBounds,
+    cluster_clock::ClusterClock,
+};
 
 /// The nondeterministic inputs of one process. Monotonic time comes from `tokio::time`.
 #[derive(Clone)]
@@ -17,6 +20,7 @@ pub struct Environment {
     pub network: Arc<dyn Network>,
     pub failpoints: Failpoints,
     host: Arc<dyn Host>,
+    cluster_clock: Arc<ClusterClock>,
 }
 
 /// The wall clock and the random generator of a real or simulated machine.
@@ -32,13 +36,23 @@ impl Environment {
     }
 
     pub(crate) fn new(network: Arc<dyn Network>, host: Arc<dyn Host>) -> Self {
-        Self { network, failpoints: Failpoints::default(), host }
+        Self { network, failpoints: Failpoints::default(), host, cluster_clock: Arc::default() }
     }
 
     /// Returns the wall-clock time, which can jump in either direction.
     pub fn get_wall_time(&self) -> Timestamp {
         let offset_us = self.failpoints.get_clock_offset_us();
         Timestamp(self.host.get_wall_time().0.saturating_add_signed(offset_us))
+    }
+
+    /// Returns bounds that contain the true time if at most one clock of the cluster is wrong.
+    pub fn get_cluster_time(&self) -> TimeBounds {
+        self.cluster_clock.get_time(self.get_wall_time())
+    }
+
+    /// Replaces the last reading of a remote clock.
+    pub fn record_clock_reading(&self, source: ClockSource, reading: ClockReading) {
+        self.cluster_clock.record_reading(source, reading);
     }
 
     pub fn generate_u64(&self) -> u64 {

@@ -4,6 +4,7 @@
 //! on the operating system and in a seeded single-threaded simulation.
 
 mod backoff;
+mod cluster_clock;
 mod cpu_plan;
 mod cpu_pool;
 mod descriptor_limit;
@@ -17,6 +18,7 @@ mod simulated;
 mod thread_priority;
 
 pub use backoff::Backoff;
+pub use cluster_clock::{ClockReading, ClockSource, TimeBounds};
 pub use cpu_plan::list_allowed_cpus;
 pub use cpu_pool::{create_cpu_set, set_affinity};
 pub use descriptor_limit::raise_descriptor_limit;

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::Either};
-use pagestore_protocol::{Permission, Response, control::ServerRequest};
-use pagestore_storage::AttachMode;
+use pagestore_protocol::{Permission, Response, WriterState, control::ServerRequest};
+use pagestore_storage::{AttachMode, ChangeQuery, WriterCondition};
 use pagestore_types::{ApiError, DatabaseId};
 use serde::Serialize;
 use tokio::time::Instant;
@@ -14,8 +14,6 @@ use crate::state::{ATTACH_TIMEOUT, ServerState, get_wait_timeout};
 
 /// The most administrative operations that a server runs at once.
 pub(crate) const MAX_CONTROL_OPERATIONS: usize = 8192;
-/// A change set with more pages than this has no page list.
-const MAX_CHANGED_PAGES: usize = 16_384;
 
 /// Starts `request` and returns its response.
 ///
@@ -86,24 +84,40 @@ async fn execute_request(
         ServerRequest::FindVersion { query } => {
             encode_result(get_attachment().await?.find_version(query).await)
         }
-        ServerRequest::ReadChanges { after_lsn, timeout_ms, may_lag } => {
-            let (attachment, timeout) = (get_attachment().await?, get_wait_timeout(timeout_ms));
-            encode_result(
-                attachment.read_changes(after_lsn, MAX_CHANGED_PAGES, timeout, !may_lag).await,
-            )
+        ServerRequest::ReadChanges { after_lsn, after_epoch, timeout_ms, may_lag } => {
+            let query = ChangeQuery {
+                after_lsn,
+                after_epoch,
+                max_wait: get_wait_timeout(timeout_ms),
+                may_lag,
+            };
+            encode_result(get_attachment().await?.read_changes(query).await)
+        }
+        ServerRequest::OpenWriter { token, expected_epoch, expected_lsn } => {
+            let condition = WriterCondition { expected_epoch, expected_lsn };
+            let (epoch, durable_lsn) =
+                get_attachment().await?.open_writer_if(token, condition).await?;
+            Ok(Response::encode_json(&WriterState { epoch, durable_lsn }))
         }
         ServerRequest::HoldVersion { hold_id, lsn, duration_s } => {
             let duration = Duration::from_secs(duration_s);
-            encode_result(get_attachment().await?.hold_version(hold_id, lsn, duration).await)
+            encode_result(get_attachment().await?.hold_version(hold_id, lsn, duration, None).await)
         }
         ServerRequest::ExpireVersions { lsn } => {
             encode_result(get_attachment().await?.expire_versions(lsn).await)
         }
         ServerRequest::ReserveCommit { holder_id, previous_lsn, duration_ms } => {
             let duration = Duration::from_millis(duration_ms.into());
-            encode_result(get_attachment().await?.reserve_commit(holder_id, previous_lsn, duration))
+            encode_result(
+                get_attachment().await?.reserve_commit(holder_id, previous_lsn, duration).await,
+            )
         }
-        ServerRequest::Describe => {
+        ServerRequest::Describe { may_lag: false } => {
+            let attachment = get_attachment().await?;
+            attachment.get_status().await?;
+            Ok(Response::encode_json(&attachment.describe()))
+        }
+        ServerRequest::Describe { may_lag: true } => {
             // An attachment that is stuck in its shutdown can be described, but not attached.
             let attachment = match engine.get_attachment(database_id) {
                 Some(attachment) => attachment,

@@ -20,7 +20,7 @@ mod replay;
 mod statistics;
 mod takeover;
 
-pub use attachment::{Attachment, CommitTicket};
+pub use attachment::{Attachment, ChangeQuery, CommitTicket, WriterCondition};
 pub use config::StorageConfig;
 pub use engine::{AttachMode, StorageEngine, StorageServices};
 pub use memory_budget::MemoryReservation;

@@ -65,7 +65,7 @@ impl Replay {
     ) -> Result<Option<Uploader<'a>>, AttemptError> {
         let (node, map) = (&store.node, &mut self.map);
         let layer = Arc::new(MemoryLayer::new(node.allocate_id(), map.page_size, map.flushed));
-        let (mut end_lsn, now) = (map.flushed.lsn, node.environment.get_wall_time());
+        let (mut end_lsn, now) = (map.flushed.lsn, node.environment.get_cluster_time().latest);
         for entry in entries {
             match entry {
                 LogPayload::WriterEpoch(start) => {

@@ -46,7 +46,8 @@ define_counter! {
 }
 
 define_counter! {
-    /// Counts the writers of one database. Epoch 0 means that no writer has been opened.
+    /// Identifies a writer. The epochs of a database increase, with gaps, and are below 2^53.
+    /// Epoch 0 means that no writer has been opened.
     WriterEpoch
 }
 
@@ -61,6 +62,11 @@ impl Lsn {
 }
 
 impl Timestamp {
+    #[must_use]
+    pub fn saturating_add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(convert_to_microseconds(duration)))
+    }
+
     #[must_use]
     pub fn saturating_sub(self, duration: Duration) -> Self {
         Self(self.0.saturating_sub(convert_to_microseconds(duration)))

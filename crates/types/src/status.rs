@@ -85,15 +85,21 @@ pub struct ChangeSet {
     /// Any page at or above this number may have changed, because of a shrink.
     pub min_page_count: u64,
     /// A sorted superset of the pages that records changed. `None` means that any page may have
-    /// changed: the list is too long, or the range starts in expired history.
+    /// changed: the list is too long, or the range starts in expired or discarded history.
     pub pages: Option<Vec<u64>>,
+    /// The version that the request named is known not to be in the database's history.
+    #[serde(default)]
+    pub is_diverged: bool,
+    /// The current epoch. With `lsn` it identifies this version, even if the bucket is later
+    /// restored and the LSN reused. A server of release 0.1.0 reports 0.
+    #[serde(default)]
+    pub writer_epoch: WriterEpoch,
 }
 
 /// The answer to a request to reserve a database's next commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReservationOutcome {
     pub is_granted: bool,
-    /// The server does not confirm its ownership first, so a former owner may report old values.
     pub durable_lsn: Lsn,
     pub writer_epoch: WriterEpoch,
     /// The server's limit for the encoded records of one commit.

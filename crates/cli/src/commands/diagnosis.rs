@@ -42,7 +42,7 @@ pub async fn show_database(
     let (info, status, diagnostics) = tokio::join!(
         timeout(REPLY_TIMEOUT, client.get_database(database.get_id())),
         timeout(REPLY_TIMEOUT, database.get_status()),
-        timeout(REPLY_TIMEOUT, database.describe())
+        timeout(REPLY_TIMEOUT, database.describe_unconfirmed())
     );
     let status = status.unwrap_or_else(|_| {
         Err(ApiError::unavailable(format!(
@@ -81,7 +81,6 @@ fn format_diagnosis(
     status: Option<&DatabaseStatus>,
     diagnostics: Option<&DatabaseDiagnostics>,
 ) -> String {
-    let status = status.or(diagnostics.map(|diagnostics| &diagnostics.status));
     rows.extend(status.map(list_status).unwrap_or_default());
     rows.extend(diagnostics.map(list_diagnostics).unwrap_or_default());
     format_table(rows.into_iter().map(|(label, value)| [label.to_owned(), value]))

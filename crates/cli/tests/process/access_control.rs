@@ -68,8 +68,8 @@ async fn start_cluster() -> (TestCluster, DatabaseId, Vec<TestToken>) {
     (cluster, database_id, tokens.into())
 }
 
-fn list_http_calls() -> Vec<(&'static str, Value)> {
-    let mut calls = list_database_calls();
+fn list_http_calls(epoch: u64) -> Vec<(&'static str, Value)> {
+    let mut calls = list_database_calls(epoch);
     calls.extend([
         ("GET /v1/databases?", Value::Null),
         ("GET /v1/servers?", Value::Null),
@@ -95,7 +95,8 @@ fn get_operation(request_line: &str) -> String {
 async fn every_http_call_checks_its_token() {
     let (cluster, _, tokens) = start_cluster().await;
     let database = cluster.get("/v1/databases/a").await;
-    for (request_line, body) in list_http_calls() {
+    let epoch = cluster.get_writer_epoch("a").await;
+    for (request_line, body) in list_http_calls(epoch) {
         let required = match get_operation(request_line).as_str() {
             "GET /v1/databases/{name}"
             | "GET /v1/databases/{name}/pages/{page}"
@@ -123,11 +124,11 @@ async fn every_http_call_checks_its_token() {
         documented_operations
             .extend(methods.map(|method| format!("{} {path}", method.to_uppercase())));
     }
-    let tested_operations = list_http_calls().into_iter().map(|(line, _)| get_operation(line));
+    let tested_operations = list_http_calls(epoch).into_iter().map(|(line, _)| get_operation(line));
     assert_eq!(documented_operations, tested_operations.collect());
 }
 
-fn list_server_messages(database_id: DatabaseId) -> Vec<(Privilege, Request)> {
+fn list_server_messages(database_id: DatabaseId, epoch: WriterEpoch) -> Vec<(Privilege, Request)> {
     let read = ReadRequest {
         database_id,
         lsn: Lsn(1),
@@ -139,7 +140,6 @@ fn list_server_messages(database_id: DatabaseId) -> Vec<(Privilege, Request)> {
     let create_commit = |batch_count| {
         let batches = vec![RecordBatch::default(); batch_count];
         let commit = Commit { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 1, batches };
-        let epoch = WriterEpoch(1);
         Request::Commit(CommitRequest {
             database_id,
             epoch,
@@ -223,8 +223,9 @@ async fn send_request(connection: &Connection, request: &Request) -> Result<(), 
 #[tokio::test]
 async fn every_binary_message_checks_its_token() {
     let (cluster, database_id, tokens) = start_cluster().await;
+    let epoch = WriterEpoch(cluster.get_writer_epoch("a").await);
     let targets = [
-        (Role::Server, list_server_messages(database_id)),
+        (Role::Server, list_server_messages(database_id, epoch)),
         (Role::Controller, list_controller_messages(database_id)),
     ];
     for (role, messages) in targets {

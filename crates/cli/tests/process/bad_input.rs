@@ -104,16 +104,17 @@ async fn commit_with_one_invalid_record_is_refused_as_a_whole() {
         (json!({"op": "add", "page": 0, "offset": 0, "value": 1, "length": 4}), "`length`"),
         (json!({"op": "erase", "page": 0}), "erase"),
     ];
+    let epoch = cluster.get_writer_epoch("a").await;
     for (record, expected_text) in cases {
-        let mut commit = create_increment(2);
+        let mut commit = create_increment(epoch, 2);
         commit["records"].as_array_mut().unwrap().push(record);
         let reply = cluster.send(COMMIT, &commit).await;
         reply.expect_invalid_argument("records[1]");
         reply.expect_invalid_argument(expected_text);
     }
-    let cases = [("previous_lsn", json!(2)), ("lsn", json!(1_u64 << 63)), ("epoch", json!(9))];
+    let cases = [("previous_lsn", json!(2)), ("lsn", json!(1_u64 << 63)), ("epoch", json!(0))];
     for (field, value) in cases {
-        let mut commit = create_increment(2);
+        let mut commit = create_increment(epoch, 2);
         commit[field] = value;
         cluster.send(COMMIT, &commit).await.expect_invalid_argument(field);
     }

@@ -55,7 +55,8 @@ async fn record_answers(cluster: &TestCluster) -> BTreeMap<String, Value> {
 }
 
 /// Commits all four record types. LSN 3 drops page 2, and LSN 4 restores it as zeros.
-async fn append_commit(cluster: &TestCluster, name: &str, epoch: u64, lsn: u64) {
+async fn append_commit(cluster: &TestCluster, name: &str, lsn: u64) {
+    let epoch = cluster.get_writer_epoch(name).await;
     let records = json!([
         {"op": "image", "page": 1, "data": encode_base64(&[lsn as u8; PAGE_SIZE])},
         {"op": "write", "page": if lsn == 2 { 2 } else { 0 }, "offset": 8 * lsn, "data": encode_base64(b"text")},
@@ -80,11 +81,11 @@ async fn write_fixture(directory: &Path) {
         cluster.create_database(name, server).await;
         cluster.run_command(&format!("db update {name} --retention 100years --protected")).await;
         for (lsn, action) in (1..).zip(["flush", "compact", "flush", "flush"]) {
-            append_commit(&cluster, name, 1, lsn).await;
+            append_commit(&cluster, name, lsn).await;
             cluster.run_command(&format!("db {action} {name}")).await;
         }
         cluster.call(&format!("POST /v1/databases/{name}/writers"), Value::Null).await;
-        append_commit(&cluster, name, 2, 5).await;
+        append_commit(&cluster, name, 5).await;
     }
     while bucket.list("catalog/chunks/").await.unwrap().is_empty() {
         for is_paused in [true, false].repeat(20) {
@@ -99,7 +100,7 @@ async fn write_fixture(directory: &Path) {
     })
     .await;
     for name in DATABASE_NAMES {
-        append_commit(&cluster, name, 2, LAST_LSN).await;
+        append_commit(&cluster, name, LAST_LSN).await;
     }
     let answers = record_answers(&cluster).await;
     cluster.processes.get_node(Role::Controller, 0).kill().await.unwrap();
@@ -210,7 +211,7 @@ async fn verify_fixture(directory: &Path) {
         cluster.run_command(&format!("db compact {name}")).await;
     }
     assert_answers().await;
-    append_commit(&cluster, "crashed", 2, LAST_LSN + 1).await;
+    append_commit(&cluster, "crashed", LAST_LSN + 1).await;
 }
 
 #[tokio::test]

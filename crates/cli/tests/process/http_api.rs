@@ -38,12 +38,12 @@ async fn create_is_idempotent_and_delete_frees_the_name() {
 }
 
 /// Returns a valid request for every call on the database `a`, ending with its deletion.
-pub fn list_database_calls() -> Vec<(&'static str, Value)> {
+pub fn list_database_calls(epoch: u64) -> Vec<(&'static str, Value)> {
     vec![
         ("PUT /v1/databases/a?", json!({"page_size": PAGE_SIZE})),
         ("GET /v1/databases/a?", Value::Null),
         ("POST /v1/databases/a/writers?", json!({"token": "1"})),
-        ("POST /v1/databases/a/commits?", create_increment(1)),
+        ("POST /v1/databases/a/commits?", create_increment(epoch, 1)),
         ("GET /v1/databases/a/pages/0?lsn=1&", Value::Null),
         ("GET /v1/databases/a/version?lsn=1&", Value::Null),
         ("GET /v1/databases/a/diagnostics?", Value::Null),
@@ -65,7 +65,7 @@ async fn id_parameter_guards_every_call_on_a_recreated_database() {
     let new_database = cluster.create_database("a", "server-0").await;
     let [old_id, new_id] =
         [&old_database, &new_database].map(|database| database["id"].as_str().unwrap());
-    for (request_line, body) in list_database_calls() {
+    for (request_line, body) in list_database_calls(cluster.get_writer_epoch("a").await) {
         for wrong_id in [old_id, "malformed"] {
             let reply = cluster.send(&format!("{request_line}id={wrong_id}"), &body).await;
             reply.expect_error(ErrorCode::DatabaseNotFound);
@@ -92,6 +92,7 @@ async fn all_record_types_read_back_at_every_lsn_through_maintenance_and_a_move(
         json!({"op": "add", "page": 1, "offset": 8, "value": u64::MAX}),
         json!({"op": "copy", "page": 1, "source": 4, "destination": 100, "length": 12}),
     ];
+    let epoch = cluster.get_writer_epoch("a").await;
     let mut versions = vec![image; records.len()];
     for (page, value) in versions[1..].iter_mut().zip([0_i64, -2, -3, -3]) {
         page[8..16].copy_from_slice(&value.to_le_bytes());
@@ -100,7 +101,7 @@ async fn all_record_types_read_back_at_every_lsn_through_maintenance_and_a_move(
     for (index, record) in records.iter().enumerate() {
         let (previous_lsn, lsn) = (index * 10, index * 10 + 10);
         let commit = json!({
-            "epoch": 1, "previous_lsn": previous_lsn, "lsn": lsn, "page_count": 2, "records": [record],
+            "epoch": epoch, "previous_lsn": previous_lsn, "lsn": lsn, "page_count": 2, "records": [record],
         });
         assert_eq!(cluster.call(COMMIT, commit).await, json!({"durable_lsn": lsn}));
     }
@@ -138,11 +139,15 @@ async fn retried_commit_applies_nothing_and_other_commits_conflict() {
         cluster.increment_counter("a", lsn).await;
     }
     cluster.call("POST /v1/databases/a/flush", Value::Null).await;
+    let epoch = cluster.get_writer_epoch("a").await;
     for lsn in [3, 1] {
-        assert_eq!(cluster.call(COMMIT, create_increment(lsn)).await, json!({"durable_lsn": 3}));
+        assert_eq!(
+            cluster.call(COMMIT, create_increment(epoch, lsn)).await,
+            json!({"durable_lsn": 3})
+        );
     }
     for (previous_lsn, lsn) in [(0, 2), (2, 4), (4, 5), (3, 3), (3, 2)] {
-        let commit = json!({"epoch": 1, "previous_lsn": previous_lsn, "lsn": lsn, "page_count": 1, "records": []});
+        let commit = json!({"epoch": epoch, "previous_lsn": previous_lsn, "lsn": lsn, "page_count": 1, "records": []});
         cluster.send(COMMIT, &commit).await.expect_error(ErrorCode::LsnConflict);
     }
     cluster.increment_counter("a", 4).await;
@@ -150,12 +155,14 @@ async fn retried_commit_applies_nothing_and_other_commits_conflict() {
 
     for _ in 0..2 {
         let writer = cluster.call("POST /v1/databases/a/writers", json!({"token": 2})).await;
-        assert_eq!(writer, json!({"epoch": 2, "durable_lsn": 4}));
+        assert_eq!(writer, json!({"epoch": epoch + 1, "durable_lsn": 4}));
     }
-    let error =
-        cluster.send(COMMIT, &create_increment(5)).await.expect_error(ErrorCode::WriterFenced);
+    let error = cluster
+        .send(COMMIT, &create_increment(epoch, 5))
+        .await
+        .expect_error(ErrorCode::WriterFenced);
     assert_eq!(error["final_lsn"], 4);
-    assert_eq!(cluster.call("POST /v1/databases/a/writers", Value::Null).await["epoch"], 3);
+    assert_eq!(cluster.call("POST /v1/databases/a/writers", Value::Null).await["epoch"], epoch + 2);
 }
 
 #[tokio::test]
@@ -246,8 +253,8 @@ async fn object_store_outage_is_a_retryable_error_and_loses_nothing() {
     cluster.create_database("a", "server-0").await;
     cluster.increment_counter("a", 1).await;
     let object_server = cluster.processes.get_node(Role::ObjectServer, 0);
+    let commit = create_increment(cluster.get_writer_epoch("a").await, 2);
     object_server.send_signal(Signal::STOP).unwrap();
-    let commit = create_increment(2);
     let (reply, ()) = tokio::join!(cluster.send(COMMIT, &commit), async {
         cluster.assert_counter("a", 1).await;
         let explanation = cluster.create_command("db show a").output().await.unwrap();
@@ -288,4 +295,18 @@ async fn every_node_serves_health_and_metrics_without_a_token() {
     let document = cluster.with_token("").get("/openapi.json").await;
     let operation = &document["paths"]["/v1/databases/{name}/commits"]["post"];
     assert!(operation["requestBody"].is_object() && operation["responses"]["default"].is_object());
+}
+
+#[tokio::test]
+async fn writer_of_a_deleted_database_is_fenced_in_its_successor() {
+    let cluster = TestCluster::start(1).await;
+    cluster.create_database("a", "server-0").await;
+    let former_epoch = cluster.get_writer_epoch("a").await;
+    cluster.run_command("db delete a").await;
+    cluster.create_database("a", "server-0").await;
+    let former_commit = create_increment(former_epoch, 1);
+    cluster.send(COMMIT, &former_commit).await.expect_error(ErrorCode::WriterFenced);
+    cluster.increment_counter("a", 1).await;
+    cluster.send(COMMIT, &former_commit).await.expect_error(ErrorCode::WriterFenced);
+    assert!(cluster.get_writer_epoch("a").await < 1 << 53);
 }

@@ -216,20 +216,24 @@ impl Api {
         self.call(&format!("GET {path}"), Value::Null).await
     }
 
-    /// Creates a database of [`PAGE_SIZE`] pages on `server` and opens writer epoch 1.
+    /// Creates a database of [`PAGE_SIZE`] pages on `server` and opens a writer.
     pub async fn create_database(&self, name: &str, server: &str) -> Value {
         let settings = json!({"page_size": PAGE_SIZE, "server": server});
         let database = self.call(&format!("PUT /v1/databases/{name}"), settings).await;
         let writer =
             self.call(&format!("POST /v1/databases/{name}/writers"), json!({"token": "1"})).await;
-        assert_eq!(writer, json!({"epoch": 1, "durable_lsn": 0}));
+        assert_eq!(writer["durable_lsn"], 0);
         database
+    }
+
+    pub async fn get_writer_epoch(&self, name: &str) -> u64 {
+        self.get(&format!("/v1/databases/{name}")).await["writer_epoch"].as_u64().unwrap()
     }
 
     /// Commits [`create_increment`], so that the counter at each LSN equals that LSN.
     pub async fn increment_counter(&self, name: &str, lsn: u64) {
-        let result =
-            self.call(&format!("POST /v1/databases/{name}/commits"), create_increment(lsn)).await;
+        let commit = create_increment(self.get_writer_epoch(name).await, lsn);
+        let result = self.call(&format!("POST /v1/databases/{name}/commits"), commit).await;
         assert_eq!(result, json!({"durable_lsn": lsn}));
     }
 
@@ -249,9 +253,9 @@ impl Api {
 
 /// Returns a commit that adds 1 to the first integer of page 0. It is not idempotent, so a lost or
 /// repeated commit shows.
-pub fn create_increment(lsn: u64) -> Value {
+pub fn create_increment(epoch: u64, lsn: u64) -> Value {
     let records = json!([{"op": "add", "page": 0, "offset": 0, "value": 1}]);
-    json!({"epoch": 1, "previous_lsn": lsn - 1, "lsn": lsn, "page_count": 1, "records": records})
+    json!({"epoch": epoch, "previous_lsn": lsn - 1, "lsn": lsn, "page_count": 1, "records": records})
 }
 
 pub fn create_counter_page(value: u64) -> Vec<u8> {

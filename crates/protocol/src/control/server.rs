@@ -1,7 +1,7 @@
 //! Control messages that a page server handles. The frame carries the database id.
 
 use pagestore_platform::FailpointAction;
-use pagestore_types::{DatabaseId, Lsn, ServerAddress, VersionQuery};
+use pagestore_types::{DatabaseId, Lsn, ServerAddress, VersionQuery, WriterEpoch, WriterToken};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Permission};
@@ -42,10 +42,30 @@ pub enum ServerRequest {
         query: VersionQuery,
     },
     /// Result: `DatabaseDiagnostics`.
-    Describe,
+    Describe {
+        /// Skips the confirmation that the server still owns the database, so that it works during
+        /// an outage and a shutdown. The LSNs may then be those of a former owner.
+        #[serde(default)]
+        may_lag: bool,
+    },
+    /// Like the `OpenWriter` frame, but it fences nobody unless the database is in the expected
+    /// state. Another epoch gives `writer_fenced`, and another LSN `lsn_conflict`.
+    /// Result: `WriterState`.
+    OpenWriter {
+        token: WriterToken,
+        #[serde(default)]
+        expected_epoch: Option<WriterEpoch>,
+        #[serde(default)]
+        expected_lsn: Option<Lsn>,
+    },
     /// Waits up to `timeout_ms` for a commit above `after_lsn`. Result: `ChangeSet`.
     ReadChanges {
         after_lsn: Lsn,
+        /// The `writer_epoch` that was reported with `after_lsn`. Another epoch also ends the wait.
+        /// Unless that version is known to be in the database's history, the result has no page
+        /// list, and its `lsn` may be at or below `after_lsn`.
+        #[serde(default)]
+        after_epoch: Option<WriterEpoch>,
         timeout_ms: u32,
         /// Skips the object store request that confirms that the server still owns the database.
         /// The result may then lack acknowledged commits.
@@ -118,7 +138,8 @@ impl ServerRequest {
             Self::Evict => "evict",
             Self::SetRetention { .. } => "set_retention",
             Self::FindVersion { .. } => "find_version",
-            Self::Describe => "describe",
+            Self::Describe { .. } => "describe",
+            Self::OpenWriter { .. } => "open_writer",
             Self::ReadChanges { .. } => "read_changes",
             Self::HoldVersion { .. } => "hold_version",
             Self::ExpireVersions { .. } => "expire_versions",
@@ -132,7 +153,9 @@ impl ServerRequest {
             Self::FindVersion { .. } | Self::ReadChanges { .. } | Self::HoldVersion { .. } => {
                 Permission::Database(database_id, Access::Read)
             }
-            Self::ReserveCommit { .. } => Permission::Database(database_id, Access::Write),
+            Self::ReserveCommit { .. } | Self::OpenWriter { .. } => {
+                Permission::Database(database_id, Access::Write)
+            }
             _ => Permission::Admin,
         }
     }

@@ -225,7 +225,9 @@ async fn wait_until_durable(
             attachment
         }
     };
-    request.lsn = attachment.wait_for_lsn(request.lsn, request.not_modified_since, timeout).await?;
+    request.lsn = attachment
+        .wait_for_lsn(&request.pages, request.lsn, request.not_modified_since, timeout)
+        .await?;
     Ok(DurableRead { request_id, arrival_time, request, attachment })
 }
 

@@ -28,7 +28,12 @@ fn create_failpoint_request(command: FailpointCommand) -> ServerRequest {
 fn list_requests(id: DatabaseId) -> Vec<(Request, Option<Access>)> {
     let queries = [
         ServerRequest::FindVersion { query: VersionQuery::Lsn(Lsn(1)) },
-        ServerRequest::ReadChanges { after_lsn: Lsn(0), timeout_ms: 0, may_lag: false },
+        ServerRequest::ReadChanges {
+            after_lsn: Lsn(0),
+            after_epoch: None,
+            timeout_ms: 0,
+            may_lag: false,
+        },
         ServerRequest::HoldVersion { hold_id: 1, lsn: Lsn(1), duration_s: 1 },
     ];
     let operations = [
@@ -42,7 +47,7 @@ fn list_requests(id: DatabaseId) -> Vec<(Request, Option<Access>)> {
         ServerRequest::Compact,
         ServerRequest::Evict,
         ServerRequest::SetRetention { retention_s: Some(0) },
-        ServerRequest::Describe,
+        ServerRequest::Describe { may_lag: true },
         create_failpoint_request(FailpointCommand::Release),
     ];
     let mut requests = vec![

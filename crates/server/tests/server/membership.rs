@@ -5,7 +5,7 @@ use pagestore_bucket::MemoryStore;
 use pagestore_controller::{Controller, ControllerConfig, ControllerServices};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::{
-    Request,
+    CommitRequest, Request, Response,
     control::{ControllerRequest, CreateOptions, DatabaseInfo, ServerInfo},
 };
 use pagestore_types::DatabaseId;
@@ -13,6 +13,13 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use crate::support::*;
+
+async fn append_commit(client: &mut TestClient, id: DatabaseId, lsn: u64) {
+    let response = client.call(create_open_writer(id)).await;
+    let Ok(Response::WriterOpened(writer)) = response else { panic!("{response:?}") };
+    let request = CommitRequest { epoch: writer.epoch, ..create_commit_request(id, lsn, 1) };
+    assert_eq!(client.call(Request::Commit(request)).await, create_acknowledgement(lsn));
+}
 
 struct Cluster {
     network: SimulatedNetwork,
@@ -61,8 +68,7 @@ impl Cluster {
         let request = ControllerRequest::CreateDatabase { name: "a".parse().unwrap(), options };
         let id = self.call_controller::<DatabaseInfo>(request).await.id;
         let mut client = node.connect().await;
-        client.call(create_open_writer(id)).await.unwrap();
-        client.call(create_commit(id, 1, 1)).await.unwrap();
+        append_commit(&mut client, id, 1).await;
         id
     }
 }
@@ -92,7 +98,7 @@ async fn server_registers_reports_load_and_serves_without_a_controller() {
 
     drop(controller);
     sleep(Duration::from_secs(60)).await;
-    assert_eq!(client.call(create_commit(id, 2, 1)).await, create_acknowledgement(2));
+    append_commit(&mut client, id, 2).await;
     assert!(node.get_http("/health").await.starts_with("HTTP/1.1 200"));
 }
 

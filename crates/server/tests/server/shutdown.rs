@@ -46,9 +46,14 @@ async fn every_request_during_a_shutdown_succeeds_or_is_retryable() {
             ServerRequest::Evict,
             ServerRequest::SetRetention { retention_s: None },
             ServerRequest::FindVersion { query: VersionQuery::Lsn(Lsn(1)) },
-            ServerRequest::ReadChanges { after_lsn: Lsn(0), timeout_ms: 0, may_lag: false },
+            ServerRequest::ReadChanges {
+                after_lsn: Lsn(0),
+                after_epoch: None,
+                timeout_ms: 0,
+                may_lag: false,
+            },
             ServerRequest::HoldVersion { hold_id: 1, lsn: Lsn(1), duration_s: 1 },
-            ServerRequest::Describe,
+            ServerRequest::Describe { may_lag: true },
         ];
         let requests = [
             create_pipelined_commit(id, lsn, 4),

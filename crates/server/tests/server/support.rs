@@ -15,7 +15,7 @@ use pagestore_protocol::{
 use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
 use pagestore_types::{
     ApiError, Commit, DatabaseId, ErrorCode, Lsn, Operation, PageSize, RecordBatchBuilder,
-    WriterEpoch, WriterToken,
+    WriterEpoch, WriterEpochStart, WriterToken,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -93,11 +93,16 @@ impl TestServer {
         TestClient::connect(self.open_stream().await, token).await
     }
 
-    /// Creates a database that this server attaches on first use.
+    /// Creates a database that this server attaches on first use, with [`EPOCH`] open.
     pub async fn create_manifest(&self) -> DatabaseId {
         let id = DatabaseId(self.environment.generate_u128());
         let owner = Some(self.server.get_address().clone());
-        let manifest = Manifest::new(id, PageSize::DEFAULT, None, owner);
+        let mut manifest = Manifest::new(id, PageSize::DEFAULT, None, owner);
+        manifest.writer_epochs.push(WriterEpochStart {
+            epoch: EPOCH,
+            start_lsn: Lsn::ZERO,
+            token: WriterToken(1),
+        });
         create_manifest(&self.store.connect(), manifest).await.unwrap();
         id
     }

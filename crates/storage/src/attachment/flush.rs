@@ -17,7 +17,7 @@ use pagestore_platform::Backoff;
 use pagestore_types::{CommitInfo, Lsn, PageSize};
 use tokio::time::Instant;
 
-use super::{Attachment, DurableState};
+use super::{Attachment, DurableState, writer::MIN_REMEMBERED_EPOCH_COUNT};
 use crate::{
     Result,
     files::{FLUSH_TASK, FileMap, OutputOptions, RunWriter},
@@ -162,7 +162,8 @@ impl Attachment {
         self.store.reach_failpoint("flush.before_manifest").await?;
         self.update_manifest(Priority::Background, layers, Vec::new(), |manifest| {
             manifest.flushed = flushed;
-            manifest.writer_epochs.clone_from(&frozen.writer_epochs);
+            let start = frozen.writer_epochs.len().saturating_sub(MIN_REMEMBERED_EPOCH_COUNT);
+            manifest.writer_epochs = frozen.writer_epochs[start..].to_vec();
             Ok(())
         })
         .await?;

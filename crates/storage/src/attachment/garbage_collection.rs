@@ -6,6 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pagestore_manifest::{Manifest, ObjectName, VersionHold, get_layer_prefix};
+use pagestore_platform::TimeBounds;
 use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery};
 use tokio::time::Instant;
 
@@ -16,6 +17,7 @@ use crate::{
     node::Priority,
 };
 
+/// The limit for database tokens. The admin token has as many again, which they cannot take.
 const MAX_VERSION_HOLD_COUNT: usize = 64;
 const MAX_VERSION_HOLD_DURATION: Duration = Duration::from_secs(24 * 3600);
 
@@ -37,19 +39,26 @@ impl Attachment {
     }
 
     /// Keeps `lsn` readable for `duration`, across moves and restarts. A later call with the same
-    /// `hold_id` replaces the hold, so a zero `duration` ends it.
+    /// `hold_id` replaces the hold, so a zero `duration` ends it. The hold of a database token
+    /// ends at `token_expiration_time` at the latest.
     pub async fn hold_version(
         self: &Arc<Self>,
         hold_id: u64,
         lsn: Lsn,
         duration: Duration,
+        token_expiration_time: Option<Timestamp>,
     ) -> Result<()> {
         if duration > MAX_VERSION_HOLD_DURATION {
             return Err(ApiError::invalid_argument(format!(
                 "the hold duration {duration:?} exceeds the limit of {MAX_VERSION_HOLD_DURATION:?}"
             )));
         }
-        let now = self.get_node().environment.get_wall_time();
+        let TimeBounds { earliest: now, latest } = self.get_node().environment.get_cluster_time();
+        let expiration_time = latest.saturating_add(duration);
+        let (expiration_time, max_hold_count) = match token_expiration_time {
+            Some(time) => (expiration_time.min(time), MAX_VERSION_HOLD_COUNT),
+            None => (expiration_time, 2 * MAX_VERSION_HOLD_COUNT),
+        };
         self.update_settings(move |manifest| {
             manifest.version_holds.retain(|hold| hold.id != hold_id && hold.expiration_time > now);
             if duration.is_zero() {
@@ -58,12 +67,11 @@ impl Attachment {
             if lsn < manifest.oldest_lsn {
                 return Err(create_expired_error(lsn, manifest.oldest_lsn));
             }
-            if manifest.version_holds.len() >= MAX_VERSION_HOLD_COUNT {
+            if manifest.version_holds.len() >= max_hold_count {
                 let message =
-                    format!("the database has the limit of {MAX_VERSION_HOLD_COUNT} version holds");
+                    format!("the database has the limit of {max_hold_count} version holds");
                 return Err(ApiError::throttled(message));
             }
-            let expiration_time = Timestamp(now.0 + duration.as_micros() as u64);
             manifest.version_holds.push(VersionHold { id: hold_id, lsn, expiration_time });
             Ok(())
         })
@@ -78,7 +86,7 @@ impl Attachment {
         let lsn = self.find_version(VersionQuery::Lsn(lsn)).await?.lsn;
         // `oldest_lsn` is never above the flushed LSN.
         self.flush().await?;
-        let now = self.get_node().environment.get_wall_time();
+        let now = self.get_node().environment.get_cluster_time().earliest;
         self.update_settings(move |manifest| {
             let mut holds = manifest.version_holds.iter();
             if let Some(hold) = holds.find(|hold| hold.expiration_time > now && hold.lsn < lsn) {
@@ -107,7 +115,7 @@ impl Attachment {
 
     /// Returns whether a whole file has expired since the last collection.
     pub(super) fn has_expired_file(&self) -> bool {
-        let now = self.get_node().environment.get_wall_time();
+        let now = self.get_node().environment.get_cluster_time().earliest;
         let limits = get_retention_limits(&self.manifest.load().stored.manifest, now);
         limits.zip(self.map.load().as_ref()).is_some_and(|((cutoff_time, held_lsn), map)| {
             map.find_expired_file_end(cutoff_time).is_some_and(|end_lsn| end_lsn <= held_lsn)
@@ -117,7 +125,7 @@ impl Attachment {
     /// Raises `oldest_lsn` as far as the retention allows.
     pub(super) async fn expire_history(self: &Arc<Self>) -> Result<()> {
         let node = self.get_node();
-        let now = node.environment.get_wall_time();
+        let now = node.environment.get_cluster_time().earliest;
         let limits = get_retention_limits(&self.manifest.load().stored.manifest, now);
         let Some((cutoff_time, held_lsn)) = limits else { return Ok(()) };
         let map = self.load_map()?;

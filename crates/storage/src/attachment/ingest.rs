@@ -75,6 +75,7 @@ struct QueuedEntry {
 /// The end of the log, including entries that are not durable yet.
 pub(super) struct AdmissionState {
     pub is_closed: bool,
+    pub has_opened_writer: bool,
     pub last_lsn: Lsn,
     pub last_time: Timestamp,
     pub writer_epochs: Arc<Vec<WriterEpochStart>>,
@@ -89,6 +90,7 @@ impl AdmissionState {
     pub fn new(node: &Node, durable: &DurableState) -> Self {
         Self {
             is_closed: false,
+            has_opened_writer: false,
             last_lsn: durable.commit.lsn,
             last_time: durable.commit.time,
             writer_epochs: durable.writer_epochs.clone(),
@@ -238,7 +240,8 @@ impl Attachment {
             Some(LogPayload::Commit { commit, time }) => {
                 let layer =
                     applied.open_layer.get_or_insert_with(|| self.open_layer(durable.commit));
-                let outcome = layer.append(commit, *time, node.environment.get_wall_time());
+                let outcome =
+                    layer.append(commit, *time, node.environment.get_cluster_time().latest);
                 (applied.open_bytes, long_pages) = (outcome.byte_count, outcome.long_pages);
                 durable.commit =
                     CommitInfo { lsn: commit.lsn, time: *time, page_count: commit.page_count };

@@ -21,6 +21,7 @@ mod read;
 mod reservation;
 mod shutdown;
 mod tasks;
+mod versions;
 mod writer;
 
 use std::sync::{
@@ -36,6 +37,8 @@ use pagestore_types::{ApiError, CommitInfo, DatabaseId, Lsn, PageSize, WriterEpo
 use parking_lot::Mutex;
 pub(crate) use shutdown::ShutdownMode;
 use tokio::sync::watch;
+pub use versions::ChangeQuery;
+pub use writer::WriterCondition;
 pub(crate) use writer::record_writer_epoch;
 
 use self::{

@@ -1,14 +1,13 @@
-//! Reads of pages, versions and changes.
+//! Reads of pages.
 //!
 //! Reads are served only at or below the durable LSN (I3). Such a page never changes, so it is
-//! right even if this server has lost the database meanwhile. An answer that depends on where the
-//! log ends is not, and is first confirmed with the commit log (I2).
+//! right even if this server has lost the database meanwhile.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagestore_layers::BlockSource;
-use pagestore_types::{ApiError, ChangeSet, CommitInfo, DatabaseStatus, Lsn, VersionQuery};
+use pagestore_types::{ApiError, Lsn};
 use tokio::time::timeout;
 
 use super::{Attachment, DurableState};
@@ -92,137 +91,42 @@ impl Attachment {
         }
     }
 
-    fn create_not_durable_error(&self, lsn: Lsn) -> ApiError {
+    pub(super) fn create_not_durable_error(&self, lsn: Lsn) -> ApiError {
         let durable_lsn = self.get_durable_lsn();
         ApiError::lsn_not_durable(format!("lsn {lsn} is above the durable LSN {durable_lsn}"))
     }
 
     /// Waits until a read at `lsn` can be answered, and returns the LSN to read at. That is below
-    /// `lsn` only if the caller knows that its pages are `not_modified_since` an earlier one.
+    /// `lsn` only if all `pages` exist there, and the caller knows them to be `not_modified_since`.
     pub async fn wait_for_lsn(
         &self,
+        pages: &[u64],
         lsn: Lsn,
         not_modified_since: Option<Lsn>,
         max_wait: Duration,
     ) -> Result<Lsn> {
-        let required_lsn = not_modified_since.map_or(lsn, |hint| hint.min(lsn));
-        if required_lsn > self.get_durable_lsn()
-            && !self.wait_until_durable(required_lsn, max_wait).await?
-        {
-            return Err(self.create_not_durable_error(required_lsn));
-        }
-        Ok(lsn.min(self.get_durable_lsn()))
+        let last_page = pages.iter().copied().max();
+        let is_readable = |state: &DurableState| {
+            state.commit.lsn >= lsn
+                || (not_modified_since.is_some_and(|hint| state.commit.lsn >= hint)
+                    && last_page < Some(state.commit.page_count))
+        };
+        let durable_lsn = self.wait_for_durable_state(is_readable, max_wait).await?;
+        Ok(lsn.min(durable_lsn.ok_or_else(|| self.create_not_durable_error(lsn))?))
     }
 
-    /// Returns whether `lsn` became durable within `max_wait`.
-    async fn wait_until_durable(&self, lsn: Lsn, max_wait: Duration) -> Result<bool> {
+    /// Returns a durable LSN at which `condition` held, or `None` after `max_wait`.
+    pub(super) async fn wait_for_durable_state(
+        &self,
+        condition: impl FnMut(&DurableState) -> bool,
+        max_wait: Duration,
+    ) -> Result<Option<Lsn>> {
         let mut durable = self.durable.subscribe();
-        let wait = async { durable.wait_for(|state| state.commit.lsn >= lsn).await.is_ok() };
+        let wait = async { Some(durable.wait_for(condition).await.ok()?.commit.lsn) };
         tokio::select! {
             biased;
             () = self.scopes.requests.cancelled() => Err(self.store.create_refusal()),
-            outcome = timeout(max_wait, wait) => Ok(outcome == Ok(true)),
+            outcome = timeout(max_wait, wait) => Ok(outcome.ok().flatten()),
         }
-    }
-
-    /// Returns the durable state, having confirmed that no other attachment had taken over when
-    /// this call began: the log was unsealed and this attachment active at some later time.
-    pub(super) async fn confirm_durable_state(&self) -> Result<DurableState> {
-        self.ensure_active()?;
-        tokio::select! {
-            biased;
-            () = self.scopes.requests.cancelled() => {}
-            outcome = self.get_node().log.confirm_ownership() => outcome.map_err(|error| {
-                ApiError::unavailable(format!("cannot confirm the durable LSN: {error}"))
-            })?,
-        }
-        let state = self.durable.borrow().clone();
-        self.ensure_active().map(|()| state)
-    }
-
-    pub async fn get_status(&self) -> Result<DatabaseStatus> {
-        Ok(self.create_status(&self.confirm_durable_state().await?))
-    }
-
-    pub(super) fn create_status(&self, durable: &DurableState) -> DatabaseStatus {
-        let manifest = &self.manifest.load().stored.manifest;
-        DatabaseStatus {
-            id: self.get_id(),
-            generation: self.store.generation,
-            page_size: self.get_page_size(),
-            page_count: durable.commit.page_count,
-            durable_lsn: durable.commit.lsn,
-            oldest_lsn: manifest.oldest_lsn.min(durable.commit.lsn),
-            retention_s: manifest.retention_s,
-            writer_epoch: durable.get_writer_epoch(),
-        }
-    }
-
-    /// Returns the last durable commit at or before an LSN or a time.
-    pub async fn find_version(&self, query: VersionQuery) -> Result<CommitInfo> {
-        match query {
-            VersionQuery::Lsn(lsn) if lsn <= self.get_durable_lsn() => self.ensure_active()?,
-            _ => drop(self.confirm_durable_state().await?),
-        }
-        self.search_version(query).await
-    }
-
-    pub(super) async fn search_version(&self, query: VersionQuery) -> Result<CommitInfo> {
-        let (map, durable_commit) = self.load_map_at_durable_commit()?;
-        let is_at_or_before = |lsn, time| {
-            lsn <= durable_commit.lsn
-                && match query {
-                    VersionQuery::Lsn(query_lsn) => lsn <= query_lsn,
-                    VersionQuery::Time(query_time) => time <= query_time,
-                }
-        };
-        let mut provider = CacheProvider(self.get_node());
-        let commit = provider.resolve(|source| map.find_commit(source, is_at_or_before)).await?;
-        if commit.lsn >= map.oldest_lsn && is_at_or_before(commit.lsn, commit.time) {
-            return Ok(commit);
-        }
-        Err(match query {
-            VersionQuery::Lsn(lsn) => create_expired_error(lsn, map.oldest_lsn),
-            VersionQuery::Time(_) => ApiError::lsn_expired(format!(
-                "the requested time is before the commit at oldest_lsn {}",
-                map.oldest_lsn
-            )),
-        })
-    }
-
-    /// Returns a map and a durable commit that it holds and has not expired.
-    fn load_map_at_durable_commit(&self) -> Result<(Arc<FileMap>, CommitInfo)> {
-        let commit = self.durable.borrow().commit;
-        let map = self.load_map()?;
-        let commit = if commit.lsn < map.flushed.lsn { map.flushed } else { commit };
-        Ok((map, commit))
-    }
-
-    /// Returns what changed above `start_lsn` through the durable LSN, after waiting up to
-    /// `max_wait` for there to be a change.
-    ///
-    /// With `is_confirmed`, the result has every commit that was acknowledged before this call.
-    /// Without it no store request is made, and a server that has lost the database unnoticed may
-    /// report an older LSN.
-    pub async fn read_changes(
-        &self,
-        start_lsn: Lsn,
-        max_page_count: usize,
-        max_wait: Duration,
-        is_confirmed: bool,
-    ) -> Result<ChangeSet> {
-        if !max_wait.is_zero() {
-            self.wait_until_durable(Lsn(start_lsn.0.saturating_add(1)), max_wait).await?;
-        }
-        if is_confirmed {
-            self.confirm_durable_state().await?;
-        }
-        self.ensure_active()?;
-        let (map, end) = self.load_map_at_durable_commit()?;
-        if start_lsn > end.lsn {
-            return Err(self.create_not_durable_error(start_lsn));
-        }
-        let mut provider = CacheProvider(self.get_node());
-        provider.resolve(|source| map.find_changes(source, start_lsn, end, max_page_count)).await
     }
 }

@@ -23,7 +23,7 @@ pub(super) struct CommitReservation {
 impl Attachment {
     /// Reserves the commit after `previous_lsn` for `duration`, unless that commit is durable or
     /// another holder has reserved it. A zero `duration` ends the holder's reservation.
-    pub fn reserve_commit(
+    pub async fn reserve_commit(
         &self,
         holder_id: u64,
         previous_lsn: Lsn,
@@ -36,7 +36,7 @@ impl Attachment {
                 MAX_RESERVATION_DURATION.as_millis()
             )));
         }
-        self.ensure_active()?;
+        self.confirm_durable_state().await?;
         let mut reservation = self.commit_reservation.lock();
         let (durable_lsn, writer_epoch) = {
             let durable = self.durable.borrow();

@@ -4,20 +4,56 @@
 //! reveals where the log ends, so it is answered only after the entries before it are durable and
 //! the commit log has confirmed that this server still owns the database.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use pagestore_commit_log::LogPayload;
 use pagestore_layers::MemoryLayer;
+use pagestore_platform::Environment;
 use pagestore_types::{
-    ApiError, Commit, ErrorCode, Lsn, VersionQuery, WriterEpoch, WriterEpochStart, WriterToken,
+    ApiError, Commit, ErrorCode, Lsn, Timestamp, VersionQuery, WriterEpoch, WriterEpochStart,
+    WriterToken,
 };
 
 use super::{Attachment, CommitTicket, DurableState};
 use crate::{Result, node::Priority};
 
 /// A writer that is more epochs behind than this is fenced without being told its final LSN.
-const MAX_REMEMBERED_EPOCH_COUNT: usize = 32;
+const MAX_REMEMBERED_EPOCH_COUNT: usize = 1024;
+/// A flush stores this many of them, and a release all.
+pub(super) const MIN_REMEMBERED_EPOCH_COUNT: usize = 32;
 const THROTTLED_RETRY_AFTER_MS: u32 = 20;
+
+/// With the time limited to this, 2^27 attachments keep the epochs below 2^53.
+const MAX_EPOCH_TIME: Timestamp = Timestamp(1 << 52);
+const MAX_EPOCH_GAP: u64 = 1 << 26;
+
+/// The state in which a new writer may fence the current one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriterCondition {
+    pub expected_epoch: Option<WriterEpoch>,
+    pub expected_lsn: Option<Lsn>,
+}
+
+impl WriterCondition {
+    fn check_state(&self, epoch: WriterEpoch, lsn: Lsn) -> Result<()> {
+        if let Some(expected) = self.expected_epoch.filter(|&expected| expected != epoch) {
+            let message = format!("the writer epoch is {epoch}; expected_epoch is {expected}");
+            return Err(ApiError::writer_fenced(message));
+        }
+        if let Some(expected) = self.expected_lsn.filter(|&expected| expected != lsn) {
+            let message = format!("the log ends at lsn {lsn}; expected_lsn is {expected}");
+            return Err(ApiError::lsn_conflict(message));
+        }
+        Ok(())
+    }
+}
+
+/// Returns the first epoch of an attachment. The time and a random gap keep it distinct from the
+/// epochs of a deleted database with the same name, and from those that a restore has discarded.
+fn generate_first_epoch(last_epoch: WriterEpoch, environment: &Environment) -> WriterEpoch {
+    let time = environment.get_cluster_time().earliest.min(MAX_EPOCH_TIME);
+    WriterEpoch(last_epoch.0.max(time.0) + 1 + environment.generate_u64() % MAX_EPOCH_GAP)
+}
 
 /// Appends `start` to `epochs` unless they have it already.
 pub(crate) fn record_writer_epoch(epochs: &mut Vec<WriterEpochStart>, start: WriterEpochStart) {
@@ -36,21 +72,41 @@ impl DurableState {
         get_last_epoch(&self.writer_epochs)
     }
 
-    /// Returns the start of `epoch` if it is the current one.
-    fn check_epoch(&self, epoch: WriterEpoch) -> Result<WriterEpochStart> {
-        let current_epoch = self.get_writer_epoch();
-        if epoch == WriterEpoch::ZERO || epoch > current_epoch {
-            return Err(ApiError::invalid_argument(format!(
-                "epoch {epoch} has not been opened; the current writer epoch is {current_epoch}"
-            )));
+    /// Returns the first and the last durable LSN during `epoch`, if it is remembered.
+    fn find_epoch_lsns(&self, epoch: WriterEpoch) -> Option<RangeInclusive<Lsn>> {
+        if epoch == WriterEpoch::ZERO {
+            return Some(Lsn::ZERO..=Lsn::ZERO);
         }
-        let find_start = |epoch| self.writer_epochs.iter().find(|start| start.epoch == epoch);
-        find_start(epoch).filter(|_| epoch == current_epoch).copied().ok_or_else(|| ApiError {
-            final_lsn: find_start(epoch.next()).map(|start| start.start_lsn),
-            ..ApiError::writer_fenced(format!(
-                "epoch {epoch} has been replaced by epoch {current_epoch}"
-            ))
-        })
+        let mut starts = self.writer_epochs.iter().skip_while(|start| start.epoch != epoch);
+        let start_lsn = starts.next()?.start_lsn;
+        Some(start_lsn..=starts.next().map_or(self.commit.lsn, |next| next.start_lsn))
+    }
+
+    /// Returns whether `lsn` was durable during `epoch`, as far as that is remembered.
+    pub(super) fn has_version(&self, lsn: Lsn, epoch: WriterEpoch) -> bool {
+        self.find_epoch_lsns(epoch).is_some_and(|lsns| lsn <= *lsns.end())
+    }
+
+    pub(super) fn may_have_forgotten(&self, epoch: WriterEpoch) -> bool {
+        self.writer_epochs.len() >= MIN_REMEMBERED_EPOCH_COUNT
+            && epoch < self.writer_epochs[0].epoch
+    }
+
+    /// Returns the LSN at which `epoch` started, if it is the current one.
+    fn check_epoch(&self, epoch: WriterEpoch) -> Result<Lsn> {
+        let (current_epoch, lsns) = (self.get_writer_epoch(), self.find_epoch_lsns(epoch));
+        match lsns {
+            _ if epoch == WriterEpoch::ZERO => {
+                Err(ApiError::invalid_argument("epoch 0 is invalid; open a writer to get an epoch"))
+            }
+            Some(lsns) if epoch == current_epoch => Ok(*lsns.start()),
+            _ => Err(ApiError {
+                final_lsn: lsns.map(|lsns| *lsns.end()),
+                ..ApiError::writer_fenced(format!(
+                    "epoch {epoch} is not the current writer epoch, which is {current_epoch}"
+                ))
+            }),
+        }
     }
 }
 
@@ -58,30 +114,44 @@ impl Attachment {
     /// Starts a new writer epoch, unless `token` has started one already. Returns the epoch and
     /// the durable LSN.
     pub async fn open_writer(self: &Arc<Self>, token: WriterToken) -> Result<(WriterEpoch, Lsn)> {
+        self.open_writer_if(token, WriterCondition::default()).await
+    }
+
+    /// Like [`Self::open_writer`], but it starts no epoch unless `condition` holds.
+    pub async fn open_writer_if(
+        self: &Arc<Self>,
+        token: WriterToken,
+        condition: WriterCondition,
+    ) -> Result<(WriterEpoch, Lsn)> {
         let (epoch, is_new, ticket) = {
             let mut admission = self.admission.lock();
             if admission.is_closed || !self.is_active() {
                 return Err(self.store.create_refusal());
             }
-            match admission.writer_epochs.iter().find(|start| start.token == token) {
-                Some(start) => (start.epoch, false, self.enqueue(&mut admission, None)),
-                None => {
-                    let epoch = get_last_epoch(&admission.writer_epochs).next();
-                    let start = WriterEpochStart { epoch, start_lsn: admission.last_lsn, token };
-                    record_writer_epoch(Arc::make_mut(&mut admission.writer_epochs), start);
-                    (
-                        epoch,
-                        true,
-                        self.enqueue(&mut admission, Some(LogPayload::WriterEpoch(start))),
-                    )
-                }
+            let last_epoch = get_last_epoch(&admission.writer_epochs);
+            if let Some(start) = admission.writer_epochs.iter().find(|start| start.token == token) {
+                (Ok(start.epoch), false, self.enqueue(&mut admission, None))
+            } else if let Err(error) = condition.check_state(last_epoch, admission.last_lsn) {
+                (Err(error), false, self.enqueue(&mut admission, None))
+            } else {
+                let epoch = match std::mem::replace(&mut admission.has_opened_writer, true) {
+                    true => last_epoch.next(),
+                    false => generate_first_epoch(last_epoch, &self.get_node().environment),
+                };
+                let start = WriterEpochStart { epoch, start_lsn: admission.last_lsn, token };
+                record_writer_epoch(Arc::make_mut(&mut admission.writer_epochs), start);
+                (
+                    Ok(epoch),
+                    true,
+                    self.enqueue(&mut admission, Some(LogPayload::WriterEpoch(start))),
+                )
             }
         };
         let durable_lsn = ticket.await?;
         if is_new {
-            return Ok((epoch, durable_lsn));
+            return Ok((epoch?, durable_lsn));
         }
-        let durable = self.confirm_durable_state().await?;
+        let (durable, epoch) = (self.confirm_durable_state().await?, epoch?);
         durable.check_epoch(epoch).map(|_| (epoch, durable.commit.lsn))
     }
 
@@ -105,7 +175,7 @@ impl Attachment {
         }
         let record_count = commit.validate_records(self.get_page_size())?;
         let memory_bytes = MemoryLayer::estimate_bytes(&commit, record_count as u64);
-        let wall_time = node.environment.get_wall_time();
+        let wall_time = node.environment.get_cluster_time().earliest;
 
         let mut admission = self.admission.lock();
         if admission.is_closed || !self.is_active() {
@@ -118,7 +188,11 @@ impl Attachment {
         {
             let barrier = self.enqueue(&mut admission, None);
             drop(admission);
-            return self.start_resend_check(barrier, epoch, (commit.previous_lsn, commit.lsn));
+            return self.start_resend_check(
+                barrier,
+                epoch,
+                Commit { batches: Vec::new(), ..commit },
+            );
         }
         if let Some(cause) = self.find_throttling_cause(&admission, byte_count) {
             node.counters.throttled_commits.add(1);
@@ -138,40 +212,42 @@ impl Attachment {
         self: &Arc<Self>,
         barrier: CommitTicket,
         epoch: WriterEpoch,
-        lsns: (Lsn, Lsn),
+        commit: Commit,
     ) -> Result<CommitTicket> {
         let (reply, ticket) = CommitTicket::create();
         let attachment = self.clone();
         let check = async move {
-            let _ = reply.send(attachment.check_resend(barrier, epoch, lsns).await);
+            let _ = reply.send(attachment.check_resend(barrier, epoch, commit).await);
         };
         self.store.spawn(&self.scopes.requests, Priority::Foreground, "resend check", check)?;
         Ok(ticket)
     }
 
-    /// Succeeds if the log has a commit of `epoch` with these LSNs.
+    /// Succeeds if the log has a commit of `epoch` with these LSNs and this page count.
     async fn check_resend(
         &self,
         barrier: CommitTicket,
         epoch: WriterEpoch,
-        (previous_lsn, lsn): (Lsn, Lsn),
+        Commit { previous_lsn, lsn, page_count, .. }: Commit,
     ) -> Result<Lsn> {
         let end_lsn = barrier.await?;
         let durable = self.confirm_durable_state().await?;
-        let epoch_start = durable.check_epoch(epoch)?;
-        if (epoch_start.start_lsn..lsn).contains(&previous_lsn) && lsn <= durable.commit.lsn {
-            let find_commit_lsn =
-                async |lsn| match self.search_version(VersionQuery::Lsn(lsn)).await {
-                    Ok(commit) => Ok(Some(commit.lsn)),
-                    Err(error) if error.code == ErrorCode::LsnExpired => Ok(None),
-                    Err(error) => Err(error),
-                };
-            // Expired history cannot be compared. A writer's own commits form a chain, though, so
-            // a resend from it is the only likely cause of such a request.
-            if find_commit_lsn(lsn).await?.is_none_or(|found_lsn| found_lsn == lsn)
-                && find_commit_lsn(Lsn(lsn.0 - 1))
-                    .await?
-                    .is_none_or(|found_lsn| found_lsn == previous_lsn)
+        let epoch_start_lsn = durable.check_epoch(epoch)?;
+        if (epoch_start_lsn..lsn).contains(&previous_lsn) && lsn <= durable.commit.lsn {
+            let find_commit = async |query_lsn| {
+                let result = self.search_version(VersionQuery::Lsn(query_lsn)).await;
+                result.map_err(|error| match error.code {
+                    ErrorCode::LsnExpired => ApiError::lsn_expired(format!(
+                        "the log has passed lsn {lsn}, but the commit cannot be compared with it: {}",
+                        error.message
+                    )),
+                    _ => error,
+                })
+            };
+            let stored = find_commit(lsn).await?;
+            if (stored.lsn, stored.page_count) == (lsn, page_count)
+                && (previous_lsn.next() == lsn
+                    || find_commit(Lsn(lsn.0 - 1)).await?.lsn == previous_lsn)
             {
                 return Ok(durable.commit.lsn);
             }

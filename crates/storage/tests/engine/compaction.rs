@@ -78,7 +78,7 @@ async fn a_version_hold_delays_expiration() {
         database.commit_additions(2).await;
     }
     let attachment = &database.attachment;
-    attachment.hold_version(7, Lsn(4), Duration::from_secs(60)).await.unwrap();
+    attachment.hold_version(7, Lsn(4), Duration::from_secs(60), None).await.unwrap();
     attachment.set_retention(Some(1)).await.unwrap();
     sleep(Duration::from_secs(5)).await;
     attachment.compact().await.unwrap();
@@ -87,6 +87,6 @@ async fn a_version_hold_delays_expiration() {
 
     sleep(Duration::from_secs(60)).await;
     assert_eq!(attachment.get_status().await.unwrap().oldest_lsn, Lsn(10));
-    let error = attachment.hold_version(7, Lsn(4), Duration::from_secs(1)).await.unwrap_err();
+    let error = attachment.hold_version(7, Lsn(4), Duration::from_secs(1), None).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::LsnExpired);
 }

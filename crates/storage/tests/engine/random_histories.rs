@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagestore_reference::{Commit, Operation, Record};
-use pagestore_storage::StorageConfig;
+use pagestore_storage::{ChangeQuery, StorageConfig};
 use pagestore_types::{Lsn, WriterToken};
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -111,7 +111,9 @@ fn generate_commit(database: &Database, step: &Step) -> Commit {
 async fn verify_changes(database: &Database) {
     let history = &database.history;
     for lsn in (0..=history.get_last_lsn()).rev().step_by(5) {
-        let changes = database.attachment.read_changes(Lsn(lsn), 1000, Duration::ZERO, true);
+        let changes = database
+            .attachment
+            .read_changes(ChangeQuery { after_lsn: Lsn(lsn), ..ChangeQuery::default() });
         let changes = changes.await.unwrap();
         assert_eq!(changes.lsn.0, history.get_last_lsn());
         let Some(changed_pages) = changes.pages else { continue };

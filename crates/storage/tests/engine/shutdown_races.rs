@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_platform::FailpointAction;
-use pagestore_storage::AttachMode;
+use pagestore_storage::{AttachMode, ChangeQuery};
 use pagestore_types::{ErrorCode, Lsn, VersionQuery, WriterToken};
 use tokio::time::{Instant, sleep};
 
@@ -55,7 +55,9 @@ async fn every_request_during_shutdown_gets_a_retryable_refusal() {
     database.commit_additions(4).await;
     let attachment = database.attachment.clone();
     let waiter =
-        tokio::spawn(async move { attachment.wait_for_lsn(Lsn(9), None, Duration::MAX).await });
+        tokio::spawn(
+            async move { attachment.wait_for_lsn(&[0], Lsn(9), None, Duration::MAX).await },
+        );
     let final_flush = a.pause_at("shutdown.before_final_flush", &database);
     let release = a.start_release(&database, &b);
     final_flush.wait_until_reached().await;
@@ -66,7 +68,9 @@ async fn every_request_during_shutdown_gets_a_retryable_refusal() {
         assert_retryable(attachment.read_page(0, Lsn(1)).await);
         assert_retryable(attachment.get_status().await);
         assert_retryable(attachment.find_version(VersionQuery::Lsn(Lsn(1))).await);
-        assert_retryable(attachment.read_changes(Lsn(0), 9, Duration::ZERO, false).await);
+        assert_retryable(
+            attachment.read_changes(ChangeQuery { may_lag: true, ..ChangeQuery::default() }).await,
+        );
         assert_retryable(attachment.open_writer(WriterToken(9)).await);
         assert_retryable(database.submit_next().1);
         assert_retryable(attachment.flush().await);

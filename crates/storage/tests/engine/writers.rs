@@ -2,20 +2,21 @@
 
 use std::time::Duration;
 
+use pagestore_storage::{ChangeQuery, WriterCondition};
 use pagestore_types::{ApiError, ErrorCode, Lsn, WriterEpoch, WriterToken};
 
 use crate::support::{
-    Database, create_additions, create_small_config, encode_commit, start_cluster,
+    Database, assert_retryable, create_additions, create_small_config, encode_commit, start_cluster,
 };
 
 async fn submit(
     database: &Database,
-    epoch: u64,
+    epoch: WriterEpoch,
     previous_lsn: u64,
     lsn: u64,
 ) -> Result<Lsn, ApiError> {
     let commit = encode_commit(previous_lsn, &create_additions(lsn, 1, [0]));
-    database.attachment.submit_commit(WriterEpoch(epoch), commit)?.await
+    database.attachment.submit_commit(epoch, commit)?.await
 }
 
 #[tokio::test(start_paused = true)]
@@ -25,12 +26,12 @@ async fn only_an_exact_resend_succeeds_and_it_applies_nothing() {
         database.commit(create_additions(lsn, 1, [0])).await;
     }
     for _ in 0..2 {
-        assert_eq!(submit(&database, 1, 10, 20).await, Ok(Lsn(30)));
-        assert_eq!(submit(&database, 1, 0, 10).await, Ok(Lsn(30)));
+        assert_eq!(submit(&database, database.epoch, 10, 20).await, Ok(Lsn(30)));
+        assert_eq!(submit(&database, database.epoch, 0, 10).await, Ok(Lsn(30)));
         let misaligned_lsns = [(10, 30), (10, 15), (15, 20), (20, 40), (31, 40)];
         let unordered_lsns = [(30, 30), (30, 25), (20, 20), (40, 30), (0, 0)];
         for (previous_lsn, lsn) in misaligned_lsns.into_iter().chain(unordered_lsns) {
-            let error = submit(&database, 1, previous_lsn, lsn).await.unwrap_err();
+            let error = submit(&database, database.epoch, previous_lsn, lsn).await.unwrap_err();
             assert_eq!(error.code, ErrorCode::LsnConflict, "{previous_lsn} to {lsn}");
         }
         database.verify(&[0]).await;
@@ -43,18 +44,29 @@ async fn only_an_exact_resend_succeeds_and_it_applies_nothing() {
 async fn a_fenced_writer_is_told_its_final_lsn_after_a_crash() {
     let (mut cluster, server, _, mut database) = start_cluster(create_small_config()).await;
     database.commit_additions(1).await;
-    assert_eq!(database.attachment.open_writer(WriterToken(2)).await, Ok((WriterEpoch(2), Lsn(1))));
-    database.epoch = WriterEpoch(2);
+    let first_epoch = database.epoch;
+    assert_eq!(
+        database.attachment.open_writer(WriterToken(2)).await,
+        Ok((first_epoch.next(), Lsn(1)))
+    );
+    database.epoch = first_epoch.next();
     database.commit_additions(1).await;
     let server = cluster.crash_and_restart(&server, false).await;
     database.attach(&server).await;
 
-    let error = submit(&database, 1, 1, 2).await.unwrap_err();
+    let error = submit(&database, first_epoch, 1, 2).await.unwrap_err();
     assert_eq!((error.code, error.final_lsn), (ErrorCode::WriterFenced, Some(Lsn(1))));
     // The commit to LSN 1 is stored, but it is not one of epoch 2.
-    assert_eq!(submit(&database, 2, 0, 1).await.unwrap_err().code, ErrorCode::LsnConflict);
-    assert_eq!(submit(&database, 3, 2, 3).await.unwrap_err().code, ErrorCode::InvalidArgument);
-    assert_eq!(database.attachment.open_writer(WriterToken(2)).await, Ok((WriterEpoch(2), Lsn(2))));
+    assert_eq!(
+        submit(&database, database.epoch, 0, 1).await.unwrap_err().code,
+        ErrorCode::LsnConflict
+    );
+    let error = submit(&database, database.epoch.next(), 2, 3).await.unwrap_err();
+    assert_eq!((error.code, error.final_lsn), (ErrorCode::WriterFenced, None));
+    assert_eq!(
+        database.attachment.open_writer(WriterToken(2)).await,
+        Ok((first_epoch.next(), Lsn(2)))
+    );
     let error = database.attachment.open_writer(WriterToken(1)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::WriterFenced);
     database.verify(&[0]).await;
@@ -80,20 +92,99 @@ async fn an_invalid_commit_changes_nothing() {
 async fn a_reservation_ends_with_its_commit_its_release_or_its_duration() {
     let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
     let attachment = database.attachment.clone();
-    let reserve_commit = |holder_id, previous_lsn, duration_s| {
+    let reserve_commit = async |holder_id, previous_lsn, duration_s| {
         let duration = Duration::from_secs(duration_s);
-        attachment.reserve_commit(holder_id, Lsn(previous_lsn), duration).map(|o| o.is_granted)
+        attachment
+            .reserve_commit(holder_id, Lsn(previous_lsn), duration)
+            .await
+            .map(|o| o.is_granted)
     };
-    assert_eq!(reserve_commit(1, 0, 3), Ok(true));
-    assert_eq!(reserve_commit(2, 0, 0), Ok(false));
-    assert_eq!(reserve_commit(2, 0, 3), Ok(false));
-    assert_eq!(reserve_commit(1, 0, 0), Ok(true));
-    assert_eq!(reserve_commit(2, 0, 3), Ok(true));
+    assert_eq!(reserve_commit(1, 0, 3).await, Ok(true));
+    assert_eq!(reserve_commit(2, 0, 0).await, Ok(false));
+    assert_eq!(reserve_commit(2, 0, 3).await, Ok(false));
+    assert_eq!(reserve_commit(1, 0, 0).await, Ok(true));
+    assert_eq!(reserve_commit(2, 0, 3).await, Ok(true));
     tokio::time::sleep(Duration::from_secs(3)).await;
-    assert_eq!(reserve_commit(1, 0, 3), Ok(true));
+    assert_eq!(reserve_commit(1, 0, 3).await, Ok(true));
 
     database.commit(create_additions(10, 1, [0])).await;
-    assert_eq!(reserve_commit(1, 0, 3), Ok(false));
-    assert_eq!(reserve_commit(2, 10, 3), Ok(true));
-    assert_eq!(reserve_commit(2, 10, 61).unwrap_err().code, ErrorCode::InvalidArgument);
+    assert_eq!(reserve_commit(1, 0, 3).await, Ok(false));
+    assert_eq!(reserve_commit(2, 10, 3).await, Ok(true));
+    assert_eq!(reserve_commit(2, 10, 61).await.unwrap_err().code, ErrorCode::InvalidArgument);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_into_expired_history_is_never_acknowledged() {
+    let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
+    for lsn in [10, 20, 30] {
+        database.commit(create_additions(lsn, 1, [0])).await;
+    }
+    database.attachment.expire_versions(Lsn(30)).await.unwrap();
+    for (previous_lsn, lsn) in [(10, 15), (10, 20), (15, 30)] {
+        let error = submit(&database, database.epoch, previous_lsn, lsn).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::LsnExpired);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_owner_refuses_a_reservation() {
+    let (cluster, former_owner, owner, mut database) = start_cluster(create_small_config()).await;
+    let former_attachment = database.attachment.clone();
+    cluster.fail_over(&mut database, &former_owner, &owner).await;
+    database.commit_additions(1).await;
+    assert_retryable(former_attachment.reserve_commit(1, Lsn(0), Duration::from_secs(1)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conditional_open_fences_nobody_unless_its_condition_holds() {
+    let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
+    database.commit_additions(1).await;
+    let open_writer = async |epoch, lsn| {
+        let condition =
+            WriterCondition { expected_epoch: Some(epoch), expected_lsn: Some(Lsn(lsn)) };
+        database
+            .attachment
+            .open_writer_if(WriterToken(2), condition)
+            .await
+            .map_err(|error| error.code)
+    };
+    assert_eq!(open_writer(WriterEpoch(1), 1).await, Err(ErrorCode::WriterFenced));
+    assert_eq!(open_writer(database.epoch, 0).await, Err(ErrorCode::LsnConflict));
+    database.verify(&[0]).await;
+    for _ in 0..2 {
+        assert_eq!(open_writer(database.epoch, 1).await, Ok((database.epoch.next(), Lsn(1))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_after_a_version_outside_the_history_have_no_page_list() {
+    let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
+    database.commit_additions(1).await;
+    let (attachment, first_epoch) = (database.attachment.clone(), database.epoch);
+    let read_changes = async |lsn, epoch| {
+        let (after_lsn, after_epoch) = (Lsn(lsn), Some(epoch));
+        let query = ChangeQuery { after_lsn, after_epoch, max_wait: Duration::MAX, may_lag: true };
+        attachment.read_changes(query).await.unwrap()
+    };
+    let (changes, writer) =
+        tokio::join!(read_changes(1, first_epoch), attachment.open_writer(WriterToken(2)));
+    database.epoch = writer.unwrap().0;
+    assert_eq!((changes.pages, changes.writer_epoch), (Some(vec![]), database.epoch));
+
+    database.commit_additions(1).await;
+    assert_eq!(read_changes(1, first_epoch).await.pages, Some(vec![0]));
+    for (lsn, epoch) in [(2, first_epoch), (3, database.epoch), (2, database.epoch.next())] {
+        let changes = read_changes(lsn, epoch).await;
+        assert_eq!((changes.lsn, changes.pages), (Lsn(2), None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hinted_read_waits_for_the_commit_that_adds_its_page() {
+    let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
+    database.commit_additions(1).await;
+    let (attachment, max_wait) = (database.attachment.clone(), Duration::from_secs(1));
+    assert_eq!(attachment.wait_for_lsn(&[0], Lsn(2), Some(Lsn(1)), max_wait).await, Ok(Lsn(1)));
+    let wait = attachment.wait_for_lsn(&[0, 5], Lsn(2), Some(Lsn(1)), max_wait);
+    assert_eq!(tokio::join!(wait, database.commit(create_additions(2, 6, [1]))).0, Ok(Lsn(2)));
 }

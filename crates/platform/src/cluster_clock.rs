@@ -1,0 +1,100 @@
+//! The time of a cluster, which one wrong clock does not change.
+//!
+//! A server has three clocks: its own, the controller's and the object store's. If at most one is
+//! wrong, their median is right. Readings of the remote clocks are advanced with the monotonic
+//! clock, so a step of the local wall clock does not affect them.
+
+use std::time::Duration;
+
+use pagestore_types::Timestamp;
+use parking_lot::RwLock;
+use tokio::time::Instant;
+
+/// A clock on another machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClockSource {
+    Controller,
+    ObjectStore,
+}
+
+/// An interval that contains a point in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeBounds {
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+}
+
+/// The time that a remote clock reported in a response.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockReading {
+    pub time: Timestamp,
+    /// When the response arrived.
+    pub arrival_time: Instant,
+    /// How far the remote clock may have been past `time` then: the round trip plus the resolution.
+    pub uncertainty: Duration,
+}
+
+impl ClockReading {
+    /// Returns the time nearest to `local_time` that the remote clock can show now.
+    fn find_nearest_time(&self, local_time: Timestamp, now: Instant) -> Timestamp {
+        let earliest = self.time.saturating_add(now.saturating_duration_since(self.arrival_time));
+        local_time.clamp(earliest, earliest.saturating_add(self.uncertainty))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ClusterClock {
+    /// Indexed by [`ClockSource`].
+    readings: RwLock<[Option<ClockReading>; 2]>,
+}
+
+impl ClusterClock {
+    pub fn record_reading(&self, source: ClockSource, reading: ClockReading) {
+        self.readings.write()[source as usize] = Some(reading);
+    }
+
+    pub fn get_time(&self, local_time: Timestamp) -> TimeBounds {
+        let now = Instant::now();
+        let find_time = |reading: ClockReading| reading.find_nearest_time(local_time, now);
+        let (first, second) = match self.readings.read().map(|reading| reading.map(find_time)) {
+            [Some(first), Some(second)] => {
+                let median = local_time.clamp(first.min(second), first.max(second));
+                (median, median)
+            }
+            // Of two clocks, either may be the wrong one.
+            [first, second] => (local_time, first.or(second).unwrap_or(local_time)),
+        };
+        TimeBounds { earliest: first.min(second), latest: first.max(second) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn get_bounds_after_one_second(local_s: u64, remote_s: &[u64]) -> [u64; 2] {
+        let (clock, second) = (ClusterClock::default(), Duration::from_secs(1));
+        for (source, time_s) in
+            [ClockSource::ObjectStore, ClockSource::Controller].into_iter().zip(remote_s)
+        {
+            let time = Timestamp(time_s * 1_000_000);
+            clock.record_reading(
+                source,
+                ClockReading { time, arrival_time: Instant::now(), uncertainty: second },
+            );
+        }
+        tokio::time::sleep(second).await;
+        let bounds = clock.get_time(Timestamp((local_s + 1) * 1_000_000));
+        [bounds.earliest, bounds.latest].map(|time| time.0 / 1_000_000)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_wrong_clock_of_three_is_ignored_and_one_of_two_widens_the_bounds() {
+        assert_eq!(get_bounds_after_one_second(1000, &[400, 1000]).await, [1001, 1001]);
+        assert_eq!(get_bounds_after_one_second(1000, &[1000, 1600]).await, [1001, 1001]);
+        assert_eq!(get_bounds_after_one_second(400, &[1000, 1000]).await, [1001, 1001]);
+        assert_eq!(get_bounds_after_one_second(1600, &[1000, 1000]).await, [1002, 1002]);
+        assert_eq!(get_bounds_after_one_second(1600, &[1000]).await, [1002, 1601]);
+        assert_eq!(get_bounds_after_one_second(1000, &[]).await, [1001, 1001]);
+    }
+}
