@@ -1,0 +1,307 @@
+//! A resource and its permits.
+//!
+//! Invariants:
+//! - Every charged amount is owned by one [`Permit`], or by one granted [`QueuedRequest`] that has
+//!   not been polled since. Dropping either returns it.
+//! - Whenever the lock is released, no waiter that could be granted remains.
+//! - Wakers are called outside the lock.
+
+use std::{cmp::Reverse, fmt, future::poll_fn, sync::Arc, task::Poll, time::Duration};
+
+use pagestore_types::ApiError;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    Consumer, ResourceReport, WorkClass,
+    fair_queue::{FairQueue, Ticket},
+};
+
+const REPORTED_DATABASE_COUNT: usize = 5;
+
+/// The refusal of work because a resource is short. It converts to a `throttled` [`ApiError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the server is overloaded: the request exceeds its database's share of {resource_name}")]
+pub struct Overloaded {
+    pub resource_name: &'static str,
+}
+
+impl From<Overloaded> for ApiError {
+    fn from(error: Overloaded) -> Self {
+        Self::throttled(error.to_string())
+    }
+}
+
+/// A capacity that consumers share by the rules in the [crate documentation](crate). Clones refer
+/// to the same resource.
+///
+/// A request that waits for room delays the requests behind it, so one cost should stay below about
+/// a third of the capacity. A cost above the capacity is granted when nothing else is held.
+#[derive(Clone)]
+pub struct Resource {
+    name: &'static str,
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    queue: FairQueue,
+    refusal_count: u64,
+    /// Since when there have been waiters.
+    saturation_start: Option<Instant>,
+    /// The length of the earlier periods with waiters.
+    saturated_time: Duration,
+}
+
+impl Resource {
+    /// Creates a resource that no [`Scheduler`](crate::Scheduler) lists.
+    pub fn new(name: &'static str, capacity: u64) -> Self {
+        let state = State {
+            queue: FairQueue::new(capacity),
+            refusal_count: 0,
+            saturation_start: None,
+            saturated_time: Duration::ZERO,
+        };
+        Self { name, state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Returns a permit if [`Self::acquire`] would not wait.
+    pub fn try_acquire(&self, consumer: Consumer, cost: u64) -> Option<Permit> {
+        self.submit_request(consumer, cost).map_or_else(QueuedRequest::withdraw, Some)
+    }
+
+    /// Waits for a permit, for work that cannot be refused. Cancel-safe.
+    ///
+    /// A task that waits here while it holds a permit of the same resource can wait forever.
+    pub async fn acquire(&self, consumer: Consumer, cost: u64) -> Permit {
+        match self.submit_request(consumer, cost) {
+            Ok(permit) => permit,
+            Err(request) => request.wait_for_grant().await,
+        }
+    }
+
+    /// Waits at most `queue_timeout` for a permit. Fails at once if an earlier request of `consumer`
+    /// has already waited for half of that time. Cancel-safe.
+    pub async fn acquire_within(
+        &self,
+        consumer: Consumer,
+        cost: u64,
+        queue_timeout: Duration,
+    ) -> Result<Permit, Overloaded> {
+        let request = match self.submit_request(consumer, cost) {
+            Ok(permit) => return Ok(permit),
+            Err(request) => request,
+        };
+        let oldest_arrival_time = self.state.lock().queue.get_oldest_arrival_time(consumer);
+        let permit = match oldest_arrival_time {
+            // The box keeps the timer out of the future of an uncontended request.
+            Some(time) if time.elapsed() < queue_timeout / 2 => {
+                Box::pin(timeout(queue_timeout, request.wait_for_grant())).await.ok()
+            }
+            _ => request.withdraw(),
+        };
+        permit.ok_or_else(|| self.record_refusal())
+    }
+
+    /// Charges `cost` even beyond the capacity, for what is in use already or must not wait.
+    pub fn force_acquire(&self, consumer: Consumer, cost: u64) -> Permit {
+        let mut permit = self.create_permit(consumer, 0);
+        permit.set_cost(cost);
+        permit
+    }
+
+    /// Counts a request that the caller refuses because [`Self::try_acquire`] failed.
+    pub fn record_refusal(&self) -> Overloaded {
+        self.state.lock().refusal_count += 1;
+        Overloaded { resource_name: self.name }
+    }
+
+    pub fn get_capacity(&self) -> u64 {
+        self.state.lock().queue.capacity
+    }
+
+    /// Existing permits stay valid, also above a lower `capacity`.
+    pub fn set_capacity(&self, capacity: u64) {
+        self.update_queue(|queue| queue.capacity = capacity);
+    }
+
+    /// Returns the sum of the costs of all permits.
+    pub fn get_usage(&self) -> u64 {
+        self.state.lock().queue.get_usage()
+    }
+
+    pub fn get_consumer_usage(&self, consumer: Consumer) -> u64 {
+        self.state.lock().queue.get_consumer_usage(consumer)
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        self.state.lock().queue.get_waiter_count() > 0
+    }
+
+    pub fn create_report(&self) -> ResourceReport {
+        let state = self.state.lock();
+        let current_period = state.saturation_start.map_or(Duration::ZERO, |time| time.elapsed());
+        let mut report = ResourceReport {
+            name: self.name,
+            capacity: state.queue.capacity,
+            usage_by_class: WorkClass::ALL.map(|class| (class, state.queue.get_class_usage(class))),
+            waiter_count: state.queue.get_waiter_count(),
+            refusal_count: state.refusal_count,
+            saturated_time: state.saturated_time + current_period,
+            heaviest_databases: Vec::new(),
+        };
+        let demands = state.queue.list_demands();
+        drop(state);
+        let mut totals = FxHashMap::default();
+        for (database_id, demand) in demands {
+            *totals.entry(database_id).or_default() += demand;
+        }
+        totals.remove(&Consumer::SERVER_ID);
+        report.heaviest_databases.extend(totals);
+        report.heaviest_databases.sort_unstable_by_key(|&(id, demand)| (Reverse(demand), id));
+        report.heaviest_databases.truncate(REPORTED_DATABASE_COUNT);
+        report
+    }
+
+    pub(crate) fn set_share(&self, class: WorkClass, share: u64) {
+        self.state.lock().queue.set_share(class, share);
+    }
+
+    fn submit_request(&self, consumer: Consumer, cost: u64) -> Result<Permit, QueuedRequest<'_>> {
+        let ticket = self.update_queue(|queue| {
+            (!queue.try_charge(consumer, cost)).then(|| queue.add_waiter(consumer, cost))
+        });
+        match ticket {
+            None => Ok(self.create_permit(consumer, cost)),
+            Some(ticket) => Err(QueuedRequest { resource: self, consumer, cost, ticket }),
+        }
+    }
+
+    fn create_permit(&self, consumer: Consumer, cost: u64) -> Permit {
+        Permit { resource: self.clone(), consumer, cost }
+    }
+
+    /// Applies `update`, and then grants every waiter that fits.
+    fn update_queue<T>(&self, update: impl FnOnce(&mut FairQueue) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = update(&mut state.queue);
+        let wakers: SmallVec<[_; 4]> =
+            std::iter::from_fn(|| state.queue.grant_next_waiter()).collect();
+        if state.queue.get_waiter_count() > 0 {
+            state.saturation_start.get_or_insert_with(Instant::now);
+        } else if let Some(start_time) = state.saturation_start.take() {
+            state.saturated_time += start_time.elapsed();
+        }
+        drop(state);
+        wakers.into_iter().for_each(|waker| waker.wake());
+        result
+    }
+}
+
+impl fmt::Debug for Resource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Resource").field(&self.name).finish()
+    }
+}
+
+/// A request that has entered the queue, and may have been granted since.
+struct QueuedRequest<'a> {
+    resource: &'a Resource,
+    consumer: Consumer,
+    cost: u64,
+    ticket: Ticket,
+}
+
+impl QueuedRequest<'_> {
+    async fn wait_for_grant(self) -> Permit {
+        poll_fn(|context| {
+            let mut state = self.resource.state.lock();
+            let Some(waker) = state.queue.get_waker(self.consumer, self.ticket) else {
+                return Poll::Ready(());
+            };
+            waker.clone_from(context.waker());
+            Poll::Pending
+        })
+        .await;
+        self.into_permit()
+    }
+
+    /// Leaves the queue. Returns the permit if the request has been granted.
+    fn withdraw(self) -> Option<Permit> {
+        let is_granted =
+            self.resource.state.lock().queue.get_waker(self.consumer, self.ticket).is_none();
+        is_granted.then(|| self.into_permit())
+    }
+
+    fn into_permit(self) -> Permit {
+        let request = std::mem::ManuallyDrop::new(self);
+        request.resource.create_permit(request.consumer, request.cost)
+    }
+}
+
+impl Drop for QueuedRequest<'_> {
+    fn drop(&mut self) {
+        self.resource.update_queue(|queue| {
+            if !queue.cancel_waiter(self.consumer, self.ticket) {
+                queue.release(self.consumer, self.cost);
+            }
+        });
+    }
+}
+
+/// An amount of a resource, which is charged to a consumer until the permit is dropped.
+#[derive(Debug)]
+#[must_use = "the amount is returned when the permit is dropped"]
+pub struct Permit {
+    resource: Resource,
+    consumer: Consumer,
+    cost: u64,
+}
+
+impl Permit {
+    pub fn get_cost(&self) -> u64 {
+        self.cost
+    }
+
+    pub fn get_consumer(&self) -> Consumer {
+        self.consumer
+    }
+
+    /// Corrects the cost. An increase is charged at once, even beyond the capacity.
+    pub fn set_cost(&mut self, cost: u64) {
+        let (consumer, old_cost) = (self.consumer, std::mem::replace(&mut self.cost, cost));
+        if cost > old_cost {
+            self.resource.update_queue(|queue| queue.charge(consumer, cost - old_cost));
+        } else if cost < old_cost {
+            self.resource.update_queue(|queue| queue.release(consumer, old_cost - cost));
+        }
+    }
+
+    /// Adds the cost of `other` to this permit.
+    ///
+    /// # Panics
+    ///
+    /// If `other` has another resource or consumer.
+    pub fn merge(&mut self, mut other: Self) {
+        assert!(
+            Arc::ptr_eq(&self.resource.state, &other.resource.state)
+                && self.consumer == other.consumer,
+            "cannot merge {other:?} into {self:?}"
+        );
+        self.cost += std::mem::take(&mut other.cost);
+    }
+
+    /// Moves up to `cost` into a new permit.
+    pub fn split_off(&mut self, cost: u64) -> Self {
+        let cost = cost.min(self.cost);
+        self.cost -= cost;
+        self.resource.create_permit(self.consumer, cost)
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.set_cost(0);
+    }
+}
