@@ -123,6 +123,13 @@ pub struct GateGuard {
     holder: &'static str,
 }
 
+impl GateGuard {
+    /// Returns whether shutdown has begun, so that the operation must start no further step.
+    pub fn is_gate_closed(&self) -> bool {
+        self.gate.is_closed()
+    }
+}
+
 impl Drop for GateGuard {
     fn drop(&mut self) {
         self.gate.release_holder(self.holder);

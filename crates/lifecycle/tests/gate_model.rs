@@ -1,6 +1,7 @@
 //! Explores the interleavings with up to three preemptions of the gate's real source, compiled
 //! against loom's mutex.
 
+#[expect(dead_code, reason = "the model uses part of the gate")]
 #[path = "../src/gate.rs"]
 mod gate;
 

@@ -23,8 +23,8 @@ pub use cpu_plan::list_allowed_cpus;
 pub use cpu_pool::{create_cpu_set, set_affinity};
 pub use descriptor_limit::raise_descriptor_limit;
 pub use disk::{
-    DirectoryEntry, Disk, DiskFile, DiskOperation, DiskOperationKind, DiskOptions, MemoryDisk,
-    OperationGuard, SystemDisk, shrink_file_gradually,
+    DirectoryEntry, Disk, DiskCaller, DiskFile, DiskOperation, DiskOperationKind, DiskOptions,
+    MemoryDisk, OperationGuard, SystemDisk, is_disk_unavailable, shrink_file_gradually,
 };
 pub use environment::Environment;
 pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};

@@ -54,6 +54,7 @@ pub struct Runtimes {
     /// Dropping the sender stops the reactor threads.
     _reactor_lifetime: watch::Sender<()>,
     reserve_reactor_count: usize,
+    service_cpus: Vec<usize>,
     foreground: Runtime,
     background: Runtime,
 }
@@ -82,8 +83,9 @@ impl Runtimes {
             configure_builder(&mut create_pool_builder(pool, lower_thread_priority), "background")
                 .worker_threads(config.background_thread_count)
                 .build()?;
-        let mut reserve_reactor_count = 0;
+        let (mut reserve_reactor_count, mut service_cpus) = (0, list_allowed_cpus()?);
         if let Some(plan) = plan {
+            service_cpus.drain(..plan.count_exclusive_cpus());
             reserve_reactor_count = reactors.len().saturating_sub(plan.count_exclusive_cpus());
             foreground.spawn(plan.lend_idle_cpus(reactors.clone()));
         }
@@ -91,6 +93,7 @@ impl Runtimes {
             reactors,
             _reactor_lifetime: reactor_lifetime,
             reserve_reactor_count,
+            service_cpus,
             foreground,
             background,
         })
@@ -99,6 +102,11 @@ impl Runtimes {
     /// Returns how many of the last reactors share their CPU with the other runtimes.
     pub fn get_reserve_reactor_count(&self) -> usize {
         self.reserve_reactor_count
+    }
+
+    /// Returns the CPUs that no reactor has to itself.
+    pub fn get_service_cpus(&self) -> &[usize] {
+        &self.service_cpus
     }
 
     pub fn get_reactors(&self) -> &[Handle] {

@@ -4,15 +4,20 @@ use std::{
     io::ErrorKind,
     path::Path,
     pin::pin,
-    sync::Arc,
-    task::{Context, Waker},
+    sync::{
+        Arc,
+        atomic::{AtomicIsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll, Waker},
 };
 
 use bytes::Bytes;
 use pagestore_platform::{
-    Disk, DiskOperationKind, DiskOptions, MemoryDisk, OperationGuard, SystemDisk,
+    Disk, DiskCaller, DiskOperationKind, DiskOptions, MemoryDisk, OperationGuard, SystemDisk,
+    is_disk_unavailable,
 };
-use tokio::{sync::oneshot, task::JoinSet};
+use rustix::fs::{CWD, Mode, mkfifoat};
+use tokio::task::JoinSet;
 
 fn create_guard() -> OperationGuard {
     Box::new(())
@@ -133,33 +138,67 @@ async fn file_truncated_after_opening_gives_an_error() {
     assert_eq!(tail, generate_content(5000).slice(4990..));
 }
 
-#[test]
-fn guard_of_a_dropped_operation_lives_until_its_closure_ends() {
-    let runtime =
-        tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
-    let _context = runtime.enter();
+/// A caller that is revoked after `remaining_call_count` system calls.
+struct TestCaller {
+    remaining_call_count: Arc<AtomicIsize>,
+}
+
+impl DiskCaller for TestCaller {
+    fn is_revoked(&self) -> bool {
+        self.remaining_call_count.fetch_sub(1, Relaxed) <= 0
+    }
+}
+
+fn create_counting_guard(remaining_call_count: &Arc<AtomicIsize>) -> OperationGuard {
+    Box::new(TestCaller { remaining_call_count: remaining_call_count.clone() })
+}
+
+#[tokio::test]
+async fn revoked_operation_makes_no_further_system_call() {
     let directory = tempfile::tempdir().unwrap();
     let disk = SystemDisk::open(directory.path(), DiskOptions::default()).unwrap();
-    let (unblock_pool, pool_blocker) = oneshot::channel::<()>();
-    runtime.spawn_blocking(move || pool_blocker.blocking_recv());
+    let (path, call_count) = (Path::new("layer"), Arc::new(AtomicIsize::new(3)));
+    let create_revoked_guard = || create_counting_guard(&call_count);
+    // The three calls are `open`, `fallocate` and the write of the first piece.
+    let result = disk.write_file(path, vec![vec![1; 1 << 20].into()], create_revoked_guard()).await;
+    assert!(is_disk_unavailable(&result.unwrap_err()));
+    let file = disk.open_file(path, create_guard()).await.unwrap();
+    file.read_range(0, 1, create_revoked_guard()).await.unwrap_err();
+    disk.rename(path, Path::new("renamed"), create_revoked_guard()).await.unwrap_err();
+    disk.create_directory(Path::new("created"), create_revoked_guard()).await.unwrap_err();
+    disk.remove_file(path, create_revoked_guard()).await.unwrap_err();
+    assert_eq!(list_names(&disk, "").await, ["layer"]);
+    let content = std::fs::read(directory.path().join(path)).unwrap();
+    assert_eq!(content.iter().filter(|&&byte| byte == 1).count(), 128 << 10);
+}
 
-    let (guard, mut guard_state) = oneshot::channel::<()>();
-    let mut write =
-        disk.write_file(Path::new("layer"), vec![generate_content(10)], Box::new(guard));
-    assert!(write.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
-    drop(write);
-    assert_eq!(guard_state.try_recv(), Err(oneshot::error::TryRecvError::Empty));
+#[tokio::test]
+async fn blocked_call_keeps_its_guard_and_fails_later_calls_at_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = SystemDisk::open(directory.path(), DiskOptions::default()).unwrap();
+    // Opening a pipe for reading blocks until it has a writer.
+    let pipe_path = directory.path().join("pipe");
+    mkfifoat(CWD, &pipe_path, Mode::RWXU).unwrap();
+    let call_count = Arc::new(AtomicIsize::new(isize::MAX));
+    let result = disk.open_file(Path::new("pipe"), create_counting_guard(&call_count)).await;
+    assert_eq!(result.err().unwrap().kind(), ErrorKind::TimedOut);
+    assert_eq!(Arc::strong_count(&call_count), 2);
+    let mut listing = disk.list_directory(Path::new(""));
+    let result = listing.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+    assert!(matches!(result, Poll::Ready(Err(error)) if is_disk_unavailable(&error)));
 
-    drop(unblock_pool);
-    assert!(runtime.block_on(guard_state).is_err());
-    assert!(runtime.block_on(list_names(&disk, "")).is_empty());
+    let _writer = std::fs::File::options().read(true).write(true).open(pipe_path).unwrap();
+    while disk.list_directory(Path::new("")).await.is_err() {
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(Arc::strong_count(&call_count), 1);
 }
 
 #[test]
 fn dropping_a_reactor_releases_the_guards_of_its_reads() {
     let directory = tempfile::tempdir().unwrap();
     let disk = SystemDisk::open(directory.path(), DiskOptions::default()).unwrap();
-    let (path, guard) = (Path::new("layer"), Arc::new(()));
+    let (path, guard) = (Path::new("layer"), Arc::new(AtomicIsize::new(isize::MAX)));
     // The second runtime also shows that a thread does not keep the ring of a dropped runtime.
     for _ in 0..2 {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -169,7 +208,7 @@ fn dropping_a_reactor_releases_the_guards_of_its_reads() {
             disk.remove_file(path, create_guard()).await.unwrap();
             assert_eq!(file.read_range(1, 1, create_guard()).await.unwrap(), [1].as_slice());
             for _ in 0..32 {
-                let mut read = pin!(file.read_range(0, 1 << 20, Box::new(Arc::clone(&guard))));
+                let mut read = pin!(file.read_range(0, 128 << 10, create_counting_guard(&guard)));
                 let _ = read.as_mut().poll(&mut Context::from_waker(Waker::noop()));
                 tokio::task::yield_now().await;
             }

@@ -14,13 +14,51 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use pagestore_lifecycle::GateGuard;
+use pagestore_scheduler::{Consumer, Resource, WorkClass};
 
 pub use memory::{DiskOperation, DiskOperationKind, MemoryDisk};
 pub use system::{DiskOptions, SystemDisk, shrink_file_gradually};
 
-/// A value, usually a gate guard, that lives until an operation's system calls have finished, even
-/// if the operation's future is dropped earlier.
-pub type OperationGuard = Box<dyn Send + 'static>;
+/// On whose behalf an operation runs.
+pub trait DiskCaller: Send + Sync + 'static {
+    /// Returns whether the caller has lost its right to the files. The thread that makes a system
+    /// call checks this immediately before it.
+    fn is_revoked(&self) -> bool;
+
+    /// Returns the consumer that is charged for the disk time.
+    fn get_consumer(&self) -> Consumer {
+        Consumer::for_server(WorkClass::Compaction)
+    }
+}
+
+/// The server itself, for files that belong to no database.
+impl DiskCaller for () {
+    fn is_revoked(&self) -> bool {
+        false
+    }
+}
+
+impl DiskCaller for GateGuard {
+    fn is_revoked(&self) -> bool {
+        self.is_gate_closed()
+    }
+}
+
+/// Lives until an operation's system calls have finished, even if its future is dropped earlier.
+pub type OperationGuard = Box<dyn DiskCaller>;
+
+/// Returns whether `error` says nothing about the file: the disk is overloaded or stalled, the
+/// process is out of descriptors or memory, or the operation was revoked.
+pub fn is_disk_unavailable(error: &io::Error) -> bool {
+    use io::ErrorKind::{Interrupted, OutOfMemory, ResourceBusy, TimedOut};
+    matches!(error.kind(), Interrupted | OutOfMemory | ResourceBusy | TimedOut)
+        || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+}
+
+fn create_revocation_error() -> io::Error {
+    io::Error::new(io::ErrorKind::Interrupted, "the disk operation was cancelled or revoked")
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DirectoryEntry {
@@ -69,6 +107,11 @@ pub trait Disk: Send + Sync {
 
     /// Lists the files and directories in `path`, sorted by name.
     async fn list_directory(&self, path: &Path) -> io::Result<Vec<DirectoryEntry>>;
+
+    /// Returns the resource through which reads and writes share the device, if there is one.
+    fn get_resource(&self) -> Option<Resource> {
+        None
+    }
 }
 
 #[async_trait]

@@ -6,15 +6,23 @@ use std::{
     mem::ManuallyDrop,
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::Path,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use pagestore_scheduler::WorkClass;
 use rustix::fs::{AtFlags, StatxFlags, statx};
-use tokio::runtime::Handle;
+use tokio::{sync::oneshot, time::timeout};
 
-use super::{MAX_ALIGNMENT, read::ReadOperation, ring};
+use super::{
+    MAX_ALIGNMENT,
+    cost_model::PIECE_BYTES,
+    device::Device,
+    read::ReadOperation,
+    ring::{self, RingRead},
+    thread_pool::{JobContext, STALL_TIMEOUT, create_stall_error},
+};
 use crate::{DiskFile, OperationGuard, disk::validate_range};
 
 pub(super) fn create_open_options(is_direct: bool) -> OpenOptions {
@@ -46,22 +54,23 @@ pub(super) fn detect_direct_alignment(directory: &Path) -> io::Result<Option<usi
 /// A descriptor that does not free a removed file's extents on the thread that drops it.
 ///
 /// The last `close` of a removed file does that work, which would stall a reactor.
-pub(super) struct Descriptor(ManuallyDrop<File>);
+pub(super) struct Descriptor {
+    file: ManuallyDrop<File>,
+    pub device: Arc<Device>,
+}
 
 impl Descriptor {
     pub fn get_file(&self) -> &File {
-        &self.0
+        &self.file
     }
 }
 
 impl Drop for Descriptor {
     fn drop(&mut self) {
-        // SAFETY: `self.0` is not used again.
-        let file = unsafe { ManuallyDrop::take(&mut self.0) };
-        if file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
-            && let Ok(runtime) = Handle::try_current()
-        {
-            runtime.spawn_blocking(move || drop(file));
+        // SAFETY: `self.file` is not used again.
+        let file = unsafe { ManuallyDrop::take(&mut self.file) };
+        if file.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
+            self.device.write_pool.drop_on_thread(file);
         }
     }
 }
@@ -75,17 +84,38 @@ pub(super) struct SystemFile {
 
 impl SystemFile {
     pub fn open(
+        device: Arc<Device>,
+        job: &JobContext<'_>,
         path: &Path,
         direct_alignment: Option<usize>,
         uses_io_uring: bool,
     ) -> io::Result<Self> {
-        let file = create_open_options(direct_alignment.is_some()).read(true).open(path)?;
+        let mut options = create_open_options(direct_alignment.is_some());
+        let file = job.make_call(|| options.read(true).open(path))?;
         Ok(Self {
-            byte_count: file.metadata()?.len(),
-            descriptor: Arc::new(Descriptor(ManuallyDrop::new(file))),
+            byte_count: job.make_call(|| file.metadata())?.len(),
+            descriptor: Arc::new(Descriptor { file: ManuallyDrop::new(file), device }),
             alignment: direct_alignment.unwrap_or(1),
             uses_io_uring,
         })
+    }
+
+    /// Waits for an io_uring read. One that exceeds the stall timeout makes all later reads fail at
+    /// once, until it completes.
+    async fn wait_for_completion(
+        &self,
+        mut completion: oneshot::Receiver<io::Result<Bytes>>,
+    ) -> io::Result<Bytes> {
+        if let Ok(result) = timeout(STALL_TIMEOUT, &mut completion).await {
+            return result.map_err(|_| io::Error::other("the runtime shut down during a read"))?;
+        }
+        let device = self.descriptor.device.clone();
+        device.stalled_read_count.fetch_add(1, Relaxed);
+        tokio::spawn(async move {
+            let _ = completion.await;
+            device.stalled_read_count.fetch_sub(1, Relaxed);
+        });
+        Err(create_stall_error())
     }
 }
 
@@ -101,14 +131,28 @@ impl DiskFile for SystemFile {
         if length == 0 {
             return Ok(Bytes::new());
         }
-        let descriptor = Arc::clone(&self.descriptor);
-        let (operation, result) =
-            ReadOperation::new(descriptor, offset, length, self.alignment, guard);
-        match self.uses_io_uring.then(ring::get_current_queue).flatten() {
-            // A refused operation is dropped, which `result` reports.
-            Some(queue) => drop(queue.send(operation).await),
-            None => operation.run_on_blocking_pool(),
+        let (device, consumer) = (&self.descriptor.device, guard.get_consumer());
+        if device.stalled_read_count.load(Relaxed) > 0 {
+            return Err(create_stall_error());
         }
-        result.await.map_err(|_| io::Error::other("the runtime shut down during a disk read"))?
+        let is_one_piece = length <= PIECE_BYTES;
+        let ring = (self.uses_io_uring && is_one_piece).then(ring::get_current_queue).flatten();
+        // A client's read waits in the fair queue, where it occupies no thread and has a timeout.
+        let permit = match ring.is_some() || consumer.class == WorkClass::Read {
+            true => Some(device.acquire_time(consumer, length.min(PIECE_BYTES)).await?),
+            false => None,
+        };
+        let operation = ReadOperation::new(self.descriptor.clone(), offset, length, self.alignment);
+        match (ring, permit) {
+            (Some(ring), Some(permit)) => {
+                let (reply, completion) = oneshot::channel();
+                // A refused read is dropped, which `completion` reports.
+                drop(ring.send(RingRead { operation, permit, guard, reply }));
+                self.wait_for_completion(completion).await
+            }
+            (_, permit) => {
+                device.read_pool.run_job(guard, |job| operation.read_remainder(job, permit)).await
+            }
+        }
     }
 }

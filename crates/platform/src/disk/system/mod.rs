@@ -1,34 +1,39 @@
 //! A directory of the local file system.
 //!
-//! Invariant: an operation's guard is owned by the blocking closure or the io_uring driver that
-//! makes its system calls, never by the future that awaits them.
+//! Invariant: an operation's guard is owned by the thread or the io_uring driver that makes its
+//! system calls, never by the future that awaits them. That owner checks for revocation before each.
 
+mod cost_model;
+mod device;
 mod file;
 mod read;
 mod ring;
+mod thread_pool;
 mod write;
 
 use std::{
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use pagestore_scheduler::Resource;
 
+pub use self::write::shrink_file_gradually;
 use self::{
+    device::Device,
     file::{SystemFile, detect_direct_alignment},
-    write::WriteMode,
+    thread_pool::JobContext,
+    write::{ContentReader, WriteMode},
 };
 use super::{DirectoryEntry, Disk, DiskFile, OperationGuard, validate_path};
+use crate::list_allowed_cpus;
 
 /// Files written with `O_DIRECT` are padded to a multiple of this, the largest supported alignment.
 const MAX_ALIGNMENT: usize = 4096;
-const MAX_UNLINKED_FILE_COUNT: usize = 128;
-const SHRINK_STEP_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskOptions {
@@ -50,17 +55,22 @@ pub struct SystemDisk {
     /// The alignment that `O_DIRECT` requires, or `None` for buffered I/O.
     direct_alignment: Option<usize>,
     uses_io_uring: bool,
-    /// Lets one removed file at a time release its blocks.
-    shrink_lock: tokio::sync::Mutex<()>,
-    /// Bounds the descriptors of the unlinked files that wait for `shrink_lock`.
-    shrink_permits: tokio::sync::Semaphore,
+    device: Arc<Device>,
     _root_lock: File,
 }
 
 impl SystemDisk {
     /// Creates `root` if necessary and locks it. Fails with `ResourceBusy` if it is already locked.
     pub fn open(root: impl Into<PathBuf>, options: DiskOptions) -> io::Result<Self> {
-        let root = root.into();
+        Self::open_with_cpus(root.into(), options, list_allowed_cpus()?)
+    }
+
+    /// Like [`Self::open`], with the disk's threads confined to `cpus`.
+    pub fn open_with_cpus(
+        root: PathBuf,
+        options: DiskOptions,
+        cpus: Vec<usize>,
+    ) -> io::Result<Self> {
         fs::create_dir_all(&root)?;
         let root_lock = File::open(&root)?;
         root_lock.try_lock().map_err(|error| match error {
@@ -77,8 +87,7 @@ impl SystemDisk {
             root,
             direct_alignment,
             uses_io_uring,
-            shrink_lock: Default::default(),
-            shrink_permits: tokio::sync::Semaphore::new(MAX_UNLINKED_FILE_COUNT),
+            device: Device::new(cpus),
             _root_lock: root_lock,
         };
         if disk.get_options() != options {
@@ -102,49 +111,19 @@ impl SystemDisk {
     ) -> io::Result<()> {
         let path = self.resolve_path(path)?;
         let is_direct = self.direct_alignment.is_some();
-        let caller = Arc::new(());
-        let weak_caller = Arc::downgrade(&caller);
-        let is_cancelled = move || weak_caller.strong_count() == 0;
-        run_blocking(guard, move || {
-            write::write_file(&path, &content, mode, is_direct, is_cancelled)
-        })
-        .await
+        let (device, content) = (self.device.clone(), Arc::new(content));
+        let reader =
+            ContentReader::new(Arc::downgrade(&content), content.iter().map(Bytes::len).sum());
+        let write = move |job: &JobContext<'_>| {
+            write::write_file(&device, job, &path, reader, mode, is_direct)
+        };
+        self.device.write_pool.run_job(guard, write).await
     }
 
     fn resolve_path(&self, path: &Path) -> io::Result<PathBuf> {
         validate_path(path)?;
         Ok(self.root.join(path))
     }
-}
-
-/// Releases the blocks of `file` down to `min_length`, a megabyte at a time. On a file system that
-/// is mounted with `discard`, releasing many at once stalls the device for tens of milliseconds.
-pub fn shrink_file_gradually(file: &File, min_length: u64) -> io::Result<()> {
-    let mut length = file.metadata()?.len();
-    while length > min_length {
-        length = length.saturating_sub(SHRINK_STEP_BYTES).max(min_length);
-        file.set_len(length)?;
-    }
-    Ok(())
-}
-
-fn shrink_unlinked_file(file: &File) -> io::Result<()> {
-    match file.metadata()?.nlink() {
-        0 => shrink_file_gradually(file, SHRINK_STEP_BYTES),
-        _ => Ok(()),
-    }
-}
-
-/// Runs `operation` on the blocking pool of the current runtime and drops `guard` afterwards.
-async fn run_blocking<T: Send + 'static>(
-    guard: OperationGuard,
-    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    tokio::task::spawn_blocking(move || {
-        let _guard = guard;
-        operation()
-    })
-    .await?
 }
 
 #[async_trait]
@@ -170,51 +149,63 @@ impl Disk for SystemDisk {
     async fn open_file(&self, path: &Path, guard: OperationGuard) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.resolve_path(path)?;
         let (direct_alignment, uses_io_uring) = (self.direct_alignment, self.uses_io_uring);
-        let open = move || SystemFile::open(&path, direct_alignment, uses_io_uring);
-        Ok(Arc::new(run_blocking(guard, open).await?))
+        let device = self.device.clone();
+        let open = move |job: &JobContext<'_>| {
+            SystemFile::open(device, job, &path, direct_alignment, uses_io_uring)
+        };
+        Ok(Arc::new(self.device.read_pool.run_job(guard, open).await?))
     }
 
     async fn rename(&self, from: &Path, to: &Path, guard: OperationGuard) -> io::Result<()> {
         let (from, to) = (self.resolve_path(from)?, self.resolve_path(to)?);
-        run_blocking(guard, move || fs::rename(from, to)).await
+        self.device.write_pool.run_job(guard, |job| job.make_call(|| fs::rename(from, to))).await
     }
 
     async fn remove_file(&self, path: &Path, guard: OperationGuard) -> io::Result<()> {
-        let path = self.resolve_path(path)?;
-        let _permit = self.shrink_permits.acquire().await;
-        let unlink = move || {
-            let file = File::options().write(true).open(&path);
-            fs::remove_file(path).map(|()| file)
-        };
-        let guard = Arc::new(parking_lot::Mutex::new(guard));
-        if let Ok(file) = run_blocking(Box::new(guard.clone()), unlink).await? {
-            let _shrinker = self.shrink_lock.lock().await;
-            run_blocking(Box::new(guard), move || shrink_unlinked_file(&file)).await?;
-        }
-        Ok(())
+        let (device, path) = (self.device.clone(), self.resolve_path(path)?);
+        self.device
+            .write_pool
+            .run_job(guard, move |job| write::remove_file(&device, job, &path))
+            .await
     }
 
     async fn create_directory(&self, path: &Path, guard: OperationGuard) -> io::Result<()> {
         let path = self.resolve_path(path)?;
-        run_blocking(guard, move || fs::create_dir_all(path)).await
+        self.device.write_pool.run_job(guard, move |job| create_directories(job, &path)).await
     }
 
     async fn remove_directory(&self, path: &Path, guard: OperationGuard) -> io::Result<()> {
         let path = self.resolve_path(path)?;
-        run_blocking(guard, move || fs::remove_dir_all(path)).await
+        self.device.write_pool.run_job(guard, move |job| write::remove_directory(job, &path)).await
     }
 
     async fn list_directory(&self, path: &Path) -> io::Result<Vec<DirectoryEntry>> {
         let path = self.resolve_path(path)?;
-        run_blocking(Box::new(()), move || list_entries(&path)).await
+        self.device.read_pool.run_job(Box::new(()), move |job| list_entries(job, &path)).await
+    }
+
+    fn get_resource(&self) -> Option<Resource> {
+        Some(self.device.disk_time.clone())
     }
 }
 
-fn list_entries(directory: &Path) -> io::Result<Vec<DirectoryEntry>> {
+/// Like [`fs::create_dir_all`], but each call can be revoked.
+fn create_directories(job: &JobContext<'_>, path: &Path) -> io::Result<()> {
+    let Err(error) = job.make_call(|| fs::create_dir(path)) else { return Ok(()) };
+    match (error.kind(), path.parent()) {
+        (ErrorKind::AlreadyExists, _) if job.make_call(|| path.metadata())?.is_dir() => Ok(()),
+        (ErrorKind::NotFound, Some(parent)) if !job.make_call(|| parent.try_exists())? => {
+            create_directories(job, parent).and_then(|()| create_directories(job, path))
+        }
+        _ => Err(error),
+    }
+}
+
+fn list_entries(job: &JobContext<'_>, directory: &Path) -> io::Result<Vec<DirectoryEntry>> {
     let mut entries = Vec::new();
-    for entry in fs::read_dir(directory)? {
+    for entry in job.make_call(|| fs::read_dir(directory))? {
         let entry = entry?;
-        let byte_count = match entry.metadata() {
+        let byte_count = match job.make_call(|| entry.metadata()) {
             Ok(metadata) if metadata.is_dir() => 0,
             Ok(metadata) => metadata.len(),
             Err(error) if error.kind() == ErrorKind::NotFound => continue,

@@ -1,8 +1,6 @@
-//! One read, with everything that must outlive its system call.
+//! One read, with everything that must outlive its system calls.
 //!
-//! Invariants:
-//! - `buffer` is allocated once, so its address is stable when the operation moves.
-//! - The guard is dropped before the result is sent, so a caller that is not polled holds none.
+//! Invariant: `buffer` is allocated once, so its address is stable when the operation moves.
 
 use std::{
     io::{self, ErrorKind},
@@ -14,75 +12,57 @@ use std::{
 
 use bytes::Bytes;
 use io_uring::{opcode, squeue, types};
-use tokio::sync::oneshot;
+use pagestore_scheduler::Permit;
+use rustix::io::{pread, retry_on_intr};
 
-use super::file::Descriptor;
-use crate::OperationGuard;
+use super::{cost_model::PIECE_BYTES, device::Device, file::Descriptor, thread_pool::JobContext};
 
 pub(super) struct ReadOperation {
     descriptor: Arc<Descriptor>,
-    /// Padding up to an aligned address, then the bytes read so far. A queued read has none.
+    /// Padding up to an aligned address, then the bytes read so far.
     buffer: Vec<u8>,
-    alignment: usize,
     /// The part of `buffer` that the aligned read fills.
     aligned_range: Range<usize>,
     /// The part of `buffer` that the caller requested.
     requested_range: Range<usize>,
     /// The file offset of `aligned_range.start`.
     aligned_offset: u64,
-    guard: OperationGuard,
-    reply: oneshot::Sender<io::Result<Bytes>>,
 }
 
 impl ReadOperation {
-    pub fn new(
-        descriptor: Arc<Descriptor>,
-        offset: u64,
-        length: usize,
-        alignment: usize,
-        guard: OperationGuard,
-    ) -> (Self, oneshot::Receiver<io::Result<Bytes>>) {
+    pub fn new(descriptor: Arc<Descriptor>, offset: u64, length: usize, alignment: usize) -> Self {
         let prefix_length = (offset % alignment as u64) as usize;
-        let (reply, result) = oneshot::channel();
-        let operation = Self {
+        let aligned_length = (prefix_length + length).next_multiple_of(alignment);
+        let mut buffer = Vec::<u8>::with_capacity(aligned_length + alignment - 1);
+        let start = buffer.as_ptr().align_offset(alignment);
+        buffer.resize(start, 0);
+        Self {
             descriptor,
-            buffer: Vec::new(),
-            alignment,
-            aligned_range: 0..(prefix_length + length).next_multiple_of(alignment),
-            requested_range: prefix_length..prefix_length + length,
+            buffer,
+            aligned_range: start..start + aligned_length,
+            requested_range: start + prefix_length..start + prefix_length + length,
             aligned_offset: offset - prefix_length as u64,
-            guard,
-            reply,
-        };
-        (operation, result)
-    }
-
-    /// Returns whether the caller has dropped its future.
-    pub fn is_cancelled(&self) -> bool {
-        self.reply.is_closed()
-    }
-
-    fn allocate_buffer(&mut self) {
-        if self.buffer.capacity() == 0 {
-            self.buffer.reserve_exact(self.aligned_range.end + self.alignment - 1);
-            let start = self.buffer.as_ptr().align_offset(self.alignment);
-            self.buffer.resize(start, 0);
-            for range in [&mut self.aligned_range, &mut self.requested_range] {
-                *range = range.start + start..range.end + start;
-            }
         }
+    }
+
+    pub fn get_device(&self) -> &Arc<Device> {
+        &self.descriptor.device
     }
 
     /// Returns the file offset and the buffer space of the bytes that remain to be read.
     fn get_remainder(&mut self) -> (u64, &mut [MaybeUninit<u8>]) {
-        self.allocate_buffer();
         let offset = self.aligned_offset + (self.buffer.len() - self.aligned_range.start) as u64;
         let length = self.aligned_range.end - self.buffer.len();
         (offset, &mut self.buffer.spare_capacity_mut()[..length])
     }
 
-    fn is_complete(&self) -> bool {
+    pub fn is_complete(&self) -> bool {
         self.buffer.len() >= self.requested_range.end
+    }
+
+    /// Returns the requested bytes of a complete read.
+    pub fn into_content(self) -> Bytes {
+        Bytes::from(self.buffer).slice(self.requested_range)
     }
 
     /// Returns a submission that points to this operation's descriptor and buffer.
@@ -93,48 +73,34 @@ impl ReadOperation {
         opcode::Read::new(descriptor, space.as_mut_ptr().cast(), length).offset(offset).build()
     }
 
-    /// Delivers the outcome of a submission. `pread` finishes a short or failed read, and so
-    /// determines the error that the caller sees.
-    ///
     /// # Safety
     ///
-    /// `result` must be the kernel's result for the entry from [`Self::create_submission`].
-    pub unsafe fn complete_submission(mut self, result: i32) {
-        let byte_count = usize::try_from(result).unwrap_or(0);
+    /// The kernel must have read `byte_count` bytes into the remainder of the buffer.
+    pub unsafe fn advance(&mut self, byte_count: usize) {
         // SAFETY: the kernel has initialized the first `byte_count` bytes of the spare capacity.
         unsafe { self.buffer.set_len(self.buffer.len() + byte_count) };
-        if self.is_complete() { self.send_result(Ok(())) } else { self.run_on_blocking_pool() }
     }
 
-    pub fn run_on_blocking_pool(mut self) {
-        tokio::task::spawn_blocking(move || {
-            if !self.is_cancelled() {
-                let result = self.read_remainder();
-                self.send_result(result);
-            }
-        });
-    }
-
-    fn read_remainder(&mut self) -> io::Result<()> {
+    /// Reads the remainder with `pread`, a piece at a time. `permit` covers the first piece.
+    pub fn read_remainder(
+        mut self,
+        job: &JobContext<'_>,
+        mut permit: Option<Permit>,
+    ) -> io::Result<Bytes> {
         let descriptor = Arc::clone(&self.descriptor);
+        let (file, device) = (descriptor.get_file(), &descriptor.device);
         while !self.is_complete() {
             let (offset, space) = self.get_remainder();
-            let byte_count = match rustix::io::pread(descriptor.get_file(), space, offset) {
-                Ok(([], _)) => return Err(ErrorKind::UnexpectedEof.into()),
-                Ok((data, _)) => data.len(),
-                Err(rustix::io::Errno::INTR) => continue,
-                Err(error) => return Err(error.into()),
-            };
-            // SAFETY: `pread` has initialized the first `byte_count` bytes of the spare capacity.
-            unsafe { self.buffer.set_len(self.buffer.len() + byte_count) };
+            let length = space.len().min(PIECE_BYTES);
+            let _permit =
+                permit.take().map_or_else(|| device.acquire_time_blocking(job, length), Ok)?;
+            let read = || pread(file, &mut space[..length], offset).map(|(data, _)| data.len());
+            match device.make_transfer(job, length, || Ok(retry_on_intr(read)?))? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                // SAFETY: `pread` has read `byte_count` bytes into the remainder.
+                byte_count => unsafe { self.advance(byte_count) },
+            }
         }
-        Ok(())
-    }
-
-    fn send_result(self, result: io::Result<()>) {
-        drop((self.descriptor, self.guard));
-        let content = result.map(|()| Bytes::from(self.buffer).slice(self.requested_range));
-        // The send fails only if the caller has dropped its future.
-        let _ = self.reply.send(content);
+        Ok(self.into_content())
     }
 }

@@ -1,0 +1,192 @@
+//! Measures what a transfer costs the device: `1 / IOPS + bytes / bandwidth`.
+//!
+//! A probe at start-up would be wrong for cloud volumes, which allow bursts and change their limits.
+//! The model therefore starts from a fast device and follows the real transfers. When most of them
+//! exceed the latency goal, the device has a queue, so its throughput is its capacity. When they meet
+//! the goal while others wait for disk time, the device can do more. See `journal/disk-time.md`.
+
+use std::time::Duration;
+
+/// Reads and writes are issued in pieces of this size. At equal bandwidth, pieces of 1 MiB raise the
+/// p99 of concurrent reads by 1.8 times or more.
+pub(super) const PIECE_BYTES: usize = 128 << 10;
+/// Below the 256 requests that a block device commonly has. An io_uring submission beyond those
+/// blocks its reactor, and with it every cached read.
+pub(super) const MAX_TRANSFERS_IN_FLIGHT: usize = 192;
+/// A device that is slow for reasons other than its load still gets this many small transfers.
+const MIN_TRANSFERS_IN_FLIGHT: f64 = 8.0;
+/// Half of the 2 ms that is the p99 target of a read from disk.
+const MIN_LATENCY_GOAL: Duration = Duration::from_millis(1);
+/// By Little's law, a device reaches its throughput only if the goal is above its unloaded latency.
+const GOAL_TO_UNLOADED_LATENCY_RATIO: u32 = 4;
+/// 4 GB/s.
+const MIN_NS_PER_BYTE: f64 = 0.25;
+/// An estimate needs this much time, which is the period of the kernel's I/O throttle, and this many
+/// transfers.
+const MIN_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_SAMPLE_COUNT: u64 = 16;
+/// One interval changes the costs by a factor within these limits.
+const MAX_COST_FACTOR: f64 = 2.0;
+const MIN_COST_FACTOR: f64 = 0.8;
+
+/// One finished transfer.
+#[derive(Clone, Copy)]
+pub(super) struct Transfer {
+    pub byte_count: usize,
+    /// The device took at least `min_latency` and at most `max_latency`. They differ if a busy thread
+    /// noticed the completion late, which says nothing about the device.
+    pub min_latency: Duration,
+    pub max_latency: Duration,
+}
+
+#[derive(Default)]
+struct Interval {
+    start_time: Duration,
+    transfer_count: u64,
+    slow_transfer_count: u64,
+    byte_count: u64,
+}
+
+pub(super) struct CostModel {
+    ns_per_operation: f64,
+    ns_per_byte: f64,
+    unloaded_latency: Duration,
+    latency_goal: Duration,
+    interval: Interval,
+}
+
+impl CostModel {
+    pub fn new() -> Self {
+        let mut model = Self {
+            ns_per_operation: 0.0,
+            ns_per_byte: 0.0,
+            unloaded_latency: Duration::MAX,
+            latency_goal: MIN_LATENCY_GOAL,
+            interval: Interval::default(),
+        };
+        model.scale_costs(1.0, 1.0);
+        model
+    }
+
+    /// Returns the disk time that may be in the device at once.
+    pub fn get_capacity_ns(&self) -> u64 {
+        self.latency_goal.as_nanos() as u64
+    }
+
+    /// No transfer costs more than half of the capacity, so that reads continue beside it.
+    pub fn compute_cost_ns(&self, byte_count: usize) -> u64 {
+        let cost_ns = self.ns_per_operation + self.ns_per_byte * byte_count as f64;
+        (cost_ns.ceil() as u64).min(self.get_capacity_ns() / 2)
+    }
+
+    /// Adds a transfer that finished at `now`, measured from any fixed time. Returns whether
+    /// [`Self::update_estimate`] is due.
+    pub fn record_transfer(&mut self, now: Duration, transfer: Transfer) -> bool {
+        self.unloaded_latency = self.unloaded_latency.min(transfer.max_latency);
+        let interval = &mut self.interval;
+        if interval.transfer_count == 0 {
+            interval.start_time = now;
+        }
+        interval.transfer_count += 1;
+        interval.slow_transfer_count += u64::from(transfer.min_latency > self.latency_goal);
+        interval.byte_count += transfer.byte_count as u64;
+        interval.transfer_count >= MIN_SAMPLE_COUNT && now >= interval.start_time + MIN_INTERVAL
+    }
+
+    /// Ends the interval. `was_limiting` is whether any transfer in it had to wait for disk time.
+    pub fn update_estimate(&mut self, now: Duration, was_limiting: bool) {
+        let interval = std::mem::take(&mut self.interval);
+        let operation_ns = self.ns_per_operation * interval.transfer_count as f64;
+        let predicted_ns = operation_ns + self.ns_per_byte * interval.byte_count as f64;
+        let measured_ratio = (now - interval.start_time).as_nanos() as f64 / predicted_ns;
+        let factor = match interval.slow_transfer_count * 2 > interval.transfer_count {
+            true => measured_ratio.clamp(1.0, MAX_COST_FACTOR),
+            false if was_limiting => MIN_COST_FACTOR,
+            false => 1.0,
+        };
+        self.latency_goal =
+            MIN_LATENCY_GOAL.max(self.unloaded_latency * GOAL_TO_UNLOADED_LATENCY_RATIO);
+        // Each term takes the part of the correction that it had in the prediction.
+        let operation_fraction = operation_ns / predicted_ns;
+        self.scale_costs(factor.powf(operation_fraction), factor.powf(1.0 - operation_fraction));
+    }
+
+    fn scale_costs(&mut self, operation_factor: f64, byte_factor: f64) {
+        let capacity_ns = self.get_capacity_ns() as f64;
+        self.ns_per_operation = (self.ns_per_operation * operation_factor).clamp(
+            capacity_ns / MAX_TRANSFERS_IN_FLIGHT as f64,
+            capacity_ns / MIN_TRANSFERS_IN_FLIGHT,
+        );
+        let max_ns_per_byte = capacity_ns / 4.0 / PIECE_BYTES as f64;
+        self.ns_per_byte = (self.ns_per_byte * byte_factor).clamp(MIN_NS_PER_BYTE, max_ns_per_byte);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Device {
+        iops: f64,
+        bytes_per_s: f64,
+        unloaded_latency_s: f64,
+    }
+
+    const NVME: Device = Device { iops: 200e3, bytes_per_s: 2e9, unloaded_latency_s: 42e-6 };
+    const CLOUD_VOLUME: Device = Device { iops: 3e3, bytes_per_s: 125e6, unloaded_latency_s: 6e-4 };
+
+    /// Keeps as many transfers in flight as `model` allows, for three seconds. Returns the
+    /// utilization of `device` and its mean latency during the last second.
+    fn saturate_device(
+        model: &mut CostModel,
+        device: &Device,
+        byte_count: usize,
+        reactor_delay: Duration,
+    ) -> (f64, Duration) {
+        let service_s = 1.0 / device.iops + byte_count as f64 / device.bytes_per_s;
+        let (mut now, mut latencies) = (Duration::ZERO, Vec::new());
+        model.interval = Interval::default();
+        while now < Duration::from_secs(3) {
+            let depth = (model.get_capacity_ns() / model.compute_cost_ns(byte_count)) as u32;
+            assert!(depth as usize <= MAX_TRANSFERS_IN_FLIGHT);
+            let latency_s = device.unloaded_latency_s.max(service_s * f64::from(depth));
+            let min_latency = Duration::from_secs_f64(latency_s);
+            let max_latency = min_latency + reactor_delay;
+            now += max_latency / depth;
+            if model.record_transfer(now, Transfer { byte_count, min_latency, max_latency }) {
+                model.update_estimate(now, true);
+            }
+            latencies.extend((now.as_secs() == 2).then_some(min_latency));
+        }
+        let mean_latency = latencies.iter().sum::<Duration>() / latencies.len() as u32;
+        (latencies.len() as f64 * service_s, mean_latency)
+    }
+
+    #[test]
+    fn one_model_saturates_each_device_within_its_latency_goal() {
+        let mut model = CostModel::new();
+        for (device, byte_count, max_latency_ms) in [
+            (&CLOUD_VOLUME, 8192, 4.0),
+            (&CLOUD_VOLUME, PIECE_BYTES, 4.0),
+            (&NVME, 8192, 1.2),
+            (&NVME, PIECE_BYTES, 1.2),
+            (&CLOUD_VOLUME, 8192, 4.0),
+        ] {
+            let (utilization, latency) =
+                saturate_device(&mut model, device, byte_count, Duration::ZERO);
+            assert!(
+                utilization > 0.95 && latency.as_secs_f64() * 1e3 < max_latency_ms,
+                "{} IOPS, {byte_count} bytes: utilization {utilization} at {latency:?}",
+                device.iops
+            );
+        }
+    }
+
+    #[test]
+    fn busy_reactor_does_not_lower_the_estimated_capacity() {
+        let mut model = CostModel::new();
+        saturate_device(&mut model, &NVME, 8192, Duration::ZERO);
+        saturate_device(&mut model, &NVME, 8192, Duration::from_millis(5));
+        assert!(model.get_capacity_ns() / model.compute_cost_ns(8192) >= 50);
+    }
+}
