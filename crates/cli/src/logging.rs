@@ -3,6 +3,7 @@
 use std::io::{self, IsTerminal};
 
 use anyhow::{Context, Result};
+use pagestore_node::LogQueue;
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 #[derive(clap::Args)]
@@ -28,8 +29,8 @@ impl LogOptions {
             .with_context(|| format!("--log-level {:?}", self.log_level))?;
         let builder = tracing_subscriber::fmt()
             .with_env_filter(filter)
-            .with_writer(io::stderr)
-            // Reporting a failed write on standard error would fail too, and panic.
+            .with_writer(LogQueue::install().context("cannot start the log thread")?)
+            // Internal errors would be written directly to standard error, which can block.
             .log_internal_errors(false);
         match self.log_format {
             LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),

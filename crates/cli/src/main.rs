@@ -8,11 +8,13 @@ mod options;
 mod output;
 #[cfg(test)]
 mod reference;
+mod values;
 
 use std::{io, process::ExitCode};
 
 use clap::FromArgMatches;
 use pagestore_http_api::HttpError;
+use pagestore_node::LogQueue;
 use pagestore_types::ApiError;
 
 use crate::commands::Cli;
@@ -29,7 +31,10 @@ fn main() -> ExitCode {
     let parse_result = options::parse_arguments(&definition, std::env::args_os().collect())
         .and_then(|matches| Ok(Cli::from_arg_matches(&matches)?));
     let is_json = parse_result.as_ref().is_ok_and(Cli::is_json_requested);
-    parse_result.and_then(Cli::run_command).unwrap_or_else(|error| report_error(&error, is_json))
+    let result = parse_result.and_then(Cli::run_command);
+    let exit_code = result.unwrap_or_else(|error| report_error(&error, is_json));
+    LogQueue::flush_before_exit();
+    exit_code
 }
 
 fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
@@ -47,9 +52,9 @@ fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
         let api_error = error.downcast_ref::<ApiError>().cloned();
         let api_error =
             api_error.unwrap_or_else(|| ApiError::invalid_argument(format!("{error:#}")));
-        eprintln!("{}", serde_json::json!(HttpError::from(api_error)));
+        LogQueue::write_line(&serde_json::json!(HttpError::from(api_error)).to_string());
     } else {
-        eprintln!("error: {}", format_error_chain(error));
+        LogQueue::write_line(&format!("error: {}", format_error_chain(error)));
     }
     ExitCode::FAILURE
 }

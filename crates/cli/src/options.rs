@@ -19,6 +19,8 @@ use clap::{
     value_parser,
 };
 
+use crate::values::expand_home;
+
 const CONFIG_OPTION: &str = "config";
 
 /// Adds `--config` and an environment variable for each option to a node command.
@@ -126,7 +128,7 @@ fn collect_file_flags(
             None if is_set(secret) => None,
             None => configured_path.as_ref().map(format_value).transpose()?.map(PathBuf::from),
         };
-        if let Some(path) = path {
+        if let Some(path) = path.map(expand_home).transpose()? {
             let value = read_secret_file(&path)
                 .with_context(|| format!("cannot read --{file_flag} {}", path.display()))?;
             settings.remove(&convert_to_key(flag));

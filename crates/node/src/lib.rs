@@ -4,11 +4,13 @@
 mod acceptor;
 mod data_directory;
 mod http;
+mod log_queue;
 mod process;
 mod security;
 
 pub use acceptor::{Acceptor, AuthenticatedConnection, close_with_error};
 pub use data_directory::{claim_directory, list_directory_entries};
 pub use http::create_monitoring_router;
+pub use log_queue::LogQueue;
 pub use process::ProcessSignals;
 pub use security::SecurityConfig;

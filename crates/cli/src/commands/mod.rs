@@ -22,6 +22,7 @@ use crate::{
     logging::LogOptions,
     options::{add_option_sources, add_secret_files},
     output::Output,
+    values::set_value_parsers,
 };
 
 pub const NODE_COMMANDS: [&str; 3] = ["server", "controller", "object-server"];
@@ -80,13 +81,14 @@ pub struct ClientCommand<Command: clap::Subcommand> {
 impl Cli {
     /// Returns the derived definition with the options that `options` generates.
     pub fn build_definition() -> clap::Command {
-        Self::command().mut_subcommands(|command| {
+        let command = Self::command().mut_subcommands(|command| {
             if NODE_COMMANDS.contains(&command.get_name()) {
                 add_option_sources(command)
             } else {
                 add_secret_files(command)
             }
-        })
+        });
+        set_value_parsers(command)
     }
 
     pub fn is_json_requested(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::{ffi::CStr, ptr};
 
 use rustix::param::page_size;
-use tikv_jemalloc_sys::mallctl;
+use tikv_jemalloc_sys::{MALLOCX_ARENA, extent_hooks_t, free, mallctl, mallocx};
 
 /// One arena, so that any thread reuses what any other has freed, whatever the sizes. Pages have
 /// sharded bins of 64 KiB slabs, so that most of their allocations take no shared lock. The other
@@ -20,7 +20,7 @@ pub const ALLOCATOR_OPTIONS: &CStr = c"narenas:1,oversize_threshold:0,lg_extent_
 /// # Safety
 ///
 /// `name` must have the C type that corresponds to `T`.
-unsafe fn read_value<T: Default>(name: &CStr) -> T {
+pub(super) unsafe fn read_value<T: Default>(name: &CStr) -> T {
     let (mut value, mut size) = (T::default(), size_of::<T>());
     // SAFETY: `value` has `size` bytes and, by the caller's guarantee, the right type.
     unsafe { mallctl(name.as_ptr(), (&raw mut value).cast(), &mut size, ptr::null_mut(), 0) };
@@ -30,7 +30,7 @@ unsafe fn read_value<T: Default>(name: &CStr) -> T {
 /// # Safety
 ///
 /// `name` must have the C type that corresponds to `T`.
-unsafe fn write_value<T>(name: &CStr, mut value: T) {
+pub(super) unsafe fn write_value<T>(name: &CStr, mut value: T) {
     let (pointer, size) = ((&raw mut value).cast(), size_of::<T>());
     // SAFETY: `value` has `size` bytes and, by the caller's guarantee, the right type.
     let code = unsafe { mallctl(name.as_ptr(), ptr::null_mut(), ptr::null_mut(), pointer, size) };
@@ -39,10 +39,27 @@ unsafe fn write_value<T>(name: &CStr, mut value: T) {
     }
 }
 
-/// Returns whether freed blocks stay mapped.
-pub(super) fn retains_mappings() -> bool {
-    // SAFETY: the setting is a `bool`.
-    unsafe { read_value(c"opt.retain") }
+/// Makes the allocator map `byte_count` untouched bytes, which it then prefers to a new mapping.
+/// Returns their address. The range stays mapped and writable until the process ends.
+pub(super) fn map_permanent_range(byte_count: usize) -> Option<usize> {
+    const HOOKS: &CStr = c"arena.0.extent_hooks";
+    // Without these hooks the arena can still purge pages, but never unmap or protect them. By
+    // default it does the latter if the kernel does not overcommit.
+    // SAFETY: the setting is a pointer to hooks that live as long as the process, before and after.
+    unsafe {
+        let default_hooks = *read_value::<*mut extent_hooks_t>(HOOKS).as_ref()?;
+        let hooks = extent_hooks_t { dalloc: None, destroy: None, decommit: None, ..default_hooks };
+        let hooks = Box::into_raw(Box::new(hooks));
+        write_value(HOOKS, hooks);
+        (read_value::<*mut extent_hooks_t>(HOOKS) == hooks).then_some(())?;
+    }
+    // SAFETY: the size is positive, and the block is freed once, by its allocator.
+    unsafe {
+        let block = mallocx(byte_count.max(1), MALLOCX_ARENA(0));
+        let address = block.expose_provenance();
+        free(block);
+        (address != 0).then_some(address)
+    }
 }
 
 /// Sets how long freed memory is kept before it is returned to the kernel. -1 keeps it.

@@ -17,7 +17,7 @@ use std::{
 
 use pagestore_platform::{list_allowed_cpus, set_affinity, set_idle_thread_priority};
 
-use super::allocator::retains_mappings;
+use super::allocator::map_permanent_range;
 
 /// How often [`HeapPopulator::record_usage`] must be called.
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -33,7 +33,7 @@ const BURST_BYTES: u64 = 2 << 30;
 /// A server that uses less than this prepares for no scan, so that idle databases stay cheap.
 const IDLE_BYTES: u64 = 256 << 20;
 
-/// The range from whose start the allocator takes new memory. It is never unmapped.
+/// The range from whose start the allocator takes new memory. It is always writable.
 struct Heap {
     start_address: usize,
     byte_count: usize,
@@ -45,17 +45,9 @@ struct Heap {
 }
 
 impl Heap {
-    /// Allocates and frees one untouched block. The allocator keeps it, and prefers it to a new
-    /// mapping. Returns `None` if it is configured to unmap freed blocks.
     fn reserve(byte_count: usize) -> Option<Self> {
-        // SAFETY: the block is freed once, by its allocator.
-        let block = unsafe {
-            let block = tikv_jemalloc_sys::malloc(byte_count);
-            tikv_jemalloc_sys::free(block);
-            block
-        };
-        (retains_mappings() && !block.is_null()).then(|| Self {
-            start_address: block.expose_provenance(),
+        Some(Self {
+            start_address: map_permanent_range(byte_count)?,
             byte_count,
             populated_bytes: AtomicUsize::new(0),
             target_bytes: AtomicUsize::new(0),
@@ -75,7 +67,7 @@ impl Heap {
             return false;
         };
         let start = ptr::with_exposed_provenance_mut(self.start_address + offset);
-        // SAFETY: the range is within the heap.
+        // SAFETY: the range is within the heap, whose mapping is permanent.
         unsafe { touch_pages(start, HUGE_PAGE_BYTES) };
         true
     }
@@ -155,5 +147,43 @@ fn populate_heap(heap: &Weak<Heap>, background_cpu: Option<usize>) {
         if !heap.populate_next_page(target_bytes.load(Relaxed)) {
             thread::sleep(2 * SAMPLE_INTERVAL);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ffi::{c_uint, c_void};
+
+    use rustix::mm::{MprotectFlags, mprotect};
+    use tikv_jemalloc_sys::extent_hooks_t;
+
+    use super::*;
+    use crate::process::allocator::{read_value, set_purge_delay_ms, write_value};
+
+    /// Protects purged pages, as the allocator does with `vm.overcommit_memory=2`.
+    unsafe extern "C" fn decommit_pages(
+        _hooks: *mut extent_hooks_t,
+        start: *mut c_void,
+        _size: usize,
+        offset: usize,
+        length: usize,
+        _arena_index: c_uint,
+    ) -> bool {
+        // SAFETY: the allocator passes a range that holds no allocation.
+        unsafe { mprotect(start.byte_add(offset), length, MprotectFlags::empty()) }.is_err()
+    }
+
+    #[test]
+    fn heap_stays_writable_if_the_kernel_does_not_overcommit() {
+        // SAFETY: the setting is a pointer to hooks that are never freed.
+        unsafe {
+            let hooks = *read_value::<*mut extent_hooks_t>(c"arena.0.extent_hooks");
+            let hooks = extent_hooks_t { decommit: Some(decommit_pages), ..hooks };
+            write_value(c"arena.0.extent_hooks", Box::into_raw(Box::new(hooks)));
+        }
+        let heap = Heap::reserve(8 * HUGE_PAGE_BYTES).unwrap();
+        set_purge_delay_ms(0);
+        while heap.populate_next_page(usize::MAX) {}
+        assert!(heap.is_populated());
     }
 }

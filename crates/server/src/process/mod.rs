@@ -14,7 +14,7 @@ mod tuning;
 use std::{env, path::Path, sync::Arc, time::Duration};
 
 use pagestore_bucket::Bucket;
-use pagestore_node::ProcessSignals;
+use pagestore_node::{LogQueue, ProcessSignals};
 use pagestore_platform::{
     Listener, Network, Runtimes, SystemDisk, raise_descriptor_limit, replace_process_image,
 };
@@ -89,8 +89,9 @@ async fn start_server(
 ) -> Result<Server, ServerError> {
     let authenticator = config.security.load_authenticator().map_err(wrap_config_error)?;
     let environment = config.security.create_environment().map_err(wrap_config_error)?;
+    let (disk_options, cpus) = (config.create_disk_options(), runtimes.get_service_cpus().to_vec());
     let disk = data_directory::claim_cache_directory(&config.data_dir)
-        .and_then(|()| SystemDisk::open(&config.data_dir, config.create_disk_options()))
+        .and_then(|()| SystemDisk::open_with_cpus(config.data_dir.clone(), disk_options, cpus))
         .map_err(|cause| ServerError::DataDirectory { path: config.data_dir.clone(), cause })?;
     tracing::info!(options = ?disk.get_options(), "opened the local cache");
     let mut settings = config.resolve_settings(&*environment.network, descriptor_limit)?;
@@ -142,6 +143,7 @@ fn wrap_config_error(error: ApiError) -> ServerError {
 
 /// Executes this program again with the same arguments and process id. Returns only on failure.
 fn replace_process(executable: &Path) -> ServerError {
+    LogQueue::flush_before_exit();
     let cause = replace_process_image(executable, env::args_os());
     ServerError::System { operation: "restart the fenced server", cause }
 }

@@ -24,18 +24,21 @@ pub(super) fn get_available_memory() -> AvailableMemory {
 }
 
 /// Returns the lowest memory limit of the cgroups in `membership` (the content of
-/// `/proc/self/cgroup`) and of their ancestors, in version 1 or 2.
+/// `/proc/self/cgroup`) and of their ancestors, in version 1 or 2. `memory.high` counts, because
+/// the kernel throttles a process above it.
 fn find_cgroup_memory_limit(mount_point: &Path, membership: &str) -> Option<u64> {
     let hierarchies = membership.lines().filter_map(|line| {
         let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
         match controllers {
-            "" => Some((mount_point.to_owned(), path, "memory.max")),
-            "memory" => Some((mount_point.join("memory"), path, "memory.limit_in_bytes")),
+            "" => Some((mount_point.to_owned(), path, &["memory.max", "memory.high"][..])),
+            "memory" => Some((mount_point.join("memory"), path, &["memory.limit_in_bytes"][..])),
             _ => None,
         }
     });
-    let limit_files = hierarchies.flat_map(|(root, path, file_name)| {
-        Path::new(path).ancestors().map(move |cgroup| root.join(cgroup).join(file_name))
+    let limit_files = hierarchies.flat_map(|(root, path, file_names)| {
+        let directories = Path::new(path).ancestors().map(move |cgroup| root.join(cgroup));
+        directories
+            .flat_map(move |directory| file_names.iter().map(move |name| directory.join(name)))
     });
     limit_files.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok()).min()
 }
@@ -72,6 +75,8 @@ mod tests {
             ("a/memory.max", "2000\n"),
             ("a/b/memory.max", "max\n"),
             ("a/b/c/memory.max", "3000\n"),
+            ("e/memory.max", "3000\n"),
+            ("e/memory.high", "2500\n"),
             ("memory/d/memory.limit_in_bytes", "1000\n"),
         ];
         for (name, content) in files {
@@ -81,6 +86,7 @@ mod tests {
         }
         assert_eq!(find_cgroup_memory_limit(root.path(), "0::/a/b/c\n"), Some(2000));
         assert_eq!(find_cgroup_memory_limit(root.path(), "5:cpu:/a\n4:memory:/d\n"), Some(1000));
+        assert_eq!(find_cgroup_memory_limit(root.path(), "0::/e\n"), Some(2500));
         assert_eq!(find_cgroup_memory_limit(root.path(), "0::/\n"), None);
     }
 }
