@@ -3,14 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::Either};
-use pagestore_protocol::{Permission, Response, WriterState, control::ServerRequest};
+use pagestore_protocol::{Permission, Principal, Response, WriterState, control::ServerRequest};
 use pagestore_storage::{AttachMode, ChangeQuery, WriterCondition};
 use pagestore_types::{ApiError, DatabaseId};
 use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::state::{ATTACH_TIMEOUT, ServerState, get_wait_timeout};
+use crate::{
+    state::{ATTACH_TIMEOUT, ServerState, get_wait_timeout},
+    token_lifetime::limit_to_token_lifetime,
+};
 
 /// The most administrative operations that a server runs at once.
 pub(crate) const MAX_CONTROL_OPERATIONS: usize = 8192;
@@ -21,12 +24,13 @@ pub(crate) const MAX_CONTROL_OPERATIONS: usize = 8192;
 /// connection cannot interrupt it. A query is cancelled with the future.
 pub(crate) fn start_control_request(
     server: &Arc<ServerState>,
+    principal: Principal,
     database_id: DatabaseId,
     request: ServerRequest,
 ) -> Result<impl Future<Output = Result<Response, ApiError>> + use<>, ApiError> {
     let is_administrative = request.get_required_permission(database_id) == Permission::Admin;
     let operation = request.get_name();
-    let response = execute_request(server.clone(), database_id, request);
+    let response = execute_request(server.clone(), principal, database_id, request);
     let task = if is_administrative {
         let permit = server.control_permits.clone().try_acquire_owned().map_err(|_| {
             ApiError::throttled(format!("{MAX_CONTROL_OPERATIONS} control operations are running"))
@@ -50,6 +54,7 @@ pub(crate) fn start_control_request(
 
 async fn execute_request(
     server: Arc<ServerState>,
+    principal: Principal,
     database_id: DatabaseId,
     request: ServerRequest,
 ) -> Result<Response, ApiError> {
@@ -101,13 +106,23 @@ async fn execute_request(
         }
         ServerRequest::HoldVersion { hold_id, lsn, duration_s } => {
             let duration = Duration::from_secs(duration_s);
-            encode_result(get_attachment().await?.hold_version(hold_id, lsn, duration, None).await)
+            let expires_at = match principal {
+                Principal::Admin => None,
+                Principal::Database(grant) => Some(grant.expires_at),
+            };
+            encode_result(
+                get_attachment().await?.hold_version(hold_id, lsn, duration, expires_at).await,
+            )
         }
         ServerRequest::ExpireVersions { lsn } => {
             encode_result(get_attachment().await?.expire_versions(lsn).await)
         }
         ServerRequest::ReserveCommit { holder_id, previous_lsn, duration_ms } => {
-            let duration = Duration::from_millis(duration_ms.into());
+            let duration = limit_to_token_lifetime(
+                Duration::from_millis(duration_ms.into()),
+                principal,
+                &server.environment,
+            );
             encode_result(
                 get_attachment().await?.reserve_commit(holder_id, previous_lsn, duration).await,
             )

@@ -26,6 +26,7 @@ mod reactor;
 mod server;
 mod settings;
 mod state;
+mod token_lifetime;
 
 pub use error::ServerError;
 pub use process::{ALLOCATOR_OPTIONS, ServerConfig, get_default_memory_limit, run};

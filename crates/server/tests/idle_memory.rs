@@ -1,5 +1,5 @@
-//! The heap that an idle database and an idle connection retain. The allocator counts the whole
-//! process, so this binary has one test.
+//! The heap that databases, connections and commits retain. The allocator counts the whole process,
+//! so the tests of this binary run one at a time.
 
 #[expect(dead_code, reason = "the other test binary uses the rest")]
 #[path = "server/support.rs"]
@@ -10,7 +10,11 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use crate::support::{TestServer, assert_pages, create_read};
+use pagestore_protocol::Request;
+use pagestore_types::{Operation, RecordBatch, RecordBatchBuilder};
+use tokio::sync::Mutex;
+
+use crate::support::*;
 
 const SAMPLE_COUNT: usize = 200;
 
@@ -36,6 +40,8 @@ unsafe impl GlobalAlloc for CountingAllocator {
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator { live_bytes: AtomicUsize::new(0) };
 
+static TEST_LOCK: Mutex<()> = Mutex::const_new(());
+
 /// Returns the heap that remains allocated per call of `create_sample`.
 async fn measure_retained_bytes(mut create_sample: impl AsyncFnMut(usize)) -> usize {
     let initial_bytes = ALLOCATOR.live_bytes.load(Relaxed);
@@ -47,6 +53,7 @@ async fn measure_retained_bytes(mut create_sample: impl AsyncFnMut(usize)) -> us
 
 #[tokio::test]
 async fn idle_databases_and_connections_retain_little_memory() {
+    let _lock = TEST_LOCK.lock().await;
     let node = TestServer::start(|_| {}).await;
     let mut ids = Vec::new();
     for _ in 0..SAMPLE_COUNT {
@@ -73,4 +80,27 @@ async fn idle_databases_and_connections_retain_little_memory() {
     println!("{database_bytes} bytes per database, {connection_bytes} bytes per connection");
     assert!(database_bytes < 16 << 10, "{database_bytes}");
     assert!(connection_bytes < 16 << 10, "{connection_bytes}");
+}
+
+#[tokio::test]
+async fn empty_and_tiny_commit_parts_retain_no_more_than_their_records() {
+    const PART_COUNT: u32 = 50_000;
+    let _lock = TEST_LOCK.lock().await;
+    let node = TestServer::start(|_| {}).await;
+    let database_id = node.create_database(1).await;
+    let mut client = node.connect().await;
+    let mut builder = RecordBatchBuilder::default();
+    builder.push(0, Operation::Add { offset: 0, value: 1 });
+    let tiny_batch = builder.finish().remove(0);
+    let initial_bytes = ALLOCATOR.live_bytes.load(Relaxed);
+    for lsn in 2..6 {
+        let mut request = create_commit_request(database_id, lsn, 1);
+        let create_part =
+            |index| if index % 100 == 0 { tiny_batch.clone() } else { RecordBatch::default() };
+        request.commit.batches.splice(..0, (0..PART_COUNT).map(create_part));
+        assert_eq!(client.call(Request::Commit(request)).await, create_acknowledgement(lsn));
+        assert_pages(client.call(create_read(database_id, lsn, [0])).await, lsn, [0]);
+    }
+    let retained_bytes = ALLOCATOR.live_bytes.load(Relaxed).saturating_sub(initial_bytes);
+    assert!(retained_bytes < 1 << 20, "four commits of 15 kB retain {retained_bytes} bytes");
 }

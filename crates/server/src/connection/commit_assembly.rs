@@ -2,14 +2,17 @@
 //!
 //! A part has no response, so its refusal is kept and answers the `Commit` frame that ends the
 //! sequence. The parts of a refused commit are dropped as they arrive.
+//!
+//! Small parts are coalesced, so that what a commit retains per batch stays small against the record
+//! bytes for which it is charged.
 
 use pagestore_protocol::{CommitRequest, RequestId};
 use pagestore_storage::MemoryReservation;
-use pagestore_types::{ApiError, DatabaseId, RecordBatch};
+use pagestore_types::{ApiError, DatabaseId, RecordBatch, RecordBatchBuilder};
 
 use crate::state::ServerState;
 
-/// The least that a part is charged against the memory budget, which bounds the number of parts.
+/// A smaller part is coalesced. It is still charged this much, which bounds the number of parts.
 const MIN_PART_BYTES: usize = 4096;
 
 /// The commit that one connection is receiving.
@@ -20,9 +23,46 @@ pub(super) struct CommitAssembler {
 
 struct Parts {
     database_id: DatabaseId,
-    batches: Vec<RecordBatch>,
+    records: RecordCollector,
     byte_count: usize,
     reservations: Vec<MemoryReservation>,
+}
+
+/// The records of a commit's parts, in their order.
+#[derive(Default)]
+struct RecordCollector {
+    part_count: usize,
+    batches: Vec<RecordBatch>,
+    /// The records of the small parts after `batches`.
+    tail: Vec<u8>,
+}
+
+impl RecordCollector {
+    fn push_part(&mut self, batch: RecordBatch) {
+        self.part_count += 1;
+        // A part that ends inside a record stays separate, so that validation rejects it.
+        if batch.0.len() < MIN_PART_BYTES && batch.iter().all(|record| record.is_ok()) {
+            self.tail.extend_from_slice(&batch.0);
+            if self.tail.len() >= RecordBatchBuilder::TARGET_BATCH_BYTES {
+                self.end_tail();
+            }
+        } else {
+            self.end_tail();
+            self.batches.push(batch);
+        }
+    }
+
+    fn end_tail(&mut self) {
+        if !self.tail.is_empty() {
+            self.batches
+                .push(RecordBatch(std::mem::take(&mut self.tail).into_boxed_slice().into()));
+        }
+    }
+
+    fn into_batches(mut self) -> Vec<RecordBatch> {
+        self.end_tail();
+        self.batches
+    }
 }
 
 impl CommitAssembler {
@@ -39,13 +79,18 @@ impl CommitAssembler {
         batch: RecordBatch,
     ) -> Result<(), ApiError> {
         let mut parts = self.take_parts(request_id, database_id)?.unwrap_or_else(|| {
-            Box::new(Parts { database_id, batches: vec![], byte_count: 0, reservations: vec![] })
+            Box::new(Parts {
+                database_id,
+                records: RecordCollector::default(),
+                byte_count: 0,
+                reservations: vec![],
+            })
         });
         parts.byte_count += batch.0.len();
         check_commit_size(server, parts.byte_count)?;
         let reserved_bytes = batch.0.len().max(MIN_PART_BYTES) as u64;
         parts.reservations.push(server.engine.reserve_memory(reserved_bytes)?);
-        parts.batches.push(batch);
+        parts.records.push_part(batch);
         self.current = Some((request_id, Ok(parts)));
         Ok(())
     }
@@ -69,18 +114,17 @@ impl CommitAssembler {
         request_id: RequestId,
         request: &mut CommitRequest,
     ) -> Result<Vec<MemoryReservation>, ApiError> {
-        let (batches, reservations) = match self.take_parts(request_id, request.database_id)? {
-            Some(parts) => (parts.batches, parts.reservations),
-            None => (Vec::new(), Vec::new()),
+        let (records, reservations) = match self.take_parts(request_id, request.database_id)? {
+            Some(parts) => (parts.records, parts.reservations),
+            None => Default::default(),
         };
-        if batches.len() != request.part_count as usize {
+        if records.part_count != request.part_count as usize {
             return Err(ApiError::invalid_argument(format!(
                 "part_count is {}, but {} contiguous parts preceded the commit",
-                request.part_count,
-                batches.len()
+                request.part_count, records.part_count
             )));
         }
-        request.commit.batches.splice(..0, batches);
+        request.commit.batches.splice(..0, records.into_batches());
         check_commit_size(server, request.commit.get_byte_count())?;
         Ok(reservations)
     }

@@ -33,7 +33,7 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagestore_node::{AuthenticatedConnection, close_with_error};
 use pagestore_protocol::{
     Frame, FrameReader, FrameWriter, MAX_REQUEST_FRAME_BYTES, Principal, Request, RequestId,
@@ -58,6 +58,7 @@ use crate::{
     control::start_control_request,
     metrics::ReactorMetrics,
     state::{ATTACH_TIMEOUT, ServerState},
+    token_lifetime::run_while_token_is_valid,
 };
 
 /// The work of a turn after the connection has waited, in bytes of requests and pages. A burst of
@@ -329,7 +330,8 @@ impl Connection {
                 self.respond_later(request_id, get_status(self.server.clone(), database_id));
             }
             Request::Server { database_id, request } => {
-                let response = start_control_request(&self.server, database_id, *request)?;
+                let response =
+                    start_control_request(&self.server, self.principal, database_id, *request)?;
                 self.respond_later(request_id, response);
             }
             Request::Controller(_) => {
@@ -373,7 +375,11 @@ impl Connection {
         request_id: RequestId,
         response: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
     ) {
-        self.pending.push(response.map(move |result| Event::Response(request_id, result)).boxed());
+        let (server, principal) = (self.server.clone(), self.principal);
+        self.pending.push(Box::pin(async move {
+            let result = run_while_token_is_valid(principal, &server.environment, response).await;
+            Event::Response(request_id, result)
+        }));
     }
 
     fn send_result(&mut self, request_id: RequestId, result: &Result<Response, ApiError>) {

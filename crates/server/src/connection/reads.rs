@@ -18,7 +18,10 @@ use super::{
     Connection, Event, create_buffer_memory_error, long_reads::MAX_SHORT_PAGE_COUNT,
     poll_quota::PollQuota,
 };
-use crate::state::{ServerState, get_wait_timeout};
+use crate::{
+    state::{ServerState, get_wait_timeout},
+    token_lifetime::run_while_token_is_valid,
+};
 
 /// A connection starts no further fetch while this many page bytes are being fetched.
 const MAX_FETCH_BYTES: usize = 4 << 20;
@@ -107,6 +110,9 @@ impl Connection {
             None => ReadSource::Server(self.server.clone()),
         };
         let read = wait_until_durable(source, request_id, self.turn_start, request);
+        let (server, principal) = (self.server.clone(), self.principal);
+        let read =
+            async move { run_while_token_is_valid(principal, &server.environment, read).await };
         let event = read.map(move |result| match result {
             Ok(read) => Event::Read(ReadEvent::Durable(read)),
             Err(error) => Event::Response(request_id, Err(error)),

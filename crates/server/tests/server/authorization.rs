@@ -102,6 +102,40 @@ async fn token_expires_on_an_open_connection() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn waits_holds_and_reservations_end_with_their_token() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let id = node.create_database(1).await;
+    let mut client = connect_with_grant(&node, id, Access::Write).await;
+    tokio::time::sleep(Duration::from_secs(59)).await;
+    let hold = ServerRequest::HoldVersion { hold_id: 1, lsn: Lsn(1), duration_s: 86_400 };
+    client.call(create_control(id, hold)).await.unwrap();
+    let create_reservation = |holder_id| {
+        let (previous_lsn, duration_ms) = (Lsn(1), 5000);
+        create_control(id, ServerRequest::ReserveCommit { holder_id, previous_lsn, duration_ms })
+    };
+    let granted_reservation = client.call(create_reservation(1)).await.unwrap();
+    let changes = ServerRequest::ReadChanges {
+        after_lsn: Lsn(1),
+        after_epoch: None,
+        timeout_ms: 60_000,
+        may_lag: true,
+    };
+    let waiting_ids = client.send_all([create_read(id, 2, [0]), create_control(id, changes)]).await;
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+
+    let mut administrator = node.connect().await;
+    let later_reservation = administrator.call(create_reservation(2)).await.unwrap();
+    administrator.call(create_commit(id, 2, 1)).await.unwrap();
+    for request_id in waiting_ids {
+        assert_error(client.receive(request_id).await, ErrorCode::Unauthenticated, "expired");
+    }
+    assert_eq!(later_reservation, granted_reservation);
+    let expiry = ServerRequest::ExpireVersions { lsn: Lsn(2) };
+    administrator.call(create_control(id, expiry)).await.unwrap();
+    assert_error(administrator.call(create_read(id, 1, [0])).await, ErrorCode::LsnExpired, "");
+}
+
 #[tokio::test]
 async fn failpoints_work_only_if_enabled() {
     let arm = FailpointCommand::Arm { action: FailpointAction::Pause };
