@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pagestore_manifest::read_manifest;
 use pagestore_protocol::{
-    Access, Authenticator, DatabaseGrant,
+    Access, Authenticator, DatabaseGrant, Principal,
     control::{
         CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState, DatabaseUpdate,
         IssuedToken,
@@ -145,6 +145,26 @@ impl Leader {
         selector: &DatabaseSelector,
     ) -> Result<DatabaseId, ApiError> {
         self.catalog.transact(|state| Ok(state.select_database(selector)?.id)).await
+    }
+
+    /// Returns the id of the selected database if `principal` may look it up.
+    pub async fn authorize_lookup(
+        &self,
+        principal: Principal,
+        selector: &DatabaseSelector,
+    ) -> Result<DatabaseId, ApiError> {
+        let state = self.catalog.get_state();
+        let id = match (state.select_database(selector), principal) {
+            (Ok(record), _) => record.id,
+            // The same refusal as for another tenant's name, so that it reveals no name.
+            (Err(_), Principal::Database(grant))
+                if selector.id.is_none() && state.databases.contains_key(&grant.database_id) =>
+            {
+                return Err(grant.create_lookup_denial());
+            }
+            (Err(_), _) => self.resolve_database(selector).await?,
+        };
+        principal.authorize_lookup(id).map(|()| id)
     }
 
     pub async fn move_database(

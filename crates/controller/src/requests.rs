@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use pagestore_protocol::{Principal, Request, Response, control::ControllerRequest};
+use pagestore_protocol::{
+    Principal, Request, Response,
+    control::{ControllerRequest, DatabaseSelector},
+};
 use pagestore_types::ApiError;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -59,8 +62,12 @@ impl Node {
                 encode_result(leader.create_database(&name, &options).await)
             }
             GetDatabase { database } => {
-                let info = leader.get_database(&database).await?;
-                encode_result(principal.authorize_lookup(info.id).map(|()| info))
+                // A lookup can start a recovery, and its errors describe the database, so it is
+                // authorized first. The id keeps the name from being rebound in between.
+                let id = leader.authorize_lookup(principal, &database).await?;
+                encode_result(
+                    leader.get_database(&DatabaseSelector { id: Some(id), ..database }).await,
+                )
             }
             ListDatabases { cursor, limit, include_importing } => {
                 encode_result(leader.list_databases(cursor, limit, include_importing))

@@ -66,7 +66,7 @@ impl Principal {
     pub fn authorize_lookup(&self, found_id: DatabaseId) -> Result<(), ApiError> {
         match self {
             Self::Database(grant) if grant.database_id != found_id => {
-                Err(grant.create_denial("a token for another database"))
+                Err(grant.create_lookup_denial())
             }
             _ => Ok(()),
         }
@@ -98,6 +98,11 @@ impl DatabaseGrant {
             Permission::Admin => "the admin token",
         };
         Err(self.create_denial(requirement))
+    }
+
+    /// Returns the refusal of a lookup that does not select this grant's database.
+    pub fn create_lookup_denial(&self) -> ApiError {
+        self.create_denial("a token for another database")
     }
 
     fn create_denial(&self, requirement: &str) -> ApiError {

@@ -20,6 +20,13 @@ impl FormatLevel {
     pub const LATEST: Self = Self::V2;
 }
 
+impl Default for FormatLevel {
+    /// Release 0.1.0 states no level.
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
 /// A value that is stored in an envelope.
 pub trait StoredFormat: Serialize + DeserializeOwned {
     const MAGIC: [u8; 4];

@@ -75,6 +75,30 @@ impl StoredFormat for MarkerV1 {
     const FORMAT_VERSION: u32 = 1;
 }
 
+impl Bucket {
+    /// Reads the marker of the first store, and learns its format level.
+    pub async fn read_cluster_marker(&self, environment: &Environment) -> Result<ClusterMarker> {
+        let (marker, _) = Store::list_all(self, environment)[0].read_existing_marker().await?;
+        self.raise_format_level(marker.format_level);
+        Ok(marker)
+    }
+
+    /// Raises the levels in the marker of every store, the first one last, and lowers none. After
+    /// an error it can be repeated.
+    pub async fn raise_marker_levels(
+        &self,
+        environment: &Environment,
+        required_level: FormatLevel,
+        format_level: FormatLevel,
+    ) -> Result<()> {
+        for store in Store::list_all(self, environment).iter().rev() {
+            store.raise_levels(required_level, format_level).await?;
+        }
+        self.raise_format_level(format_level);
+        Ok(())
+    }
+}
+
 /// One bucket at one endpoint.
 pub(super) struct Store<'a> {
     pub position: StorePosition,
@@ -92,6 +116,30 @@ impl<'a> Store<'a> {
 
     pub async fn read_marker(&self) -> Result<Option<(ClusterMarker, ObjectVersion)>> {
         self.bucket.get(CLUSTER_KEY).await?.map(|object| self.decode_marker(object)).transpose()
+    }
+
+    async fn read_existing_marker(&self) -> Result<(ClusterMarker, ObjectVersion)> {
+        self.read_marker().await?.ok_or_else(|| self.create_missing_marker_error())
+    }
+
+    async fn raise_levels(
+        &self,
+        required_level: FormatLevel,
+        format_level: FormatLevel,
+    ) -> Result<()> {
+        loop {
+            let (current, version) = self.read_existing_marker().await?;
+            let next = ClusterMarker {
+                required_level: current.required_level.max(required_level),
+                format_level: current.format_level.max(format_level),
+                ..current
+            };
+            if next == current {
+                return Ok(());
+            }
+            // Whichever write wins, the next iteration reads it.
+            let _ = self.bucket.replace(CLUSTER_KEY, &version, self.encode_marker(next)).await?;
+        }
     }
 
     /// Returns the new marker, or that of a concurrent creator.

@@ -23,7 +23,7 @@ use crate::{Bucket, BucketError, ObjectVersion, WriteOutcome};
 
 /// Objects under these prefixes are written only after the markers, so they prove that a cluster
 /// exists.
-const DATA_DIRECTORIES: [&str; 3] = ["catalog", "databases", "logs"];
+const DATA_DIRECTORIES: [&str; 4] = ["catalog", "catalog-backup", "databases", "logs"];
 
 /// Why a process must not use the configured object storage.
 #[derive(Debug, thiserror::Error)]

@@ -109,11 +109,16 @@ async fn write_fixture(directory: &Path) {
     create_layer_list(&bucket, answers["crashed"]["id"].as_str().unwrap()).await;
 
     write_file(&directory.join("answers.json"), format!("{:#}\n", json!(answers)).as_bytes());
+    // A catalog head has the checksums of its chunks, whose keys sort before its own.
+    let mut replacements = list_port_replacements(&cluster);
     for object in
         bucket.list("").await.unwrap().into_iter().filter(|object| object.key != CLUSTER_KEY)
     {
-        let mut content = read_object(&bucket, &object.key).await;
-        erase_ports(&cluster, &mut content);
+        let original = read_object(&bucket, &object.key).await;
+        let content = replace_in_envelope(original.clone(), &replacements);
+        if object.key.contains("/chunks/") && content != original {
+            replacements.push([&original, &content].map(|chunk| chunk[chunk.len() - 4..].to_vec()));
+        }
         write_file(&directory.join("objects").join(&object.key), &content);
     }
     let stored_objects = list_stored_objects(cluster.get_object_directory()).unwrap();
@@ -122,18 +127,24 @@ async fn write_fixture(directory: &Path) {
     write_file(&directory.join("object-server").join(relative_path), &fs::read(path).unwrap());
 }
 
-/// Sets the port of each node address in an envelope to 0, so that a cluster which loads the
-/// fixture cannot connect to whatever uses that port later.
-fn erase_ports(cluster: &TestCluster, content: &mut [u8]) {
-    for address in cluster.processes.get_nodes().iter().map(Node::get_address) {
-        let port_offset = address.find(':').unwrap() + 1;
-        while let Some(start) =
-            content.windows(address.len()).position(|text| text == address.as_bytes())
-        {
-            content[start + port_offset..start + address.len()].fill(b'0');
-            update_checksum(content);
+/// Pairs each node address with one whose port is 0, so that a cluster which loads the fixture
+/// cannot connect to whatever uses that port later.
+fn list_port_replacements(cluster: &TestCluster) -> Vec<[Vec<u8>; 2]> {
+    let erase_port = |address: String| {
+        let (host, port) = address.split_once(':').unwrap();
+        [address.as_str().into(), format!("{host}:{}", "0".repeat(port.len())).into()]
+    };
+    cluster.processes.get_nodes().iter().map(Node::get_address).map(erase_port).collect()
+}
+
+fn replace_in_envelope(mut content: Vec<u8>, replacements: &[[Vec<u8>; 2]]) -> Vec<u8> {
+    for [old, new] in replacements {
+        while let Some(start) = content.windows(old.len()).position(|window| window == old) {
+            content[start..start + old.len()].copy_from_slice(new);
+            update_checksum(&mut content);
         }
     }
+    content
 }
 
 fn update_checksum(envelope: &mut [u8]) {

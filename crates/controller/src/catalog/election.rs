@@ -5,13 +5,16 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use pagestore_bucket::Bucket;
-use pagestore_platform::{Backoff, Environment};
+use pagestore_bucket::{Bucket, VerificationError};
+use pagestore_platform::Environment;
+use tokio::time::sleep;
 
 use super::{
-    CatalogError, CatalogState,
-    format::LeaderIdentity,
-    store::{CatalogStore, read_head},
+    CatalogError, CatalogState, Change,
+    audit::{check_head_is_latest, check_manifests_are_listed},
+    format::{HEAD_KEY, Head, LeaderIdentity},
+    reader::{CatalogReader, StoredHead},
+    store::{CatalogStore, check_head_version},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -24,6 +27,10 @@ pub(crate) struct Candidate {
     environment: Environment,
     identity: LeaderIdentity,
     has_been_leader: bool,
+    /// The highest version of the head that this process has read, or 0.
+    known_version: u64,
+    /// Whether this process has seen a leader write the head, which shows that it is the latest.
+    has_seen_write: bool,
 }
 
 /// Returns the address that identifies a candidate. A wildcard such as `0.0.0.0:6400` is the same
@@ -38,7 +45,14 @@ pub(crate) fn qualify_listen_address(address: &str, host_name: &str) -> String {
 impl Candidate {
     pub fn new(bucket: Bucket, environment: Environment, address: String) -> Self {
         let identity = LeaderIdentity { address, process_id: environment.generate_u64() };
-        Self { bucket, environment, identity, has_been_leader: false }
+        Self {
+            bucket,
+            environment,
+            identity,
+            has_been_leader: false,
+            known_version: 0,
+            has_seen_write: false,
+        }
     }
 
     /// Two processes cannot listen on one address. If two machines have the same host name, the
@@ -47,47 +61,114 @@ impl Candidate {
         !self.has_been_leader && leader.address == self.identity.address
     }
 
-    /// Waits as a standby until this process has taken over. Fails only on an unreadable catalog.
+    /// Waits as a standby until this process has taken over. Fails only on a catalog that is
+    /// damaged or of a newer format.
     pub async fn wait_for_leadership(
         &mut self,
     ) -> Result<(CatalogStore, CatalogState), CatalogError> {
-        let mut observed_version = None;
-        let mut unchanged_poll_count = 0;
         loop {
-            let attempt = async {
-                let stored = read_head(&self.bucket).await?;
-                let version = stored.head.version;
-                let is_unchanged = observed_version.replace(version) == Some(version);
-                unchanged_poll_count = if is_unchanged { unchanged_poll_count + 1 } else { 0 };
-                let is_vacant =
-                    stored.head.leader.as_ref().is_none_or(|leader| self.is_successor_of(leader));
-                if !is_vacant && unchanged_poll_count < TAKEOVER_POLL_COUNT {
-                    return Ok(None);
-                }
-                let backoff = Backoff::new(&self.environment, POLL_INTERVAL / 10, POLL_INTERVAL);
-                let (bucket, identity) = (self.bucket.clone(), self.identity.clone());
-                match CatalogStore::take_over(bucket, backoff, stored, identity).await {
-                    Err(CatalogError::MissingChunk { .. })
-                        if read_head(&self.bucket).await?.head.version != version =>
-                    {
-                        Ok(None)
-                    }
-                    result => result.map(Some),
-                }
-            };
-            match attempt.await {
-                Ok(Some(leadership)) => {
+            match self.attempt_takeover().await {
+                Ok(leadership) => {
                     self.has_been_leader = true;
                     return Ok(leadership);
                 }
-                Ok(None) | Err(CatalogError::Superseded) => {}
-                Err(CatalogError::Bucket(error)) => {
+                Err(CatalogError::Superseded) => {}
+                Err(error @ CatalogError::Marker(VerificationError::UnsupportedLevel { .. })) => {
+                    return Err(error);
+                }
+                Err(error @ (CatalogError::Bucket(_) | CatalogError::Marker(_))) => {
                     tracing::warn!(%error, "cannot read the catalog");
-                    observed_version = None;
                 }
                 Err(error) => return Err(error),
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
+    }
+
+    async fn attempt_takeover(&mut self) -> Result<(CatalogStore, CatalogState), CatalogError> {
+        let cluster_id = self.bucket.read_cluster_marker(&self.environment).await?.cluster_id;
+        let reader = CatalogReader { bucket: self.bucket.clone(), cluster_id };
+        let stored = self.wait_for_vacancy(&reader).await?;
+        let leader = Some(self.identity.clone());
+        let mut head = Head { term: stored.head.term + 1, leader, ..stored.head.clone() };
+        // The cluster may have been finalized while this process was a standby.
+        let (marker, state) = futures::join!(
+            self.bucket.read_cluster_marker(&self.environment),
+            self.load_verified_state(&reader, &stored, &mut head)
+        );
+        let required_level = marker?.required_level;
+        let mut state = match state {
+            Err(CatalogError::Damaged { .. }) if reader.has_head_changed(&stored).await? => {
+                return Err(CatalogError::Superseded);
+            }
+            result => result?,
+        };
+        if required_level > state.required_level {
+            state.apply(Change::RequireFormatLevel(required_level));
+            head.tail.push(Change::RequireFormatLevel(required_level));
+        }
+        let store =
+            CatalogStore::take_over(reader, &self.environment, stored, head, &state).await?;
+        Ok((store, state))
+    }
+
+    /// Polls the head until its leader has resigned, has been replaced by this process or is silent.
+    async fn wait_for_vacancy(
+        &mut self,
+        reader: &CatalogReader,
+    ) -> Result<StoredHead, CatalogError> {
+        let mut unchanged_poll_count = 0;
+        loop {
+            let previous_version = self.known_version;
+            match self.poll_head(reader).await {
+                Ok(stored) => {
+                    let is_unchanged = stored.head.version == previous_version;
+                    unchanged_poll_count = if is_unchanged { unchanged_poll_count + 1 } else { 1 };
+                    let leader = stored.head.leader.as_ref();
+                    if leader.is_none_or(|leader| self.is_successor_of(leader))
+                        || unchanged_poll_count > TAKEOVER_POLL_COUNT
+                    {
+                        return Ok(stored);
+                    }
+                }
+                // Like the leader, a running standby waits for the store to return the right head.
+                Err(error @ CatalogError::Damaged { .. }) if previous_version > 0 => {
+                    tracing::error!(%error, "cannot read the catalog");
+                    unchanged_poll_count = 0;
+                }
+                Err(error) => return Err(error),
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn poll_head(&mut self, reader: &CatalogReader) -> Result<StoredHead, CatalogError> {
+        let stored = reader.read_head(HEAD_KEY).await?;
+        if stored.object_version.is_none() && self.known_version > 0 {
+            return Err(CatalogError::missing(HEAD_KEY));
+        }
+        check_head_version(&stored.head, self.known_version)?;
+        self.has_seen_write |= (1..stored.head.version).contains(&self.known_version);
+        self.known_version = stored.head.version;
+        Ok(stored)
+    }
+
+    async fn load_verified_state(
+        &self,
+        reader: &CatalogReader,
+        stored: &StoredHead,
+        head: &mut Head,
+    ) -> Result<CatalogState, CatalogError> {
+        let has_unverified_chunk = head.chunks.iter().any(|chunk| chunk.checksum.is_none());
+        // Release 0.1.0 writes no backup, so only manifests can show that its head is outdated.
+        let may_lack_backup = head.cluster_id.is_none() && !self.has_seen_write;
+        if !self.has_seen_write {
+            check_head_is_latest(&self.bucket, stored).await?;
+        }
+        let state = reader.load_state(head).await?;
+        if has_unverified_chunk || may_lack_backup {
+            check_manifests_are_listed(&self.bucket, stored, &state).await?;
+        }
+        Ok(state)
     }
 }

@@ -1,33 +1,82 @@
 //! The stored form of the catalog. Variants and fields are encoded by position: any change to
-//! these types needs a new format version.
+//! a released type needs a new format version, and a new variant goes last.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use pagestore_types::{
-    DatabaseId, DatabaseName, LogId, PageSize, ServerId,
-    envelope::{FormatError, StoredFormat},
+    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerId,
+    envelope::{FormatError, FormatLevel, StoredFormat, decode_body},
 };
 use serde::{Deserialize, Serialize};
 
 pub(crate) const HEAD_KEY: &str = "catalog/head";
 pub(crate) const CHUNK_PREFIX: &str = "catalog/chunks/";
+pub(crate) const BACKUP_PREFIX: &str = "catalog-backup/";
+pub(crate) const BACKUP_HEAD_PREFIX: &str = "catalog-backup/heads/";
+const BACKUP_CHUNK_PREFIX: &str = "catalog-backup/chunks/";
 
 /// The only mutable object of the catalog. The catalog is the result of applying the changes of
 /// every chunk in order, and then `tail`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {
+    /// `None` in format version 1.
+    pub cluster_id: Option<ClusterId>,
     /// Increases with every write.
     pub version: u64,
     /// Increases with every takeover.
     pub term: u64,
     /// `None` after a controller has resigned.
     pub leader: Option<LeaderIdentity>,
-    pub chunks: Vec<ChunkName>,
+    pub chunks: Vec<ChunkReference>,
     pub tail: Vec<Change>,
+}
+
+impl Head {
+    /// Uses format version 1 if there is no `cluster_id`.
+    pub fn encode_compatibly(&self) -> Bytes {
+        if self.cluster_id.is_some() {
+            return self.encode();
+        }
+        let Self { version, term, leader, chunks, tail, .. } = self.clone();
+        let chunks = chunks.iter().map(|reference| reference.name).collect();
+        HeadV1 { version, term, leader, chunks, tail }.encode()
+    }
+
+    pub fn get_backup_key(&self) -> String {
+        format!("{BACKUP_HEAD_PREFIX}{:016x}", self.version)
+    }
+}
+
+/// The inverse of [`Head::get_backup_key`].
+pub(crate) fn parse_backup_version(key: &str) -> Option<u64> {
+    u64::from_str_radix(key.strip_prefix(BACKUP_HEAD_PREFIX)?, 16).ok()
 }
 
 impl StoredFormat for Head {
     const MAGIC: [u8; 4] = *b"PSCH";
+    const FORMAT_VERSION: u32 = 2;
+
+    fn decode_earlier_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
+        let convert = |HeadV1 { version, term, leader, chunks, tail }| {
+            let chunks = chunks.into_iter().map(|name| ChunkReference { name, checksum: None });
+            Self { cluster_id: None, version, term, leader, chunks: chunks.collect(), tail }
+        };
+        (version == HeadV1::FORMAT_VERSION).then(|| decode_body(body).map(convert))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct HeadV1 {
+    version: u64,
+    term: u64,
+    leader: Option<LeaderIdentity>,
+    chunks: Vec<ChunkName>,
+    tail: Vec<Change>,
+}
+
+impl StoredFormat for HeadV1 {
+    const MAGIC: [u8; 4] = Head::MAGIC;
     const FORMAT_VERSION: u32 = 1;
 }
 
@@ -39,7 +88,7 @@ pub(crate) struct LeaderIdentity {
 }
 
 /// Never reused, and ordered by creation time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ChunkName {
     pub term: u64,
     pub sequence: u64,
@@ -50,14 +99,73 @@ impl ChunkName {
     pub fn get_key(self) -> String {
         format!("{CHUNK_PREFIX}{:016x}-{:016x}", self.term, self.sequence)
     }
+
+    pub fn get_backup_key(self) -> String {
+        format!("{BACKUP_CHUNK_PREFIX}{:016x}-{:016x}", self.term, self.sequence)
+    }
+
+    /// Parses the key of a chunk or of its backup.
+    pub fn parse(key: &str) -> Option<Self> {
+        let name = key.strip_prefix(CHUNK_PREFIX).or(key.strip_prefix(BACKUP_CHUNK_PREFIX))?;
+        let (term, sequence) = name.split_once('-')?;
+        let parse_number = |text| u64::from_str_radix(text, 16).ok();
+        Some(Self { term: parse_number(term)?, sequence: parse_number(sequence)? })
+    }
+}
+
+/// The checksum with which a chunk's envelope ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChunkChecksum([u8; 4]);
+
+impl ChunkChecksum {
+    pub fn extract(envelope: &[u8]) -> Self {
+        Self(*envelope.last_chunk().expect("a valid envelope ends with a checksum"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChunkReference {
+    pub name: ChunkName,
+    /// `None` in format version 1.
+    pub checksum: Option<ChunkChecksum>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChunkIdentity {
+    pub cluster_id: ClusterId,
+    pub name: ChunkName,
 }
 
 /// An immutable list of changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Chunk(pub Vec<Change>);
+pub(crate) struct Chunk {
+    /// `None` in format version 1.
+    pub identity: Option<ChunkIdentity>,
+    pub changes: Vec<Change>,
+}
+
+impl Chunk {
+    /// Uses format version 1 if there is no `identity`.
+    pub fn encode_compatibly(self) -> Bytes {
+        if self.identity.is_some() { self.encode() } else { ChunkV1(self.changes).encode() }
+    }
+}
 
 impl StoredFormat for Chunk {
     const MAGIC: [u8; 4] = *b"PSCC";
+    const FORMAT_VERSION: u32 = 2;
+
+    fn decode_earlier_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
+        let convert = |ChunkV1(changes)| Self { identity: None, changes };
+        (version == ChunkV1::FORMAT_VERSION).then(|| decode_body(body).map(convert))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct ChunkV1(Vec<Change>);
+
+impl StoredFormat for ChunkV1 {
+    const MAGIC: [u8; 4] = Chunk::MAGIC;
     const FORMAT_VERSION: u32 = 1;
 }
 
@@ -71,6 +179,8 @@ pub(crate) enum Change {
     RemoveServer(ServerId),
     PutEndedLog(LogId, EndedLogState),
     SetRebalancePaused(bool),
+    /// Since format version 2. Excludes every node that does not support this level.
+    RequireFormatLevel(FormatLevel),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,8 +8,12 @@
 //! - A transaction returns, with success or an error, only after a CAS that started after it ran.
 //!   Its result is therefore linearizable, even while two controllers are active.
 
+mod audit;
+mod backup;
 mod election;
+mod error;
 mod format;
+mod reader;
 mod state;
 mod store;
 #[cfg(test)]
@@ -18,6 +22,7 @@ mod tests;
 use std::{collections::BTreeMap, ops::Deref, sync::Arc, time::Duration};
 
 pub(crate) use election::{Candidate, qualify_listen_address};
+pub use error::CatalogError;
 pub use format::describe_catalog_object;
 pub(crate) use format::{
     Change, DatabaseRecord, EndedLogState, MoveReason, Operation, ProcessState, ServerRecord,
@@ -25,7 +30,6 @@ pub(crate) use format::{
 use pagestore_types::{ApiError, DatabaseId, LogId};
 use parking_lot::Mutex;
 pub(crate) use state::CatalogState;
-pub use store::CatalogError;
 pub(crate) use store::CatalogStore;
 use tokio::{
     sync::{Notify, watch},

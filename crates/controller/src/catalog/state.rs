@@ -2,11 +2,17 @@
 
 use std::{ops::Bound, sync::Arc};
 
-use imbl::{OrdMap, OrdSet};
+use imbl::{OrdMap, OrdSet, Vector};
 use pagestore_protocol::control::DatabaseSelector;
-use pagestore_types::{ApiError, DatabaseId, DatabaseName, LogId, ServerAddress, ServerId};
+use pagestore_types::{
+    ApiError, DatabaseId, DatabaseName, LogId, ServerAddress, ServerId, envelope::FormatLevel,
+};
 
 use super::{Change, DatabaseRecord, EndedLogState, ServerRecord};
+
+/// Covers a restart of every server of a large cluster. The header of an earlier log still shows
+/// that it has ended.
+const MAX_TRIMMED_LOG_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct CatalogState {
@@ -15,8 +21,11 @@ pub(crate) struct CatalogState {
     /// Deleted databases whose objects may still exist.
     pub pending_purges: OrdSet<DatabaseId>,
     pub retired_logs: OrdSet<LogId>,
-    pub trimmed_logs: OrdSet<LogId>,
+    /// The most recently trimmed logs, oldest first.
+    pub trimmed_logs: Vector<LogId>,
     pub is_rebalance_paused: bool,
+    /// The level that every node must support, and in whose formats the catalog is stored.
+    pub required_level: FormatLevel,
 
     // The remaining fields are indexes over `databases`.
     names: OrdMap<DatabaseName, DatabaseId>,
@@ -46,14 +55,21 @@ impl CatalogState {
             Change::PutServer(record) => _ = self.servers.insert(record.id.clone(), record),
             Change::RemoveServer(id) => _ = self.servers.remove(&id),
             Change::PutEndedLog(id, EndedLogState::Retired) => {
-                self.trimmed_logs.remove(&id);
+                self.trimmed_logs.retain(|other_id| *other_id != id);
                 self.retired_logs.insert(id);
             }
             Change::PutEndedLog(id, EndedLogState::Trimmed) => {
                 self.retired_logs.remove(&id);
-                self.trimmed_logs.insert(id);
+                self.trimmed_logs.retain(|other_id| *other_id != id);
+                self.trimmed_logs.push_back(id);
+                if self.trimmed_logs.len() > MAX_TRIMMED_LOG_COUNT {
+                    self.trimmed_logs.pop_front();
+                }
             }
             Change::SetRebalancePaused(is_paused) => self.is_rebalance_paused = is_paused,
+            Change::RequireFormatLevel(level) => {
+                self.required_level = self.required_level.max(level)
+            }
         }
     }
 
@@ -83,7 +99,9 @@ impl CatalogState {
     /// Returns changes that turn an empty catalog into this one.
     pub fn iter_snapshot(&self) -> impl Iterator<Item = Change> {
         let put_log = |state| move |&id| Change::PutEndedLog(id, state);
+        let required_level = Some(self.required_level).filter(|level| *level > FormatLevel::V1);
         std::iter::once(Change::SetRebalancePaused(self.is_rebalance_paused))
+            .chain(required_level.map(Change::RequireFormatLevel))
             .chain(self.servers.values().cloned().map(Change::PutServer))
             .chain(self.retired_logs.iter().map(put_log(EndedLogState::Retired)))
             .chain(self.trimmed_logs.iter().map(put_log(EndedLogState::Trimmed)))

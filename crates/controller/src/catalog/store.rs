@@ -1,22 +1,27 @@
-//! Reads and writes the catalog's objects.
+//! Writes the catalog's objects.
 //!
 //! Invariants:
 //! - A chunk is uploaded before a head names it.
-//! - Every head derives from its predecessor, so a chunk that is older than every chunk of a
-//!   committed head is never named again. Only such chunks are deleted.
+//! - A head replaces only the head from which it derives. A missing, older or unreadable head is
+//!   left as it is.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
-use pagestore_bucket::{Bucket, BucketError, ObjectVersion, WriteOutcome};
-use pagestore_platform::Backoff;
-use pagestore_types::envelope::{FormatError, StoredFormat};
-use tokio::time::Instant;
+use bytes::Bytes;
+use pagestore_bucket::{BucketError, StoredObject, WriteOutcome};
+use pagestore_platform::{Backoff, Environment};
+use pagestore_types::{ClusterId, envelope::FormatLevel};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    CatalogState, Change,
-    format::{CHUNK_PREFIX, Chunk, ChunkName, HEAD_KEY, Head, LeaderIdentity},
+    CatalogError, CatalogState, Change,
+    backup::run_backups,
+    format::{Chunk, ChunkChecksum, ChunkIdentity, ChunkName, ChunkReference, HEAD_KEY, Head},
+    reader::{CatalogReader, StoredHead},
 };
 
 /// Every commit rewrites the tail, so this bounds its cost: about 30 KB.
@@ -25,90 +30,58 @@ const MAX_TAIL_LENGTH: usize = 512;
 /// count is kept within this range.
 const EXTRA_CHUNK_COUNTS: RangeInclusive<usize> = 8..=256;
 const SNAPSHOT_CHUNK_LENGTH: usize = 8192;
-const LOAD_CONCURRENCY: usize = 32;
-
-#[derive(Debug, thiserror::Error)]
-pub enum CatalogError {
-    #[error(transparent)]
-    Bucket(#[from] BucketError),
-    #[error("catalog object {key} cannot be read: {source}")]
-    Corrupt { key: String, source: FormatError },
-    #[error("catalog chunk {key} does not exist")]
-    MissingChunk { key: String },
-    #[error("another controller has written the catalog")]
-    Superseded,
-}
-
-#[derive(Clone, Debug, Default)]
-pub(crate) struct StoredHead {
-    pub head: Head,
-    /// `None` before the first controller has started.
-    object_version: Option<ObjectVersion>,
-}
-
-pub(crate) async fn read_head(bucket: &Bucket) -> Result<StoredHead, CatalogError> {
-    let Some(object) = bucket.get(HEAD_KEY).await? else { return Ok(StoredHead::default()) };
-    let head = Head::decode(&object.content)
-        .map_err(|source| CatalogError::Corrupt { key: HEAD_KEY.into(), source })?;
-    Ok(StoredHead { head, object_version: Some(object.version) })
-}
-
-async fn read_chunk(bucket: &Bucket, name: ChunkName) -> Result<Chunk, CatalogError> {
-    let key = name.get_key();
-    let Some(object) = bucket.get(&key).await? else {
-        return Err(CatalogError::MissingChunk { key });
-    };
-    Chunk::decode(&object.content).map_err(|source| CatalogError::Corrupt { key, source })
-}
+/// A write of the head that takes this long is sent a second time, so that one slow request does
+/// not end the lease.
+const HEDGE_DELAY: Duration = Duration::from_millis(250);
 
 /// The write side of the catalog during one term.
 pub(crate) struct CatalogStore {
-    bucket: Bucket,
+    reader: CatalogReader,
     backoff: Backoff,
     stored: StoredHead,
     takeover_start_time: Instant,
     next_chunk_sequence: u64,
     snapshot: Option<PendingSnapshot>,
-    cleanup: Option<AbortOnDropHandle<()>>,
+    /// The latest head whose content has changed, and the task that copies it.
+    backup: Option<(watch::Sender<Head>, AbortOnDropHandle<()>)>,
 }
 
 /// A snapshot that is being uploaded while commits continue.
 struct PendingSnapshot {
     /// It replaces this many chunks at the start of the head's list.
     replaced_chunk_count: usize,
-    upload: AbortOnDropHandle<Vec<ChunkName>>,
+    upload: AbortOnDropHandle<Vec<ChunkReference>>,
 }
 
 impl CatalogStore {
-    /// Loads the catalog of `stored` and starts the next term, which fences every earlier leader.
+    /// Replaces `stored` by `head`, which describes `state`. That starts the term of `head`, and
+    /// fences every earlier leader.
     pub async fn take_over(
-        bucket: Bucket,
-        backoff: Backoff,
+        reader: CatalogReader,
+        environment: &Environment,
         stored: StoredHead,
-        leader: LeaderIdentity,
-    ) -> Result<(Self, CatalogState), CatalogError> {
-        let mut state = CatalogState::default();
-        let requests: Vec<_> =
-            stored.head.chunks.iter().map(|&name| read_chunk(&bucket, name)).collect();
-        let mut chunks = stream::iter(requests).buffered(LOAD_CONCURRENCY);
-        while let Some(Chunk(changes)) = chunks.try_next().await? {
-            changes.into_iter().for_each(|change| state.apply(change));
-        }
-        drop(chunks);
-        stored.head.tail.iter().for_each(|change| state.apply(change.clone()));
-
-        let head = Head { term: stored.head.term + 1, leader: Some(leader), ..stored.head.clone() };
+        head: Head,
+        state: &CatalogState,
+    ) -> Result<Self, CatalogError> {
+        let head = Head { cluster_id: get_stored_cluster_id(&reader, state), ..head };
         let mut store = Self {
-            bucket,
-            backoff,
+            reader: reader.clone(),
+            backoff: Backoff::new(
+                environment,
+                Duration::from_millis(25),
+                Duration::from_millis(250),
+            ),
             stored,
             takeover_start_time: Instant::now(),
             next_chunk_sequence: 0,
             snapshot: None,
-            cleanup: None,
+            backup: None,
         };
         store.write_head(head).await?;
-        Ok((store, state))
+        let (sender, heads) = watch::channel(store.stored.head.clone());
+        let backoff = Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(5));
+        let task = AbortOnDropHandle::new(tokio::spawn(run_backups(reader, heads, backoff)));
+        Ok(Self { backup: Some((sender, task)), ..store })
     }
 
     /// Returns a time just before the first attempt of the write that began this term.
@@ -127,35 +100,35 @@ impl CatalogStore {
         changes: Vec<Change>,
         state: &CatalogState,
     ) -> Result<(), CatalogError> {
-        let mut head = self.stored.head.clone();
+        let cluster_id = get_stored_cluster_id(&self.reader, state);
+        let mut head = Head { cluster_id, ..self.stored.head.clone() };
+        let mut is_renewal = changes.is_empty();
         head.tail.extend(changes);
         if head.tail.len() > MAX_TAIL_LENGTH {
             let tail = std::mem::take(&mut head.tail);
-            head.chunks.extend(self.upload_chunks(tail).await);
+            head.chunks.extend(self.upload_chunks(cluster_id, tail).await);
             let extra_chunk_count = (state.databases.len() / MAX_TAIL_LENGTH)
                 .clamp(*EXTRA_CHUNK_COUNTS.start(), *EXTRA_CHUNK_COUNTS.end());
             let max_chunk_count = state.databases.len() / SNAPSHOT_CHUNK_LENGTH + extra_chunk_count;
             if head.chunks.len() > max_chunk_count && self.snapshot.is_none() {
-                let upload = tokio::spawn(self.upload_chunks(state.iter_snapshot().collect()));
+                let upload =
+                    tokio::spawn(self.upload_chunks(cluster_id, state.iter_snapshot().collect()));
                 self.snapshot = Some(PendingSnapshot {
                     replaced_chunk_count: head.chunks.len(),
                     upload: AbortOnDropHandle::new(upload),
                 });
             }
         }
-        let Some(snapshot) = self.snapshot.take_if(|snapshot| snapshot.upload.is_finished()) else {
-            return self.write_head(head).await;
-        };
-        let names = snapshot.upload.await.expect("the upload is not aborted and does not panic");
-        head.chunks.splice(..snapshot.replaced_chunk_count, names);
-        let oldest_name = head.chunks[0];
+        if let Some(snapshot) = self.snapshot.take_if(|snapshot| snapshot.upload.is_finished()) {
+            let chunks =
+                snapshot.upload.await.expect("the upload is not aborted and does not panic");
+            head.chunks.splice(..snapshot.replaced_chunk_count, chunks);
+            is_renewal = false;
+        }
         self.write_head(head).await?;
-        let bucket = self.bucket.clone();
-        self.cleanup = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-            if let Err(error) = delete_chunks_before(&bucket, oldest_name).await {
-                tracing::warn!(%error, "obsolete catalog chunks remain until the next snapshot");
-            }
-        })));
+        if !is_renewal && let Some((sender, _)) = &self.backup {
+            sender.send_replace(self.stored.head.clone());
+        }
         Ok(())
     }
 
@@ -167,34 +140,40 @@ impl CatalogStore {
     /// Allocates the names at once, so that a head always lists its chunks in name order.
     fn upload_chunks(
         &mut self,
+        cluster_id: Option<ClusterId>,
         changes: Vec<Change>,
-    ) -> impl Future<Output = Vec<ChunkName>> + use<> {
-        let (term, first_sequence) = (self.get_term(), self.next_chunk_sequence);
+    ) -> impl Future<Output = Vec<ChunkReference>> + use<> {
+        let first_name = ChunkName { term: self.get_term(), sequence: self.next_chunk_sequence };
         self.next_chunk_sequence += changes.len().div_ceil(SNAPSHOT_CHUNK_LENGTH) as u64;
-        let (bucket, mut backoff) = (self.bucket.clone(), self.backoff.clone());
+        let (bucket, mut backoff) = (self.reader.bucket.clone(), self.backoff.clone());
         async move {
-            let mut names = Vec::new();
-            for (sequence, part) in (first_sequence..).zip(changes.chunks(SNAPSHOT_CHUNK_LENGTH)) {
-                let name = ChunkName { term, sequence };
-                let content = Chunk(part.to_vec()).encode();
-                while let Err(error) = bucket.put(&name.get_key(), content.clone()).await {
+            let mut references = Vec::new();
+            for (reference, content) in encode_chunks(cluster_id, first_name, &changes) {
+                while let Err(error) = bucket.put(&reference.name.get_key(), content.clone()).await
+                {
                     tracing::warn!(%error, "cannot upload a catalog chunk");
                     backoff.sleep().await;
                 }
-                names.push(name);
+                references.push(reference);
             }
-            names
+            references
         }
     }
 
-    /// Resends identical bytes until the outcome is known.
+    /// Resends identical bytes until they are stored or another controller has taken over. It also
+    /// waits for a damaged head, because a store can come back with its data.
     async fn write_head(&mut self, mut head: Head) -> Result<(), CatalogError> {
         head.version += 1;
-        let content = head.encode();
+        let content = head.encode_compatibly();
         loop {
-            let outcome = match &self.stored.object_version {
-                Some(expected) => self.bucket.replace(HEAD_KEY, expected, content.clone()).await,
-                None => self.bucket.create(HEAD_KEY, content.clone()).await,
+            let hedge = async {
+                sleep(HEDGE_DELAY).await;
+                self.send_head(&content).await
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.send_head(&content) => outcome,
+                outcome = hedge => outcome,
             };
             match outcome {
                 Ok(WriteOutcome::Written(version)) => {
@@ -202,17 +181,67 @@ impl CatalogStore {
                     self.backoff.reset();
                     return Ok(());
                 }
-                Ok(WriteOutcome::Conflict(_)) => return Err(CatalogError::Superseded),
+                Ok(WriteOutcome::Conflict(object)) => match self.resolve_conflict(object) {
+                    Err(error @ CatalogError::Damaged { .. }) => {
+                        tracing::error!(%error, "cannot write the catalog head");
+                    }
+                    result => result?,
+                },
                 Err(error) => tracing::warn!(%error, "cannot write the catalog head"),
             }
             self.backoff.sleep().await;
         }
     }
+
+    async fn send_head(&self, content: &Bytes) -> Result<WriteOutcome, BucketError> {
+        let bucket = &self.reader.bucket;
+        match &self.stored.object_version {
+            Some(expected) => bucket.replace(HEAD_KEY, expected, content.clone()).await,
+            None => bucket.create(HEAD_KEY, content.clone()).await,
+        }
+    }
+
+    /// Succeeds if `object` is the expected head under a new object version, as after a restore.
+    fn resolve_conflict(&mut self, object: Option<StoredObject>) -> Result<(), CatalogError> {
+        let object = object.ok_or_else(|| CatalogError::missing(HEAD_KEY))?;
+        if object.content == self.stored.head.encode_compatibly() {
+            self.stored.object_version = Some(object.version);
+            return Ok(());
+        }
+        let actual = self.reader.decode_head(HEAD_KEY, &object.content)?;
+        check_head_version(&actual, self.stored.head.version)?;
+        Err(CatalogError::Superseded)
+    }
 }
 
-async fn delete_chunks_before(bucket: &Bucket, name: ChunkName) -> Result<(), BucketError> {
-    let end_key = name.get_key();
-    let objects = bucket.list(CHUNK_PREFIX).await?;
-    let keys = objects.into_iter().map(|object| object.key).filter(|key| *key < end_key);
-    bucket.delete(&keys.collect::<Vec<_>>()).await
+/// Fails if `head` is older than one that this process has read or written.
+pub(super) fn check_head_version(head: &Head, known_version: u64) -> Result<(), CatalogError> {
+    if head.version < known_version {
+        let reason = format!("it has version {}, but had version {known_version}", head.version);
+        return Err(CatalogError::damaged(HEAD_KEY, reason));
+    }
+    Ok(())
+}
+
+/// Returns the cluster id that objects of `state` carry. Format version 1 has none.
+pub(super) fn get_stored_cluster_id(
+    reader: &CatalogReader,
+    state: &CatalogState,
+) -> Option<ClusterId> {
+    (state.required_level >= FormatLevel::V2).then_some(reader.cluster_id)
+}
+
+/// Splits `changes` into chunks with consecutive names.
+pub(super) fn encode_chunks(
+    cluster_id: Option<ClusterId>,
+    first_name: ChunkName,
+    changes: &[Change],
+) -> impl Iterator<Item = (ChunkReference, Bytes)> {
+    let parts = (first_name.sequence..).zip(changes.chunks(SNAPSHOT_CHUNK_LENGTH));
+    parts.map(move |(sequence, part)| {
+        let name = ChunkName { sequence, ..first_name };
+        let identity = cluster_id.map(|cluster_id| ChunkIdentity { cluster_id, name });
+        let content = Chunk { identity, changes: part.to_vec() }.encode_compatibly();
+        (ChunkReference { name, checksum: Some(ChunkChecksum::extract(&content)) }, content)
+    })
 }

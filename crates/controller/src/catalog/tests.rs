@@ -1,25 +1,34 @@
+mod damage;
+
 use std::sync::Arc;
 
 use futures::future::join_all;
-use pagestore_bucket::{MemoryFaults, MemoryStore};
+use pagestore_bucket::{
+    Interception, MemoryFaults, MemoryStore, RequestFilter, RequestKind, wait_for_cluster,
+};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_types::{LogId, PageSize, envelope::StoredFormat};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    format::{CHUNK_PREFIX, Chunk, ChunkName, HEAD_KEY, Head, LeaderIdentity},
+    format::{
+        BACKUP_PREFIX, CHUNK_PREFIX, Chunk, ChunkName, ChunkReference, HEAD_KEY, Head,
+        LeaderIdentity,
+    },
     *,
 };
 
 type CommitTask = AbortOnDropHandle<Result<(), CatalogError>>;
 
-fn create_candidate(store: &MemoryStore, address: &str) -> Candidate {
+async fn create_candidate(store: &MemoryStore, address: &str) -> Candidate {
     let environment = Environment::simulated(&SimulatedNetwork::new(0), address);
+    wait_for_cluster(&store.connect(), &environment).await.unwrap();
     Candidate::new(store.connect_as(address), environment, address.into())
 }
 
 async fn open_catalog(store: &MemoryStore, address: &str) -> (Arc<Catalog>, CommitTask) {
-    let (store, state) = create_candidate(store, address).wait_for_leadership().await.unwrap();
+    let (store, state) =
+        create_candidate(store, address).await.wait_for_leadership().await.unwrap();
     let catalog = Arc::new(Catalog::new(state, store.get_takeover_start_time()));
     let writer = catalog.clone();
     let commits = async move { writer.run_commits(store, &CancellationToken::new()).await };
@@ -95,7 +104,7 @@ async fn concurrent_transactions_share_one_write() {
     let (catalog, _commits) = open_catalog(&store, "first").await;
     store.take_requests();
     join_all((0..100).map(|index| commit_changes(&catalog, [put_database(index)]))).await;
-    assert_eq!(store.take_requests().len(), 1);
+    assert_eq!(store.take_requests().iter().filter(|request| request.key == HEAD_KEY).count(), 1);
     assert_eq!(catalog.get_state().databases.len(), 100);
 }
 
@@ -116,6 +125,7 @@ async fn state_survives_chunks_snapshots_and_store_faults() {
         commit_changes(&catalog, added.chain([Change::RemoveDatabase(DatabaseId(round))])).await;
     }
     assert!(store.list_keys(CHUNK_PREFIX).len() < 100, "the snapshot replaces the older chunks");
+    assert!(store.list_keys(BACKUP_PREFIX).len() < 100, "obsolete backups are deleted");
     drop(commits);
     let (successor, _commits) = open_catalog(&store, "second").await;
     assert!(successor.get_state() == catalog.get_state());
@@ -125,7 +135,7 @@ async fn state_survives_chunks_snapshots_and_store_faults() {
 async fn the_lease_ends_before_a_resignation_is_sent() {
     let store = MemoryStore::new();
     let (catalog_store, state) =
-        create_candidate(&store, "first").wait_for_leadership().await.unwrap();
+        create_candidate(&store, "first").await.wait_for_leadership().await.unwrap();
     let (catalog, stop) =
         (Catalog::new(state, catalog_store.get_takeover_start_time()), CancellationToken::new());
     assert!(catalog.has_lease());
@@ -155,35 +165,46 @@ async fn a_former_leader_can_neither_commit_nor_confirm_a_read() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_corrupt_or_missing_object_stops_the_controller() {
+async fn one_slow_write_of_the_head_does_not_end_the_lease() {
     let store = MemoryStore::new();
-    let (catalog, commits) = open_catalog(&store, "first").await;
-    commit_changes(&catalog, (0..1000).map(put_database)).await;
-    drop(commits);
-    let load = async || create_candidate(&store, "first").wait_for_leadership().await.err();
-    let chunk_key = &store.list_keys(CHUNK_PREFIX)[0];
-    store.corrupt_object(chunk_key, 20);
-    assert!(matches!(load().await, Some(CatalogError::Corrupt { key, .. }) if key == *chunk_key));
-    store.remove_object(chunk_key);
-    assert!(matches!(load().await, Some(CatalogError::MissingChunk { .. })));
-    store.corrupt_object(HEAD_KEY, 20);
-    assert!(matches!(load().await, Some(CatalogError::Corrupt { key, .. }) if key == HEAD_KEY));
+    let (catalog, _commits) = open_catalog(&store, "first").await;
+    let filter = RequestFilter::new(RequestKind::Put, HEAD_KEY).with_max_match_count(1);
+    let _stall = store.intercept_requests(filter, Interception::StallThenApply);
+    let start_time = Instant::now();
+    commit_changes(&catalog, [put_database(1)]).await;
+    assert!(start_time.elapsed() < RENEWAL_INTERVAL, "{:?}", start_time.elapsed());
 }
 
 #[test]
-fn format_version_1_stays_readable() {
+fn the_catalog_does_not_grow_with_the_number_of_restarts() {
+    let mut state = CatalogState::default();
+    for log_id in (0..5000).map(LogId) {
+        state.apply(Change::PutEndedLog(log_id, EndedLogState::Retired));
+        state.apply(Change::PutEndedLog(log_id, EndedLogState::Trimmed));
+        assert!(state.has_log_ended(log_id));
+    }
+    assert!(state.iter_snapshot().count() < 300);
+}
+
+#[test]
+fn format_version_1_is_read_and_written_unchanged() {
     let head = Head {
+        cluster_id: None,
         version: 9,
         term: 2,
         leader: Some(LeaderIdentity { address: "controller:6400".into(), process_id: 7 }),
-        chunks: vec![ChunkName { term: 1, sequence: 4 }],
+        chunks: vec![ChunkReference { name: ChunkName { term: 1, sequence: 4 }, checksum: None }],
         tail: vec![put_database(1)],
     };
-    assert_eq!(Head::decode(include_bytes!("../../fixtures/head-v1")), Ok(head));
+    let stored_head = include_bytes!("../../fixtures/head-v1");
+    assert_eq!(head.encode_compatibly(), stored_head[..]);
+    assert_eq!(Head::decode(stored_head), Ok(head));
     let chunk = include_bytes!("../../fixtures/chunk-v1");
-    assert_eq!(Chunk::decode(chunk), Ok(Chunk(list_example_changes())));
+    let expected = Chunk { identity: None, changes: list_example_changes() };
+    assert_eq!(expected.clone().encode_compatibly(), chunk[..]);
+    assert_eq!(Chunk::decode(chunk), Ok(expected));
     let description = describe_catalog_object(chunk).unwrap().unwrap();
-    assert_eq!(description[0]["PutDatabase"]["name"], "database-1000000");
+    assert_eq!(description["changes"][0]["PutDatabase"]["name"], "database-1000000");
     assert_eq!(describe_catalog_object(b"another format"), None);
 }
 
@@ -194,7 +215,8 @@ async fn only_the_same_address_on_the_same_machine_identifies_the_successor_of_a
     {
         let store = MemoryStore::new();
         let _leader = open_catalog(&store, &qualify_listen_address(address, "a")).await;
-        let mut candidate = create_candidate(&store, &qualify_listen_address(address, host_name));
+        let mut candidate =
+            create_candidate(&store, &qualify_listen_address(address, host_name)).await;
         let takeover = timeout(Duration::from_secs(10), candidate.wait_for_leadership()).await;
         assert_eq!(takeover.is_ok(), is_takeover_expected, "{address} on {host_name}");
     }

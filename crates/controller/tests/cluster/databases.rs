@@ -126,6 +126,23 @@ async fn a_database_token_finds_only_its_own_database() {
     assert_eq!(get_error_code(result), Some(ErrorCode::InvalidArgument));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_lookup_reveals_nothing_of_another_database_during_its_failover() {
+    let mut cluster = Cluster::start(3).await;
+    let own = cluster.create_counter("own", 0).await;
+    let other = cluster.create_counter("other", 1).await;
+    let issued = cluster.client.issue_token(own.id, Access::Read, Duration::from_secs(600)).await;
+    let client = create_client(&cluster.network, issued.unwrap().token.expose());
+    let expected = client.get_database(parse_name("other")).await.unwrap_err();
+
+    let failpoint = cluster.pause_at("move.before_attach", Some(other.id));
+    cluster.kill_server(1).await;
+    failpoint.wait_until_reached().await;
+    for name in ["other", "unused"] {
+        assert_eq!(client.get_database(parse_name(name)).await.unwrap_err(), expected);
+    }
+}
+
 /// The clock is simulated, so these bounds count sequential round trips.
 #[tokio::test(start_paused = true)]
 async fn create_move_and_delete_take_few_round_trips() {

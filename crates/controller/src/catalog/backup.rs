@@ -1,0 +1,99 @@
+//! Keeps a second copy of the catalog, and deletes obsolete chunks. No commit waits for either.
+//!
+//! The copy proves that an older head is outdated, and `pagestore cluster recover` restores from it.
+//!
+//! Invariants:
+//! - Only committed heads and verified chunks are copied, each under a key that never has other
+//!   content.
+//! - Every head derives from its predecessor, so a chunk that is older than every chunk of a
+//!   committed head is never named again. Only such chunks are deleted, and only once that head
+//!   and its chunks have been copied.
+
+use std::collections::BTreeSet;
+
+use pagestore_bucket::BucketError;
+use pagestore_platform::Backoff;
+use tokio::sync::watch;
+
+use super::{
+    CatalogError,
+    format::{BACKUP_PREFIX, CHUNK_PREFIX, ChunkName, Head, parse_backup_version},
+    reader::CatalogReader,
+};
+
+/// Earlier copies of the head are deleted together once there are this many.
+const MAX_BACKUP_HEAD_COUNT: usize = 16;
+
+struct BackupWriter {
+    reader: CatalogReader,
+    /// The keys under [`BACKUP_PREFIX`] that are known to exist.
+    stored_keys: BTreeSet<String>,
+    head_count: usize,
+    /// Chunks below this name have been deleted.
+    oldest_chunk: Option<ChunkName>,
+}
+
+/// Copies the latest value of `heads` until its sender is dropped.
+pub(super) async fn run_backups(
+    reader: CatalogReader,
+    mut heads: watch::Receiver<Head>,
+    mut backoff: Backoff,
+) {
+    let mut writer =
+        BackupWriter { reader, stored_keys: BTreeSet::new(), head_count: 0, oldest_chunk: None };
+    loop {
+        let head = heads.borrow_and_update().clone();
+        if let Err(error) = writer.copy_catalog(&head).await {
+            tracing::warn!(%error, "cannot update the backup of the catalog");
+            backoff.sleep().await;
+        } else if heads.changed().await.is_ok() {
+            backoff.reset();
+        } else {
+            return;
+        }
+    }
+}
+
+impl BackupWriter {
+    async fn copy_catalog(&mut self, head: &Head) -> Result<(), CatalogError> {
+        let bucket = &self.reader.bucket;
+        bucket.put(&head.get_backup_key(), head.encode_compatibly()).await?;
+        if self.head_count.is_multiple_of(MAX_BACKUP_HEAD_COUNT) {
+            let is_obsolete =
+                |key: &str| parse_backup_version(key).is_some_and(|version| version < head.version);
+            self.stored_keys = self.delete_objects(BACKUP_PREFIX, is_obsolete).await?;
+        }
+        self.head_count += 1;
+
+        for &reference in &head.chunks {
+            let backup_key = reference.name.get_backup_key();
+            if !self.stored_keys.contains(&backup_key) {
+                let chunk = self.reader.read_chunk(reference.name.get_key(), reference).await?;
+                bucket.put(&backup_key, chunk.content).await?;
+                self.stored_keys.insert(backup_key);
+            }
+        }
+
+        let oldest_chunk = head.chunks.first().map(|reference| reference.name);
+        if oldest_chunk > self.oldest_chunk {
+            let is_obsolete =
+                |key: &str| ChunkName::parse(key).is_some_and(|name| Some(name) < oldest_chunk);
+            self.delete_objects(CHUNK_PREFIX, is_obsolete).await?;
+            self.delete_objects(BACKUP_PREFIX, is_obsolete).await?;
+            self.oldest_chunk = oldest_chunk;
+        }
+        Ok(())
+    }
+
+    /// Returns the keys that remain under `prefix`.
+    async fn delete_objects(
+        &self,
+        prefix: &str,
+        is_obsolete: impl Fn(&str) -> bool,
+    ) -> Result<BTreeSet<String>, BucketError> {
+        let keys = self.reader.bucket.list(prefix).await?.into_iter().map(|object| object.key);
+        let (obsolete_keys, other_keys): (Vec<_>, _) = keys.partition(|key| is_obsolete(key));
+        self.reader.bucket.delete(&obsolete_keys).await?;
+        Ok(other_keys.into_iter().collect())
+    }
+}
