@@ -13,6 +13,7 @@ mod commands;
 mod context;
 mod error;
 mod generator;
+mod host_noise;
 mod measurements;
 mod monitor;
 mod options;

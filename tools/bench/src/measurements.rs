@@ -36,6 +36,8 @@ pub(crate) struct StreamSamples {
     pub stream_index: usize,
     pub samples: Vec<LatencySample>,
     pub first_sample: Option<LatencySample>,
+    /// The operations that ended with `throttled`, in a stream with `accepts_refusals`.
+    pub refusals: Vec<LatencySample>,
     /// The pages or records, and their bytes, of the operations that succeeded.
     pub item_count: u64,
     pub byte_count: u64,
@@ -111,6 +113,10 @@ pub struct ClusterSample {
     pub time_s: f64,
     pub object_store_mib: Option<f64>,
     pub object_store_requests_per_s: Option<f64>,
+    pub object_store_puts_per_s: Option<f64>,
+    /// The CPU time that the hypervisor withheld from this machine, summed over its CPUs.
+    pub steal_time_s: Option<f64>,
+    pub bare_exchange_p99_ms: Option<f64>,
     pub send_lag_p99_ms: f64,
     pub send_lag_max_ms: f64,
     /// One entry per server, if this run started the cluster.

@@ -13,13 +13,17 @@ use crate::{
     },
     context::{RunContext, ViolationKind},
     generator::{GeneratorPool, LiveStatistics, get_quantile_ms},
+    host_noise::{BareExchange, read_steal_time},
     measurements::{ClusterSample, ServerSample, convert_to_mib},
+    report::statistics::compute_statistic,
+    workload::Statistic,
 };
 
 /// A suspended node does not answer, and must not delay the next sample.
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(500);
 const STORED_BYTES_METRIC: &str = "pagestore_object_server_stored_bytes";
 const REQUEST_COUNT_METRIC: &str = "pagestore_object_server_requests_total";
+const PUT_COUNT_SERIES: &str = "pagestore_object_server_requests_total{operation=\"put\"}";
 const UNCACHED_PAGES_COUNTER: &str = "pagestore_server_uncached_page_reads_total";
 
 /// The value of each series of a `/metrics` page, by name and labels.
@@ -63,8 +67,9 @@ pub(crate) struct Monitor<'a> {
     context: &'a RunContext,
     cluster: &'a Cluster,
     server_readings: Vec<ServerReadings>,
-    /// The time and the value of the last reading of the object servers' request count.
-    request_reading: Option<(f64, f64)>,
+    /// The time and the pages of the last reading of the object servers' metrics.
+    object_reading: (f64, Vec<MetricValues>),
+    pub bare_exchanges_ms: Vec<f32>,
     pub server_usage: Vec<ServerUsage>,
     pub samples: Vec<ClusterSample>,
     pub totals: LiveStatistics,
@@ -76,7 +81,8 @@ impl<'a> Monitor<'a> {
             context,
             cluster,
             server_readings: vec![ServerReadings::default(); cluster.servers.len()],
-            request_reading: None,
+            object_reading: Default::default(),
+            bare_exchanges_ms: Vec::new(),
             server_usage: vec![ServerUsage::default(); cluster.servers.len()],
             samples: Vec::new(),
             totals: LiveStatistics::default(),
@@ -92,7 +98,8 @@ impl<'a> Monitor<'a> {
     }
 
     /// Samples at the end of each second through `duration_s`.
-    pub async fn observe_run(&mut self, generator: &GeneratorPool) {
+    pub async fn observe_run(&mut self, generator: &GeneratorPool, exchange: BareExchange) {
+        let mut steal_reading = read_steal_time();
         let duration_s = self.context.plan.workload.duration_s;
         for second in 1..=duration_s.ceil() as u64 {
             let time_s = (second as f64).min(duration_s);
@@ -102,6 +109,11 @@ impl<'a> Monitor<'a> {
             let mut sample = self.sample_cluster(time_s, elapsed_s).await;
             sample.send_lag_p99_ms = get_quantile_ms(&statistics.send_lag, 0.99);
             sample.send_lag_max_ms = get_quantile_ms(&statistics.send_lag, 1.0);
+            let previous_reading = std::mem::replace(&mut steal_reading, read_steal_time());
+            sample.steal_time_s = steal_reading.zip(previous_reading).map(|(new, old)| new - old);
+            let mut latencies = exchange.take_latencies();
+            sample.bare_exchange_p99_ms = compute_statistic(&mut latencies, Statistic::P99);
+            self.bare_exchanges_ms.extend(latencies);
             self.totals.add(&statistics);
             print_progress(&statistics, &sample, elapsed_s);
             self.samples.push(sample);
@@ -156,10 +168,14 @@ impl<'a> Monitor<'a> {
         if let Some(pages) = object_pages.into_iter().collect::<Option<Vec<_>>>() {
             let stored_bytes = sum_metric(&pages, STORED_BYTES_METRIC);
             sample.object_store_mib = stored_bytes.map(|bytes| convert_to_mib(bytes as u64));
-            let reading = sum_metric(&pages, REQUEST_COUNT_METRIC).map(|count| (time_s, count));
-            sample.object_store_requests_per_s = (reading.zip(self.request_reading))
-                .map(|(new, old)| (new.1 - old.1) / (new.0 - old.0));
-            self.request_reading = reading;
+            let (previous_time_s, previous_pages) = &self.object_reading;
+            let compute_rate = |name| {
+                let increase = sum_metric(&pages, name)? - sum_metric(previous_pages, name)?;
+                Some(increase / (time_s - previous_time_s))
+            };
+            sample.object_store_requests_per_s = compute_rate(REQUEST_COUNT_METRIC);
+            sample.object_store_puts_per_s = compute_rate(PUT_COUNT_SERIES);
+            self.object_reading = (time_s, pages);
         }
         sample
     }
@@ -244,8 +260,12 @@ fn get_metric_name(series: &str) -> &str {
     series.split_once('{').map_or(series, |(name, _)| name)
 }
 
+/// `name` is that of a metric, or of one of its series.
 fn sum_metric(pages: &[MetricValues], name: &str) -> Option<f64> {
-    let matches = pages.iter().flatten().filter(|(series, _)| get_metric_name(series) == name);
+    let matches = pages
+        .iter()
+        .flatten()
+        .filter(|(series, _)| *series == name || get_metric_name(series) == name);
     matches.map(|(_, value)| *value).reduce(|sum, value| sum + value)
 }
 

@@ -81,13 +81,13 @@ impl Plan {
                 index_in_group: stream_indexes.len(),
                 record_shape: stream.record_bytes.as_ref().map(|sizes| {
                     let weights = stream.record_ops.unwrap_or_default();
-                    RecordShape::new(sizes, weights, workload.compressible_fraction)
+                    RecordShape::new(sizes, weights, &workload)
                 }),
                 rates_by_rank: compute_rates(stream, workload.groups[group_index].database_count),
             });
             stream_indexes.push(stream_index);
         }
-        let initial_record_shape = RecordShape::for_full_pages(workload.compressible_fraction);
+        let initial_record_shape = RecordShape::for_full_pages(&workload);
         Self { workload, shard, slots, groups, streams, initial_record_shape }
     }
 

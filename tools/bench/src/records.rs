@@ -6,7 +6,7 @@ use rand::{Rng, RngCore, distr::weighted::WeightedIndex};
 
 use crate::{
     random::{Generator, Seed},
-    workload::{OperationWeights, PAGE_BYTES},
+    workload::{OperationWeights, Workload},
 };
 
 /// An upper bound on the encoded size of a record without its data.
@@ -20,14 +20,11 @@ pub(crate) struct RecordShape {
     /// Draws 0 for a write, 1 for a copy and 2 for an add.
     operation_distribution: WeightedIndex<f64>,
     compressible_fraction: f64,
+    page_bytes: usize,
 }
 
 impl RecordShape {
-    pub fn new(
-        sizes: &[(usize, f64)],
-        weights: OperationWeights,
-        compressible_fraction: f64,
-    ) -> Self {
+    pub fn new(sizes: &[(usize, f64)], weights: OperationWeights, workload: &Workload) -> Self {
         let total_weight: f64 = sizes.iter().map(|&(_, weight)| weight).sum();
         Self {
             mean_size: sizes
@@ -39,12 +36,13 @@ impl RecordShape {
                 .expect("record_bytes is valid"),
             operation_distribution: WeightedIndex::new([weights.write, weights.copy, weights.add])
                 .expect("record_ops is valid"),
-            compressible_fraction,
+            compressible_fraction: workload.compressible_fraction,
+            page_bytes: workload.page_size.as_usize(),
         }
     }
 
-    pub fn for_full_pages(compressible_fraction: f64) -> Self {
-        Self::new(&[(PAGE_BYTES, 1.0)], OperationWeights::default(), compressible_fraction)
+    pub fn for_full_pages(workload: &Workload) -> Self {
+        Self::new(&[(workload.page_size.as_usize(), 1.0)], OperationWeights::default(), workload)
     }
 
     /// Estimates the encoded size of `record_count` records.
@@ -54,29 +52,25 @@ impl RecordShape {
 
     /// Generates the operation that `seed` stands for. Its data borrows from `buffer`.
     #[inline]
-    pub fn generate_operation<'a>(
-        &self,
-        seed: Seed,
-        buffer: &'a mut [u8; PAGE_BYTES],
-    ) -> Operation<'a> {
+    pub fn generate_operation<'a>(&self, seed: Seed, buffer: &'a mut [u8]) -> Operation<'a> {
         let generator = &mut seed.create_generator();
         let size = self.sizes[generator.sample(&self.size_distribution)];
         match generator.sample(&self.operation_distribution) {
             0 => {
                 let data = &mut buffer[..size];
                 self.fill_data(generator, data);
-                if size == PAGE_BYTES {
+                if size == self.page_bytes {
                     return Operation::Image { data };
                 }
-                Operation::Write { offset: draw_offset(generator, size), data }
+                Operation::Write { offset: self.draw_offset(generator, size), data }
             }
             1 => Operation::Copy {
-                source: draw_offset(generator, size),
-                destination: draw_offset(generator, size),
+                source: self.draw_offset(generator, size),
+                destination: self.draw_offset(generator, size),
                 length: size as u32,
             },
             _ => Operation::Add {
-                offset: draw_offset(generator, size_of::<u64>()),
+                offset: self.draw_offset(generator, size_of::<u64>()),
                 value: generator.next_u64(),
             },
         }
@@ -89,11 +83,11 @@ impl RecordShape {
         repeated_part.fill(generator.random_range(1..=u8::MAX));
         generator.fill_bytes(random_part);
     }
-}
 
-#[inline]
-fn draw_offset(generator: &mut Generator, length: usize) -> u32 {
-    generator.random_range(0..=(PAGE_BYTES - length) as u32)
+    #[inline]
+    fn draw_offset(&self, generator: &mut Generator, length: usize) -> u32 {
+        generator.random_range(0..=(self.page_bytes - length) as u32)
+    }
 }
 
 #[cfg(test)]
@@ -101,18 +95,19 @@ mod tests {
     use pagestore_types::PageSize;
 
     use super::*;
-    use crate::random::Purpose;
+    use crate::{random::Purpose, workload::parse_test_workload};
 
     #[test]
     fn operations_are_valid_and_follow_the_weights() {
         let weights = OperationWeights { write: 2.0, copy: 1.0, add: 1.0 };
-        let shape = RecordShape::new(&[(100, 1.0), (PAGE_BYTES, 1.0)], weights, 0.25);
+        let workload = Workload { page_size: PageSize::MIN, ..parse_test_workload("").unwrap() };
+        let shape = RecordShape::new(&[(100, 1.0), (512, 1.0)], weights, &workload);
         let mut counts = [0; 4];
         for index in 0..4000 {
-            let mut buffer = [0; PAGE_BYTES];
+            let mut buffer = [0; 512];
             let seed = Seed::new(1, Purpose::RecordContent).derive(index);
             let operation = shape.generate_operation(seed, &mut buffer);
-            assert_eq!(operation.validate(PageSize::DEFAULT), Ok(()));
+            assert_eq!(operation.validate(PageSize::MIN), Ok(()));
             match operation {
                 Operation::Image { .. } => counts[0] += 1,
                 Operation::Write { data, .. } => {

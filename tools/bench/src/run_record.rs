@@ -12,7 +12,7 @@ use crate::{
     shard::Shard,
 };
 
-const FILE_HEADER: &[u8] = b"pagestore bench samples 2\n";
+const FILE_HEADER: &[u8] = b"pagestore bench samples 3\n";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RunRecord {

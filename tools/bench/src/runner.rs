@@ -19,13 +19,14 @@ use crate::{
     },
     context::{Clock, RunContext, Violations},
     generator::{GeneratorPool, get_quantile_ms},
+    host_noise::BareExchange,
     measurements::{ActionOutcome, ActionSample, Measurements, convert_to_mib},
     monitor::Monitor,
     plan::Plan,
     report::{RunConditions, statistics::Summary},
     resources::sample_resources,
     run_record::RunRecord,
-    workload::{Event, InitialState, OperationKind, PAGE_BYTES, format_variant},
+    workload::{Event, InitialState, OperationKind, format_variant},
 };
 
 const BASELINE_LEAD_S: f64 = 0.6;
@@ -128,6 +129,7 @@ async fn run_on_cluster(
             p999,
             max,
         },
+        bare_exchange_ms: Summary::compute(&mut monitor.bare_exchanges_ms),
         servers: monitor.server_usage,
     };
     Ok(RunRecord {
@@ -173,6 +175,8 @@ impl Phases<'_> {
         } else {
             monitor.take_baseline().await;
         }
+        let exchange = BareExchange::start(self.context.plan.workload.page_size)
+            .map_err(BenchError::for_system("start the bare socket exchange"))?;
         self.context.clock.start();
         let observe_action = |event: &Event, sample: &ActionSample| {
             if options.narrate {
@@ -190,7 +194,7 @@ impl Phases<'_> {
         let (stream_result, actions, (), resource_samples, _) = tokio::join!(
             self.generator.run_streams(),
             self.actions.run_events(&observe_action),
-            monitor.observe_run(self.generator),
+            monitor.observe_run(self.generator, exchange),
             OptionFuture::from(sampling),
             OptionFuture::from(client_command),
         );
@@ -225,7 +229,9 @@ impl Phases<'_> {
             if page_counts.is_empty() {
                 continue;
             }
-            let size_mib = convert_to_mib(page_counts.iter().sum::<u64>() * PAGE_BYTES as u64);
+            let size_mib = convert_to_mib(
+                page_counts.iter().sum::<u64>() * u64::from(plan.workload.page_size),
+            );
             let (name, count) = (&plan.workload.name, page_counts.len());
             eprintln!("{name}: loading {count} {label}databases, {size_mib:.0} MiB");
             self.actions.load_databases(state).await?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pagestore_types::{Commit, Lsn, Operation, RecordBatchBuilder};
 
-use crate::{plan::Plan, random::Seed, records::RecordShape, workload::PAGE_BYTES};
+use crate::{plan::Plan, random::Seed, records::RecordShape};
 
 /// The state of a database at the end of a commit.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,6 +33,10 @@ impl SenderLog {
         Self { plan, content_seed, record_pages, versions, durable_times_s }
     }
 
+    pub fn create_zero_page(&self) -> Vec<u8> {
+        vec![0; self.plan.workload.page_size.as_usize()]
+    }
+
     /// Allocates ahead, so that a reallocation does not stall the timed path.
     pub fn reserve(&mut self, commit_count: usize, record_count: usize) {
         self.record_pages.reserve(record_count);
@@ -47,7 +51,7 @@ impl SenderLog {
         let shape = get_shape(&self.plan, stream_index);
         let mut builder =
             RecordBatchBuilder::with_capacity(shape.estimate_batch_bytes(pages.len()));
-        let mut buffer = [0; PAGE_BYTES];
+        let mut buffer = self.create_zero_page();
         let mut page_count = previous.page_count;
         for (record_index, &page) in (previous.record_count as u64..).zip(pages) {
             let seed = self.content_seed.derive(record_index);
@@ -114,7 +118,7 @@ impl SenderLog {
     pub fn regenerate_record<'a>(
         &self,
         record_index: usize,
-        buffer: &'a mut [u8; PAGE_BYTES],
+        buffer: &'a mut [u8],
     ) -> (Lsn, Operation<'a>) {
         let index = self.versions.partition_point(|version| version.record_count <= record_index);
         let version = self.versions[index];

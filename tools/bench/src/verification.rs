@@ -7,7 +7,7 @@ use pagestore_reference as reference;
 use pagestore_types::Lsn;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{sender_log::SenderLog, workload::PAGE_BYTES};
+use crate::sender_log::SenderLog;
 
 /// What a server returned for one page at one LSN.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,7 +30,7 @@ pub(crate) fn find_mismatches(log: &SenderLog, mut samples: Vec<PageSample>) -> 
     records.sort_unstable();
 
     let mut mismatches = Vec::new();
-    let mut buffer = [0; PAGE_BYTES];
+    let mut buffer = log.create_zero_page();
     for page_samples in samples.chunk_by(|a, b| a.page == b.page) {
         let page = page_samples[0].page;
         let page_records = records[records.partition_point(|record| record.0 < page)..].iter();
@@ -41,7 +41,7 @@ pub(crate) fn find_mismatches(log: &SenderLog, mut samples: Vec<PageSample>) -> 
                 (lsn, reference::Operation::from(operation))
             })
             .peekable();
-        let mut content = [0; PAGE_BYTES];
+        let mut content = log.create_zero_page();
         for &sample in page_samples {
             while let Some((_, operation)) = operations.next_if(|(lsn, _)| *lsn <= sample.lsn) {
                 operation.apply_to(&mut content);
@@ -62,8 +62,8 @@ mod tests {
     #[test]
     fn only_pages_that_differ_from_the_sent_log_are_mismatches() {
         let (mut log, initial_commit) = create_test_log();
+        let mut pages = vec![log.create_zero_page(); 17];
         let later_commits = (0..50).map(|i| log.append_commit(Some(0), &[i % 3, 16, i % 5, 16]));
-        let mut pages = vec![[0; PAGE_BYTES]; 17];
         let mut samples = Vec::new();
         for commit in std::iter::once(initial_commit).chain(later_commits) {
             for record in commit.batches.iter().flat_map(|batch| batch.iter()).map(Result::unwrap) {
@@ -76,7 +76,7 @@ mod tests {
         assert_eq!(find_mismatches(&log, samples.clone()), []);
 
         let too_new_page = PageSample::new(0, samples[0].lsn, &pages[0]);
-        pages[16][PAGE_BYTES - 1] ^= 1;
+        *pages[16].last_mut().unwrap() ^= 1;
         let corrupt_page = PageSample::new(16, log.get_last_version().lsn, &pages[16]);
         samples.extend([corrupt_page, too_new_page]);
         assert_eq!(find_mismatches(&log, samples), [too_new_page, corrupt_page]);

@@ -1,10 +1,6 @@
 //! Assigns each slot to one generator thread, so that threads share nothing on the timed path.
 
-use crate::{
-    arrivals::ArrivalProcess,
-    plan::Plan,
-    workload::{PAGE_BYTES, Stream},
-};
+use crate::{arrivals::ArrivalProcess, plan::Plan, workload::Stream};
 
 /// Rough costs in the generator, in seconds. Only their proportions and their magnitude matter.
 const OPERATION_COST_S: f64 = 8e-6;
@@ -66,7 +62,8 @@ fn estimate_slot_cost(plan: &Plan, slot_index: usize) -> f64 {
 
 fn estimate_operation_cost(plan: &Plan, stream_index: usize, stream: &Stream) -> f64 {
     let shape = plan.streams[stream_index].record_shape.as_ref();
-    let item_bytes = shape.map_or(PAGE_BYTES, |shape| shape.estimate_batch_bytes(1));
+    let item_bytes =
+        shape.map_or(plan.workload.page_size.as_usize(), |shape| shape.estimate_batch_bytes(1));
     OPERATION_COST_S
         + stream.get_mean_batch_size() * (RECORD_COST_S + item_bytes as f64 * BYTE_COST_S)
 }

@@ -80,7 +80,8 @@ impl LiveDatabase {
     ) -> Result<Self, ApiError> {
         let name: DatabaseName = format!("{}-{slot_index}", context.name_prefix).parse()?;
         let retention_s = Some(context.plan.workload.cluster.history_retention_s.ceil() as u64);
-        let options = CreateOptions { retention_s, server, ..CreateOptions::default() };
+        let page_size = Some(context.plan.workload.page_size);
+        let options = CreateOptions { page_size, retention_s, server, ..CreateOptions::default() };
         let handle = client.open_database_from_info(client.create_database(name, options).await?);
         let history = DatabaseHistory::new(context, handle.get_id(), slot_index, creation_count);
         let database = Self {

@@ -31,11 +31,11 @@ use crate::{
     measurements::{LatencySample, UnsampledCounts},
     plan::Plan,
     verification::PageSample,
-    workload::{OperationKind, PAGE_BYTES},
+    workload::OperationKind,
 };
 
-/// The most arrivals that are handled before the sockets get a turn.
-const MAX_ARRIVALS_PER_TURN: usize = 128;
+/// The most arrivals that are handled before the sockets are polled.
+const MAX_ARRIVALS_PER_BATCH: usize = 128;
 
 pub(crate) struct Traffic {
     pub context: Arc<RunContext>,
@@ -121,7 +121,7 @@ impl Traffic {
     ) -> Option<f64> {
         let plan = &self.context.plan;
         let now_s = self.context.clock.get_time();
-        for _ in 0..MAX_ARRIVALS_PER_TURN {
+        for _ in 0..MAX_ARRIVALS_PER_BATCH {
             let mut earliest = schedule.next_arrivals.peek_mut()?;
             let Reverse((time_bits, process_index)) = *earliest;
             let time_s = f64::from_bits(time_bits);
@@ -131,7 +131,7 @@ impl Traffic {
             let process = &mut schedule.processes[process_index];
             let mut next_time_s = process.draw_next_time(plan);
             if let Err(reason) = self.start_operation(process, (time_s, now_s), page_buffer) {
-                // Nothing completes during this turn, so the other due arrivals are skipped too.
+                // Nothing completes during this batch, so the other due arrivals are skipped too.
                 let mut skipped_count = 1;
                 while next_time_s.is_some_and(|time_s| time_s <= now_s) {
                     next_time_s = process.draw_next_time(plan);
@@ -182,7 +182,8 @@ impl Traffic {
             let verify_fraction = plan.workload.verify_fraction;
             let read = state.selector.select_read(stream, log, (time_s, now_s), verify_fraction);
             let page_count = read.page_count as usize;
-            let operation = create_operation(page_count, page_count * PAGE_BYTES);
+            let operation =
+                create_operation(page_count, page_count * plan.workload.page_size.as_usize());
             self.operations.spawn_local(async move { traffic.read_pages(operation, read).await });
             return Ok(());
         }
@@ -227,13 +228,32 @@ impl Traffic {
         let pages: SmallVec<[u64; 1]> = read.list_pages().map(u64::from).collect();
         let lsn = read.version.lsn;
         self.record_send_lag(operation.intended_time_s);
-        let result = operation.database.handle.read_pages(&pages, lsn).await;
+        let accepts_refusals =
+            self.context.plan.workload.streams[operation.stream_index].accepts_refusals;
+        let handle = &operation.database.handle;
+        let result = handle.read_pages(&pages, lsn).await;
+        if accepts_refusals
+            && result.as_ref().is_err_and(|error| error.code == ErrorCode::Throttled)
+        {
+            return self.record_refusal(&operation);
+        }
         self.finish_operation(&operation, result.as_ref().err());
         if let (true, Ok(reply)) = (read.is_verified, result) {
-            let contents = read.list_pages().zip(reply.content.chunks(PAGE_BYTES));
+            let contents = read.list_pages().zip(reply.iter());
             let samples = contents.map(|(page, content)| PageSample::new(page, lsn, content));
             operation.database.history.borrow_mut().page_samples.extend(samples);
         }
+    }
+
+    fn record_refusal(&self, operation: &Operation) {
+        let RunContext { plan, clock, .. } = &*self.context;
+        let mut history = operation.database.history.borrow_mut();
+        let state = &mut history.streams[plan.streams[operation.stream_index].index_in_group];
+        state.in_flight_count -= 1;
+        state
+            .samples
+            .refusals
+            .push(LatencySample::new(operation.intended_time_s, clock.get_time()));
     }
 
     /// Records the outcome of an operation, and returns the time of its completion.

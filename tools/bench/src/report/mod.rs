@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use self::{
     impact::ActionImpact,
     statistics::{
-        Summary, compute_partition_statistics, count_completions, list_latencies, list_pauses,
-        partition_latencies,
+        Summary, compute_partition_statistics, count_completions, format_database_partition,
+        list_latencies, list_pauses, list_refusals, partition_latencies,
     },
     thresholds::{ThresholdResult, evaluate_threshold},
     trends::{Trend, list_trends},
@@ -50,6 +50,8 @@ pub struct Report {
     pub log_bytes: u64,
     /// The CPU time of all servers, divided by the number of reads and commits.
     pub server_cpu_us_per_operation: Option<f64>,
+    /// The CPU time that the hypervisor withheld from this machine, summed over its CPUs.
+    pub steal_time_s: Option<f64>,
     pub timeline: Vec<ClusterSample>,
 }
 
@@ -65,6 +67,8 @@ pub struct RunConditions {
     pub initial_load_s: f64,
     /// The delay from the intended send time to the call into the client.
     pub send_lag_ms: Summary,
+    /// A page over loopback with no page server, beside the streams.
+    pub bare_exchange_ms: Summary,
     pub servers: Vec<ServerUsage>,
 }
 
@@ -74,6 +78,7 @@ pub struct OperationReport {
     pub name: String,
     pub latency_ms: Summary,
     pub first_latency_ms: Summary,
+    pub refusal_ms: Summary,
     pub worst_second: Option<WorstPartition<usize>>,
     pub worst_database: Option<WorstPartition<String>>,
     /// The pages read or the records committed, and their bytes.
@@ -93,6 +98,7 @@ pub struct WorstPartition<Key> {
 #[derive(Debug, Serialize)]
 pub struct SecondReport {
     pub completed_count: u64,
+    pub refused_count: u64,
     /// Of the operations whose intended send time is in this second.
     pub latency_ms: Summary,
 }
@@ -168,6 +174,11 @@ impl Report {
             log_bytes: measurements.databases.iter().map(|database| database.log_bytes).sum(),
             server_cpu_us_per_operation: (cpu_s > 0.0 && operation_count > 0)
                 .then(|| cpu_s * 1e6 / operation_count as f64),
+            steal_time_s: measurements
+                .cluster_samples
+                .iter()
+                .map(|sample| sample.steal_time_s)
+                .sum(),
             timeline: measurements.cluster_samples.clone(),
         }
     }
@@ -187,8 +198,9 @@ fn summarize_operations(
     let worst_database =
         find_worst(&mut partition_latencies(list_samples(), Partitioning::Database));
     let mut seconds = partition_latencies(list_samples(), Partitioning::Second);
-    let completed_counts =
-        count_completions(list_samples(), plan.workload.duration_s.ceil() as usize);
+    let second_count = plan.workload.duration_s.ceil() as usize;
+    let completed_counts = count_completions(list_samples(), second_count);
+    let refused_counts = count_completions(list_refusals(measurements, is_selected), second_count);
     let mut unsampled = UnsampledCounts::default();
     for (_, &counts) in
         measurements.unsampled_counts.iter().enumerate().filter(|(index, _)| is_selected(*index))
@@ -203,10 +215,13 @@ fn summarize_operations(
         first_latency_ms: Summary::compute(&mut Vec::from_iter(
             list_streams().filter_map(|stream| Some(stream.first_sample?.latency_ms)),
         )),
+        refusal_ms: Summary::compute(&mut Vec::from_iter(
+            list_refusals(measurements, is_selected).map(|(_, sample)| sample.latency_ms),
+        )),
         worst_second: find_worst(&mut seconds)
             .map(|(partition, p99_ms)| WorstPartition { partition, p99_ms }),
         worst_database: worst_database.map(|(index, p99_ms)| WorstPartition {
-            partition: plan.format_slot(measurements.databases[index].slot_index),
+            partition: format_database_partition(plan, measurements, index),
             p99_ms,
         }),
         item_count: list_streams().map(|stream| stream.item_count).sum(),
@@ -215,6 +230,7 @@ fn summarize_operations(
         seconds: (completed_counts.into_iter().enumerate())
             .map(|(second, completed_count)| SecondReport {
                 completed_count,
+                refused_count: refused_counts[second],
                 latency_ms: Summary::compute(&mut seconds.remove(&second).unwrap_or_default()),
             })
             .collect(),

@@ -6,11 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     measurements::{ActionSample, LatencySample, Measurements},
+    plan::Plan,
     workload::{Partitioning, Statistic},
 };
 
-/// A smaller partition is ignored: its p99 would be one of a few samples.
+/// A smaller partition is not judged by itself: its p99 would be one of a few samples.
 const MIN_PARTITION_SAMPLE_COUNT: usize = 1000;
+/// The key of the partition that holds the samples of all databases with too few of their own.
+const POOLED_PARTITION: usize = usize::MAX;
 /// How long after the end of an action an operation still counts toward its pause.
 const PAUSE_TAIL_S: f64 = 5.0;
 
@@ -47,6 +50,7 @@ pub(crate) fn compute_statistic(values: &mut [f32], statistic: Statistic) -> Opt
         Statistic::Mean => {
             return Some(values.iter().copied().map(f64::from).sum::<f64>() / values.len() as f64);
         }
+        Statistic::Min => return values.iter().copied().reduce(f32::min).map(f64::from),
         Statistic::P50 => 500,
         Statistic::P99 => 990,
         Statistic::P999 => 999,
@@ -71,6 +75,16 @@ pub(crate) fn list_latencies(
     })
 }
 
+/// Like [`list_latencies`], for the operations that were refused.
+pub(crate) fn list_refusals(
+    measurements: &Measurements,
+    is_selected: impl Fn(usize) -> bool + Copy,
+) -> impl Iterator<Item = (usize, LatencySample)> {
+    measurements.list_stream_samples(is_selected).flat_map(|(database_index, stream)| {
+        stream.refusals.iter().map(move |&sample| (database_index, sample))
+    })
+}
+
 /// Groups latencies by database index or by the second of their intended send time.
 pub(crate) fn partition_latencies(
     samples: impl Iterator<Item = (usize, LatencySample)>,
@@ -85,7 +99,24 @@ pub(crate) fn partition_latencies(
         };
         partitions.entry(key).or_default().push(sample.latency_ms);
     }
+    if partitioning == Partitioning::Database {
+        let small_partitions =
+            partitions.extract_if(.., |_, values| values.len() < MIN_PARTITION_SAMPLE_COUNT);
+        let pooled_values = small_partitions.flat_map(|(_, values)| values).collect();
+        partitions.insert(POOLED_PARTITION, pooled_values);
+    }
     partitions
+}
+
+pub(crate) fn format_database_partition(
+    plan: &Plan,
+    measurements: &Measurements,
+    key: usize,
+) -> String {
+    match key {
+        POOLED_PARTITION => "pooled".to_owned(),
+        index => plan.format_slot(measurements.databases[index].slot_index),
+    }
 }
 
 /// Returns the key and the statistic of each partition that is large enough.
@@ -131,6 +162,16 @@ pub(crate) fn list_pauses(measurements: &Measurements, action: &ActionSample) ->
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn slow_databases_with_few_samples_are_judged_together() {
+        let busy_samples = (0..2000).map(|_| (0, LatencySample::new(0.0, 0.001)));
+        let rare_samples = (0..1200).map(|index| (1 + index / 3, LatencySample::new(0.0, 0.5)));
+        let mut partitions =
+            partition_latencies(busy_samples.chain(rare_samples), Partitioning::Database);
+        let statistics = compute_partition_statistics(&mut partitions, Statistic::P99);
+        assert_eq!(Vec::from_iter(statistics), [(0, 1.0), (POOLED_PARTITION, 500.0)]);
+    }
 
     #[test]
     fn percentiles_use_the_nearest_rank() {

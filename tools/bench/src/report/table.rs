@@ -35,6 +35,11 @@ impl Display for Report {
         )?;
         write_table(
             formatter,
+            ["refusals, ms", "count", "p50", "p99", "max"],
+            self.streams.iter().filter(|stream| stream.refusal_ms.count > 0).map(format_refusals),
+        )?;
+        write_table(
+            formatter,
             [
                 "event, ms",
                 "completed",
@@ -80,6 +85,10 @@ impl Display for Report {
         let lag = &self.conditions.send_lag_ms;
         let [p50, p99, max] = [lag.p50, lag.p99, lag.max].map(format_number);
         writeln!(formatter, "generator send lag: p50 {p50} ms, p99 {p99} ms, max {max} ms")?;
+        let exchange = &self.conditions.bare_exchange_ms;
+        let [p50, p99, max] = [exchange.p50, exchange.p99, exchange.max].map(format_number);
+        writeln!(formatter, "bare socket exchange: p50 {p50} ms, p99 {p99} ms, max {max} ms")?;
+        writeln!(formatter, "steal time: {} s", format_number(self.steal_time_s))?;
         if let Some(cpu_us) = self.server_cpu_us_per_operation {
             writeln!(formatter, "server CPU time per operation: {cpu_us:.1} us")?;
         }
@@ -177,6 +186,12 @@ fn format_operations(report: &OperationReport) -> [String; 9] {
     ]
 }
 
+fn format_refusals(report: &OperationReport) -> [String; 5] {
+    let refusals = &report.refusal_ms;
+    let [p50, p99, max] = [refusals.p50, refusals.p99, refusals.max].map(format_number);
+    [report.name.clone(), refusals.count.to_string(), p50, p99, max]
+}
+
 fn format_event(event: &EventReport) -> [String; 7] {
     let outcomes = [ActionOutcome::Skipped, ActionOutcome::Cancelled, ActionOutcome::Failed];
     let other_outcomes = outcomes.into_iter().filter_map(|outcome| {
@@ -233,6 +248,10 @@ fn format_threshold(result: &ThresholdResult, duration_s: f64) -> [String; 6] {
     if threshold.partition_by != Partitioning::None {
         let worst = result.worst_partition.as_deref().unwrap_or("no partition is large enough");
         name += &format!(" by {} ({worst})", format_variant(threshold.partition_by));
+    }
+    if let Some([start_s, end_s]) = threshold.baseline_s {
+        name +=
+            &format!(" over {} at {start_s} to {end_s} s", format_number(result.baseline_value));
     }
     let limits = [(">=", threshold.min_value), ("<=", threshold.max_value)].into_iter();
     let limits = limits.filter_map(|(relation, limit)| Some(format!("{relation} {}", limit?)));

@@ -29,7 +29,7 @@ use tokio::{
 };
 
 use super::bare_socket::{
-    DRAIN_TIMEOUT, MAX_DEPTH, REQUEST_BYTES, convert_to_async, discard_available_bytes,
+    DRAIN_TIMEOUT, MAX_DEPTH, PAGE_BYTES, REQUEST_BYTES, convert_to_async, discard_available_bytes,
     join_threads, select_page,
 };
 use crate::{
@@ -38,7 +38,6 @@ use crate::{
     measurements::LatencySample,
     plan::Plan,
     report::statistics::Summary,
-    workload::PAGE_BYTES,
 };
 
 /// The time that the client threads get to start before time 0 of the workload.
@@ -139,7 +138,9 @@ impl OpenLoopLoad {
 }
 
 /// Returns the client ends and the server ends of `pair_count` loopback connections.
-fn connect_socket_pairs(pair_count: usize) -> io::Result<(Vec<TcpStream>, Vec<TcpStream>)> {
+pub(crate) fn connect_socket_pairs(
+    pair_count: usize,
+) -> io::Result<(Vec<TcpStream>, Vec<TcpStream>)> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     let connect_pair = |_| {
         let (client, server) = (TcpStream::connect(listener.local_addr()?)?, listener.accept()?.0);

@@ -17,11 +17,9 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 
-use crate::{
-    cluster::cpu_layout::{CpuLayout, list_allowed_cpus, pin_current_thread},
-    workload::PAGE_BYTES,
-};
+use crate::cluster::cpu_layout::{CpuLayout, list_allowed_cpus, pin_current_thread};
 
+pub(super) const PAGE_BYTES: usize = pagestore_types::PageSize::DEFAULT.as_usize();
 pub(crate) const MAX_DEPTH: usize = 32;
 const ARRAY_BYTES: usize = 1 << 30;
 pub(super) const REQUEST_BYTES: usize = size_of::<u32>();

@@ -1,6 +1,6 @@
 //! `pagestore bench --roofline`: the machine's ceilings, and the built-in benchmarks beside them.
 
-mod bare_latency;
+pub(crate) mod bare_latency;
 pub(crate) mod bare_socket;
 mod benchmarks;
 mod ceiling;

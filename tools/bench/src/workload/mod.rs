@@ -4,10 +4,8 @@ mod validation;
 
 use std::str::FromStr;
 
+use pagestore_types::PageSize;
 use serde::{Deserialize, Serialize};
-
-/// The page size of every database in a workload.
-pub(crate) const PAGE_BYTES: usize = 8192;
 
 /// Why a text is not a workload.
 #[derive(Debug, thiserror::Error)]
@@ -30,6 +28,8 @@ pub struct Workload {
     pub verify_fraction: f64,
     pub request_timeout_s: f64,
     pub databases_per_connection: usize,
+    #[serde(default)]
+    pub page_size: PageSize,
     pub cluster: ClusterSettings,
     pub resources: Option<ResourceSettings>,
     #[serde(default, rename = "group")]
@@ -156,6 +156,8 @@ pub struct Stream {
     pub record_ops: Option<OperationWeights>,
     pub lsn_mode: Option<LsnMode>,
     pub lsn_age_s: Option<[f64; 2]>,
+    #[serde(default)]
+    pub accepts_refusals: bool,
 }
 
 fn get_default_batch_size() -> [u32; 2] {
@@ -290,6 +292,11 @@ pub struct Threshold {
     pub end_s: Option<f64>,
     #[serde(default)]
     pub partition_by: Partitioning,
+    /// For goodput: the latency above which an operation does not count.
+    pub deadline_ms: Option<f64>,
+    /// With this window, the limits are multiples of the same statistic in it.
+    pub baseline_s: Option<[f64; 2]>,
+    pub baseline_source: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -298,10 +305,14 @@ pub enum Metric {
     LatencyMs,
     FirstLatencyMs,
     ThroughputPerS,
+    GoodputPerS,
+    RefusalMs,
+    RefusalsPerS,
     ActionMs,
     PauseMs,
     ObjectStoreMib,
     ObjectStoreRequestsPerS,
+    ObjectStorePutsPerS,
     ReclaimDelayS,
 }
 
@@ -311,6 +322,7 @@ pub enum Statistic {
     P50,
     P99,
     P999,
+    Min,
     Max,
     Mean,
 }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, fmt::Debug, ops::RangeInclusive};
 
 use super::{
-    Action, ClusterSettings, Event, Group, Metric, OperationKind, PAGE_BYTES, PagePattern,
-    Partitioning, ResourceSettings, Stream, Threshold, Workload, WorkloadError, format_variant,
+    Action, ClusterSettings, Event, Group, Metric, OperationKind, PagePattern, Partitioning,
+    ResourceSettings, Stream, Threshold, Workload, WorkloadError, format_variant,
 };
 
 /// Samples hold their time as a 32-bit count of 0.1 ms.
@@ -100,11 +100,12 @@ fn check_stream(workload: &Workload, stream: &Stream) -> Check {
     check_key("page_pattern \"recent\"", stream.page_pattern == PagePattern::Recent, is_read)?;
     check_key("lsn_mode", stream.lsn_mode.is_some(), is_read)?;
     check_key("lsn_age_s", stream.lsn_age_s.is_some(), is_read)?;
+    check_key("accepts_refusals", stream.accepts_refusals, is_read)?;
     check_required("record_bytes", stream.record_bytes.is_some(), !is_read, &context)?;
 
     if let Some(sizes) = &stream.record_bytes {
         for &(size, _) in sizes {
-            check_value("a size in record_bytes", Some(size), 1..=PAGE_BYTES)?;
+            check_value("a size in record_bytes", Some(size), 1..=workload.page_size.as_usize())?;
         }
         let weights: Vec<f64> = sizes.iter().map(|&(_, weight)| weight).collect();
         check_weights("record_bytes", &weights)?;
@@ -149,23 +150,43 @@ fn check_event(workload: &Workload, event: &Event) -> Check {
     event.group.as_ref().map_or(Ok(()), |name| check_group_name(workload, name))
 }
 
-fn check_threshold(workload: &Workload, threshold: &Threshold) -> Check {
-    let source = &threshold.source;
-    let (is_valid_source, expected_source) = match threshold.metric {
-        Metric::LatencyMs | Metric::FirstLatencyMs | Metric::ThroughputPerS => {
-            (workload.find_stream(source).is_some(), "the name of a stream")
-        }
+fn check_source(workload: &Workload, metric: Metric, key: &str, source: &str) -> Check {
+    let (is_valid_source, expected_source) = match metric {
+        Metric::RefusalMs | Metric::RefusalsPerS => (
+            workload
+                .find_stream(source)
+                .is_some_and(|index| workload.streams[index].accepts_refusals),
+            "the name of a stream with accepts_refusals",
+        ),
+        Metric::LatencyMs
+        | Metric::FirstLatencyMs
+        | Metric::ThroughputPerS
+        | Metric::GoodputPerS => (workload.find_stream(source).is_some(), "the name of a stream"),
         Metric::ActionMs | Metric::PauseMs => {
             (workload.find_event(source).is_some(), "the name of an event")
         }
-        Metric::ObjectStoreMib | Metric::ObjectStoreRequestsPerS | Metric::ReclaimDelayS => {
-            (source == "cluster", "\"cluster\"")
-        }
+        Metric::ObjectStoreMib
+        | Metric::ObjectStoreRequestsPerS
+        | Metric::ObjectStorePutsPerS
+        | Metric::ReclaimDelayS => (source == "cluster", "\"cluster\""),
     };
-    let context = format!("metric {:?}", format_variant(threshold.metric));
     check_condition(is_valid_source, || {
-        format!("source is {source:?}; {context} needs {expected_source}")
-    })?;
+        format!("{key} is {source:?}; metric {:?} needs {expected_source}", format_variant(metric))
+    })
+}
+
+fn check_threshold(workload: &Workload, threshold: &Threshold) -> Check {
+    check_source(workload, threshold.metric, "source", &threshold.source)?;
+    check_range("baseline_s", threshold.baseline_s, TIMES)?;
+    if let Some(source) = &threshold.baseline_source {
+        check_source(workload, threshold.metric, "baseline_source", source)?;
+        check_required("baseline_s", threshold.baseline_s.is_some(), true, "baseline_source")?;
+    }
+    let context = format!("metric {:?}", format_variant(threshold.metric));
+    let is_goodput = threshold.metric == Metric::GoodputPerS;
+    check_required("deadline_ms", threshold.deadline_ms.is_some(), is_goodput, &context)?;
+    check_allowed("deadline_ms", threshold.deadline_ms.is_some(), is_goodput, &context)?;
+    check_value("deadline_ms", threshold.deadline_ms, NUMBERS)?;
     let needs_resources = threshold.metric == Metric::ReclaimDelayS;
     check_required("[resources]", workload.resources.is_some(), needs_resources, &context)?;
     let has_limit = threshold.max_value.is_some() || threshold.min_value.is_some();
@@ -273,6 +294,14 @@ mod tests {
             (format!("{event} 'move'\ngroup = 'other'"), "group \"other\" is not defined"),
             (format!("{event} 'kill'\nserver_index = 0"), "downtime_s is required"),
             (format!("{threshold} 'pause_ms'\nsource = 'cluster'"), "needs the name of an event"),
+            (
+                format!("{stream} 'read'\n{threshold} 'refusal_ms'\nsource = 's'"),
+                "a stream with accepts_refusals",
+            ),
+            (
+                format!("{stream} 'read'\n{threshold} 'goodput_per_s'\nsource = 's'"),
+                "deadline_ms is required",
+            ),
             (
                 "[resources]\ninterval_s = 1\ncatalog_object_count = [10, 3]".into(),
                 "catalog_object_count[1] is 3; expected 10",
