@@ -1,11 +1,15 @@
 # Example Prometheus alert rules. They assume that every node's /metrics is scraped by a job
-# named pagestore. Adjust the latency thresholds to your object store.
+# named pagestore. Adjust the latency thresholds to your object store. The rules work with scrape
+# intervals up to 1 minute. Test them with `promtool test rules deploy/alerts.test.yml`.
 
 groups:
   - name: pagestore
     rules:
+      # increase() misses what a counter counted before its first scrape, hence the second term.
       - alert: PagestoreCorruptObject
-        expr: increase(pagestore_server_corrupt_objects_total[10m]) > 0
+        expr: >
+          increase(pagestore_server_corrupt_objects_total[10m]) > 0
+          or (pagestore_server_corrupt_objects_total > 0 unless pagestore_server_corrupt_objects_total offset 10m)
         labels: { severity: page }
         annotations:
           summary: A layer object is corrupt or missing. The log of {{ $labels.instance }} names it.
@@ -18,8 +22,8 @@ groups:
           summary: No controller is active, so there is no failover and new clients cannot connect.
 
       - alert: PagestoreCommitsStalled
-        expr: pagestore_server_log_backlog_bytes > 0 and rate(pagestore_server_log_segments_total[1m]) == 0
-        for: 30s
+        expr: pagestore_server_log_backlog_bytes > 0 and irate(pagestore_server_log_segments_total[5m]) == 0
+        for: 90s
         labels: { severity: page }
         annotations:
           summary: Commits on {{ $labels.instance }} are not becoming durable. Check the object store.
@@ -56,11 +60,12 @@ groups:
           summary: A shutdown on {{ $labels.instance }} left a stuck task behind. The log names it.
 
       - alert: PagestoreBackgroundErrors
-        expr: rate(pagestore_server_background_errors_total[5m]) > 0
-        for: 10m
+        expr: >
+          increase(pagestore_server_background_errors_total[10m]) > 0
+          or (pagestore_server_background_errors_total > 0 unless pagestore_server_background_errors_total offset 10m)
         labels: { severity: ticket }
         annotations:
-          summary: Flush or compaction keeps failing on {{ $labels.instance }}. See `pagestore db show`.
+          summary: A background task failed or panicked on {{ $labels.instance }}. The log names the database.
 
       - alert: PagestoreLocalDiskErrors
         expr: increase(pagestore_server_local_file_errors_total[10m]) > 0

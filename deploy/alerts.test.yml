@@ -1,0 +1,196 @@
+# Each rule fires on its cause, and not on healthy values, at Prometheus's default intervals.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: one corrupt object
+    input_series:
+      - { series: 'pagestore_server_corrupt_objects_total{instance="a"}', values: "0x14 1x40" }
+    alert_rule_test:
+      - { alertname: PagestoreCorruptObject, eval_time: 14m }
+      - { alertname: PagestoreCorruptObject, eval_time: 30m }
+      - alertname: PagestoreCorruptObject
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: a }
+            exp_annotations: { summary: "A layer object is corrupt or missing. The log of a names it." }
+
+  - name: a corrupt object before the first scrape
+    input_series:
+      - { series: 'pagestore_server_corrupt_objects_total{instance="a"}', values: "1x30" }
+    alert_rule_test:
+      - { alertname: PagestoreCorruptObject, eval_time: 20m }
+      - alertname: PagestoreCorruptObject
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: a }
+            exp_annotations: { summary: "A layer object is corrupt or missing. The log of a names it." }
+
+  - name: no active controller
+    input_series:
+      - { series: 'pagestore_controller_is_active{instance="a"}', values: "1x9 0x10" }
+    alert_rule_test:
+      - { alertname: PagestoreNoActiveController, eval_time: 9m }
+      - alertname: PagestoreNoActiveController
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "No controller is active, so there is no failover and new clients cannot connect." }
+
+  - name: a backlog without new segments
+    input_series:
+      - { series: 'pagestore_server_log_backlog_bytes{instance="a"}', values: "100x20" }
+      - { series: 'pagestore_server_log_segments_total{instance="a"}', values: "0+50x9 450x10" }
+    alert_rule_test:
+      - { alertname: PagestoreCommitsStalled, eval_time: 9m }
+      - alertname: PagestoreCommitsStalled
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: a }
+            exp_annotations: { summary: "Commits on a are not becoming durable. Check the object store." }
+
+  - name: an idle server scraped during one commit
+    input_series:
+      - { series: 'pagestore_server_log_backlog_bytes{instance="a"}', values: "0x9 100 0x10" }
+      - { series: 'pagestore_server_log_segments_total{instance="a"}', values: "5x10 6x10" }
+    alert_rule_test:
+      - { alertname: PagestoreCommitsStalled, eval_time: 10m }
+      - { alertname: PagestoreCommitsStalled, eval_time: 11m }
+      - { alertname: PagestoreCommitsStalled, eval_time: 12m }
+
+  - name: one disk error on an object server
+    input_series:
+      - { series: 'pagestore_object_server_storage_errors_total{instance="a"}', values: "0x14 1x40" }
+    alert_rule_test:
+      - { alertname: PagestoreObjectServerDiskErrors, eval_time: 14m }
+      - alertname: PagestoreObjectServerDiskErrors
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: a }
+            exp_annotations: { summary: "Disk operations fail on the object server a." }
+
+  - name: a node that is down
+    input_series:
+      - { series: 'up{instance="a", job="pagestore"}', values: "1x9 0x10" }
+    alert_rule_test:
+      - { alertname: PagestoreNodeDown, eval_time: 12m }
+      - alertname: PagestoreNodeDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a, job: pagestore }
+            exp_annotations: { summary: "a does not answer." }
+
+  - name: repeated failovers
+    input_series:
+      - { series: 'pagestore_controller_failovers_total{instance="a"}', values: "0x9 1x9 2 3x9" }
+    alert_rule_test:
+      - { alertname: PagestoreRepeatedFailovers, eval_time: 19m }
+      - alertname: PagestoreRepeatedFailovers
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations: { summary: "Servers keep missing heartbeats. Check the network and for CPU starvation." }
+
+  - name: a stuck operation
+    input_series:
+      - { series: 'pagestore_controller_oldest_operation_age_seconds{instance="a"}', values: "0+60x10" }
+    alert_rule_test:
+      - { alertname: PagestoreOperationStuck, eval_time: 2m }
+      - alertname: PagestoreOperationStuck
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations: { summary: "A create, move or delete is not finishing. The status page shows its last error." }
+
+  - name: one stuck shutdown
+    input_series:
+      - { series: 'pagestore_server_stuck_shutdowns_total{instance="a"}', values: "0x14 1x40" }
+    alert_rule_test:
+      - { alertname: PagestoreStuckShutdown, eval_time: 14m }
+      - alertname: PagestoreStuckShutdown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations: { summary: "A shutdown on a left a stuck task behind. The log names it." }
+
+  - name: one panic
+    input_series:
+      - { series: 'pagestore_server_background_errors_total{instance="a"}', values: "0x14 1x40" }
+    alert_rule_test:
+      - { alertname: PagestoreBackgroundErrors, eval_time: 14m }
+      - { alertname: PagestoreBackgroundErrors, eval_time: 30m }
+      - alertname: PagestoreBackgroundErrors
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations: { summary: "A background task failed or panicked on a. The log names the database." }
+
+  - name: a panic before the first scrape
+    input_series:
+      - { series: 'pagestore_server_background_errors_total{instance="a"}', values: "1x30" }
+    alert_rule_test:
+      - { alertname: PagestoreBackgroundErrors, eval_time: 20m }
+      - alertname: PagestoreBackgroundErrors
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations: { summary: "A background task failed or panicked on a. The log names the database." }
+
+  - name: one error of the cache disk
+    input_series:
+      - { series: 'pagestore_server_local_file_errors_total{instance="a"}', values: "0x14 1x40" }
+    alert_rule_test:
+      - { alertname: PagestoreLocalDiskErrors, eval_time: 14m }
+      - alertname: PagestoreLocalDiskErrors
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations: { summary: "The cache disk of a is full or failing. No data is at risk." }
+
+  - name: lasting backpressure
+    input_series:
+      - { series: 'pagestore_server_throttled_commits_total{instance="a"}', values: "0+10x30" }
+    alert_rule_test:
+      - { alertname: PagestoreCommitsThrottled, eval_time: 10m }
+      - alertname: PagestoreCommitsThrottled
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations: { summary: "Ingest on a is faster than flush or compaction." }
+
+  - name: slow reads
+    input_series:
+      - { series: 'pagestore_server_request_duration_seconds_bucket{instance="a", kind="cached_read", le="0.001"}', values: "0+100x14 1400x20" }
+      - { series: 'pagestore_server_request_duration_seconds_bucket{instance="a", kind="cached_read", le="0.01"}', values: "0+100x35" }
+      - { series: 'pagestore_server_request_duration_seconds_bucket{instance="a", kind="cached_read", le="+Inf"}', values: "0+100x35" }
+    alert_rule_test:
+      - { alertname: PagestoreSlowReads, eval_time: 14m }
+      - alertname: PagestoreSlowReads
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations: { summary: "Read p99 on a is above 5 ms." }
+
+  - name: slow commits
+    input_series:
+      - { series: 'pagestore_server_request_duration_seconds_bucket{instance="a", kind="commit", le="0.01"}', values: "0+100x14 1400x20" }
+      - { series: 'pagestore_server_request_duration_seconds_bucket{instance="a", kind="commit", le="1"}', values: "0+100x35" }
+      - { series: 'pagestore_server_request_duration_seconds_bucket{instance="a", kind="commit", le="+Inf"}', values: "0+100x35" }
+    alert_rule_test:
+      - { alertname: PagestoreSlowCommits, eval_time: 14m }
+      - alertname: PagestoreSlowCommits
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations: { summary: "Commit p99 on a is above 100 ms." }
+
+  - name: a congested disk
+    input_series:
+      - { series: 'pagestore_server_ingest_limit_bytes_per_second{instance="a"}', values: "0x9 10000000x10" }
+    alert_rule_test:
+      - { alertname: PagestoreLocalDiskCongested, eval_time: 9m }
+      - alertname: PagestoreLocalDiskCongested
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations: { summary: "Reads saturate the local disk of a, so its heaviest senders are slowed." }
