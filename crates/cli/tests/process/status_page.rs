@@ -1,61 +1,201 @@
-//! The status page in headless Chromium.
+//! The status page in headless Chromium, driven through ChromeDriver.
 
-use serde_json::Value;
-use tokio::process::Command;
+use std::process::Stdio;
 
-use crate::support::{TestCluster, expect_success};
+use futures::future::join_all;
+use pagestore_local_cluster::{Role, Signal};
+use rustix::process::{Pid, kill_process_group};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::{Child, Command},
+};
 
-/// Returns the document after the page's scripts have run.
-async fn render_page(cluster: &TestCluster, fragment: &str) -> String {
-    let profile_directory = tempfile::tempdir().unwrap();
-    let mut browser = Command::new(std::env::var_os("CHROMIUM").unwrap_or("chromium".into()));
-    browser.args([
-        "--headless",
-        "--disable-gpu",
-        "--disable-quic",
-        "--no-first-run",
-        "--disable-sync",
-    ]);
-    browser.args([
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--no-proxy-server",
-    ]);
-    if rustix::process::geteuid().is_root() {
-        browser.arg("--no-sandbox");
+use crate::support::{Api, TestCluster, wait_until};
+
+/// Functions that the scripts of a test can call.
+const PRELUDE: &str = "
+    const getElement = (id) => document.getElementById(id);
+    const getText = (id) => getElement(id).textContent;
+    const isVisible = (id) => getElement(id).checkVisibility();
+    const listNames = () => [...document.querySelectorAll('#databases a')].map((link) => link.text);
+    const submitText = (id, text) => { getElement(id).value = text; getElement(id).form.requestSubmit(); };
+";
+
+struct Browser {
+    session: Api,
+    driver: Child,
+    _profile_directory: TempDir,
+}
+
+impl Browser {
+    async fn open_page(cluster: &TestCluster, fragment: &str) -> Self {
+        let profile_directory = tempfile::tempdir().unwrap();
+        let profile_argument = format!("--user-data-dir={}", profile_directory.path().display());
+        let mut arguments = vec![
+            "--headless",
+            "--disable-gpu",
+            "--disable-quic",
+            "--no-first-run",
+            "--disable-sync",
+            "--disable-background-networking",
+            "--disable-component-update",
+            "--no-proxy-server",
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+            "--window-size=1280,900",
+            &profile_argument,
+        ];
+        arguments.extend(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+
+        let mut command =
+            Command::new(std::env::var_os("CHROMEDRIVER").unwrap_or("chromedriver".into()));
+        command.arg("--port=0").env("TMPDIR", profile_directory.path());
+        let mut driver = command.stdout(Stdio::piped()).process_group(0).spawn().unwrap();
+        let mut lines = BufReader::new(driver.stdout.as_mut().unwrap()).lines();
+        let url = loop {
+            let line = lines.next_line().await.unwrap().expect("ChromeDriver has exited");
+            if let Some((_, port)) = line.split_once("successfully on port ") {
+                break format!("http://127.0.0.1:{}/session", port.trim_end_matches('.'));
+            }
+        };
+        let mut browser =
+            Self { session: Api::new(&url, ""), driver, _profile_directory: profile_directory };
+        let capabilities = json!({"alwaysMatch": {"goog:chromeOptions": {"args": arguments}}});
+        let session = browser.session.call("POST ", json!({"capabilities": capabilities})).await;
+        browser.session.url = format!("{url}/{}", session["value"]["sessionId"].as_str().unwrap());
+        let page_url = format!("{}/status#{fragment}", cluster.url);
+        browser.session.call("POST /url", json!({"url": page_url})).await;
+        browser
     }
-    browser.arg(format!("--user-data-dir={}", profile_directory.path().display()));
-    browser.args(["--virtual-time-budget=1500", "--dump-dom"]);
-    browser.arg(format!("{}/status#{fragment}", cluster.url)).kill_on_drop(true);
-    String::from_utf8(expect_success(&mut browser).await.stdout).unwrap()
+
+    async fn evaluate_script(&self, expression: &str) -> Value {
+        let body = json!({"script": format!("{PRELUDE} return {expression};"), "args": []});
+        self.session.call("POST /execute/sync", body).await["value"].take()
+    }
+
+    async fn wait_until(&self, condition: &str) {
+        let is_true = async || (self.evaluate_script(condition).await == true).then_some(());
+        wait_until(condition, is_true).await;
+    }
+
+    async fn wait_for_text(&self, id: &str, text: &str) {
+        self.wait_until(&format!("getText({id:?}).includes({text:?})")).await;
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        if let Some(group_id) = self.driver.id().and_then(|id| Pid::from_raw(id as i32)) {
+            let _ = kill_process_group(group_id, Signal::KILL);
+        }
+    }
 }
 
 #[tokio::test]
-#[ignore = "needs Chromium; scripts/test runs it"]
-async fn status_page_draws_servers_and_layers_only_with_the_token() {
+#[ignore = "needs ChromeDriver; scripts/test runs it"]
+async fn status_page_shows_data_only_while_it_has_an_accepted_token() {
+    let cluster = TestCluster::start(1).await;
+    cluster.call("PUT /v1/databases/orders", Value::Null).await;
+    let browser = Browser::open_page(&cluster, "").await;
+    let state = "[isVisible('status'), getElement('token').value, sessionStorage.length]";
+    let sign_in = format!("(submitText('token', 'wrong'), {state})");
+    assert_eq!(browser.evaluate_script(&sign_in).await, json!([false, "", 0]));
+    browser.wait_for_text("error", "unauthenticated").await;
+
+    browser.evaluate_script(&format!("submitText('token', {:?})", cluster.token)).await;
+    browser.wait_until("isVisible('status') && listNames().includes('orders')").await;
+    browser.evaluate_script("getElement('sign-out').click()").await;
+    assert_eq!(browser.evaluate_script(state).await, json!([false, "", 0]));
+    assert_eq!(browser.evaluate_script("document.body.innerHTML.includes('orders')").await, false);
+}
+
+#[tokio::test]
+#[ignore = "needs ChromeDriver; scripts/test runs it"]
+async fn status_page_draws_layers_with_exact_lsns() {
     let cluster = TestCluster::start(2).await;
-    cluster.create_database("orders", "server-1").await;
-    cluster.increment_counter("orders", 1).await;
+    cluster.call("PUT /v1/databases/orders", json!({"server": "server-1"})).await;
+    let epoch =
+        cluster.call("POST /v1/databases/orders/writers", Value::Null).await["epoch"].take();
+    let append_commit = async |previous_lsn: i64, lsn: i64| {
+        let records = [json!({"op": "add", "page": 0, "offset": 0, "value": 1})];
+        let commit = json!({
+            "epoch": epoch, "previous_lsn": previous_lsn, "lsn": lsn, "page_count": 1, "records": records
+        });
+        cluster.call("POST /v1/databases/orders/commits", commit).await;
+    };
+    append_commit(0, 1 << 62).await;
     cluster.call("POST /v1/databases/orders/flush", Value::Null).await;
-    cluster.increment_counter("orders", 2).await;
+    append_commit(1 << 62, i64::MAX).await;
 
-    let document = render_page(&cluster, &format!("token={}", cluster.token)).await;
-    for text in
-        ["2 of 2 servers active", ">server-1<", "Layer map of orders", "Durable LSN</dt><dd>2<"]
-    {
-        assert!(document.contains(text), "{text:?} is not in {document}");
-    }
-    assert_eq!(document.matches("data-layer=").count(), 2, "{document}");
-    assert!(!document.contains("NaN") && !document.contains("undefined"), "{document}");
-
-    let document = render_page(&cluster, "token=wrong").await;
-    assert!(document.contains("unauthenticated") && document.contains("<form id=\"sign-in\">"));
-    assert!(!document.contains("orders"));
-
-    let fragment = format!("token={}&database=%3Cb%3Ebold", cluster.token);
-    let document = render_page(&cluster, &fragment).await;
-    assert!(
-        document.contains("Layer map of &lt;b&gt;bold") && !document.contains("<b>"),
-        "{document}"
+    let browser = Browser::open_page(&cluster, &format!("token={}", cluster.token)).await;
+    browser.wait_for_text("summary", "2 of 2 servers active").await;
+    browser.wait_for_text("database-facts", "Durable LSN9,223,372,036,854,775,807").await;
+    browser.wait_for_text("database-facts", "Serverserver-1").await;
+    assert_eq!(
+        browser.evaluate_script("document.querySelectorAll('[data-layer]').length").await,
+        2
     );
+    assert_eq!(
+        browser.evaluate_script("/NaN|undefined/.test(document.body.innerHTML)").await,
+        false
+    );
+    assert_eq!(browser.evaluate_script("location.hash").await, "");
+
+    browser.evaluate_script("location.hash = 'database=%3Cb%3Ebold'").await;
+    browser.wait_for_text("database-title", "Layer map of <b>bold").await;
+}
+
+#[tokio::test]
+#[ignore = "needs ChromeDriver; scripts/test runs it"]
+async fn status_page_searches_and_pages_through_long_names() {
+    let cluster = TestCluster::start(1).await;
+    let create_request =
+        |index| format!("PUT /v1/databases/{index:03}-Part{index}{}", "x".repeat(110));
+    join_all((0..105).map(async |index| cluster.call(&create_request(index), Value::Null).await))
+        .await;
+    let browser = Browser::open_page(&cluster, &format!("token={}", cluster.token)).await;
+    browser.wait_until("isVisible('status') && listNames().length === 100").await;
+    let fits =
+        "getElement('databases').offsetWidth <= getElement('databases').parentNode.clientWidth";
+    assert_eq!(browser.evaluate_script(fits).await, true);
+    for (action, expected_count) in [
+        ("getElement('next-page').click()", 5),
+        ("getElement('previous-page').click()", 100),
+        ("submitText('search-text', 'part10')", 6),
+        ("submitText('search-text', 'PART')", 100),
+        ("getElement('next-page').click()", 5),
+    ] {
+        browser.evaluate_script(action).await;
+        browser.wait_until(&format!("listNames().length === {expected_count}")).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs ChromeDriver; scripts/test runs it"]
+async fn status_page_shows_a_dead_server_and_the_age_of_stale_data() {
+    let cluster = TestCluster::start(1).await;
+    cluster.call("PUT /v1/databases/orders", Value::Null).await;
+    let browser = Browser::open_page(&cluster, &format!("token={}", cluster.token)).await;
+    browser.wait_for_text("database-facts", "Stateactive").await;
+
+    // Diagnostics are never answered from now on, which must not stop the other requests.
+    let stall_diagnostics = "window.fetch = ((original) => (path, options) =>
+        path.endsWith('/diagnostics') ? new Promise(() => {}) : original(path, options))(fetch)";
+    browser.evaluate_script(stall_diagnostics).await;
+    cluster.processes.get_server(0).kill().await.unwrap();
+    browser.wait_for_text("summary", "0 of 1 servers active").await;
+    browser.wait_until("/server (down|unreachable)/.test(getText('databases'))").await;
+    browser.wait_for_text("selection-problem", " s old").await;
+    assert_eq!(
+        browser.evaluate_script("document.querySelectorAll('.state.active').length").await,
+        0
+    );
+
+    let controller = cluster.processes.get_node(Role::Controller, 0);
+    controller.send_signal(Signal::STOP).unwrap();
+    browser.wait_for_text("error", " s old").await;
+    browser.wait_for_text("summary", "unknown").await;
+    controller.send_signal(Signal::CONT).unwrap();
+    browser.wait_until("!isVisible('error')").await;
 }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use axum::Json;
-use pagestore_client::Database;
+use pagestore_client::{Client, Database};
 use pagestore_protocol::{
     Access,
-    control::{CreateOptions, DatabaseSelector, DatabaseUpdate},
+    control::{CreateOptions, DatabaseList, DatabaseSelector, DatabaseUpdate},
 };
-use pagestore_types::{ApiError, DatabaseDiagnostics, PageSize, ServerId};
-use serde::{Deserialize, Deserializer};
+use pagestore_types::{ApiError, DatabaseDiagnostics, DatabaseName, PageSize, ServerId};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use super::Empty;
@@ -21,12 +21,17 @@ use crate::{
     parameters::{DatabaseParameters, Parameters},
 };
 
+const MAX_LISTED_COUNT: usize = 1000;
+/// How many pages of the catalog one search call reads.
+const MAX_SEARCHED_PAGE_COUNT: usize = 20;
+
 /// Lists databases in name order.
 #[utoipa::path(
     get, path = "/v1/databases",
     params(
         ("cursor" = Option<String>, Query, description = "`next_cursor` of the previous page"),
         ("limit" = Option<usize>, Query, description = "The most databases to return"),
+        ("contains" = Option<String>, Query, description = "Text that each name must contain"),
     ),
     responses((status = OK, description = "One page of the catalog", body = DatabaseListing))
 )]
@@ -37,8 +42,37 @@ pub(super) async fn list_databases(
     let cursor = parameters.take_optional::<String>("cursor")?.filter(|text| !text.is_empty());
     let cursor = cursor.map(|text| text.parse()).transpose()?;
     let limit = parameters.take_optional("limit")?;
+    let substring = parameters.take_optional::<String>("contains")?.filter(|text| !text.is_empty());
     parameters.refuse_remaining()?;
-    Ok(Json(client.list_databases(cursor, limit, false).await?.into()))
+    let list = match substring {
+        Some(substring) => search_databases(&client, cursor, limit, &substring).await?,
+        None => client.list_databases(cursor, limit, false).await?,
+    };
+    Ok(Json(list.into()))
+}
+
+async fn search_databases(
+    client: &Client,
+    mut cursor: Option<DatabaseName>,
+    limit: Option<usize>,
+    substring: &str,
+) -> Result<DatabaseList, ApiError> {
+    let limit = limit.unwrap_or(MAX_LISTED_COUNT).clamp(1, MAX_LISTED_COUNT);
+    let (substring, mut databases) = (substring.to_ascii_lowercase(), Vec::new());
+    for _ in 0..MAX_SEARCHED_PAGE_COUNT {
+        let mut page = client.list_databases(cursor, None, false).await?;
+        page.databases.retain(|info| info.name.as_str().to_ascii_lowercase().contains(&substring));
+        databases.append(&mut page.databases);
+        cursor = page.next_cursor;
+        if databases.len() > limit || cursor.is_none() {
+            break;
+        }
+    }
+    if databases.len() > limit {
+        databases.truncate(limit);
+        cursor = databases.last().map(|info| info.name.clone());
+    }
+    Ok(DatabaseList { databases, next_cursor: cursor })
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -216,6 +250,14 @@ pub(super) async fn issue_token(
     Ok(Json(client.issue_token(parameters.into_database()?, request.access, ttl).await?.into()))
 }
 
+#[derive(Serialize)]
+pub(super) struct Diagnostics {
+    /// The server that answered.
+    server: ServerId,
+    #[serde(flatten)]
+    diagnostics: DatabaseDiagnostics,
+}
+
 /// Returns the owner's view of a database: lag, gate holders, last error and layer map.
 #[utoipa::path(
     get, path = "/v1/databases/{name}/diagnostics", params(DatabaseParameters),
@@ -224,8 +266,10 @@ pub(super) async fn issue_token(
 pub(super) async fn get_diagnostics(
     caller: Caller,
     parameters: Parameters,
-) -> HttpResult<Json<DatabaseDiagnostics>> {
-    Ok(Json(open_database(caller, parameters).await?.describe().await?))
+) -> HttpResult<Json<Diagnostics>> {
+    let database = open_database(caller, parameters).await?;
+    let diagnostics = database.describe().await?;
+    Ok(Json(Diagnostics { server: database.get_server().id, diagnostics }))
 }
 
 /// Writes the in-memory layers of a database to layer files.

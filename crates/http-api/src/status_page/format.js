@@ -1,6 +1,6 @@
 // Formats quantities and builds elements. Text from the API only ever becomes text nodes.
 
-export const formatNumber = (value) => Math.round(value).toLocaleString("en-US");
+export const formatNumber = (value) => value.toLocaleString("en-US", { maximumFractionDigits: 0 });
 
 export const formatMicroseconds = (value) => (value ? `${(value / 1000).toFixed(2)} ms` : "–");
 

@@ -4,7 +4,7 @@ import { createSvg, formatBytes, formatNumber } from "/status/format.js";
 
 const WIDTH = 860;
 const HEIGHT = 390;
-const PLOT = { left: 84, right: WIDTH - 28, top: 34, bottom: HEIGHT - 38 };
+const DIGIT_PIXELS = 7;
 const TICK_COUNT = 4;
 const MIN_LAYER_PIXELS = 2;
 const LEGEND = [
@@ -20,26 +20,28 @@ export function drawLayerMap(layers, pageCount) {
   // In-memory layers, and files that cover "all later pages", do not widen the axis.
   const lastPages = layers.filter((layer) => !isInMemory(layer)).map((layer) => layer.last_page);
   const endPage = Math.max(pageCount, 1, ...lastPages.filter(Number.isSafeInteger).map((page) => page + 1));
-  const minLsn = Math.min(...layers.map((layer) => layer.start_lsn));
-  const lsnSpan = Math.max(1, ...layers.map((layer) => layer.end_lsn - minLsn));
-  const getX = (page) => PLOT.left + (Math.min(page, endPage) / endPage) * (PLOT.right - PLOT.left);
-  const getY = (lsn) => PLOT.bottom - ((lsn - minLsn) / lsnSpan) * (PLOT.bottom - PLOT.top);
+  const minLsn = layers.map((layer) => layer.start_lsn).reduce((a, b) => (a < b ? a : b));
+  const lsnSpan = layers.map((layer) => layer.end_lsn - minLsn).reduce((a, b) => (a > b ? a : b), 1n);
+  const left = Math.max(84, formatNumber(minLsn + lsnSpan).length * DIGIT_PIXELS);
+  const plot = { left, right: WIDTH - 28, top: 34, bottom: HEIGHT - 38 };
+  const getX = (page) => plot.left + (Math.min(page, endPage) / endPage) * (plot.right - plot.left);
+  const getY = (lsn) => plot.bottom - (Number(lsn - minLsn) / Number(lsnSpan)) * (plot.bottom - plot.top);
 
   const svg = createSvg("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Layer map" });
   const addText = (x, y, anchor, text) => svg.append(createSvg("text", { x, y, "text-anchor": anchor }, text));
   const listTicks = (span) =>
-    new Set(Array.from({ length: TICK_COUNT + 1 }, (_, index) => Math.round((span * index) / TICK_COUNT)));
+    new Set(Array.from({ length: TICK_COUNT + 1 }, (_, index) => (BigInt(span) * BigInt(index)) / BigInt(TICK_COUNT)));
 
   for (const offset of listTicks(lsnSpan)) {
     const y = getY(minLsn + offset);
-    svg.append(createSvg("line", { x1: PLOT.left, x2: PLOT.right, y1: y, y2: y }));
-    addText(PLOT.left - 8, y + 4, "end", formatNumber(minLsn + offset));
+    svg.append(createSvg("line", { x1: plot.left, x2: plot.right, y1: y, y2: y }));
+    addText(plot.left - 8, y + 4, "end", formatNumber(minLsn + offset));
   }
-  for (const page of listTicks(endPage)) addText(getX(page), PLOT.bottom + 16, "middle", formatNumber(page));
-  addText(PLOT.left - 8, 15, "end", "LSN");
-  addText((PLOT.left + PLOT.right) / 2, HEIGHT - 4, "middle", "page");
+  for (const page of listTicks(endPage)) addText(getX(Number(page)), plot.bottom + 16, "middle", formatNumber(page));
+  addText(plot.left - 8, 15, "end", "LSN");
+  addText((plot.left + plot.right) / 2, HEIGHT - 4, "middle", "page");
   LEGEND.forEach(([classes, label], index) => {
-    const x = PLOT.left + index * 135;
+    const x = plot.left + index * 135;
     svg.append(createSvg("rect", { class: `layer ${classes}`, x, y: 6, width: 14, height: 10 }));
     addText(x + 20, 15, "start", label);
   });

@@ -1,11 +1,12 @@
 // Polls the HTTP API with GET requests and renders the status page.
 
+import { PolledResource, fetchJson } from "/status/api.js";
 import { createHtml, formatBytes, formatMicroseconds, formatNumber } from "/status/format.js";
 import { drawLayerMap } from "/status/layer-map.js";
 
-const REFRESH_INTERVAL_MS = 1000;
-// Exceeds the API's 10 s of retries, so that the page shows the cause of a refusal.
-const REQUEST_TIMEOUT_MS = 12000;
+const RENDER_INTERVAL_MS = 500;
+// A search can read the whole catalog.
+const SEARCH_INTERVAL_MS = 10000;
 const DATABASES_PER_PAGE = 100;
 
 const getElement = (id) => document.getElementById(id);
@@ -25,33 +26,45 @@ const SERVER_COLUMNS = [
   ["Memory", ({ load }) => formatUsage(load.memory_bytes, load.memory_limit_bytes), "number"],
   ["Local disk", ({ load }) => formatUsage(load.local_disk_bytes, load.local_disk_limit_bytes), "number"],
 ];
-const DATABASE_COLUMNS = [
-  ["Name", ({ name }) => createHtml("a", { href: `#${new URLSearchParams({ database: name })}` }, name)],
-  ["State", (database) => createState(database.state)],
+const NAME_COLUMN = [
+  "Name",
+  ({ name }) => createHtml("a", { href: `#${new URLSearchParams({ database: name })}` }, name),
+  "wrapping",
+];
+const DATABASE_COLUMNS = [NAME_COLUMN, ["State", createDatabaseState], ["Server", (database) => database.server]];
+const LOAD_COLUMNS = [
+  NAME_COLUMN,
   ["Server", (database) => database.server],
+  ["Reads/s", ({ load }) => formatNumber(load.reads_per_s), "number"],
+  ["Ingest", ({ load }) => `${formatBytes(load.ingested_bytes_per_s)}/s`, "number"],
+  ["Stored", ({ load }) => formatBytes(load.stored_bytes), "number"],
 ];
 const OPERATION_COLUMNS = [
   ["Operation", (operation) => operation.kind],
-  ["Database", (operation) => operation.database],
+  ["Database", (operation) => operation.database, "wrapping"],
   ["Server", (operation) => operation.server],
   ["Destination", (operation) => operation.destination ?? ""],
   ["Elapsed", (operation) => `${formatNumber(operation.elapsed_ms)} ms`, "number"],
-  ["Last error", (operation) => operation.last_error ?? ""],
+  ["Last error", (operation) => operation.last_error ?? "", "wrapping"],
 ];
 
-let cursor = null;
-let nextCursor = null;
-let firstDatabaseName = null;
+const cluster = new PolledResource(handleClusterChange);
+const listing = new PolledResource(handleListingChange);
+const selection = new PolledResource(renderPage);
 
-async function fetchJson(path) {
-  const response = await fetch(path, {
-    headers: { Authorization: `Bearer ${sessionStorage.token}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  const body = await response.json();
-  if (response.ok) return body;
-  if (response.status === 401 || response.status === 403) setToken(null);
-  throw new Error(`${body.error.code}: ${body.error.message}`);
+let token = null;
+// Why the last token was refused.
+let signInError = "";
+let searchText = "";
+// The cursor of each page after the first, through the current one.
+let cursors = [];
+let selectedName = null;
+
+// The catalog calls a database active even while its server cannot serve it.
+function createDatabaseState(database) {
+  const serverState = cluster.value?.servers.find((server) => server.id === database.server)?.state;
+  if (serverState !== "down" && serverState !== "unreachable") return createState(database.state);
+  return createHtml("span", { class: `state ${serverState}` }, `server ${serverState}`);
 }
 
 // Leaves unchanged content alone, so that focus, selection and tooltips survive a refresh.
@@ -70,33 +83,33 @@ function renderTable(id, columns, rows) {
   updateChildren(id, createRow("th", ([heading]) => heading), ...(rows.length ? bodyRows : [emptyRow]));
 }
 
-async function refreshCluster() {
-  const query = new URLSearchParams({ limit: DATABASES_PER_PAGE, ...(cursor && { cursor }) });
-  const [cluster, list] = await Promise.all([fetchJson("/v1/cluster"), fetchJson(`/v1/databases?${query}`)]);
-  const activeCount = cluster.servers.filter((server) => server.state === "active").length;
-  getElement("summary").textContent = [
-    `${activeCount} of ${cluster.servers.length} servers active`,
-    `databases: ${formatNumber(cluster.database_count)}`,
-    `operations in progress: ${formatNumber(cluster.operation_count)}`,
-    `rebalancing ${cluster.rebalance_state}`,
-  ].join(" · ");
-  renderTable("servers", SERVER_COLUMNS, cluster.servers);
-  renderTable("operations", OPERATION_COLUMNS, cluster.operations);
-  renderTable("databases", DATABASE_COLUMNS, list.databases);
-  nextCursor = list.next_cursor;
-  firstDatabaseName = list.databases[0]?.name;
-  getElement("first-page").disabled = !cursor;
-  getElement("next-page").disabled = !nextCursor;
+function renderProblem(sectionId, resource) {
+  const section = getElement(sectionId);
+  section.classList.toggle("stale", resource.isStale());
+  updateChildren(`${sectionId}-problem`, resource.describeProblem());
 }
 
-function getSelectedName() {
-  return new URLSearchParams(location.hash.slice(1)).get("database") ?? firstDatabaseName;
+function renderCluster() {
+  const { servers = [], operations = [], busiest_databases: busiestDatabases } = cluster.value ?? {};
+  const activeCount = servers.filter((server) => server.state === "active").length;
+  const summary = cluster.value && [
+    `${activeCount} of ${servers.length} servers active`,
+    `databases: ${formatNumber(cluster.value.database_count)}`,
+    `operations in progress: ${formatNumber(cluster.value.operation_count)}`,
+    `rebalancing ${cluster.value.rebalance_state}`,
+  ];
+  updateChildren("summary", cluster.isStale() ? "The state of the cluster is unknown." : (summary?.join(" · ") ?? ""));
+  renderTable("servers", SERVER_COLUMNS, servers);
+  renderTable("operations", OPERATION_COLUMNS, operations);
+  renderTable("busiest-databases", LOAD_COLUMNS, busiestDatabases ?? []);
+  getElement("load").hidden = !busiestDatabases?.length;
 }
 
 function listDatabaseFacts(diagnostics) {
   const { status } = diagnostics;
   return [
-    ["State", createState(diagnostics.state)],
+    ["State", createDatabaseState(diagnostics)],
+    ["Server", diagnostics.server],
     ["Pages", `${formatNumber(status.page_count)} × ${formatBytes(status.page_size)}`],
     ["Durable LSN", formatNumber(status.durable_lsn)],
     ["Flushed LSN", formatNumber(diagnostics.flushed_lsn)],
@@ -109,77 +122,118 @@ function listDatabaseFacts(diagnostics) {
   ].map(([label, value]) => createHtml("div", {}, createHtml("dt", {}, label), createHtml("dd", {}, value)));
 }
 
-async function refreshDatabase() {
-  const name = getSelectedName();
-  let [note, facts, drawings] = ["No database is selected.", [], []];
-  try {
-    if (name) {
-      const diagnostics = await fetchJson(`/v1/databases/${encodeURIComponent(name)}/diagnostics`);
-      const { layers, layer_count: layerCount, status } = diagnostics;
-      facts = listDatabaseFacts(diagnostics);
-      drawings = layers.length ? [drawLayerMap(layers, status.page_count)] : [];
-      note = layers.length < layerCount ? `Only the newest ${formatNumber(layers.length)} layers are drawn.` : "";
-    }
-  } catch (error) {
-    note = error.message;
-  }
-  if (name !== getSelectedName()) return;
-  updateChildren("database-title", name ? `Layer map of ${name}` : "Layer map");
-  updateChildren("database-note", note);
-  updateChildren("database-facts", ...facts);
-  updateChildren("layer-map", ...drawings);
+function renderSelection() {
+  const { layers = [], layer_count: layerCount = 0, status } = selection.value ?? {};
+  const note = layers.length < layerCount ? `Only the newest ${formatNumber(layers.length)} layers are drawn.` : "";
+  updateChildren("database-title", selectedName ? `Layer map of ${selectedName}` : "Layer map");
+  const placeholder = selectedName ? "Waiting for its server." : "No database is selected.";
+  updateChildren("database-note", selection.value || selection.error ? note : placeholder);
+  updateChildren("database-facts", ...(selection.value ? listDatabaseFacts(selection.value) : []));
+  updateChildren("layer-map", ...(layers.length ? [drawLayerMap(layers, status.page_count)] : []));
 }
 
-async function refreshPage() {
-  if (!sessionStorage.token) return;
-  const errorElement = getElement("error");
-  try {
-    await refreshCluster();
-    errorElement.hidden = true;
-    await refreshDatabase();
-  } catch (error) {
-    errorElement.textContent = `Cannot refresh the status: ${error.message}`;
-    errorElement.hidden = false;
-  }
+function renderPage() {
+  const isSignedIn = cluster.value !== null;
+  const problem = signInError || cluster.describeProblem();
+  updateChildren("error", problem);
+  getElement("error").hidden = !problem;
+  getElement("sign-in").hidden = isSignedIn;
+  getElement("sign-out").hidden = !token;
+  getElement("status").hidden = !isSignedIn;
+  getElement("status").classList.toggle("stale", cluster.isStale());
+  renderCluster();
+  renderTable("databases", DATABASE_COLUMNS, listing.value?.databases ?? []);
+  getElement("previous-page").disabled = !cursors.length;
+  getElement("next-page").disabled = !listing.value?.next_cursor;
+  renderSelection();
+  renderProblem("listing", listing);
+  renderProblem("selection", selection);
 }
 
-function setToken(token) {
-  if (token) sessionStorage.token = token;
-  else delete sessionStorage.token;
-  getElement("sign-in").hidden = Boolean(token);
-  for (const element of [document.querySelector("main"), getElement("sign-out"), getElement("summary")]) {
-    element.hidden = !token;
+// One call scans a bounded part of the catalog, so a search may need several.
+async function fetchListing(signal) {
+  const databases = [];
+  let cursor = cursors.at(-1) ?? "";
+  do {
+    const query = new URLSearchParams({ cursor, contains: searchText, limit: DATABASES_PER_PAGE - databases.length });
+    const page = await fetchJson(`/v1/databases?${query}`, token, signal);
+    databases.push(...page.databases);
+    cursor = page.next_cursor;
+  } while (cursor && databases.length < DATABASES_PER_PAGE);
+  return { databases, next_cursor: cursor };
+}
+
+function pollListing() {
+  listing.startPolling(fetchListing, searchText ? SEARCH_INTERVAL_MS : undefined);
+}
+
+// Selects the database in the address, or else the first one that was listed.
+function updateSelection() {
+  const linkedName = new URLSearchParams(location.hash.slice(1)).get("database");
+  const name = linkedName ?? selectedName ?? listing.value?.databases[0]?.name;
+  if (!token || !name || name === selectedName) return;
+  selectedName = name;
+  selection.startPolling((signal) => fetchJson(`/v1/databases/${encodeURIComponent(name)}/diagnostics`, token, signal));
+}
+
+function handleListingChange() {
+  updateSelection();
+  renderPage();
+}
+
+function handleClusterChange() {
+  const { error } = cluster;
+  if (error?.status === 401 || error?.status === 403) {
+    setToken(null);
+    signInError = error.message;
+  } else if (!error) {
+    sessionStorage.token = token;
   }
+  renderPage();
+}
+
+// The token is stored, and the page is shown, only once the API has accepted it.
+function setToken(newToken) {
+  [token, signInError, selectedName] = [newToken, "", null];
+  getElement("token").value = "";
+  for (const resource of [cluster, listing, selection]) resource.stopPolling();
+  if (token !== sessionStorage.token) delete sessionStorage.token;
+  if (!token) return;
+  cluster.startPolling((signal) => fetchJson("/v1/cluster", token, signal));
+  pollListing();
+  updateSelection();
+}
+
+function showPage(newSearchText, newCursors) {
+  [searchText, cursors] = [newSearchText, newCursors];
+  pollListing();
+}
+
+// A link may carry the token in its fragment, which a browser never sends. It is removed from the
+// address bar at once.
+function applyFragment() {
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  const newToken = fragment.get("token") ?? token ?? sessionStorage.token ?? null;
+  fragment.delete("token");
+  history.replaceState(null, "", `#${fragment}`);
+  if (newToken !== token) setToken(newToken);
+  updateSelection();
+  renderPage();
 }
 
 function handleEvent(id, type, changeState) {
   getElement(id).addEventListener(type, (event) => {
     event.preventDefault();
     changeState();
-    refreshPage();
+    renderPage();
   });
-}
-
-function selectDatabase(name) {
-  location.hash = new URLSearchParams(name ? { database: name } : {});
 }
 
 handleEvent("sign-in", "submit", () => setToken(getElement("token").value.trim()));
 handleEvent("sign-out", "click", () => setToken(null));
-handleEvent("find-database", "submit", () => selectDatabase(getElement("database-name").value.trim()));
-handleEvent("first-page", "click", () => (cursor = null));
-handleEvent("next-page", "click", () => (cursor = nextCursor));
-addEventListener("hashchange", refreshDatabase);
-
-// A link may carry the token in its fragment, which a browser never sends. It is removed from the
-// address bar at once.
-const fragment = new URLSearchParams(location.hash.slice(1));
-setToken(fragment.get("token") ?? sessionStorage.token);
-fragment.delete("token");
-history.replaceState(null, "", `#${fragment}`);
-
-async function pollForever() {
-  await refreshPage();
-  setTimeout(pollForever, REFRESH_INTERVAL_MS);
-}
-pollForever();
+handleEvent("search", "submit", () => showPage(getElement("search-text").value.trim(), []));
+handleEvent("previous-page", "click", () => showPage(searchText, cursors.slice(0, -1)));
+handleEvent("next-page", "click", () => showPage(searchText, [...cursors, listing.value.next_cursor]));
+addEventListener("hashchange", applyFragment);
+applyFragment();
+setInterval(renderPage, RENDER_INTERVAL_MS);

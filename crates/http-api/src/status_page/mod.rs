@@ -6,11 +6,12 @@ const HTML: &str = "text/html; charset=utf-8";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Each entry is a path, a content type and the content.
-const FILES: [(&str, &str, &str); 6] = [
+const FILES: [(&str, &str, &str); 7] = [
     ("/", HTML, include_str!("index.html")),
     ("/status", HTML, include_str!("index.html")),
     ("/status/style.css", "text/css; charset=utf-8", include_str!("style.css")),
     ("/status/main.js", JAVASCRIPT, include_str!("main.js")),
+    ("/status/api.js", JAVASCRIPT, include_str!("api.js")),
     ("/status/format.js", JAVASCRIPT, include_str!("format.js")),
     ("/status/layer-map.js", JAVASCRIPT, include_str!("layer-map.js")),
 ];
