@@ -4,6 +4,7 @@ evaluation_interval: 1m
 
 tests:
   - name: one corrupt object
+    interval: 1m
     input_series:
       - { series: 'pagestore_server_corrupt_objects_total{instance="a"}', values: "0x14 1x40" }
     alert_rule_test:
@@ -16,6 +17,7 @@ tests:
             exp_annotations: { summary: "A layer object is corrupt or missing. The log of a names it." }
 
   - name: a corrupt object before the first scrape
+    interval: 1m
     input_series:
       - { series: 'pagestore_server_corrupt_objects_total{instance="a"}', values: "1x30" }
     alert_rule_test:
@@ -27,6 +29,7 @@ tests:
             exp_annotations: { summary: "A layer object is corrupt or missing. The log of a names it." }
 
   - name: no active controller
+    interval: 1m
     input_series:
       - { series: 'pagestore_controller_is_active{instance="a"}', values: "1x9 0x10" }
     alert_rule_test:
@@ -38,6 +41,7 @@ tests:
             exp_annotations: { summary: "No controller is active, so there is no failover and new clients cannot connect." }
 
   - name: a backlog without new segments
+    interval: 1m
     input_series:
       - { series: 'pagestore_server_log_backlog_bytes{instance="a"}', values: "100x20" }
       - { series: 'pagestore_server_log_segments_total{instance="a"}', values: "0+50x9 450x10" }
@@ -50,6 +54,7 @@ tests:
             exp_annotations: { summary: "Commits on a are not becoming durable. Check the object store." }
 
   - name: an idle server scraped during one commit
+    interval: 1m
     input_series:
       - { series: 'pagestore_server_log_backlog_bytes{instance="a"}', values: "0x9 100 0x10" }
       - { series: 'pagestore_server_log_segments_total{instance="a"}', values: "5x10 6x10" }
@@ -59,6 +64,7 @@ tests:
       - { alertname: PagestoreCommitsStalled, eval_time: 12m }
 
   - name: one disk error on an object server
+    interval: 1m
     input_series:
       - { series: 'pagestore_object_server_storage_errors_total{instance="a"}', values: "0x14 1x40" }
     alert_rule_test:
@@ -70,6 +76,7 @@ tests:
             exp_annotations: { summary: "Disk operations fail on the object server a." }
 
   - name: a node that is down
+    interval: 1m
     input_series:
       - { series: 'up{instance="a", job="pagestore"}', values: "1x9 0x10" }
     alert_rule_test:
@@ -81,6 +88,7 @@ tests:
             exp_annotations: { summary: "a does not answer." }
 
   - name: repeated failovers
+    interval: 1m
     input_series:
       - { series: 'pagestore_controller_failovers_total{instance="a"}', values: "0x9 1x9 2 3x9" }
     alert_rule_test:
@@ -92,6 +100,7 @@ tests:
             exp_annotations: { summary: "Servers keep missing heartbeats. Check the network and for CPU starvation." }
 
   - name: a stuck operation
+    interval: 1m
     input_series:
       - { series: 'pagestore_controller_oldest_operation_age_seconds{instance="a"}', values: "0+60x10" }
     alert_rule_test:
@@ -103,6 +112,7 @@ tests:
             exp_annotations: { summary: "A create, move or delete is not finishing. The status page shows its last error." }
 
   - name: one stuck shutdown
+    interval: 1m
     input_series:
       - { series: 'pagestore_server_stuck_shutdowns_total{instance="a"}', values: "0x14 1x40" }
     alert_rule_test:
@@ -114,6 +124,7 @@ tests:
             exp_annotations: { summary: "A shutdown on a left a stuck task behind. The log names it." }
 
   - name: one panic
+    interval: 1m
     input_series:
       - { series: 'pagestore_server_background_errors_total{instance="a"}', values: "0x14 1x40" }
     alert_rule_test:
@@ -126,6 +137,7 @@ tests:
             exp_annotations: { summary: "A background task failed or panicked on a. The log names the database." }
 
   - name: a panic before the first scrape
+    interval: 1m
     input_series:
       - { series: 'pagestore_server_background_errors_total{instance="a"}', values: "1x30" }
     alert_rule_test:
@@ -137,6 +149,7 @@ tests:
             exp_annotations: { summary: "A background task failed or panicked on a. The log names the database." }
 
   - name: one error of the cache disk
+    interval: 1m
     input_series:
       - { series: 'pagestore_server_local_file_errors_total{instance="a"}', values: "0x14 1x40" }
     alert_rule_test:
@@ -148,6 +161,7 @@ tests:
             exp_annotations: { summary: "The cache disk of a is full or failing. No data is at risk." }
 
   - name: lasting backpressure
+    interval: 1m
     input_series:
       - { series: 'pagestore_server_throttled_commits_total{instance="a"}', values: "0+10x30" }
     alert_rule_test:
@@ -159,6 +173,7 @@ tests:
             exp_annotations: { summary: "Ingest on a is faster than flush or compaction." }
 
   - name: slow reads
+    interval: 1m
     input_series:
       - { series: 'pagestore_server_request_duration_seconds_bucket{instance="a", kind="cached_read", le="0.001"}', values: "0+100x14 1400x20" }
       - { series: 'pagestore_server_request_duration_seconds_bucket{instance="a", kind="cached_read", le="0.01"}', values: "0+100x35" }
@@ -172,6 +187,7 @@ tests:
             exp_annotations: { summary: "Read p99 on a is above 5 ms." }
 
   - name: slow commits
+    interval: 1m
     input_series:
       - { series: 'pagestore_server_request_duration_seconds_bucket{instance="a", kind="commit", le="0.01"}', values: "0+100x14 1400x20" }
       - { series: 'pagestore_server_request_duration_seconds_bucket{instance="a", kind="commit", le="1"}', values: "0+100x35" }
@@ -185,6 +201,7 @@ tests:
             exp_annotations: { summary: "Commit p99 on a is above 100 ms." }
 
   - name: a congested disk
+    interval: 1m
     input_series:
       - { series: 'pagestore_server_ingest_limit_bytes_per_second{instance="a"}', values: "0x9 10000000x10" }
     alert_rule_test:
