@@ -1,17 +1,17 @@
 //! The blocks of a layer file and their decoders. `docs/storage-format.md` has the byte layouts.
 //!
 //! Checksums form a tree: the manifest has the summary's, the summary has those of the index and
-//! commit blocks, and an index entry has its chunk's. A decoded block is fully validated, so using
-//! it cannot fail.
+//! commit blocks, and an index entry has its chunk's. The summary also names its database and
+//! itself. A decoded block is fully validated, so using it cannot fail.
 
 use std::sync::Arc;
 
-use crate::page_filter::PageFilter;
+use crate::{ChecksumKind, checksum::CRC_RESIDUE, page_filter::PageFilter};
 use bytes::Bytes;
 use pagestore_manifest::{Extent, LayerDescriptor, ObjectName};
 use pagestore_types::{
-    CommitInfo, DatabaseId, Lsn, Operation, PageSize, Timestamp, compute_checksum,
-    envelope::{FormatError, StoredFormat},
+    CommitInfo, DatabaseId, Lsn, Operation, PageSize, Timestamp,
+    envelope::{FormatError, StoredFormat, decode_body},
     varint::read_varint,
 };
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,16 @@ pub(crate) const MAX_CHUNK_BYTES: usize = 1 << 20;
 const HAS_IMAGE_FLAG: u32 = 1 << 31;
 const COMPRESSED_FLAG: u32 = 1 << 30;
 const FINAL_IMAGE_FLAG: u32 = 1 << 29;
-const LENGTH_MASK: u32 = FINAL_IMAGE_FLAG - 1;
+const XXH3_FLAG: u32 = 1 << 28;
+const LENGTH_MASK: u32 = XXH3_FLAG - 1;
+
+/// What a layer file must prove about itself before any of its content is used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LayerIdentity {
+    pub database_id: DatabaseId,
+    pub name: ObjectName,
+    pub page_size: PageSize,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BlockKind {
@@ -37,6 +46,7 @@ pub enum BlockKind {
     Chunk {
         has_image: bool,
         is_compressed: bool,
+        checksum_kind: ChecksumKind,
         /// The page, if the chunk is only an image and the last one of that page in its file.
         final_page: Option<u64>,
     },
@@ -53,6 +63,15 @@ impl BlockAddress {
     pub fn for_summary(descriptor: &LayerDescriptor) -> Self {
         let kind = BlockKind::Summary { needs_commit_table: descriptor.commits.is_some() };
         Self { kind, extent: descriptor.summary }
+    }
+
+    #[inline]
+    pub fn get_checksum_kind(&self) -> ChecksumKind {
+        match self.kind {
+            BlockKind::Chunk { checksum_kind, .. } => checksum_kind,
+            BlockKind::Summary { .. } if self.extent.checksum != CRC_RESIDUE => ChecksumKind::Xxh3,
+            _ => ChecksumKind::Crc32c,
+        }
     }
 
     /// Identifies the block within its file. It includes the kind, so that a malformed file with
@@ -84,17 +103,24 @@ impl Block {
     pub fn decode(
         address: BlockAddress,
         stored: &[u8],
-        page_size: PageSize,
+        layer: &LayerIdentity,
     ) -> Result<Self, FormatError> {
+        let page_size = layer.page_size;
         if stored.len() != address.extent.length as usize {
             return Err(FormatError::Truncated);
         }
-        if compute_checksum(stored) != address.extent.checksum {
+        if address.get_checksum_kind().compute_checksum(stored) != address.extent.checksum {
             return Err(FormatError::ChecksumMismatch);
         }
         Ok(match address.kind {
             BlockKind::Summary { needs_commit_table } => {
                 let summary = Summary::decode(stored)?;
+                if summary.get_identity() != *layer {
+                    let Summary { name, database_id, page_size, .. } = summary;
+                    return Err(create_malformed_error(format!(
+                        "it is layer {name} of database {database_id}, with page_size {page_size}"
+                    )));
+                }
                 if needs_commit_table && summary.commit_blocks.is_empty() {
                     return Err(create_malformed_error("the commit table is missing"));
                 }
@@ -141,7 +167,7 @@ impl Block {
             }
             Self::Index(entries) => size_of_val(&**entries),
             Self::Commits(entries) => size_of_val(&**entries),
-            Self::Chunk(chunk) => chunk.image.len() + chunk.records.len(),
+            Self::Chunk(chunk) => chunk.get_byte_count(),
         }
     }
 }
@@ -185,8 +211,28 @@ pub struct Summary {
     pub shrinks: Vec<Shrink>,
 }
 
+impl Summary {
+    pub(crate) fn get_identity(&self) -> LayerIdentity {
+        LayerIdentity { database_id: self.database_id, name: self.name, page_size: self.page_size }
+    }
+}
+
+/// The version is that of the whole file. Both versions have the same fields.
 impl StoredFormat for Summary {
     const MAGIC: [u8; 4] = *b"PSLS";
+    const FORMAT_VERSION: u32 = 2;
+
+    fn decode_earlier_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
+        (version == SummaryV1::FORMAT_VERSION).then(|| decode_body(body))
+    }
+}
+
+/// The summary of a file that has only CRC-32C checksums.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SummaryV1(pub Summary);
+
+impl StoredFormat for SummaryV1 {
+    const MAGIC: [u8; 4] = Summary::MAGIC;
     const FORMAT_VERSION: u32 = 1;
 }
 
@@ -241,9 +287,11 @@ impl IndexEntry {
         extent: Extent,
         has_image: bool,
         is_compressed: bool,
+        checksum_kind: ChecksumKind,
     ) -> Self {
-        let flags =
-            (u32::from(has_image) * HAS_IMAGE_FLAG) | (u32::from(is_compressed) * COMPRESSED_FLAG);
+        let flags = (u32::from(has_image) * HAS_IMAGE_FLAG)
+            | (u32::from(is_compressed) * COMPRESSED_FLAG)
+            | (u32::from(checksum_kind == ChecksumKind::Xxh3) * XXH3_FLAG);
         Self {
             page: page.into(),
             first_lsn: first_lsn.0.into(),
@@ -277,8 +325,18 @@ impl IndexEntry {
         let length_and_flags = self.length_and_flags.get();
         let is_compressed = length_and_flags & COMPRESSED_FLAG != 0;
         let final_page = (length_and_flags & FINAL_IMAGE_FLAG != 0).then(|| self.get_page());
+        let checksum_kind = if length_and_flags & XXH3_FLAG == 0 {
+            ChecksumKind::Crc32c
+        } else {
+            ChecksumKind::Xxh3
+        };
         BlockAddress {
-            kind: BlockKind::Chunk { has_image: self.has_image(), is_compressed, final_page },
+            kind: BlockKind::Chunk {
+                has_image: self.has_image(),
+                is_compressed,
+                checksum_kind,
+                final_page,
+            },
             extent: Extent {
                 offset: self.offset.get(),
                 length: length_and_flags & LENGTH_MASK,
@@ -338,6 +396,10 @@ impl Chunk {
                 .map_err(create_malformed_error)?;
         }
         Ok(Self { image: Bytes::copy_from_slice(image), records: Bytes::copy_from_slice(records) })
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.image.len() + self.records.len()
     }
 
     pub fn get_image(&self) -> Option<&Bytes> {

@@ -64,8 +64,11 @@ impl CompactionPolicy {
                         && sum_bytes(deltas.iter().copied()) >= 3 * image_bytes)
                     || is_forced;
                 let is_new = image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn);
-                (is_due && is_new && image_lsn >= map.oldest_lsn)
-                    .then_some(CompactionJob::Image { pages, lsn: image_lsn })
+                (is_due
+                    && is_new
+                    && image_lsn >= map.oldest_lsn
+                    && map.is_intact(&pages, image_lsn))
+                .then_some(CompactionJob::Image { pages, lsn: image_lsn })
             })
         })
     }
@@ -82,10 +85,16 @@ impl CompactionPolicy {
             return None;
         }
         let mut inputs = Vec::new();
-        for run in split_runs(&deltas) {
+        for run in split_runs(&deltas).take_while(|run| run.iter().all(|layer| !layer.is_damaged()))
+        {
             if sum_bytes(&inputs) < 8 * self.target_layer_bytes {
                 inputs.extend(run.iter().copied().cloned());
             }
+        }
+        if inputs.is_empty() {
+            // No delta can pass a damaged one, so those above it are merged with each other.
+            let newest_first: Vec<_> = deltas.into_iter().rev().collect();
+            return self.plan_partition_merge(map, &(0..=u64::MAX), &newest_first, false);
         }
         Some(CompactionJob::Merge { inputs })
     }
@@ -112,6 +121,7 @@ impl CompactionPolicy {
                 || run_bytes <= (total_bytes + total_bytes / 2).max(self.target_layer_bytes / 512);
             let is_small = run_bytes <= self.target_layer_bytes / 8;
             if !is_replaceable
+                || run.iter().any(|layer| layer.is_damaged())
                 || !(is_forced || (is_small && is_in_tier))
                 || total_bytes + run_bytes > self.target_layer_bytes
             {
@@ -126,13 +136,24 @@ impl CompactionPolicy {
         (run_count >= min_run_count).then_some(CompactionJob::Merge { inputs })
     }
 
-    /// Returns whether compaction is so far behind that the sender must wait.
-    pub fn is_in_debt(&self, read_depth: usize) -> bool {
-        read_depth >= 6 * self.image_run_count
+    /// Returns whether compaction is so far behind that the sender must wait. Runs that it cannot
+    /// remove, because they are above a damaged file, do not count.
+    pub fn is_in_debt<L: LayerHandle>(&self, map: &LayerMap<L>) -> bool {
+        let recent_run_count = split_runs(&Vec::from_iter(&map.recent_deltas)).count();
+        let min_run_count = (6 * self.image_run_count).saturating_sub(recent_run_count);
+        let mut deep_partitions = map.partitions_by_depth.range((min_run_count, 0)..);
+        map.recent_deltas.iter().all(|layer| !layer.is_damaged())
+            && deep_partitions
+                .any(|&(_, page)| map.is_intact(&map.get_partition_pages(page), Lsn::MAX))
     }
 }
 
 impl<L: LayerHandle> LayerMap<L> {
+    /// Returns whether no file is damaged that an image of one partition at `lsn` would read.
+    pub(crate) fn is_intact(&self, pages: &RangeInclusive<u64>, lsn: Lsn) -> bool {
+        self.list_visible_files(pages, lsn).iter().all(|layer| !layer.is_damaged())
+    }
+
     /// Returns the most runs that a read of the latest version may have to search.
     pub fn get_read_depth(&self) -> usize {
         let partition_depth = self.partitions_by_depth.get_max().map_or(0, |&(depth, _)| depth);
@@ -154,7 +175,7 @@ pub struct PartitionPlanner<'a, L> {
 
 impl<'a, L: LayerHandle> PartitionPlanner<'a, L> {
     /// Plans partitioned deltas, starting with the file of page 0.
-    pub fn new(map: &'a LayerMap<L>, policy: &CompactionPolicy) -> Self {
+    fn new(map: &'a LayerMap<L>, policy: &CompactionPolicy) -> Self {
         let mut planner = Self {
             map,
             target_layer_bytes: policy.target_layer_bytes,
@@ -164,6 +185,21 @@ impl<'a, L: LayerHandle> PartitionPlanner<'a, L> {
         };
         planner.start_file(0, false);
         planner
+    }
+
+    /// Plans the output of a merge that starts at `start_lsn`.
+    pub fn for_merge(map: &'a LayerMap<L>, policy: &CompactionPolicy, start_lsn: Lsn) -> Self {
+        let planner = Self::new(map, policy);
+        match map.recent_deltas.first() {
+            Some(oldest) if oldest.get_descriptor().start_lsn < start_lsn => {
+                planner.into_unpartitioned()
+            }
+            _ => planner,
+        }
+    }
+
+    fn into_unpartitioned(self) -> Self {
+        Self { kind: LayerKind::UnpartitionedDelta, last_page: u64::MAX, ..self }
     }
 
     /// Plans the flush of `byte_count` bytes to the sorted `pages`. The files are partitioned
@@ -186,7 +222,7 @@ impl<'a, L: LayerHandle> PartitionPlanner<'a, L> {
         if map.recent_deltas.is_empty() && (partition_count <= 2 || has_large_files) {
             return planner;
         }
-        Self { kind: LayerKind::UnpartitionedDelta, last_page: u64::MAX, ..planner }
+        planner.into_unpartitioned()
     }
 
     pub fn get_kind(&self) -> LayerKind {

@@ -3,14 +3,15 @@
 use bytes::Bytes;
 use pagestore_manifest::{CommitRange, Extent, LayerDescriptor, LayerKind, ObjectName};
 use pagestore_types::{
-    CommitInfo, DatabaseId, Lsn, Operation, PageSize, compute_checksum, envelope::StoredFormat,
+    CommitInfo, DatabaseId, Lsn, Operation, PageSize,
+    envelope::{FormatLevel, StoredFormat},
     varint::write_varint,
 };
 use zerocopy::IntoBytes;
 
 use crate::{
-    Chunk, FileContent, IndexEntry, Shrink, Summary,
-    block::{CommitBlockReference, CommitEntry, IndexBlockReference, MAX_CHUNK_BYTES},
+    ChecksumKind, Chunk, FileContent, IndexEntry, Shrink, Summary,
+    block::{CommitBlockReference, CommitEntry, IndexBlockReference, MAX_CHUNK_BYTES, SummaryV1},
     page_filter::PageFilter,
 };
 
@@ -66,6 +67,8 @@ struct OpenChunk {
 /// Accepts operations sorted by page, and in log order within a page.
 pub struct LayerFileWriter {
     page_size: PageSize,
+    /// For chunks and the summary.
+    checksum_kind: ChecksumKind,
     /// `None` disables compression.
     compression_buffer: Option<Vec<u8>>,
     full_pieces: Vec<Bytes>,
@@ -78,9 +81,14 @@ pub struct LayerFileWriter {
 }
 
 impl LayerFileWriter {
-    pub fn new(page_size: PageSize, is_compressed: bool) -> Self {
+    pub fn new(page_size: PageSize, is_compressed: bool, format_level: FormatLevel) -> Self {
         Self {
             page_size,
+            checksum_kind: if format_level >= FormatLevel::V2 {
+                ChecksumKind::Xxh3
+            } else {
+                ChecksumKind::Crc32c
+            },
             compression_buffer: is_compressed.then(Vec::new),
             full_pieces: Vec::new(),
             piece_offset: 0,
@@ -161,8 +169,15 @@ impl LayerFileWriter {
         };
         let is_final_image = self.content.len() - offset == image_length && next_page != Some(page);
         let is_compressed = self.compress_from(offset);
-        let extent = self.get_extent_from(offset);
-        let mut entry = IndexEntry::new(page, first_lsn, extent, image_length > 0, is_compressed);
+        let extent = self.get_extent_from(offset, self.checksum_kind);
+        let mut entry = IndexEntry::new(
+            page,
+            first_lsn,
+            extent,
+            image_length > 0,
+            is_compressed,
+            self.checksum_kind,
+        );
         if is_final_image {
             entry.mark_as_final_image();
         }
@@ -199,21 +214,21 @@ impl LayerFileWriter {
         }
     }
 
-    fn get_extent_from(&self, offset: usize) -> Extent {
+    fn get_extent_from(&self, offset: usize, checksum_kind: ChecksumKind) -> Extent {
         let block = &self.content[offset..];
         let length = block.len().try_into().expect("a block is smaller than 4 GiB");
         Extent {
             offset: (self.piece_offset + offset) as u64,
             length,
-            checksum: compute_checksum(block),
+            checksum: checksum_kind.compute_checksum(block),
         }
     }
 
-    fn append_block(&mut self, block: &[u8]) -> Extent {
+    fn append_block(&mut self, block: &[u8], checksum_kind: ChecksumKind) -> Extent {
         self.end_full_piece();
         let offset = self.content.len();
         self.content.extend_from_slice(block);
-        self.get_extent_from(offset)
+        self.get_extent_from(offset, checksum_kind)
     }
 
     /// Completes the file. The descriptor has the tight page range of a delta; the caller widens
@@ -233,7 +248,7 @@ impl LayerFileWriter {
             .map(|entries| IndexBlockReference {
                 first_page: entries[0].get_page(),
                 first_lsn: entries[0].get_first_lsn(),
-                extent: self.append_block(entries.as_bytes()),
+                extent: self.append_block(entries.as_bytes(), ChecksumKind::Crc32c),
             })
             .collect();
         let commit_blocks = commit_table
@@ -241,7 +256,7 @@ impl LayerFileWriter {
             .chunks(ENTRIES_PER_BLOCK)
             .map(|commits| {
                 let entries: Vec<_> = commits.iter().copied().map(CommitEntry::from).collect();
-                let extent = self.append_block(entries.as_bytes());
+                let extent = self.append_block(entries.as_bytes(), ChecksumKind::Crc32c);
                 CommitBlockReference {
                     first_lsn: commits[0].lsn,
                     first_time: commits[0].time,
@@ -263,7 +278,11 @@ impl LayerFileWriter {
             commit_blocks,
             shrinks,
         };
-        let summary = self.append_block(&summary.encode());
+        let summary = match self.checksum_kind {
+            ChecksumKind::Crc32c => SummaryV1(summary).encode(),
+            ChecksumKind::Xxh3 => summary.encode(),
+        };
+        let summary = self.append_block(&summary, self.checksum_kind);
         self.content.extend_from_slice(&summary.length.to_le_bytes());
         self.content.extend_from_slice(&TRAILER_MAGIC);
 

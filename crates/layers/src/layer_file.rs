@@ -9,7 +9,8 @@ use pagestore_types::{
 use serde::Serialize;
 
 use crate::{
-    Block, BlockAddress, BlockKind, FileContent, Shrink, Summary, file_writer::TRAILER_MAGIC,
+    Block, BlockAddress, BlockKind, FileContent, LayerIdentity, Shrink, Summary,
+    file_writer::TRAILER_MAGIC,
 };
 
 /// Decodes the summary, every index and commit block, and the chunks that `is_chunk_selected`
@@ -17,13 +18,13 @@ use crate::{
 pub fn visit_blocks(
     content: &FileContent,
     summary_address: BlockAddress,
-    page_size: PageSize,
+    layer: &LayerIdentity,
     mut is_chunk_selected: impl FnMut(BlockAddress) -> bool,
     mut visit: impl FnMut(BlockAddress, Block),
 ) -> Result<(), FormatError> {
     let mut pending = vec![summary_address];
     while let Some(address) = pending.pop() {
-        let block = Block::decode(address, content.get_block(address.extent)?, page_size)?;
+        let block = Block::decode(address, content.get_block(address.extent)?, layer)?;
         match &block {
             Block::Summary(summary) => {
                 pending.extend(summary.index_blocks.iter().map(|block| block.get_address()));
@@ -85,7 +86,7 @@ pub fn describe_layer_file(content: &[u8]) -> Result<LayerFileDescription, Forma
     visit_blocks(
         &Bytes::copy_from_slice(content).into(),
         address,
-        page_size,
+        &LayerIdentity { database_id, name, page_size },
         |_| true,
         count_block,
     )?;

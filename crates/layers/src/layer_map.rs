@@ -30,6 +30,16 @@ pub trait LayerHandle: 'static {
     fn get_pinned_summary(&self) -> Option<&Arc<Summary>> {
         None
     }
+
+    /// Returns the id under which the content of this file is cached.
+    fn get_cache_id(&self) -> LayerId {
+        self.get_descriptor().name.id
+    }
+
+    /// Returns whether the file is known to be corrupt or missing. No job is planned that reads it.
+    fn is_damaged(&self) -> bool {
+        false
+    }
 }
 
 impl LayerHandle for LayerDescriptor {
@@ -133,7 +143,12 @@ impl<L: LayerHandle> LayerMap<L> {
                 }
                 self.update_partitions(descriptor, |partition| partition.insert(&layer));
             }
-            _ => self.recent_deltas.push(layer.clone()),
+            _ => {
+                let is_not_newer =
+                    |other: &Arc<L>| other.get_descriptor().start_lsn <= descriptor.start_lsn;
+                let index = self.recent_deltas.partition_point(is_not_newer);
+                self.recent_deltas.insert(index, layer.clone());
+            }
         }
         if let Some(commits) = &descriptor.commits {
             self.commit_layers.insert(descriptor.start_lsn, layer.clone());
@@ -264,13 +279,15 @@ impl<L: LayerHandle> LayerMap<L> {
 #[cfg(test)]
 mod tests {
     use pagestore_manifest::ObjectName;
-    use pagestore_types::{DatabaseId, Generation, LogId, Operation, Timestamp};
+    use pagestore_types::{
+        DatabaseId, Generation, LogId, Operation, Timestamp, envelope::FormatLevel,
+    };
 
     use super::*;
     use crate::{CommitTable, LayerFileWriter};
 
     fn create_file(kind: LayerKind, page: u64, start_lsn: u64, end_lsn: u64) -> LayerDescriptor {
-        let mut file = LayerFileWriter::new(PageSize::MIN, false);
+        let mut file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
         file.push(page, Lsn(end_lsn), Operation::Image { data: &[1; 512] });
         let id = LayerId { log_id: LogId(1), sequence: end_lsn };
         let name = ObjectName { generation: Generation(1), id };

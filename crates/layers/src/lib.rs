@@ -7,6 +7,7 @@
 
 mod block;
 mod change_search;
+mod checksum;
 mod commit_search;
 mod compaction_policy;
 mod file_content;
@@ -23,8 +24,10 @@ mod source;
 mod validation;
 
 pub use block::{
-    Block, BlockAddress, BlockKind, Chunk, IndexEntry, Shrink, Summary, decompress_chunk,
+    Block, BlockAddress, BlockKind, Chunk, IndexEntry, LayerIdentity, Shrink, Summary,
+    decompress_chunk,
 };
+pub use checksum::ChecksumKind;
 pub use compaction_policy::{CompactionJob, CompactionPolicy, PartitionPlanner};
 pub use file_content::FileContent;
 pub use file_writer::{CommitTable, LayerFileWriter};

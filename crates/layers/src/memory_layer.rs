@@ -24,6 +24,8 @@ use crate::{
 
 /// Estimates of the index memory, allowing for the unused capacity of growing collections.
 const BYTES_PER_RECORD: u64 = 32;
+/// The most index memory per record: that of a page with one record, or of a list that has just grown.
+const MAX_BYTES_PER_RECORD: u64 = 96;
 const BYTES_PER_COMMIT: u64 = 160;
 /// Records are indexed and loaded this many at a time, so that their CPU cache misses overlap.
 const GROUP_LENGTH: usize = 32;
@@ -164,6 +166,9 @@ pub struct MemoryLayer {
 }
 
 impl MemoryLayer {
+    /// The most memory per byte of encoded records, the shortest of which has 4 bytes.
+    pub const MAX_EXPANSION: u64 = 1 + MAX_BYTES_PER_RECORD / 4;
+
     pub fn new(id: LayerId, page_size: PageSize, previous_commit: CommitInfo) -> Self {
         let content = MemoryContent {
             batches: Vec::new(),
@@ -186,6 +191,11 @@ impl MemoryLayer {
     /// Returns the memory that `commit` will occupy in a layer.
     pub fn estimate_bytes(commit: &Commit, record_count: u64) -> u64 {
         commit.get_byte_count() as u64 + record_count * BYTES_PER_RECORD + BYTES_PER_COMMIT
+    }
+
+    /// Returns the most memory that `commit` can occupy in a layer, whatever pages it changes.
+    pub fn estimate_max_bytes(commit: &Commit, record_count: u64) -> u64 {
+        commit.get_byte_count() as u64 + record_count * MAX_BYTES_PER_RECORD + BYTES_PER_COMMIT
     }
 
     /// Adds a validated commit that was admitted at `time` and becomes the durable LSN at

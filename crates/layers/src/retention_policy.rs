@@ -42,6 +42,9 @@ impl<L: LayerHandle> LayerMap<L> {
         let Some(layer) = layers.find(|layer| get_durable_time(layer) > cutoff_time) else {
             return Some(self.flushed.lsn);
         };
+        if layer.is_damaged() {
+            return Some(layer.get_descriptor().start_lsn.max(self.oldest_lsn));
+        }
         let delay_us = get_commit_range(layer).max_durability_delay_us;
         let was_durable = |_, time: Timestamp| time.0.saturating_add(delay_us) <= cutoff_time.0;
         Some(search_commit_table(layer, source, was_durable)?.lsn.max(self.oldest_lsn))
@@ -66,27 +69,31 @@ impl<L: LayerHandle> LayerMap<L> {
     /// Plans an image at `oldest_lsn` for a partition whose expired files are worth replacing.
     ///
     /// Garbage is tolerated up to a quarter of the retained files plus a sixteenth of the image, so
-    /// that a small change does not rewrite a partition. With `is_forced`, none is tolerated.
-    pub fn plan_retention_image(&self, is_forced: bool) -> Option<CompactionJob<L>> {
+    /// that a small change does not rewrite a partition. No delta that ends at or below
+    /// `erasure_lsn` is tolerated.
+    pub fn plan_retention_image(&self, erasure_lsn: Lsn) -> Option<CompactionJob<L>> {
         let lsn = Some(self.oldest_lsn).filter(|&lsn| lsn > Lsn::ZERO)?;
         self.iter_partitions(0..=u64::MAX).find_map(|(pages, partition)| {
             let (image, mut expired) = partition.list_visible_layers(lsn);
             expired.retain(|layer| layer.get_descriptor().end_lsn <= lsn);
-            let has_records =
-                expired.iter().any(|layer| layer.get_descriptor().stored_page_count > 0);
+            let oldest_delta = expired
+                .iter()
+                .map(|&layer| layer.get_descriptor())
+                .rfind(|delta| delta.stored_page_count > 0);
             expired.extend(image);
             let has_dropped_pages = self.iter_expired_shrink_layers().any(|shrink_layer| {
                 expired.iter().any(|layer| Self::is_hidden_by_shrink(layer, shrink_layer))
             });
             let is_due = has_dropped_pages
-                || (has_records && {
+                || oldest_delta.is_some_and(|oldest_delta| {
                     let image_bytes = estimate_page_count(expired.iter().copied(), &pages)
                         * u64::from(self.page_size);
                     let retained_bytes = sum_bytes(partition.iter_deltas(lsn, Lsn::MAX));
                     let tolerated_bytes = image_bytes + image_bytes / 16 + retained_bytes / 4;
-                    is_forced || sum_bytes(expired.iter().copied()) > tolerated_bytes
+                    oldest_delta.end_lsn <= erasure_lsn
+                        || sum_bytes(expired.iter().copied()) > tolerated_bytes
                 });
-            is_due.then_some(CompactionJob::Image { pages, lsn })
+            (is_due && self.is_intact(&pages, lsn)).then_some(CompactionJob::Image { pages, lsn })
         })
     }
 
@@ -130,7 +137,9 @@ impl<L: LayerHandle> LayerMap<L> {
 #[cfg(test)]
 mod tests {
     use pagestore_manifest::{LayerId, LayerKind, ObjectName};
-    use pagestore_types::{CommitInfo, DatabaseId, Generation, LogId, Operation, PageSize};
+    use pagestore_types::{
+        CommitInfo, DatabaseId, Generation, LogId, Operation, PageSize, envelope::FormatLevel,
+    };
 
     use super::*;
     use crate::{CommitTable, LayerFileWriter};
@@ -139,7 +148,7 @@ mod tests {
     fn expired_empty_delta_between_recent_deltas_is_kept() {
         let create_commit = |lsn| CommitInfo { lsn: Lsn(lsn), time: Timestamp(0), page_count: 1 };
         let create_delta = |lsn: u64| {
-            let mut file = LayerFileWriter::new(PageSize::MIN, false);
+            let mut file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
             if lsn != 2 {
                 file.push(0, Lsn(lsn), Operation::Add { offset: 0, value: 1 });
             }

@@ -1,6 +1,6 @@
 //! The interface through which layer code obtains file content.
 
-use std::{borrow::Cow, sync::Arc};
+use std::{borrow::Cow, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use pagestore_manifest::LayerId;
@@ -75,8 +75,17 @@ pub trait BlockSource<L: LayerHandle> {
 
     /// Returns the whole index of `layer`.
     fn list_index_entries(&mut self, layer: &Arc<L>) -> Option<Vec<IndexEntry>> {
+        self.read_index_blocks(layer, 0..usize::MAX)
+    }
+
+    /// Returns the entries of those index blocks of `layer` that are in `block_indexes`.
+    fn read_index_blocks(
+        &mut self,
+        layer: &Arc<L>,
+        block_indexes: Range<usize>,
+    ) -> Option<Vec<IndexEntry>> {
         let summary = self.get_summary(layer)?;
-        let blocks = summary.index_blocks.iter();
+        let blocks = summary.index_blocks.iter().take(block_indexes.end).skip(block_indexes.start);
         let blocks: Vec<_> =
             blocks.map(|block| self.get_index(layer, block.get_address())).collect();
         Some(blocks.into_iter().collect::<Option<Vec<_>>>()?.concat())

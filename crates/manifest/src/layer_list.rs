@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
-use pagestore_types::{DatabaseId, envelope::StoredFormat};
+use pagestore_types::{
+    DatabaseId,
+    envelope::{FormatError, StoredFormat},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{LayerDescriptor, LayerId, Manifest, ManifestError, ObjectName, get_layer_prefix};
@@ -14,6 +17,7 @@ const LOAD_CONCURRENCY: usize = 64;
 /// An immutable object that lists layers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayerList {
+    /// No other object in the cluster has this name, so it proves the identity of the content.
     pub name: ObjectName,
     pub layers: Vec<Arc<LayerDescriptor>>,
 }
@@ -50,7 +54,10 @@ impl LayerCatalog {
                 return Err(ManifestError::MissingLayerList { key });
             };
             LayerList::decode(&object.content)
-                .map(Arc::new)
+                .and_then(|list| match list.name == name {
+                    true => Ok(Arc::new(list)),
+                    false => Err(FormatError::Malformed(format!("it is layer list {}", list.name))),
+                })
                 .map_err(|source| ManifestError::Corrupt { key, source })
         };
         let requests: Vec<_> = manifest.layer_lists.iter().map(|&name| load_list(name)).collect();

@@ -14,6 +14,6 @@ pub use keys::{ObjectName, get_layer_prefix, get_manifest_key};
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
 pub use manifest::{Manifest, Ownership, VersionHold};
 pub use store::{
-    CasOutcome, ManifestError, StoredManifest, create_manifest, purge_objects, read_manifest,
-    replace_manifest, write_tombstone,
+    CasOutcome, ManifestError, StoredManifest, create_manifest, purge_objects,
+    read_existing_manifest, read_manifest, replace_manifest, write_tombstone,
 };

@@ -35,6 +35,21 @@ pub struct StoredManifest {
     pub object_version: ObjectVersion,
 }
 
+impl StoredManifest {
+    /// Fails if the store has gone back to a manifest before `known_version`.
+    pub fn check_version(&self, known_version: u64) -> Result<(), ManifestError> {
+        let Manifest { database_id, version, .. } = self.manifest;
+        if version < known_version {
+            let key = get_manifest_key(database_id);
+            let source = FormatError::Malformed(format!(
+                "it has version {version}, although version {known_version} was stored"
+            ));
+            return Err(ManifestError::Corrupt { key, source });
+        }
+        Ok(())
+    }
+}
+
 #[derive(Debug)]
 pub enum CasOutcome {
     Written(StoredManifest),
@@ -70,7 +85,22 @@ fn decode_outcome(manifest: Manifest, outcome: WriteOutcome) -> Result<CasOutcom
     }
 }
 
-/// Returns `None` if the database has never been created.
+/// Reads the manifest of a database that has been created. Even a deleted one has a manifest, so
+/// its absence is damage (I12).
+pub async fn read_existing_manifest(
+    bucket: &Bucket,
+    database_id: DatabaseId,
+) -> Result<StoredManifest, ApiError> {
+    let stored = read_manifest(bucket, database_id).await?;
+    stored.ok_or_else(|| {
+        ApiError::data_corrupt(format!(
+            "object {} does not exist: it is lost, or this cluster never had the database",
+            get_manifest_key(database_id)
+        ))
+    })
+}
+
+/// Returns `None` if the database has never been created, or its manifest is lost.
 pub async fn read_manifest(
     bucket: &Bucket,
     database_id: DatabaseId,
@@ -98,7 +128,11 @@ pub async fn replace_manifest(
     next.version = current.manifest.version + 1;
     let key = get_manifest_key(next.database_id);
     let outcome = bucket.replace(&key, &current.object_version, next.encode()).await?;
-    decode_outcome(next, outcome)
+    let outcome = decode_outcome(next, outcome)?;
+    if let CasOutcome::Conflict(winner) = &outcome {
+        winner.check_version(current.manifest.version)?;
+    }
+    Ok(outcome)
 }
 
 /// Marks a database as deleted, even one whose creation has not reached its manifest.

@@ -71,6 +71,11 @@ impl StorageConfig {
         }
     }
 
+    /// Returns the most memory that one commit and its index may occupy.
+    pub(crate) fn get_max_commit_memory_bytes(&self) -> u64 {
+        self.max_commit_bytes.max(self.shared_memory_bytes / 2) / 4 * 5
+    }
+
     /// Returns the size at which an open layer is frozen. It is below the throttling limit, so a
     /// throttled database always has a flush to wait for.
     pub(crate) fn get_max_open_bytes_per_database(&self) -> u64 {

@@ -1,8 +1,11 @@
 //! The state that all attachments of one process share.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use pagestore_bucket::Bucket;
@@ -14,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{Notify, Semaphore, SemaphorePermit},
+    time::Instant,
 };
 
 use crate::{
@@ -28,7 +32,6 @@ use crate::{
 /// More would fill the foreground run queue, in which the commit log and ingest wait too.
 const MAX_FOREGROUND_HANDOVER_COUNT: usize = 16;
 const MAX_CONCURRENT_RELEASES: usize = 256;
-const MAX_CONCURRENT_ORPHAN_LISTINGS: usize = 16;
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
 const FILE_BUFFER_PERMIT_COUNT: u32 = 64;
 
@@ -88,12 +91,20 @@ pub(crate) struct Node {
     pub remote_read_permits: Semaphore,
     /// Bound the connections to object storage when thousands of databases do this at once.
     pub release_permits: Semaphore,
-    pub orphan_listing_permits: Semaphore,
+    /// When the next search for orphans may start.
+    pub next_sweep_time: Mutex<Instant>,
     pub counters: Counters,
     /// The databases that were abandoned after a panic, and are to be attached again.
     pub failed_database_ids: Mutex<Vec<DatabaseId>>,
+    /// The layer objects of attached databases that are corrupt or missing.
+    pub damaged_keys: Mutex<BTreeSet<String>>,
+    /// The last manifest version of each attachment that ended without a handover, until the
+    /// manifest has been read again.
+    pub abandoned_versions: Mutex<BTreeMap<DatabaseId, u64>>,
     pub panic_backoffs: PanicBackoffs,
     file_buffer_permits: Semaphore,
+    /// One permit is 1 KiB.
+    replay_permits: Semaphore,
     foreground_handover_permits: Semaphore,
     foreground: Handle,
     background: Handle,
@@ -122,11 +133,14 @@ impl Node {
                 (config.file_buffer_bytes >> 19).clamp(32, 512) as usize
             ),
             release_permits: Semaphore::new(MAX_CONCURRENT_RELEASES),
-            orphan_listing_permits: Semaphore::new(MAX_CONCURRENT_ORPHAN_LISTINGS),
+            next_sweep_time: Mutex::new(Instant::now()),
             counters: Counters::default(),
             failed_database_ids: Mutex::default(),
+            damaged_keys: Mutex::default(),
+            abandoned_versions: Mutex::default(),
             panic_backoffs: PanicBackoffs::default(),
             file_buffer_permits: Semaphore::new(FILE_BUFFER_PERMIT_COUNT as usize),
+            replay_permits: Semaphore::new((config.shared_memory_bytes >> 12).max(1) as usize),
             foreground_handover_permits: Semaphore::new(MAX_FOREGROUND_HANDOVER_COUNT),
             foreground: services.foreground.clone(),
             background: services.background.clone(),
@@ -168,6 +182,14 @@ impl Node {
         let permit_count = byte_count.div_ceil(permit_bytes.max(1));
         let permit_count = permit_count.clamp(1, (FILE_BUFFER_PERMIT_COUNT / 3).into()) as u32;
         self.file_buffer_permits.acquire_many(permit_count).await.expect("it is never closed")
+    }
+
+    /// Waits until a replay may hold `byte_count` bytes, and takes them from the cache.
+    pub async fn acquire_replay_memory(&self, byte_count: u64) -> impl Send {
+        let permit_count = (byte_count >> 10).min(self.config.shared_memory_bytes >> 13);
+        let permit = self.replay_permits.acquire_many(permit_count as u32).await;
+        self.memory_pressure.notify_one();
+        (permit, self.partial_commit_memory.reserve(byte_count))
     }
 
     /// Returns how many layer files one job may hold in memory.

@@ -6,16 +6,11 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
-use futures::{
-    TryStreamExt,
-    future::{Either, ready},
-    stream,
-};
 use pagestore_commit_log::{Coverage, EntryReader, LogError, LogRecovery, LogState};
 use pagestore_layers::validate_descriptors;
 use pagestore_manifest::{
     CasOutcome, LayerCatalog, LayerDescriptor, Manifest, ManifestError, Ownership, StoredManifest,
-    get_layer_prefix, read_manifest, replace_manifest,
+    get_layer_prefix, read_existing_manifest, replace_manifest,
 };
 use pagestore_types::{ApiError, DatabaseId, LogId, ServerAddress};
 
@@ -30,8 +25,6 @@ use crate::{
 /// Attaches that lose this many races in a row fail with a retryable error.
 const MAX_ATTEMPT_COUNT: usize = 8;
 const MAX_FOREGROUND_REPLAY_BYTES: u64 = 1 << 20;
-/// Each batch of a replay adds a layer that reads must search until the next compaction.
-const MAX_REPLAY_BATCH_COUNT: u64 = 6;
 
 pub(crate) fn create_not_found_error(database_id: DatabaseId) -> ApiError {
     ApiError::database_not_found(format!("database {database_id} does not exist"))
@@ -117,8 +110,12 @@ impl Takeover {
         priority: Priority,
     ) -> Result<StoredManifest> {
         let bucket = self.resources.get_bucket(priority);
-        let stored = read_manifest(bucket, database_id).await?;
-        let stored = stored.ok_or_else(|| create_not_found_error(database_id))?;
+        let known_version = self.node.abandoned_versions.lock().get(&database_id).copied();
+        let stored = read_existing_manifest(bucket, database_id).await?;
+        if let Some(known_version) = known_version {
+            stored.check_version(known_version)?;
+            self.node.abandoned_versions.lock().remove(&database_id);
+        }
         let manifest = &stored.manifest;
         // An earlier attachment here may have ended without knowing the outcome of its last CAS.
         let log = &self.node.log;
@@ -187,7 +184,7 @@ impl Takeover {
         let previous = &current.manifest;
         let load_catalog = async { Ok(LayerCatalog::load(bucket, previous).await?) };
         let (catalog, reader) =
-            tokio::try_join!(biased; load_catalog, self.find_sealed_entries(previous, priority))?;
+            tokio::try_join!(biased; load_catalog, self.find_log_entries(previous, priority))?;
         validate_descriptors(previous, catalog.iter_layers(previous).map(Arc::as_ref))
             .map_err(|error| AttemptError::Suspect(error.to_string()))?;
         let layers: Vec<_> = catalog
@@ -273,8 +270,8 @@ impl Takeover {
         Err(create_not_owner_error(database_id, Some(owner)))
     }
 
-    /// Locates the entries that the layers of `manifest` lack, if another process has logged them.
-    async fn find_sealed_entries(
+    /// Locates the entries that the layers of `manifest` lack.
+    async fn find_log_entries(
         &self,
         manifest: &Manifest,
         priority: Priority,
@@ -283,6 +280,10 @@ impl Takeover {
         let (server, log_id) = match &manifest.ownership {
             Ownership::Owned { server, log_id } if *log_id != self.node.log.get_id() => {
                 (server, *log_id)
+            }
+            Ownership::Owned { .. } => {
+                let reader = self.node.log.find_own_entries(database_id, generation, flushed.lsn);
+                return Ok(Some(reader.await?));
             }
             _ => return Ok(None),
         };
@@ -299,8 +300,7 @@ impl Takeover {
         })
     }
 
-    /// Uploads the commits that the layers of `manifest` lack, and adds them to `map`. Without a
-    /// `reader`, only the log of this process can have any.
+    /// Uploads the commits that the layers of `manifest` lack, and adds them to `map`.
     async fn replay_log(
         &self,
         store: &Arc<LayerStore>,
@@ -311,29 +311,14 @@ impl Takeover {
     ) -> Result<Replay, AttemptError> {
         let replay =
             Replay { map, writer_epochs: manifest.writer_epochs.clone(), new_layers: Vec::new() };
-        let (priority, batches) = match reader {
-            Some(reader) => {
-                let byte_count = reader.get_byte_count();
-                let priority = match byte_count {
-                    ..=MAX_FOREGROUND_REPLAY_BYTES => priority,
-                    _ => Priority::Background,
-                };
-                let min_batch_bytes = self.node.config.compaction.target_layer_bytes / 4;
-                let batch_bytes = byte_count.div_ceil(MAX_REPLAY_BATCH_COUNT).max(min_batch_bytes);
-                let reader = reader.with_recovery(self.get_recovery(priority).clone());
-                (priority, Either::Left(reader.read_batches(batch_bytes)))
-            }
-            None if matches!(manifest.ownership, Ownership::Owned { .. }) => {
-                let entries =
-                    self.node.log.read_own_entries(manifest.database_id, manifest.generation).await;
-                (Priority::Background, Either::Right(stream::once(ready(entries))))
-            }
-            None => return Ok(replay),
+        let Some(reader) = reader else { return Ok(replay) };
+        let priority = match reader.get_byte_count() {
+            ..=MAX_FOREGROUND_REPLAY_BYTES => priority,
+            _ => Priority::Background,
         };
+        let reader = reader.with_recovery(self.get_recovery(priority).clone());
         let task_store = store.clone();
-        let task = async move {
-            Ok(replay.apply_batches(&task_store, priority, batches.err_into()).await)
-        };
+        let task = async move { Ok(replay.apply_entries(&task_store, priority, reader).await) };
         store.run_task(&store.scope, priority, "recovery flush", task).await?
     }
 }

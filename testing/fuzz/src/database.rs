@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use pagestore_layers::{
-    BaseKey, Block, BlockAddress, BlockKind, BlockSource, CompactionPolicy, LayerMap,
-    describe_layer_file, validate_descriptors,
+    BaseKey, Block, BlockAddress, BlockKind, BlockSource, CompactionPolicy, LayerIdentity,
+    LayerMap, describe_layer_file, validate_descriptors,
 };
 use pagestore_manifest::{LayerDescriptor, LayerId, LayerList, Manifest};
-use pagestore_types::{Lsn, PageSize, compute_checksum, envelope::StoredFormat};
+use pagestore_types::{DatabaseId, Lsn, PageSize, envelope::StoredFormat};
 
 use crate::{checksums::repair_envelope, corpus::CORPUS};
 
@@ -22,6 +22,10 @@ pub(crate) fn read_database(damaged_key: &str, damaged_content: Bytes) -> bool {
     let objects = Objects { directory, damaged_key, damaged_content };
     let Some(map) = objects.load_map() else { return false };
     let mut source = RepairingSource {
+        database_id: objects
+            .decode_object::<Manifest>("manifest")
+            .expect("it is loaded")
+            .database_id,
         objects,
         page_size: map.page_size,
         cache: BTreeMap::new(),
@@ -42,7 +46,7 @@ pub(crate) fn read_database(damaged_key: &str, damaged_content: Bytes) -> bool {
     map.find_commit(&mut source, |_, time| time < map.flushed.time);
     map.find_retention_lsn(&mut source, map.flushed.time);
     map.list_garbage();
-    map.plan_retention_image(true);
+    map.plan_retention_image(map.oldest_lsn);
     POLICY.plan_job(&map, None);
     POLICY.plan_job(&map, Some(map.flushed.lsn));
     source.is_valid
@@ -81,6 +85,7 @@ impl Objects<'_> {
 /// Treats every checksum as correct, and caches blocks under the key that the server uses.
 struct RepairingSource<'a> {
     objects: Objects<'a>,
+    database_id: DatabaseId,
     page_size: PageSize,
     cache: BTreeMap<(LayerId, u64), Block>,
     is_valid: bool,
@@ -94,8 +99,13 @@ impl RepairingSource<'_> {
         if matches!(address.kind, BlockKind::Summary { .. }) {
             stored = repair_envelope(&stored);
         }
-        address.extent.checksum = compute_checksum(&stored);
-        Block::decode(address, &stored, self.page_size).ok()
+        address.extent.checksum = address.get_checksum_kind().compute_checksum(&stored);
+        let identity = LayerIdentity {
+            database_id: self.database_id,
+            name: layer.name,
+            page_size: self.page_size,
+        };
+        Block::decode(address, &stored, &identity).ok()
     }
 }
 

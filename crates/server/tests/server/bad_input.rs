@@ -5,7 +5,7 @@ use pagestore_protocol::{
 };
 use pagestore_types::{
     Commit, DatabaseId,
-    ErrorCode::{DatabaseNotFound, InvalidArgument, LsnConflict, PageOutOfRange, TooLarge},
+    ErrorCode::{DataCorrupt, InvalidArgument, LsnConflict, PageOutOfRange, TooLarge},
     Lsn, Operation, RecordBatch, RecordBatchBuilder,
 };
 use tokio::io::AsyncReadExt;
@@ -40,8 +40,8 @@ async fn invalid_requests_get_typed_errors_and_change_nothing() {
         (create_read(id, 1, [0; 129]), TooLarge, "129 pages"),
         (create_read(id, u64::MAX, [0]), InvalidArgument, "limit"),
         (Request::ReadPages(late_hint), InvalidArgument, "not_modified_since 2"),
-        (create_read(DatabaseId(1), 0, [0]), DatabaseNotFound, ""),
-        (create_commit(DatabaseId(1), 1, 1), DatabaseNotFound, ""),
+        (create_read(DatabaseId(1), 0, [0]), DataCorrupt, ""),
+        (create_commit(DatabaseId(1), 1, 1), DataCorrupt, ""),
         (create_control(id, prefetch), InvalidArgument, "hot_set"),
         (
             Request::Controller(Box::new(ControllerRequest::ListServers)),

@@ -12,7 +12,10 @@ use pagestore_types::{Lsn, Operation};
 use super::Attachment;
 use crate::{
     Result,
-    files::{BlockProvider, FileMap, Layer, OutputOptions, RunWriter, ScanProvider, Uploader},
+    files::{
+        BlockProvider, ChunkMerger, FileMap, Layer, OutputOptions, RunWriter, ScanProvider,
+        Uploader,
+    },
     node::Priority,
 };
 
@@ -74,30 +77,21 @@ impl Attachment {
         let _buffer = node.acquire_file_buffer(byte_count).await;
         let mut provider = ScanProvider::new(node);
         let mut commit_table = CommitTable::default();
-        let mut entries = Vec::new();
         for layer in inputs {
             if let Some(range) = &layer.descriptor.commits {
                 let commits = provider.resolve(|source| source.list_commits(layer)).await?;
                 commit_table.extend(&commits, range.max_durability_delay_us);
             }
-            let index = provider.resolve(|source| source.list_index_entries(layer)).await?;
-            entries.extend(index.into_iter().map(|entry| (entry, layer)));
         }
-        // The sort is stable, so the chunks of a page stay in log order.
-        entries.sort_by_key(|(entry, _)| entry.get_page());
 
         let (first, last) = (&inputs[0], &inputs[inputs.len() - 1]);
         let lsn_range = (first.descriptor.start_lsn, last.descriptor.end_lsn);
-        let planner = PartitionPlanner::new(map, &node.config.compaction);
+        let planner = PartitionPlanner::for_merge(map, &node.config.compaction, lsn_range.0);
         let uploader = self.create_uploader();
         let mut writer = RunWriter::new(map, planner, uploader, lsn_range, commit_table);
-        for (entry, layer) in entries {
-            let chunk = provider.resolve(|source| source.get_chunk(layer, &entry)).await?;
-            let (page, first_lsn) = (entry.get_page(), entry.get_first_lsn());
-            let image = chunk.get_image().map(|data| (first_lsn, Operation::Image { data }));
-            for (lsn, operation) in image.into_iter().chain(chunk.iter_records(first_lsn)) {
-                writer.push(page, lsn, operation).await?;
-            }
+        let mut merger = ChunkMerger::new(provider, inputs);
+        while let Some(chunk) = merger.read_chunk().await? {
+            writer.push_chunk(&chunk).await?;
         }
         writer.finish().await
     }

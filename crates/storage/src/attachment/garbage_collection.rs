@@ -21,6 +21,11 @@ use crate::{
 const MAX_VERSION_HOLD_COUNT: usize = 64;
 const MAX_VERSION_HOLD_DURATION: Duration = Duration::from_secs(24 * 3600);
 
+/// Expired data is erased once per half retention, within these bounds. Each erasure rewrites the
+/// partitions that have changed.
+const MIN_ERASURE_PERIOD_S: u64 = 4 * 60;
+const MAX_ERASURE_PERIOD_S: u64 = 24 * 3600;
+
 /// Returns the time before which history has expired, and the lowest LSN that is held anyway.
 fn get_retention_limits(manifest: &Manifest, now: Timestamp) -> Option<(Timestamp, Lsn)> {
     let cutoff_time = now.saturating_sub(Duration::from_secs(manifest.retention_s?));
@@ -122,6 +127,15 @@ impl Attachment {
         })
     }
 
+    /// Numbers the erasure periods by the cluster's time, so that moves do not postpone their end.
+    /// Each database has another phase.
+    pub(super) fn get_erasure_period_index(&self) -> Option<u64> {
+        let retention_s = self.manifest.load().stored.manifest.retention_s?;
+        let period_s = (retention_s / 2).clamp(MIN_ERASURE_PERIOD_S, MAX_ERASURE_PERIOD_S);
+        let now_s = self.get_node().environment.get_cluster_time().earliest.0 / 1_000_000;
+        Some((now_s + self.get_id().0 as u64 % period_s) / period_s + 1)
+    }
+
     /// Raises `oldest_lsn` as far as the retention allows.
     pub(super) async fn expire_history(self: &Arc<Self>) -> Result<()> {
         let node = self.get_node();
@@ -180,7 +194,6 @@ impl Attachment {
     pub(super) async fn sweep_orphans(self: &Arc<Self>) -> Result<()> {
         let (store, start_time) = (&self.store, Instant::now());
         let objects = {
-            let _permit = store.node.orphan_listing_permits.acquire().await;
             let (bucket, _guard) = store.enter_bucket(Priority::Background, "list objects")?;
             bucket.list(&get_layer_prefix(store.database_id)).await?
         };
@@ -200,12 +213,12 @@ impl Attachment {
                     tracker.deletable_keys.push(object.key);
                 }
             }
-            // A sweep that was forced before its time does not replace the scheduled one.
-            tracker.sweep_time.take_if(|sweep_time| *sweep_time <= start_time);
+            tracker.sweeps.record_sweep(start_time, &store.node.environment);
         }
         self.delete_unused_objects().await?;
         self.update_manifest(Priority::Background, Vec::new(), Vec::new(), |manifest| {
-            manifest.may_have_orphans &= store.objects.lock().sweep_time.is_some();
+            // The flag is set again if this attachment ends while an early sweep is scheduled.
+            manifest.may_have_orphans = false;
             Ok(())
         })
         .await

@@ -1,14 +1,15 @@
-//! Schedules compaction, garbage collection and eviction.
+//! Schedules compaction, garbage collection, the deletion of objects, and eviction.
 //!
 //! Invariants:
-//! - Compaction and garbage collection of one attachment never overlap: each step holds `lock`.
-//! - At most one background task runs. `is_requested` is set by whatever may have created work,
-//!   and housekeeping starts a task for a request that arrived while the last one was ending.
+//! - Compaction and garbage collection of one attachment never overlap: each step holds the lock of
+//!   [`Job::Compaction`]. Objects are deleted by another job, so failing deletes delay neither.
+//! - A job has at most one background task. `is_requested` is set by whatever may have created
+//!   work, and housekeeping starts a task for a request that arrived while the last one was ending.
 
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -21,55 +22,90 @@ use pagestore_types::Lsn;
 use super::Attachment;
 use crate::{
     Result,
-    files::COMPACTION_TASK,
-    files::{FileMap, Layer},
+    files::{COMPACTION_TASK, FileMap, Layer},
     node::Priority,
 };
 
 const EVICTION_CONCURRENCY: usize = 16;
 
-pub(super) struct MaintenanceState {
+#[derive(Clone, Copy)]
+enum Job {
+    Compaction,
+    Cleanup,
+}
+
+impl Job {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Compaction => COMPACTION_TASK,
+            Self::Cleanup => "cleanup",
+        }
+    }
+}
+
+#[derive(Default)]
+struct JobState {
     lock: tokio::sync::Mutex<()>,
     is_requested: AtomicBool,
     is_running: AtomicBool,
+}
+
+#[derive(Default)]
+pub(super) struct MaintenanceState {
+    /// Indexed by [`Job`].
+    jobs: [JobState; 2],
     is_in_debt: AtomicBool,
+    /// The erasure period at the last check, or 0.
+    erasure_period_index: AtomicU64,
+    is_erasure_requested: AtomicBool,
+    /// Overwritten data through this LSN is removed, however little it is.
+    erasure_lsn: AtomicU64,
 }
 
 impl MaintenanceState {
     pub fn new(manifest: &Manifest) -> Self {
-        Self {
-            lock: tokio::sync::Mutex::new(()),
-            is_requested: AtomicBool::new(!manifest.layers.is_empty()),
-            is_running: AtomicBool::new(false),
-            is_in_debt: AtomicBool::new(false),
-        }
+        let state = Self::default();
+        let compaction = state.get_job(Job::Compaction);
+        compaction.is_requested.store(!manifest.layers.is_empty(), Ordering::Relaxed);
+        state
     }
 
     pub fn is_in_debt(&self) -> bool {
         self.is_in_debt.load(Ordering::Relaxed)
     }
+
+    fn get_job(&self, job: Job) -> &JobState {
+        &self.jobs[job as usize]
+    }
 }
 
 impl Attachment {
     /// Flushes, merges all that can be merged, makes an image of every changed partition, and
-    /// collects garbage.
+    /// collects garbage. It reads damaged layers again, since they may have been restored.
     pub async fn compact(self: &Arc<Self>) -> Result<()> {
         self.flush().await?;
         let attachment = self.clone();
         let compaction = async move {
             let flushed_lsn = attachment.load_map()?.flushed.lsn;
-            attachment.run_maintenance_steps(Some(flushed_lsn)).await
+            attachment.load_map()?.iter_files().for_each(|layer| layer.set_damaged(false));
+            attachment.maintenance.is_erasure_requested.store(true, Ordering::Relaxed);
+            attachment.clean_up_objects(true).await?;
+            attachment.run_compaction_steps(Some(flushed_lsn)).await?;
+            attachment.clean_up_objects(false).await
         };
         self.run_task(&self.scopes.maintenance, Priority::Background, COMPACTION_TASK, compaction)
             .await
     }
 
-    /// Drops the local copy of every layer file.
+    /// Drops every cached copy of the layer files, so that later reads use object storage.
     pub async fn evict(self: &Arc<Self>) -> Result<()> {
         self.ensure_active()?;
         let layers: Vec<_> = self.load_map()?.iter_files().cloned().collect();
         let eviction = async move {
-            let evict = |layer: Arc<Layer>| async move { layer.evict().await };
+            let evict = |layer: Arc<Layer>| async move {
+                layer.evict().await;
+                layer.discard_cached_blocks();
+            };
             stream::iter(layers).for_each_concurrent(EVICTION_CONCURRENCY, evict).await;
             Ok(())
         };
@@ -78,72 +114,108 @@ impl Attachment {
 
     pub(super) fn update_read_depth(&self) {
         let config = &self.get_node().config;
-        let read_depth = self.map.load().as_ref().map_or(0, |map| map.get_read_depth());
-        let is_in_debt =
-            config.max_concurrent_compactions > 0 && config.compaction.is_in_debt(read_depth);
+        let is_in_debt = config.max_concurrent_compactions > 0
+            && self.map.load().as_ref().is_some_and(|map| config.compaction.is_in_debt(map));
         self.maintenance.is_in_debt.store(is_in_debt, Ordering::Relaxed);
     }
 
-    /// Starts the maintenance task if it has anything to do.
+    /// Starts the jobs that have anything to do.
     pub(crate) fn check_maintenance(self: &Arc<Self>) {
-        if self.maintenance.is_requested.load(Ordering::Relaxed)
-            || !self.store.objects.lock().deletable_keys.is_empty()
-            || self.has_expired_file()
-            || self.store.is_orphan_sweep_due()
+        let state = &self.maintenance;
+        if let Some(index) = self.get_erasure_period_index()
+            && ![0, index].contains(&state.erasure_period_index.swap(index, Ordering::Relaxed))
         {
-            self.schedule_maintenance();
+            state.is_erasure_requested.store(true, Ordering::Relaxed);
+            self.schedule_job(Job::Compaction);
+        }
+        if state.get_job(Job::Compaction).is_requested.load(Ordering::Relaxed)
+            || self.has_expired_file()
+        {
+            self.schedule_job(Job::Compaction);
+        }
+        self.check_cleanup();
+    }
+
+    fn check_cleanup(self: &Arc<Self>) {
+        if !self.store.objects.lock().deletable_keys.is_empty() || self.store.is_orphan_sweep_due()
+        {
+            self.schedule_job(Job::Cleanup);
         }
     }
 
     pub(super) fn schedule_maintenance(self: &Arc<Self>) {
-        self.maintenance.is_requested.store(true, Ordering::SeqCst);
-        if !self.maintenance.is_running.swap(true, Ordering::SeqCst) {
-            let task = self.clone().run_maintenance();
-            self.spawn_task(&self.scopes.maintenance, Priority::Background, COMPACTION_TASK, task);
+        self.schedule_job(Job::Compaction);
+    }
+
+    fn schedule_job(self: &Arc<Self>, job: Job) {
+        let state = self.maintenance.get_job(job);
+        state.is_requested.store(true, Ordering::SeqCst);
+        if !state.is_running.swap(true, Ordering::SeqCst) {
+            let task = self.clone().run_job(job);
+            self.spawn_task(&self.scopes.maintenance, Priority::Background, job.get_name(), task);
         }
     }
 
-    async fn run_maintenance(self: Arc<Self>) {
+    async fn run_job(self: Arc<Self>, job: Job) {
         self.get_node().panic_backoffs.wait_for_delay(self.get_id()).await;
-        let environment = &self.get_node().environment;
+        let (state, environment) = (self.maintenance.get_job(job), &self.get_node().environment);
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(200), Duration::from_secs(30));
-        while self.maintenance.is_requested.swap(false, Ordering::SeqCst) {
-            if let Err(error) = self.run_maintenance_steps(None).await {
-                self.record_background_error("maintenance", &error);
-                self.maintenance.is_requested.store(true, Ordering::SeqCst);
+        while state.is_requested.swap(false, Ordering::SeqCst) {
+            let outcome = match job {
+                Job::Compaction => self.run_compaction_steps(None).await,
+                Job::Cleanup => self.clean_up_objects(false).await,
+            };
+            if let Err(error) = outcome {
+                self.record_background_error(job.get_name(), &error);
+                self.update_read_depth();
+                state.is_requested.store(true, Ordering::SeqCst);
                 backoff.sleep().await;
             }
         }
-        self.maintenance.is_running.store(false, Ordering::SeqCst);
+        state.is_running.store(false, Ordering::SeqCst);
     }
 
     /// Runs jobs until the policies are satisfied. With `forced_lsn`, it goes on until everything
     /// through that LSN is below an image.
-    async fn run_maintenance_steps(self: &Arc<Self>, forced_lsn: Option<Lsn>) -> Result<()> {
-        let config = &self.get_node().config;
-        let is_forced = forced_lsn.is_some();
-        let is_compaction_enabled = is_forced || config.max_concurrent_compactions > 0;
-        let mut is_first_step = true;
+    async fn run_compaction_steps(self: &Arc<Self>, forced_lsn: Option<Lsn>) -> Result<()> {
+        let (config, state) = (&self.get_node().config, &self.maintenance);
+        let is_compaction_enabled = forced_lsn.is_some() || config.max_concurrent_compactions > 0;
+        // History that cannot be expired does not stop compaction.
+        let mut expiry_outcome = Ok(());
         loop {
-            let _step = self.maintenance.lock.lock().await;
-            if (is_forced && is_first_step) || self.has_expired_file() {
-                self.expire_history().await?;
+            let _step = state.get_job(Job::Compaction).lock.lock().await;
+            let is_erasure_due = state.is_erasure_requested.load(Ordering::Relaxed);
+            if expiry_outcome.is_ok() && (is_erasure_due || self.has_expired_file()) {
+                expiry_outcome = self.expire_history().await;
             }
-            if (is_forced && is_first_step) || self.store.is_orphan_sweep_due() {
-                self.sweep_orphans().await?;
+            if is_erasure_due && expiry_outcome.is_ok() {
+                state.erasure_lsn.store(self.load_map()?.oldest_lsn.0, Ordering::Relaxed);
+                state.is_erasure_requested.store(false, Ordering::Relaxed);
             }
-            is_first_step = false;
+            let erasure_lsn = Lsn(state.erasure_lsn.load(Ordering::Relaxed));
             let plan = |map: &FileMap| {
-                (config.compaction.plan_job(map, forced_lsn))
-                    .or_else(|| map.plan_retention_image(is_forced))
+                (config.compaction.plan_job(map, forced_lsn)).or_else(|| {
+                    map.plan_retention_image(erasure_lsn.max(forced_lsn.unwrap_or_default()))
+                })
             };
             let has_run_job = is_compaction_enabled && self.run_planned_job(plan).await?;
             self.drop_garbage().await?;
-            self.delete_unused_objects().await?;
+            self.check_cleanup();
             if !has_run_job {
-                return Ok(());
+                return expiry_outcome;
             }
         }
+    }
+
+    async fn clean_up_objects(self: &Arc<Self>, is_sweep_forced: bool) -> Result<()> {
+        let is_sweep_due =
+            !is_sweep_forced && self.store.is_orphan_sweep_due() && self.store.claim_sweep();
+        let _step = self.maintenance.get_job(Job::Cleanup).lock.lock().await;
+        self.delete_unused_objects().await?;
+        if is_sweep_forced || is_sweep_due {
+            self.sweep_orphans().await?;
+        }
+        Ok(())
     }
 }

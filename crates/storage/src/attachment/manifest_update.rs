@@ -115,7 +115,10 @@ impl Attachment {
                 Err(ManifestError::Bucket(error)) => {
                     self.record_background_error("manifest update", &error.into());
                 }
-                Ok(CasOutcome::Conflict(_)) | Err(_) => {
+                outcome => {
+                    if let Err(error) = outcome {
+                        self.record_background_error("manifest update", &error.into());
+                    }
                     self.start_shutdown(ShutdownMode::Abandon);
                     return Err(self.store.create_refusal());
                 }

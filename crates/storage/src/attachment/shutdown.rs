@@ -128,7 +128,11 @@ impl Attachment {
         };
         match &handover {
             Ok(()) => node.log.mark_covered(database_id, store.generation, Coverage::All),
-            Err(error) => tracing::warn!(%database_id, %error, "shutting down without a handover"),
+            Err(error) => {
+                tracing::warn!(%database_id, %error, "shutting down without a handover");
+                let version = self.manifest.load().stored.manifest.version;
+                node.abandoned_versions.lock().insert(database_id, version);
+            }
         }
         // After a failed handover, the database is likely to be attached here again.
         let keeps_local_files = handover.is_err()

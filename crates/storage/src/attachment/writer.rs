@@ -175,6 +175,14 @@ impl Attachment {
         }
         let record_count = commit.validate_records(self.get_page_size())?;
         let memory_bytes = MemoryLayer::estimate_bytes(&commit, record_count as u64);
+        let peak_bytes = MemoryLayer::estimate_max_bytes(&commit, record_count as u64);
+        let max_memory_bytes = node.config.get_max_commit_memory_bytes();
+        if peak_bytes > max_memory_bytes && !is_within_log {
+            return Err(ApiError::too_large(format!(
+                "the commit's {byte_count} bytes in {record_count} records need up to {peak_bytes} \
+                 bytes of memory; the limit is {max_memory_bytes}"
+            )));
+        }
         let wall_time = node.environment.get_cluster_time().earliest;
 
         let mut admission = self.admission.lock();

@@ -12,10 +12,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagestore_layers::{
-    BaseKey, Block, BlockAddress, BlockKind, Chunk, FileContent, decompress_chunk, visit_blocks,
+    BaseKey, Block, BlockAddress, BlockKind, Chunk, FileContent, LayerIdentity, decompress_chunk,
+    visit_blocks,
 };
 use pagestore_manifest::{LayerDescriptor, LayerId};
-use pagestore_types::{PageSize, envelope::FormatError};
+use pagestore_types::envelope::FormatError;
 use quick_cache::{
     OptionsBuilder, Weighter,
     sync::{Cache, DefaultLifecycle},
@@ -192,9 +193,10 @@ impl BlockCache {
     /// Caches the blocks of a file that is in memory anyway.
     pub fn insert_file(
         &self,
+        layer_id: LayerId,
         descriptor: &LayerDescriptor,
         content: &FileContent,
-        page_size: PageSize,
+        layer: &LayerIdentity,
         admission: PageAdmission,
     ) -> Result<(), FormatError> {
         let capacity = self.pages.capacity();
@@ -204,9 +206,9 @@ impl BlockCache {
         let is_selected = |address| has_space || is_small(address);
         let insert = |address: BlockAddress, block| {
             let entry = self.create_entry(address, block, content.get_block(address.extent).ok());
-            self.select_pool(address).insert(get_block_key(descriptor.name.id, address), entry);
+            self.select_pool(address).insert(get_block_key(layer_id, address), entry);
         };
-        visit_blocks(content, BlockAddress::for_summary(descriptor), page_size, is_selected, insert)
+        visit_blocks(content, BlockAddress::for_summary(descriptor), layer, is_selected, insert)
     }
 
     /// Lets pages use what remains of `capacity_bytes` after the small blocks.
@@ -241,14 +243,16 @@ fn is_small(address: BlockAddress) -> bool {
 mod tests {
     use pagestore_layers::{CommitTable, LayerFileWriter};
     use pagestore_manifest::{LayerKind, ObjectName};
-    use pagestore_types::{DatabaseId, Generation, LogId, Lsn, Operation};
+    use pagestore_types::{
+        DatabaseId, Generation, LogId, Lsn, Operation, PageSize, envelope::FormatLevel,
+    };
 
     use super::*;
 
     #[test]
     fn a_full_cache_takes_the_pages_of_a_file_only_on_probation() {
         let (page, get_id) = ([1; 512], |sequence| LayerId { log_id: LogId(1), sequence });
-        let mut file = LayerFileWriter::new(PageSize::MIN, false);
+        let mut file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
         file.push(0, Lsn(1), Operation::Image { data: &page });
         let name = ObjectName { generation: Generation(1), id: get_id(1) };
         let lsns = (Lsn(1), Lsn(1));
@@ -260,7 +264,15 @@ mod tests {
         for (admission, is_cached) in
             [(PageAdmission::FreeSpaceOnly, false), (PageAdmission::Probation, true)]
         {
-            cache.insert_file(&descriptor, &content, PageSize::MIN, admission).unwrap();
+            cache
+                .insert_file(
+                    get_id(1),
+                    &descriptor,
+                    &content,
+                    &LayerIdentity { database_id: DatabaseId(1), name, page_size: PageSize::MIN },
+                    admission,
+                )
+                .unwrap();
             assert_eq!(cache.peek_base(BaseKey::for_file(get_id(1), 0)).is_some(), is_cached);
         }
     }

@@ -322,6 +322,11 @@ impl StorageEngine {
         }
     }
 
+    /// Returns the keys of up to `max_count` layer objects that are corrupt or missing.
+    pub fn list_damaged_objects(&self, max_count: usize) -> Vec<String> {
+        self.node.damaged_keys.lock().iter().take(max_count).cloned().collect()
+    }
+
     pub fn get_statistics(&self) -> EngineStatistics {
         let node = &self.node;
         EngineStatistics {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagestore_layers::{Block, BlockAddress, FileContent};
+use pagestore_layers::{Block, BlockAddress, FileContent, LayerHandle};
 
 use super::Layer;
 use crate::{cache::PageAdmission, memory_budget::Reservation, node::Priority};
@@ -32,9 +32,10 @@ impl Layer {
         let store = &self.store;
         self.write_local_file(content.clone()).await;
         let outcome = store.node.block_cache.insert_file(
+            self.get_cache_id(),
             &self.descriptor,
             &content,
-            store.page_size,
+            &self.get_identity(),
             PageAdmission::Probation,
         );
         outcome.expect("a file that this process has built is valid");
@@ -45,7 +46,7 @@ impl Layer {
     pub(super) fn read_buffer(&self, address: BlockAddress) -> Option<Block> {
         let buffer = self.buffer.load();
         let stored = buffer.as_ref()?.content.get_block(address.extent).ok()?;
-        Block::decode(address, stored, self.store.page_size).ok()
+        Block::decode(address, stored, &self.get_identity()).ok()
     }
 
     /// Drops the buffer. Unless only reads of older history need the layer, the other caches get

@@ -10,8 +10,8 @@ use std::{
 
 use bytes::Bytes;
 use pagestore_bucket::BucketError;
-use pagestore_layers::{Block, BlockAddress, BlockKind};
-use pagestore_manifest::read_manifest;
+use pagestore_layers::{Block, BlockAddress, BlockKind, LayerHandle};
+use pagestore_manifest::read_existing_manifest;
 use pagestore_types::{ApiError, envelope::FormatError};
 use tokio::time::Instant;
 
@@ -30,7 +30,7 @@ impl Layer {
     pub async fn fetch_block(self: &Arc<Self>, address: BlockAddress) -> Result<Block> {
         let store = &self.store;
         let decode =
-            |stored: Bytes| Ok((Block::decode(address, &stored, store.page_size)?, stored));
+            |stored: Bytes| Ok((Block::decode(address, &stored, &self.get_identity())?, stored));
         let start_time = Instant::now();
         let (block, stored) = match self.read_local(address.extent.get_range(), decode).await {
             Some((block, stored)) => {
@@ -47,7 +47,12 @@ impl Layer {
                 (Box::pin(task).await?, None)
             }
         };
-        store.node.block_cache.insert(self.get_id(), address, block.clone(), stored.as_deref());
+        store.node.block_cache.insert(
+            self.get_cache_id(),
+            address,
+            block.clone(),
+            stored.as_deref(),
+        );
         Ok(block)
     }
 
@@ -94,8 +99,8 @@ impl Layer {
                 Ok(Err(_)) => is_retry = true,
                 Err(BucketError::NotFound { .. }) => {
                     // A later owner may have compacted the layer away.
-                    let stored = read_manifest(bucket, store.database_id).await?;
-                    if !stored.is_some_and(|stored| stored.manifest.is_owned_in(store.generation)) {
+                    let stored = read_existing_manifest(bucket, store.database_id).await?;
+                    if !stored.manifest.is_owned_in(store.generation) {
                         return Err(store.create_refusal());
                     }
                     break "does not exist".to_owned();
@@ -103,17 +108,18 @@ impl Layer {
                 Err(error) => return Err(error.into()),
             }
         };
+        self.set_damaged(true);
         store.node.counters.corrupt_objects.add(1);
         tracing::error!(key, problem, "a layer object is unusable");
         Err(ApiError::data_corrupt(format!("layer object {key} {problem}")))
     }
 
     async fn fetch_remote_block(self: Arc<Self>, address: BlockAddress) -> Result<Block> {
-        let (node, page_size) = (&self.store.node, self.store.page_size);
+        let node = &self.store.node;
         let (range, byte_count) = (address.extent.get_range(), self.descriptor.byte_count);
         if byte_count <= REQUEST_EQUIVALENT_BYTES {
             let _download = self.download_lock.lock().await;
-            if let Some(block) = node.block_cache.get(self.get_id(), address) {
+            if let Some(block) = node.block_cache.get(self.get_cache_id(), address) {
                 return Ok(block);
             }
             if self.remote_read_count.fetch_add(1, Ordering::Relaxed) == 0 {
@@ -132,7 +138,7 @@ impl Layer {
         self.count_remote_read();
         node.counters.remote_block_reads.add(1);
 
-        let decode = |stored: Bytes| Block::decode(address, &stored, page_size);
+        let decode = |stored: Bytes| Block::decode(address, &stored, &self.get_identity());
         let role = self.shared_windows.enter_window(&range, byte_count);
         if let WindowRole::Follower(window) = &role {
             let read_window = || self.read_remote(Priority::Foreground, window.range.clone(), Ok);
@@ -165,7 +171,7 @@ impl Layer {
             let commit_addresses = summary.commit_blocks.iter().map(|block| block.get_address());
             for address in index_addresses.chain(commit_addresses) {
                 if let Ok(block) = self.decode_block(start, &content, address) {
-                    self.store.node.block_cache.insert(self.get_id(), address, block, None);
+                    self.store.node.block_cache.insert(self.get_cache_id(), address, block, None);
                 }
             }
         }
@@ -183,7 +189,7 @@ impl Layer {
         let stored = content
             .get(start as usize..)
             .and_then(|rest| rest.get(..address.extent.length as usize));
-        Block::decode(address, stored.ok_or(FormatError::Truncated)?, self.store.page_size)
+        Block::decode(address, stored.ok_or(FormatError::Truncated)?, &self.get_identity())
     }
 
     /// Starts a download once single reads have shown the layer to be in use. If that evicts
@@ -246,9 +252,10 @@ impl Layer {
         node.counters.downloaded_bytes.add(descriptor.byte_count);
         // A corrupt block is reported to the read that needs it. The other blocks stay readable.
         let _ = node.block_cache.insert_file(
+            self.get_cache_id(),
             descriptor,
             &content.clone().into(),
-            self.store.page_size,
+            &self.get_identity(),
             admission,
         );
         Ok(content)

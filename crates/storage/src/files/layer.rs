@@ -12,7 +12,7 @@ use std::sync::{
 };
 
 use arc_swap::ArcSwapOption;
-use pagestore_layers::{Block, LayerHandle, Summary};
+use pagestore_layers::{Block, LayerHandle, LayerIdentity, Summary};
 use pagestore_manifest::{LayerDescriptor, LayerId, get_layer_prefix};
 
 use super::{LayerStore, buffer::LayerBuffer, local_file::LocalFile, shared_window::SharedWindows};
@@ -24,6 +24,9 @@ const OBSOLETE_IDLE_S: u32 = 3;
 pub(crate) struct Layer {
     pub descriptor: LayerDescriptor,
     summary: OnceLock<(Arc<Summary>, Reservation)>,
+    is_summary_pinned: AtomicBool,
+    /// Counts the calls of [`Self::discard_cached_blocks`].
+    discard_count: AtomicU32,
     pub store: Arc<LayerStore>,
     pub(super) buffer: ArcSwapOption<LayerBuffer>,
     pub(super) local_file: ArcSwapOption<LocalFile>,
@@ -36,6 +39,7 @@ pub(crate) struct Layer {
     pub(super) remote_read_start_s: AtomicU32,
     last_access_s: AtomicU32,
     is_listed: AtomicBool,
+    is_damaged: AtomicBool,
     /// A newer image covers all its pages, so only reads of history need it.
     is_superseded: AtomicBool,
 }
@@ -48,7 +52,20 @@ impl LayerHandle for Layer {
 
     #[inline]
     fn get_pinned_summary(&self) -> Option<&Arc<Summary>> {
-        self.summary.get().map(|(summary, _)| summary)
+        let (summary, _) = self.summary.get()?;
+        self.is_summary_pinned.load(Ordering::Relaxed).then_some(summary)
+    }
+
+    #[inline]
+    fn get_cache_id(&self) -> LayerId {
+        let LayerId { log_id, sequence } = self.get_id();
+        // No process allocates 2^40 ids, so the result is the id of no other layer.
+        let discard_count = u64::from(self.discard_count.load(Ordering::Relaxed));
+        LayerId { log_id, sequence: sequence ^ discard_count << 40 }
+    }
+
+    fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
     }
 }
 
@@ -58,6 +75,9 @@ impl Layer {
         Arc::new(Self {
             descriptor,
             summary: OnceLock::new(),
+            is_summary_pinned: AtomicBool::new(false),
+            discard_count: AtomicU32::new(0),
+            is_damaged: AtomicBool::new(false),
             store: store.clone(),
             buffer: ArcSwapOption::empty(),
             local_file: ArcSwapOption::empty(),
@@ -76,12 +96,35 @@ impl Layer {
         self.descriptor.name.id
     }
 
+    #[inline]
+    pub fn get_identity(&self) -> LayerIdentity {
+        let LayerStore { database_id, page_size, .. } = *self.store;
+        LayerIdentity { database_id, name: self.descriptor.name, page_size }
+    }
+
     pub fn get_key(&self) -> String {
         get_layer_prefix(self.store.database_id) + &self.descriptor.get_file_name()
     }
 
     pub fn set_listed(&self, is_listed: bool) {
         self.is_listed.store(is_listed, Ordering::Release);
+    }
+
+    pub fn set_damaged(&self, is_damaged: bool) {
+        if self.is_damaged.swap(is_damaged, Ordering::Relaxed) != is_damaged {
+            let mut keys = self.store.node.damaged_keys.lock();
+            if is_damaged {
+                keys.insert(self.get_key())
+            } else {
+                keys.remove(&self.get_key())
+            };
+        }
+    }
+
+    /// Makes later reads fetch and verify every block again. The old cache entries age out.
+    pub fn discard_cached_blocks(&self) {
+        self.discard_count.fetch_add(1, Ordering::Relaxed);
+        self.is_summary_pinned.store(false, Ordering::Relaxed);
     }
 
     pub fn is_local(&self) -> bool {
@@ -117,6 +160,7 @@ impl Layer {
             && let Some(reservation) = self.store.node.block_cache.reserve_pinned_bytes(block)
         {
             let _ = self.summary.set((summary.clone(), reservation));
+            self.is_summary_pinned.store(true, Ordering::Relaxed);
         }
     }
 
@@ -147,6 +191,7 @@ impl Layer {
 
 impl Drop for Layer {
     fn drop(&mut self) {
+        self.set_damaged(false);
         let mut objects = self.store.objects.lock();
         objects.live_ids.remove(&self.get_id());
         if !self.is_listed.load(Ordering::Acquire) {

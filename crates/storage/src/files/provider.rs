@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use pagestore_layers::{BaseKey, Block, BlockAddress, BlockKind, BlockSource};
+use pagestore_layers::{BaseKey, Block, BlockAddress, BlockKind, BlockSource, LayerHandle};
 use pagestore_manifest::LayerId;
 
 use rustc_hash::FxHashMap;
@@ -20,7 +20,8 @@ use crate::{
 };
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
-const SCAN_WINDOW_BYTES: u64 = 512 * 1024;
+const MIN_SCAN_WINDOW_BYTES: u64 = 32 * 1024;
+const MAX_SCAN_WINDOW_BYTES: u64 = 512 * 1024;
 
 type BlockRequest = (Arc<Layer>, BlockAddress);
 
@@ -82,7 +83,7 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
     #[inline]
     fn get_block(&mut self, layer: &Arc<Layer>, address: BlockAddress) -> Option<Block> {
         let Some(pinned) = self.pinned else { return self.provider.get_cached(layer, address) };
-        let block = pinned.0.get(&get_block_key(layer.get_id(), address)).cloned();
+        let block = pinned.0.get(&get_block_key(layer.get_cache_id(), address)).cloned();
         let block = block.or_else(|| self.provider.get_cached(layer, address));
         if block.is_none() {
             self.missing.push((layer.clone(), address));
@@ -116,12 +117,12 @@ impl BlockProvider for CacheProvider<'_> {
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
         layer.record_access(self.0.disk_cache.get_clock_s());
         let block_cache = &self.0.block_cache;
-        let block = block_cache.get(layer.get_id(), address).or_else(|| {
+        let block = block_cache.get(layer.get_cache_id(), address).or_else(|| {
             // A chunk is cheap to decode again, and unlikely to be read often before it is superseded.
             let is_chunk = matches!(address.kind, BlockKind::Chunk { .. });
             let block = layer.read_buffer(address)?;
             if !is_chunk {
-                block_cache.insert(layer.get_id(), address, block.clone(), None);
+                block_cache.insert(layer.get_cache_id(), address, block.clone(), None);
             }
             Some(block)
         });
@@ -151,25 +152,37 @@ impl BlockProvider for CacheProvider<'_> {
 }
 
 async fn fetch_block((layer, address): BlockRequest) -> Result<(BaseKey, Block)> {
-    Ok((get_block_key(layer.get_id(), address), layer.fetch_block(address).await?))
+    Ok((get_block_key(layer.get_cache_id(), address), layer.fetch_block(address).await?))
 }
 
 /// Serves a job that reads layers in page order. It reads ahead, and leaves the pages in the
 /// shared cache as they are.
 pub(crate) struct ScanProvider<'a> {
     node: &'a Node,
+    window_bytes: u64,
     /// For each layer, the offset and content of the last range read.
     windows: FxHashMap<LayerId, (u64, Bytes)>,
 }
 
 impl<'a> ScanProvider<'a> {
     pub fn new(node: &'a Node) -> Self {
-        Self { node, windows: FxHashMap::default() }
+        Self::for_runs(node, 1)
+    }
+
+    /// Divides the size of one layer among the windows of `run_count` runs.
+    pub fn for_runs(node: &'a Node, run_count: usize) -> Self {
+        let window_bytes = (node.config.compaction.target_layer_bytes / run_count as u64)
+            .clamp(MIN_SCAN_WINDOW_BYTES, MAX_SCAN_WINDOW_BYTES);
+        Self { node, window_bytes, windows: FxHashMap::default() }
+    }
+
+    pub fn drop_window(&mut self, layer: &Layer) {
+        self.windows.remove(&layer.get_cache_id());
     }
 
     async fn read_window(&mut self, layer: &Layer, address: BlockAddress) -> Result<Block> {
         let Range { start, end } = address.extent.get_range();
-        let end = end.max((start + SCAN_WINDOW_BYTES).min(layer.descriptor.byte_count));
+        let end = end.max((start + self.window_bytes).min(layer.descriptor.byte_count));
         let decode = |content: Bytes| {
             layer.decode_block(start, &content, address).map(|block| (block, (start, content)))
         };
@@ -178,7 +191,7 @@ impl<'a> ScanProvider<'a> {
             None => layer.read_remote(Priority::Background, start..end, decode).await?,
         };
         self.node.counters.scanned_bytes.add(end - start);
-        self.windows.insert(layer.get_id(), window);
+        self.windows.insert(layer.get_cache_id(), window);
         Ok(block)
     }
 }
@@ -189,9 +202,9 @@ impl BlockProvider for ScanProvider<'_> {
     }
 
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
-        let block = self.node.block_cache.peek(layer.get_id(), address);
+        let block = self.node.block_cache.peek(layer.get_cache_id(), address);
         block.or_else(|| layer.read_buffer(address)).or_else(|| {
-            let (offset, content) = self.windows.get(&layer.get_id())?;
+            let (offset, content) = self.windows.get(&layer.get_cache_id())?;
             layer.decode_block(*offset, content, address).ok()
         })
     }
@@ -211,7 +224,7 @@ impl BlockProvider for ScanProvider<'_> {
                 Some(block) => block,
                 None => self.read_window(&layer, address).await?,
             };
-            pinned.0.insert(get_block_key(layer.get_id(), address), block);
+            pinned.0.insert(get_block_key(layer.get_cache_id(), address), block);
         }
         Ok(())
     }

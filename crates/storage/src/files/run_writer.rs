@@ -9,7 +9,9 @@ use pagestore_lifecycle::{TaskHandle, TaskScope};
 use pagestore_manifest::{LayerDescriptor, LayerKind};
 use pagestore_types::{Lsn, Operation};
 
-use super::{BlockProvider, CacheProvider, FileMap, Layer, LayerStore, store::UPLOAD_TASK};
+use super::{
+    BlockProvider, CacheProvider, FileMap, Layer, LayerStore, PageChunk, store::UPLOAD_TASK,
+};
 use crate::{Result, node::Priority};
 
 /// A job yields after writing this much, so that it can be cancelled and shares its thread.
@@ -39,7 +41,12 @@ impl<'a> Uploader<'a> {
     }
 
     pub fn create_file_writer(&self) -> LayerFileWriter {
-        LayerFileWriter::new(self.store.page_size, self.store.node.config.is_compression_enabled)
+        let LayerStore { page_size, node, .. } = &**self.store;
+        LayerFileWriter::new(
+            *page_size,
+            node.config.is_compression_enabled,
+            self.store.get_format_level(),
+        )
     }
 
     pub async fn push(&mut self, descriptor: LayerDescriptor, content: FileContent) -> Result<()> {
@@ -192,6 +199,13 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         if self.file.get_byte_count() >= self.next_yield_bytes {
             self.next_yield_bytes = self.file.get_byte_count() + YIELD_INTERVAL_BYTES;
             tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    pub async fn push_chunk(&mut self, chunk: &PageChunk) -> Result<()> {
+        for (lsn, operation) in chunk.iter_operations() {
+            self.push(chunk.page, lsn, operation).await?;
         }
         Ok(())
     }

@@ -20,14 +20,11 @@ use pagestore_bucket::{Bucket, Payload};
 use pagestore_lifecycle::{Gate, GateGuard, RevocableHandle, TaskHandle, TaskScope};
 use pagestore_manifest::{LayerId, ObjectName};
 use pagestore_platform::{Disk, OperationGuard};
-use pagestore_types::{ApiError, DatabaseId, Generation, PageSize};
+use pagestore_types::{ApiError, DatabaseId, Generation, PageSize, envelope::FormatLevel};
 use parking_lot::Mutex;
-use tokio::{
-    sync::SemaphorePermit,
-    time::{Instant, timeout},
-};
+use tokio::{sync::SemaphorePermit, time::timeout};
 
-use super::FileMap;
+use super::{FileMap, sweep_schedule::SweepSchedule};
 use crate::{
     Result,
     cache::DiskCache,
@@ -44,14 +41,13 @@ const GATE_TIMEOUT: Duration = Duration::from_secs(3);
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Which objects this attachment may delete (I5).
-#[derive(Default)]
 pub(crate) struct ObjectTracker {
     /// The layers that have a handle, and so may still be read.
     pub live_ids: BTreeSet<LayerId>,
     /// Objects that no manifest lists or will list, and that have no handle.
     pub deletable_keys: Vec<String>,
-    /// When to search the store for objects that this tracker does not know, if any may exist.
-    pub sweep_time: Option<Instant>,
+    /// When to search the store for objects that this tracker does not know.
+    pub sweeps: SweepSchedule,
     /// A manifest update has begun and not succeeded. If it was cancelled, its new objects have
     /// no handle and may be unlisted.
     pub has_unfinished_update: bool,
@@ -90,7 +86,12 @@ impl LayerStore {
             scope: TaskScope::new(gate.clone()),
             directory: DiskCache::get_directory_path(database_id, node.allocate_id()),
             has_directory: AtomicBool::new(false),
-            objects: Mutex::default(),
+            objects: Mutex::new(ObjectTracker {
+                live_ids: BTreeSet::new(),
+                deletable_keys: Vec::new(),
+                sweeps: SweepSchedule::new(Duration::MAX, &node.environment),
+                has_unfinished_update: false,
+            }),
             slow_read_marker: SlowReadMarker::default(),
             remote_read_queue: tokio::sync::Mutex::new(()),
             is_volatile: AtomicBool::new(false),
@@ -117,6 +118,12 @@ impl LayerStore {
             "database {} is shutting down on this server",
             self.database_id
         ))
+    }
+
+    /// After shutdown nothing is stored, so any level is right.
+    pub fn get_format_level(&self) -> FormatLevel {
+        let entry = self.enter_bucket(Priority::Foreground, "get format level");
+        entry.map_or(FormatLevel::V1, |(bucket, _)| bucket.get_format_level())
     }
 
     pub fn enter_bucket(
@@ -153,14 +160,18 @@ impl LayerStore {
         Ok(outcome?)
     }
 
-    /// The jitter spreads the listings of the thousands of databases that one failover attaches.
     pub fn schedule_orphan_sweep(&self) {
-        let delay = self.node.environment.apply_jitter(self.node.config.orphan_sweep_delay * 2);
-        self.objects.lock().sweep_time = Some(Instant::now() + delay);
+        let interval = self.node.config.orphan_sweep_delay * 2;
+        self.objects.lock().sweeps = SweepSchedule::new(interval, &self.node.environment);
     }
 
     pub fn is_orphan_sweep_due(&self) -> bool {
-        self.objects.lock().sweep_time.is_some_and(|sweep_time| Instant::now() >= sweep_time)
+        self.objects.lock().sweeps.is_due()
+    }
+
+    /// Returns whether a due sweep may start now. Otherwise it becomes due again later.
+    pub fn claim_sweep(&self) -> bool {
+        self.objects.lock().sweeps.reserve_time(&mut self.node.next_sweep_time.lock())
     }
 
     pub fn enter_disk(
@@ -210,7 +221,7 @@ impl LayerStore {
         };
         let objects = self.objects.lock();
         !objects.deletable_keys.is_empty()
-            || objects.sweep_time.is_some()
+            || objects.sweeps.has_early_sweep()
             || objects.has_unfinished_update
             || objects.live_ids.len() != map.iter_files().len()
             || self.scope.get_gate().list_holders().iter().any(is_writing)

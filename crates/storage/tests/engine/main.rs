@@ -5,12 +5,15 @@
 
 mod compaction;
 mod compaction_races;
+mod damage;
 mod flush_races;
 mod local_files;
 mod long_pages;
+mod memory;
 mod ownership_races;
 mod panics;
 mod random_histories;
+mod retention;
 mod shutdown_races;
 mod support;
 mod volatile_databases;

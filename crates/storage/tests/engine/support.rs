@@ -18,7 +18,7 @@ use pagestore_storage::{
 };
 use pagestore_types::{
     ApiError, Commit, DatabaseId, ErrorCode, Lsn, PageSize, ServerAddress, VersionQuery,
-    WriterEpoch, WriterToken,
+    WriterEpoch, WriterToken, envelope::FormatLevel,
 };
 use tokio::{
     runtime::Handle,
@@ -98,6 +98,7 @@ impl Server {
 pub struct Cluster {
     pub store: MemoryStore,
     pub config: StorageConfig,
+    pub format_level: FormatLevel,
     network: SimulatedNetwork,
     process_count: usize,
 }
@@ -116,13 +117,20 @@ impl Cluster {
     pub fn new(config: StorageConfig) -> Self {
         let store = MemoryStore::new();
         store.set_faults(MemoryFaults::with_latency(Duration::from_millis(1)));
-        Self { store, config, network: SimulatedNetwork::new(0), process_count: 0 }
+        Self {
+            store,
+            config,
+            format_level: FormatLevel::LATEST,
+            network: SimulatedNetwork::new(0),
+            process_count: 0,
+        }
     }
 
     pub async fn start_server(&mut self, name: &str, disk: MemoryDisk) -> Server {
         self.process_count += 1;
         let client_name = format!("{name}-process-{}", self.process_count);
         let bucket = self.store.connect_as(&client_name);
+        bucket.raise_format_level(self.format_level);
         let environment = Environment::simulated(&self.network, name);
         let address = ServerAddress { id: name.parse().unwrap(), address: format!("{name}:1") };
         let log = CommitLog::create(

@@ -1,0 +1,196 @@
+//! Turns the log entries that a manifest lacks into layers, for an attach.
+//!
+//! The entries become runs of layers, which are uploaded while later entries are downloaded. The
+//! time is therefore that of the slower transfer. The memory depends only on this server's layer
+//! size, and not on the size of the log or of any commit in it (I10).
+
+mod large_commit;
+
+use std::{collections::VecDeque, pin::pin, sync::Arc};
+
+use futures::TryStreamExt;
+use pagestore_commit_log::{CommitPart, EntryReader, RecoveredEntry};
+use pagestore_layers::MemoryLayer;
+use pagestore_types::{Commit, CommitInfo, Lsn, RecordBatch, Timestamp, WriterEpochStart};
+
+use self::large_commit::LargeCommit;
+use crate::{
+    attachment::record_writer_epoch,
+    files::{FileMap, Layer, LayerStore, OutputOptions, RunWriter, Uploader},
+    node::Priority,
+    takeover::AttemptError,
+};
+
+/// Each run adds a layer that reads must search until the next compaction, so a log is divided
+/// into no more runs than this unless they would be too large.
+const PREFERRED_RUN_COUNT: u64 = 6;
+
+type Result<T> = std::result::Result<T, AttemptError>;
+
+/// The state of a database during and after a replay.
+pub(crate) struct Replay {
+    pub map: FileMap,
+    pub writer_epochs: Vec<WriterEpochStart>,
+    /// The files of `map` that no manifest lists yet.
+    pub new_layers: Vec<Arc<Layer>>,
+}
+
+impl Replay {
+    /// Applies the entries of `reader` and uploads their layers.
+    pub async fn apply_entries(
+        self,
+        store: &Arc<LayerStore>,
+        priority: Priority,
+        reader: EntryReader,
+    ) -> Result<Self> {
+        let node = &store.node;
+        let (log_bytes, max_run_bytes) =
+            (reader.get_byte_count(), node.config.compaction.target_layer_bytes);
+        let batch_bytes = max_run_bytes / 4;
+        let run_bytes = log_bytes.div_ceil(PREFERRED_RUN_COUNT).clamp(batch_bytes, max_run_bytes);
+        // One run is indexed, one commit is incomplete, and the others are being uploaded.
+        let run_count = node.get_max_buffered_file_count() as u64 + 2;
+        let layer_bytes = (run_count * run_bytes).min(MemoryLayer::MAX_EXPANSION * log_bytes);
+        let _memory = node
+            .acquire_replay_memory(reader.estimate_buffer_bytes(batch_bytes) + layer_bytes)
+            .await;
+
+        let mut writer = ReplayWriter {
+            store,
+            options: OutputOptions {
+                scope: store.scope.clone(),
+                priority,
+                is_urgent: true,
+                is_cached: true,
+            },
+            run_bytes,
+            end_lsn: self.map.flushed.lsn,
+            replay: self,
+            open_layer: None,
+            slice: (Vec::new(), 0),
+            large_commit: None,
+            uploaders: VecDeque::new(),
+        };
+        let mut outcome = writer.write_entries(reader, batch_bytes).await;
+        for uploader in writer.uploaders {
+            outcome = outcome.and(uploader.finish().await.map(drop).map_err(Into::into));
+        }
+        outcome.map(|()| writer.replay)
+    }
+
+    fn add_run(&mut self, layers: &[Arc<Layer>], last_commit: CommitInfo) {
+        self.new_layers.extend_from_slice(layers);
+        self.map.insert_files(layers.iter().cloned());
+        self.map.set_flushed(last_commit);
+    }
+}
+
+struct ReplayWriter<'a> {
+    store: &'a Arc<LayerStore>,
+    options: OutputOptions,
+    run_bytes: u64,
+    replay: Replay,
+    /// The LSN of the last complete commit.
+    end_lsn: Lsn,
+    open_layer: Option<Arc<MemoryLayer>>,
+    /// The records of the incomplete commit that `large_commit` lacks, and their size in a layer.
+    slice: (Vec<RecordBatch>, u64),
+    large_commit: Option<LargeCommit<'a>>,
+    uploaders: VecDeque<Uploader<'a>>,
+}
+
+impl ReplayWriter<'_> {
+    async fn write_entries(&mut self, reader: EntryReader, batch_bytes: u64) -> Result<()> {
+        let flushed_lsn = self.end_lsn;
+        let mut batches = pin!(reader.read_parts(batch_bytes));
+        while let Some(entries) = batches.try_next().await? {
+            for entry in entries {
+                match entry {
+                    RecoveredEntry::WriterEpoch(start) => {
+                        record_writer_epoch(&mut self.replay.writer_epochs, start)
+                    }
+                    RecoveredEntry::CommitPart(part) if part.commit.lsn <= flushed_lsn => {}
+                    RecoveredEntry::CommitPart(part) => self.write_part(part).await?,
+                }
+                tokio::task::coop::consume_budget().await;
+            }
+        }
+        self.start_run().await
+    }
+
+    async fn write_part(
+        &mut self,
+        CommitPart { mut commit, time, is_last, .. }: CommitPart,
+    ) -> Result<()> {
+        if commit.previous_lsn != self.end_lsn {
+            let (start_lsn, end_lsn) = (self.end_lsn, commit.previous_lsn);
+            return Err(AttemptError::Suspect(format!(
+                "the log has no commit from lsn {start_lsn} to {end_lsn}"
+            )));
+        }
+        for batch in std::mem::take(&mut commit.batches) {
+            if self.slice.1 >= self.store.node.config.compaction.target_layer_bytes {
+                self.store_slice(&commit, time).await?;
+            }
+            let part = Commit { batches: vec![batch], ..commit };
+            let record_count = part
+                .validate(self.store.page_size)
+                .map_err(|error| AttemptError::Suspect(error.message))?;
+            self.slice.1 += MemoryLayer::estimate_bytes(&part, record_count as u64);
+            self.slice.0.extend(part.batches);
+        }
+        if is_last {
+            self.end_lsn = commit.lsn;
+            self.complete_commit(commit, time).await?;
+        }
+        Ok(())
+    }
+
+    async fn store_slice(&mut self, header: &Commit, time: Timestamp) -> Result<()> {
+        self.start_run().await?;
+        let slice = Commit { batches: std::mem::take(&mut self.slice).0, ..*header };
+        let create = || LargeCommit::new(self.store, self.options.clone(), &self.replay.map);
+        Ok(self.large_commit.get_or_insert_with(create).add_slice(slice, time).await?)
+    }
+
+    async fn complete_commit(&mut self, header: Commit, time: Timestamp) -> Result<()> {
+        if self.large_commit.is_some() {
+            self.store_slice(&header, time).await?;
+        }
+        if let Some(large_commit) = self.large_commit.take() {
+            let layers = large_commit.merge_slices(&self.replay.map).await?;
+            self.replay.add_run(
+                &layers,
+                CommitInfo { lsn: header.lsn, time, page_count: header.page_count },
+            );
+            return Ok(());
+        }
+        let (node, map) = (&self.store.node, &self.replay.map);
+        let create_layer =
+            || Arc::new(MemoryLayer::new(node.allocate_id(), map.page_size, map.flushed));
+        let layer = self.open_layer.get_or_insert_with(create_layer);
+        let commit = Commit { batches: std::mem::take(&mut self.slice).0, ..header };
+        let now = node.environment.get_cluster_time().latest;
+        if layer.append(&commit, time, now).byte_count >= self.run_bytes {
+            self.start_run().await?;
+        }
+        Ok(())
+    }
+
+    /// Adds the files of the open layer to the map, and starts their uploads.
+    async fn start_run(&mut self) -> Result<()> {
+        let Some(layer) = self.open_layer.take() else { return Ok(()) };
+        if self.uploaders.len() == self.store.node.get_max_buffered_file_count() {
+            self.uploaders.pop_front().expect("the queue is full").finish().await?;
+        }
+        let (map, content) = (&mut self.replay.map, layer.get_frozen_content());
+        let last_commit = content.get_last_commit();
+        map.memory_layers.push(layer);
+        let uploader =
+            RunWriter::start_memory_layers(self.store, self.options.clone(), map, &[content])
+                .await?;
+        self.replay.add_run(uploader.get_layers(), last_commit);
+        self.uploaders.push_back(uploader);
+        Ok(())
+    }
+}

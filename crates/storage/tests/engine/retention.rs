@@ -1,0 +1,123 @@
+//! Expiry and erasure of history with default settings, wrong clocks and late uploads.
+
+use std::time::Duration;
+
+use pagestore_bucket::{Interception, RequestKind};
+use pagestore_platform::{ClockReading, ClockSource};
+use pagestore_reference as reference;
+use pagestore_storage::StorageConfig;
+use pagestore_types::{ErrorCode, Lsn, VersionQuery};
+use tokio::time::{Instant, sleep};
+
+use crate::support::{Database, Server, start_cluster, wait_for_background_work};
+
+const SECRET: &[u8] = b"a deleted row";
+
+fn create_default_config() -> StorageConfig {
+    StorageConfig::new(1 << 30, 1 << 30)
+}
+
+/// Makes the clock of `server` wrong, while the controller's and the store's stay right.
+fn shift_clock(server: &Server, offset_s: i64) {
+    let time = server.environment.get_wall_time();
+    let reading = ClockReading { time, arrival_time: Instant::now(), uncertainty: Duration::ZERO };
+    server.environment.record_clock_reading(ClockSource::Controller, reading);
+    server.environment.record_clock_reading(ClockSource::ObjectStore, reading);
+    server.environment.failpoints.shift_clock(offset_s * 1000);
+}
+
+async fn write_data(database: &mut Database, page: u64, data: &[u8]) {
+    let operation = reference::Operation::Write { offset: 100, data: data.to_vec() };
+    let (lsn, records) =
+        (database.history.get_last_lsn() + 1, vec![reference::Record { page, operation }]);
+    database.commit(reference::Commit { lsn, page_count: 2, records }).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn overwritten_data_is_erased_whether_or_not_commits_continue() {
+    for (retention_s, is_idle, limit_s) in [(5, true, 380), (5, false, 380), (3600, false, 12_720)]
+    {
+        let (cluster, _server, _, mut database) = start_cluster(create_default_config()).await;
+        database.attachment.set_retention(Some(retention_s)).await.unwrap();
+        write_data(&mut database, 1, SECRET).await;
+        write_data(&mut database, 1, &[0; SECRET.len()]).await;
+        let is_secret_stored = || {
+            let keys = cluster.store.list_keys("");
+            let mut objects = keys.iter().filter_map(|key| cluster.store.get_object(key));
+            objects.any(|content| content.windows(SECRET.len()).any(|window| window == SECRET))
+        };
+        assert!(is_secret_stored());
+        for _ in 0..limit_s / 20 {
+            sleep(Duration::from_secs(20)).await;
+            if !is_idle {
+                write_data(&mut database, 0, b"another row").await;
+            }
+        }
+        assert!(!is_secret_stored(), "retention_s {retention_s}, is_idle {is_idle}");
+        database.verify(&[0, 1]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_ahead_misdates_no_commit_and_expires_nothing() {
+    let (cluster, a, b, mut database) = start_cluster(create_default_config()).await;
+    database.attachment.set_retention(Some(300)).await.unwrap();
+    database.create_deltas(2).await;
+    shift_clock(&a, 600);
+    database.commit_additions(4).await;
+    wait_for_background_work().await;
+    cluster.fail_over(&mut database, &a, &b).await;
+    database.commit_additions(4).await;
+    let now = VersionQuery::Time(b.environment.get_wall_time());
+    assert_eq!(database.attachment.find_version(now).await.unwrap().lsn, Lsn(4));
+    assert_eq!(database.attachment.get_status().await.unwrap().oldest_lsn, Lsn(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_behind_shortens_no_retention_or_hold() {
+    let (_cluster, a, b, mut database) = start_cluster(create_default_config()).await;
+    shift_clock(&a, -600);
+    database.attachment.set_retention(Some(100)).await.unwrap();
+    database.create_deltas(3).await;
+    database.attachment.hold_version(1, Lsn(2), Duration::from_secs(300), None).await.unwrap();
+    database.move_between(&a, &b).await;
+    for oldest_lsn in [0, 2] {
+        wait_for_background_work().await;
+        assert_eq!(database.attachment.get_status().await.unwrap().oldest_lsn, Lsn(oldest_lsn));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_holds_of_a_token_end_with_it_and_leave_room_for_the_admin() {
+    let (_cluster, server, _, mut database) = start_cluster(create_default_config()).await;
+    database.create_deltas(2).await;
+    let (attachment, day) = (&database.attachment, Duration::from_secs(24 * 3600));
+    let token_expiration_time =
+        Some(server.environment.get_wall_time().saturating_add(Duration::from_secs(3)));
+    for hold_id in 0..64 {
+        attachment.hold_version(hold_id, Lsn(1), day, token_expiration_time).await.unwrap();
+    }
+    let outcome = attachment.hold_version(64, Lsn(1), day, token_expiration_time).await;
+    assert_eq!(outcome.unwrap_err().code, ErrorCode::Throttled);
+    attachment.hold_version(64, Lsn(2), day, None).await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    attachment.expire_versions(Lsn(2)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_lands_long_after_a_failover_is_reclaimed() {
+    let (cluster, a, b, mut database) = start_cluster(create_default_config()).await;
+    database.commit_additions(4).await;
+    let upload = cluster.intercept(&a, RequestKind::Put, "/layers/", Interception::StallThenApply);
+    let _flush = database.start_flush();
+    sleep(Duration::from_secs(1)).await;
+    cluster.store.set_disconnected(&a.client_name, true);
+    cluster.fail_over(&mut database, &a, &b).await;
+    sleep(Duration::from_secs(600)).await;
+    let listed_keys = cluster.list_layer_keys(&database);
+    drop(upload);
+    sleep(Duration::from_millis(100)).await;
+    assert_ne!(cluster.list_layer_keys(&database), listed_keys);
+    sleep(Duration::from_secs(3600)).await;
+    assert_eq!(cluster.list_layer_keys(&database), listed_keys);
+}
