@@ -9,11 +9,14 @@ mod log_owner;
 mod manifest_owner;
 mod mutation;
 mod properties;
+pub mod replication;
 mod state;
 mod store;
 mod takeover;
 
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use std::hash::Hash;
+
+use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
 
 use self::{
     log_owner::LogAction, manifest_owner::ManifestAction, state::State, takeover::TakeoverAction,
@@ -35,7 +38,7 @@ pub struct ProtocolModel {
 }
 
 #[derive(Debug)]
-pub struct CheckReport {
+pub struct CheckReport<Action> {
     pub unique_state_count: usize,
     /// A violated property and the actions that lead to the violation.
     pub counterexample: Option<(&'static str, Vec<Action>)>,
@@ -43,20 +46,29 @@ pub struct CheckReport {
     pub unreached_situations: Vec<&'static str>,
 }
 
+fn check_model<M>(model: M, thread_count: usize) -> CheckReport<M::Action>
+where
+    M: Model<State: Clone + Hash + PartialEq + Send + Sync, Action: Clone + PartialEq>,
+    M: Send + Sync + 'static,
+{
+    let (invariants, situations): (Vec<_>, Vec<_>) = (model.properties().into_iter())
+        .partition(|property| property.expectation == Expectation::Always);
+    let builder = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
+    let checker = builder.spawn_bfs().join();
+    let counterexample = invariants.iter().find_map(|property| {
+        Some((property.name, checker.discovery(property.name)?.into_actions()))
+    });
+    let unreached_situations = (situations.iter().map(|property| property.name))
+        .filter(|name| checker.discovery(name).is_none())
+        .collect();
+    let unique_state_count = checker.unique_state_count();
+    CheckReport { unique_state_count, counterexample, unreached_situations }
+}
+
 impl ProtocolModel {
     /// Explores every state within the bounds, or until the first violation.
-    pub fn check(self, thread_count: usize) -> CheckReport {
-        let builder = self.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
-        let checker = builder.spawn_bfs().join();
-        let counterexample = properties::list_invariants().iter().find_map(|property| {
-            Some((property.name, checker.discovery(property.name)?.into_actions()))
-        });
-        let unreached_situations = (properties::list_situations(&self.bounds).iter())
-            .map(|property| property.name)
-            .filter(|name| checker.discovery(name).is_none())
-            .collect();
-        let unique_state_count = checker.unique_state_count();
-        CheckReport { unique_state_count, counterexample, unreached_situations }
+    pub fn check(self, thread_count: usize) -> CheckReport<Action> {
+        check_model(self, thread_count)
     }
 
     fn has_mutation(&self, mutation: Mutation) -> bool {
