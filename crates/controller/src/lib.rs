@@ -12,6 +12,7 @@
 //! | Execute one database's intent | `operations`, `moves`, `warm_up`, `deletion` |
 //! | Start moves without a request | `migration`, `routes`, `logs`, `rebalance` |
 //! | Choose servers | `placement`, `failover`, `health` |
+//! | Place the ensembles of commit logs | `log_servers` |
 
 mod catalog;
 mod config;
@@ -21,6 +22,7 @@ mod failover;
 mod health;
 mod leader;
 mod links;
+mod log_servers;
 mod logs;
 mod metrics;
 mod migration;

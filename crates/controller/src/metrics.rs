@@ -14,6 +14,8 @@ use prometheus_client::{
     registry::Registry,
 };
 
+use crate::log_servers::register_replication_gauges;
+
 type Labels<const N: usize> = [(&'static str, &'static str); N];
 type DurationFamily = Family<Labels<1>, Histogram, fn() -> Histogram>;
 
@@ -89,6 +91,7 @@ impl Metrics {
         registry.register("tasks", "Asynchronous tasks", ConstGauge::new(task_count as i64));
         if let Some(cluster) = cluster {
             register_cluster_gauges(&mut registry, &cluster);
+            register_replication_gauges(&mut registry, &cluster.replication);
         }
         let mut text = String::new();
         encode(&mut text, &registry).expect("writing to a String cannot fail");

@@ -1,6 +1,9 @@
 //! Reports each control message to the metrics and, if it changes something, to the audit log.
 
-use pagestore_protocol::{Principal, control::ControllerRequest};
+use pagestore_protocol::{
+    Principal,
+    control::{ControllerRequest, LogServerRequest},
+};
 use tokio::time::Instant;
 
 use crate::metrics::Metrics;
@@ -36,6 +39,9 @@ impl<'a> RequestRecord<'a> {
             SetRebalancePaused { .. } => ("set_rebalance_paused", true),
             Heartbeat(_) => ("heartbeat", false),
             PrepareShutdown { .. } => ("prepare_shutdown", true),
+            LogServer(LogServerRequest::Heartbeat(_)) => ("log_server_heartbeat", false),
+            LogServer(LogServerRequest::PlaceEnsemble(_)) => ("place_ensemble", false),
+            LogServer(_) => ("update_log_server", true),
         };
         let audit_text =
             is_audited.then(|| serde_json::to_string(request).expect("requests are serializable"));

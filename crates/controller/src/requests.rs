@@ -51,7 +51,7 @@ impl Node {
         use ControllerRequest::*;
         // The catalog is read after this check, so it has every change that was acknowledged before
         // the request arrived, even if the process is paused in between.
-        if !matches!(request, Heartbeat(_)) {
+        if !matches!(request, Heartbeat(_) | LogServer(_)) {
             leader.check_lease().await.map_err(|refusal| match &request {
                 GetDatabase { database } => leader.add_route_hint(refusal, database),
                 _ => refusal,
@@ -91,6 +91,7 @@ impl Node {
                 encode_result(leader.set_rebalance_paused(is_paused).await)
             }
             Heartbeat(heartbeat) => encode_result(leader.handle_heartbeat(heartbeat).await),
+            LogServer(request) => leader.log_servers.handle_request(request).await,
             PrepareShutdown { server, log_id } => {
                 encode_result(leader.prepare_shutdown(&server, log_id).await)
             }

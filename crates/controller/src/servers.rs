@@ -208,6 +208,7 @@ impl Leader {
             operations: self.list_operations(&state),
             pending_purge_count: state.pending_purges.len(),
             retired_log_count: state.retired_logs.len(),
+            replication: self.log_servers.describe_replication(),
         }
     }
 

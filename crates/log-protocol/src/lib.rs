@@ -1,20 +1,31 @@
 //! The protocol between a log server and the owner or a sealer of a commit log.
 //! `docs/log-servers.md` describes it.
 
+mod addresses;
 mod connection;
 mod messages;
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 pub use pagestore_protocol::control::EnsembleRequest;
+use pagestore_protocol::{
+    ControllerLink,
+    control::{ControllerRequest, LogServerRequest},
+};
 use pagestore_types::{ApiError, EnsembleMembers};
 
 pub use self::{
+    addresses::{find_current_address, publish_address},
     connection::MemberConnection,
     messages::{
         MAX_SEGMENT_BYTES, MemberError, MemberRequest, MemberResponse, MemberResult,
         ReplicaSummary, Standing, push_member_result,
     },
 };
+
+/// The timeout of a request to one controller.
+const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Decides which log servers replicate a log. In a cluster, that is the controller. Its answers
 /// are advice: safety rests on the log header alone.
@@ -26,4 +37,15 @@ pub trait EnsembleSource: Send + Sync {
         &self,
         request: EnsembleRequest,
     ) -> Result<Option<EnsembleMembers>, ApiError>;
+}
+
+#[async_trait]
+impl EnsembleSource for ControllerLink {
+    async fn place_ensemble(
+        &self,
+        request: EnsembleRequest,
+    ) -> Result<Option<EnsembleMembers>, ApiError> {
+        let request = LogServerRequest::PlaceEnsemble(request.into());
+        self.call(ControllerRequest::LogServer(request), PLACEMENT_TIMEOUT).await
+    }
 }

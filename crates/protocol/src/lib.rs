@@ -6,6 +6,7 @@
 mod access;
 mod connection;
 pub mod control;
+mod controller_link;
 mod controller_search;
 mod detection;
 mod frame;
@@ -20,6 +21,7 @@ mod token;
 
 pub use access::{Access, DatabaseGrant, Permission, Principal};
 pub use connection::{Connection, PendingResponse};
+pub use controller_link::ControllerLink;
 pub use controller_search::ControllerSearch;
 pub use detection::{DetectedProtocol, detect_protocol};
 pub use frame::{Frame, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, RequestId};

@@ -5,6 +5,7 @@ use pagestore_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::{LogServerRequest, ReplicationInfo};
 use crate::{Access, DatabaseGrant, Permission};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +48,8 @@ pub enum ControllerRequest {
     /// -> `()`, once the databases have moved away, or at once if no other server can take them.
     /// The server is active again when it registers with another log.
     PrepareShutdown { server: ServerId, log_id: LogId },
+    /// Each [`LogServerRequest`] names its reply type.
+    LogServer(LogServerRequest),
 }
 
 impl ControllerRequest {
@@ -188,6 +191,8 @@ pub struct ClusterInfo {
     pub pending_purge_count: usize,
     /// Logs of ended processes that are not fully trimmed.
     pub retired_log_count: usize,
+    #[serde(default)]
+    pub replication: ReplicationInfo,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,23 @@
 //! The control messages about log servers and ensembles.
 
-use pagestore_types::{EnsembleMembers, Incarnation, LogId};
+use pagestore_types::{EnsembleMembers, Incarnation, LogId, LogMember, ServerId, Zone};
 use serde::{Deserialize, Serialize};
+
+/// Each variant names its reply type. None of them needs object storage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case")]
+pub enum LogServerRequest {
+    /// -> [`LogServerHeartbeatReply`]. The first one registers the log server.
+    Heartbeat(Box<LogServerHeartbeat>),
+    /// -> `Option<`[`EnsembleMembers`]`>`. `None` means object storage.
+    PlaceEnsemble(Box<EnsembleRequest>),
+    /// -> [`LogServerInfo`], once the log server is in no ensemble and holds no segment.
+    Drain { server: ServerId },
+    /// -> [`LogServerInfo`].
+    Activate { server: ServerId },
+    /// -> `()`. Forgets a log server that is down.
+    Remove { server: ServerId },
+}
 
 /// Asks which log servers should replicate a log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,4 +27,73 @@ pub struct EnsembleRequest {
     pub current: Option<EnsembleMembers>,
     /// The log servers that have recently failed the owner's requests or lagged behind.
     pub suspected: Vec<Incarnation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogServerHeartbeat {
+    pub member: LogMember,
+    pub zone: Option<Zone>,
+    /// The value in the last reply, which the log server keeps on its disk for later controllers.
+    pub is_draining: bool,
+    pub is_stopping: bool,
+    /// Why the log server accepts no appends.
+    pub failure: Option<String>,
+    pub load: LogServerLoad,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LogServerLoad {
+    /// The logs of which it holds untrimmed segments.
+    pub stored_log_count: usize,
+    /// The size of the journal files that are in use.
+    pub disk_bytes: u64,
+    pub disk_limit_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogServerHeartbeatReply {
+    pub interval_ms: u64,
+    pub is_draining: bool,
+    /// The ensembles that still have this log server although they have been told to drop it.
+    pub leaving_log_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogServerInfo {
+    #[serde(flatten)]
+    pub member: LogMember,
+    pub zone: Option<Zone>,
+    pub state: LogServerState,
+    pub failure: Option<String>,
+    /// The ensembles that have this incarnation as a member.
+    pub log_count: usize,
+    pub load: LogServerLoad,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogServerState {
+    Active,
+    Draining,
+    Drained,
+    /// The process is shutting down.
+    Stopping,
+    /// Its disk is full or has failed. It still answers sealers.
+    Failed,
+    /// Its heartbeats are overdue.
+    Down,
+}
+
+/// The log servers, and how the logs of the running page servers use them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReplicationInfo {
+    pub log_servers: Vec<LogServerInfo>,
+    /// Logs whose three members all work.
+    pub replicated_log_count: usize,
+    /// Logs with a member that is down, failed, restarted or suspected.
+    pub degraded_log_count: usize,
+    /// Logs whose segments go to object storage.
+    pub unreplicated_log_count: usize,
 }

@@ -3,7 +3,6 @@
 //! Serving never depends on a controller. A heartbeat needs no object storage and takes no lock of
 //! any database, so neither an outage nor a stuck database makes a live server look dead.
 
-mod controller_link;
 mod load;
 
 use std::{
@@ -15,6 +14,7 @@ use std::{
 };
 
 use pagestore_commit_log::{CommitLog, LogStatistics};
+pub(crate) use pagestore_protocol::ControllerLink;
 use pagestore_protocol::control::{ControllerRequest, Heartbeat, HeartbeatReply};
 use pagestore_types::{ApiError, ServerAddress};
 use tokio::{
@@ -23,10 +23,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::{
-    controller_link::ControllerLink,
-    load::{LoadReport, sample_load},
-};
+pub(crate) use self::load::{LoadReport, sample_load};
 
 /// Applies until a controller states its own interval.
 const INITIAL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);

@@ -6,13 +6,15 @@
 use std::time::Duration;
 
 use pagestore_platform::Environment;
-use pagestore_protocol::{Connection, ControllerSearch, control::ControllerRequest};
 use pagestore_types::{ApiError, Secret};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-pub(crate) struct ControllerLink {
+use crate::{Connection, ControllerSearch, control::ControllerRequest};
+
+/// A node's connection to the active controller.
+pub struct ControllerLink {
     environment: Environment,
     token: Secret,
     addresses: Vec<String>,

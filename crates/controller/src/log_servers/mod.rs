@@ -1,0 +1,108 @@
+//! The registry of log servers, and the advice that it gives to the owners of commit logs.
+//!
+//! Invariants:
+//! - All state is rebuilt from the heartbeats of log servers and the periodic requests of owners.
+//!   None of it is in the catalog, so a copy of the bucket knows no log server.
+//! - The controller never contacts a log server and never writes a log header. Wrong advice costs
+//!   an ensemble change, which is always safe.
+
+mod placement;
+mod registry;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use pagestore_protocol::{
+    Response,
+    control::{LogServerInfo, LogServerRequest, LogServerState, ReplicationInfo},
+};
+use pagestore_types::{ApiError, ServerId};
+use parking_lot::Mutex;
+use prometheus_client::metrics::{family::Family, gauge::Gauge};
+use tokio::time::sleep;
+
+use self::registry::Registry;
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(crate) struct LogServers {
+    registry: Mutex<Registry>,
+}
+
+impl LogServers {
+    pub async fn handle_request(&self, request: LogServerRequest) -> Result<Response, ApiError> {
+        Ok(match request {
+            LogServerRequest::Heartbeat(heartbeat) => {
+                Response::encode_json(&self.registry.lock().record_heartbeat(*heartbeat)?)
+            }
+            LogServerRequest::PlaceEnsemble(request) => {
+                Response::encode_json(&self.registry.lock().place_ensemble(*request))
+            }
+            LogServerRequest::Drain { server } => {
+                Response::encode_json(&self.drain_server(&server).await?)
+            }
+            LogServerRequest::Activate { server } => {
+                Response::encode_json(&self.registry.lock().set_draining(&server, false)?)
+            }
+            LogServerRequest::Remove { server } => {
+                Response::encode_json(&self.registry.lock().remove_server(&server)?)
+            }
+        })
+    }
+
+    pub fn describe_replication(&self) -> ReplicationInfo {
+        self.registry.lock().describe_replication()
+    }
+
+    async fn drain_server(&self, id: &ServerId) -> Result<LogServerInfo, ApiError> {
+        let mut info = self.registry.lock().set_draining(id, true)?;
+        loop {
+            let obstacle = match info.state {
+                LogServerState::Drained => return Ok(info),
+                LogServerState::Down => Some("is down, and its disk may hold untrimmed segments"),
+                LogServerState::Active | LogServerState::Failed => Some("was activated"),
+                LogServerState::Draining | LogServerState::Stopping => None,
+            };
+            if let Some(obstacle) = obstacle {
+                let message = format!("the drain cannot finish: log server {id} {obstacle}");
+                return Err(ApiError::invalid_argument(message));
+            }
+            sleep(DRAIN_POLL_INTERVAL).await;
+            info = self.registry.lock().describe_server(id)?;
+        }
+    }
+}
+
+pub(crate) fn register_replication_gauges(
+    registry: &mut prometheus_client::registry::Registry,
+    replication: &ReplicationInfo,
+) {
+    let server_counts = [
+        ("active", LogServerState::Active),
+        ("draining", LogServerState::Draining),
+        ("drained", LogServerState::Drained),
+        ("stopping", LogServerState::Stopping),
+        ("failed", LogServerState::Failed),
+        ("down", LogServerState::Down),
+    ]
+    .map(|(label, state)| {
+        (label, replication.log_servers.iter().filter(|server| server.state == state).count())
+    });
+    let log_counts = [
+        ("replicated", replication.replicated_log_count),
+        ("degraded", replication.degraded_log_count),
+        ("unreplicated", replication.unreplicated_log_count),
+    ];
+    for (name, help, counts) in [
+        ("log_servers", "Registered log servers", &server_counts[..]),
+        ("commit_logs", "Commit logs of running servers", &log_counts[..]),
+    ] {
+        let gauges = Family::<[(&str, &str); 1], Gauge>::default();
+        for &(state, count) in counts {
+            gauges.get_or_create(&[("state", state)]).set(count as i64);
+        }
+        registry.register(name, help, gauges);
+    }
+}

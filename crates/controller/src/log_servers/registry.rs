@@ -1,0 +1,229 @@
+//! What the controller has recently heard from log servers and from the owners of logs.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use pagestore_protocol::control::{
+    EnsembleRequest, LogServerHeartbeat, LogServerHeartbeatReply, LogServerInfo, LogServerState,
+    ReplicationInfo,
+};
+use pagestore_types::{ApiError, EnsembleMembers, LogId, LogMember, ServerId};
+use tokio::time::Instant;
+
+use super::placement::{Candidate, CurrentMember, MemberCondition, choose_members};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time in which every running node reports to a new controller.
+const STARTUP_PERIOD: Duration = Duration::from_secs(2);
+/// A log whose owner has not asked for this long is no longer counted.
+const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A slow log server sends normal heartbeats. Without this delay, balancing would keep returning
+/// logs to it.
+const BALANCE_DELAY_AFTER_SUSPICION: Duration = Duration::from_secs(600);
+
+struct RegisteredServer {
+    heartbeat: LogServerHeartbeat,
+    heartbeat_time: Instant,
+    is_draining: bool,
+    suspicion_time: Option<Instant>,
+}
+
+/// The latest request of one log's owner, and the answer.
+struct Assignment {
+    request: EnsembleRequest,
+    advised: Option<EnsembleMembers>,
+    request_time: Instant,
+}
+
+pub(super) struct Registry {
+    start_time: Instant,
+    servers: BTreeMap<ServerId, RegisteredServer>,
+    assignments: BTreeMap<LogId, Assignment>,
+}
+
+impl Default for Registry {
+    fn default() -> Self {
+        Self { start_time: Instant::now(), servers: BTreeMap::new(), assignments: BTreeMap::new() }
+    }
+}
+
+impl RegisteredServer {
+    fn is_down(&self) -> bool {
+        self.heartbeat_time.elapsed() >= HEARTBEAT_TIMEOUT
+    }
+
+    fn accepts_appends(&self) -> bool {
+        !self.heartbeat.is_stopping && self.heartbeat.failure.is_none()
+    }
+}
+
+fn has_server(members: &Option<EnsembleMembers>, id: &ServerId) -> bool {
+    members.iter().flatten().any(|member| member.id == *id)
+}
+
+fn create_unknown_server_error(id: &ServerId) -> ApiError {
+    ApiError::invalid_argument(format!("log server {id} is not registered"))
+}
+
+impl Registry {
+    pub fn record_heartbeat(
+        &mut self,
+        heartbeat: LogServerHeartbeat,
+    ) -> Result<LogServerHeartbeatReply, ApiError> {
+        let LogMember { id, address, disk_id, incarnation } = heartbeat.member.clone();
+        let previous = self.servers.get(&id);
+        if let Some(running) = previous.filter(|server| !server.is_down())
+            && running.heartbeat.member.address != address
+            && running.heartbeat.member.disk_id != disk_id
+        {
+            return Err(ApiError::already_exists(format!(
+                "log server id {id} is in use at {}",
+                running.heartbeat.member.address
+            )));
+        }
+        let is_draining = previous.map_or(heartbeat.is_draining, |server| server.is_draining);
+        let same_process = previous.filter(|server| server.heartbeat.member == heartbeat.member);
+        if same_process.is_none() {
+            tracing::info!(%id, address, %disk_id, %incarnation, "a log server has registered");
+        }
+        let suspicion_time = same_process.and_then(|server| server.suspicion_time);
+        let heartbeat_time = Instant::now();
+        let server = RegisteredServer { heartbeat, heartbeat_time, is_draining, suspicion_time };
+        self.servers.insert(id.clone(), server);
+        let leaving_log_count = (self.list_assignments())
+            .filter(|log| has_server(&log.request.current, &id) && !has_server(&log.advised, &id))
+            .count();
+        let interval_ms = HEARTBEAT_INTERVAL.as_millis() as u64;
+        Ok(LogServerHeartbeatReply { interval_ms, is_draining, leaving_log_count })
+    }
+
+    pub fn place_ensemble(&mut self, request: EnsembleRequest) -> Option<EnsembleMembers> {
+        let now = Instant::now();
+        self.assignments.retain(|&log_id, assignment| {
+            log_id != request.log_id && now - assignment.request_time < ASSIGNMENT_TIMEOUT
+        });
+        for server in self.servers.values_mut() {
+            if request.suspected.contains(&server.heartbeat.member.incarnation) {
+                server.suspicion_time = Some(now);
+            }
+        }
+        let current = request.current.iter().flatten().map(|member| CurrentMember {
+            member,
+            zone: self.servers.get(&member.id).and_then(|server| server.heartbeat.zone.as_ref()),
+            condition: self.assess_member(member, &request),
+        });
+        // The zone of a member that has not reported yet is unknown.
+        let awaits_heartbeat = now - self.start_time < STARTUP_PERIOD
+            && current.clone().any(|current| !self.servers.contains_key(&current.member.id));
+        let advised = match awaits_heartbeat {
+            true => request.current.clone(),
+            false => choose_members(current.collect(), self.list_candidates(&request)),
+        };
+        let assignment = Assignment { request, advised: advised.clone(), request_time: now };
+        self.assignments.insert(assignment.request.log_id, assignment);
+        advised
+    }
+
+    /// Missing heartbeats do not count against a member: its owner knows better whether it works.
+    fn assess_member(&self, member: &LogMember, request: &EnsembleRequest) -> MemberCondition {
+        let server = self.servers.get(&member.id);
+        if server.is_some_and(|server| server.is_draining) {
+            MemberCondition::Draining
+        } else if request.suspected.contains(&member.incarnation)
+            || server.is_some_and(|server| {
+                server.heartbeat.member != *member || !server.accepts_appends()
+            })
+        {
+            MemberCondition::Faulty
+        } else {
+            MemberCondition::Healthy
+        }
+    }
+
+    fn list_candidates(&self, request: &EnsembleRequest) -> Vec<Candidate<'_>> {
+        let mut log_counts = BTreeMap::<&ServerId, usize>::new();
+        for member in self.assignments.values().flat_map(|log| log.advised.iter().flatten()) {
+            *log_counts.entry(&member.id).or_default() += 1;
+        }
+        (self.servers.iter())
+            .filter(|(_, server)| !server.is_down() && !server.is_draining)
+            .filter(|(_, server)| server.accepts_appends())
+            .filter(|(_, server)| !request.suspected.contains(&server.heartbeat.member.incarnation))
+            .map(|(id, server)| Candidate {
+                member: &server.heartbeat.member,
+                zone: server.heartbeat.zone.as_ref(),
+                log_count: log_counts.get(id).copied().unwrap_or(0),
+                was_suspected: (server.suspicion_time)
+                    .is_some_and(|time| time.elapsed() < BALANCE_DELAY_AFTER_SUSPICION),
+            })
+            .collect()
+    }
+
+    fn list_assignments(&self) -> impl Iterator<Item = &Assignment> {
+        let now = Instant::now();
+        self.assignments.values().filter(move |log| now - log.request_time < ASSIGNMENT_TIMEOUT)
+    }
+
+    pub fn set_draining(
+        &mut self,
+        id: &ServerId,
+        is_draining: bool,
+    ) -> Result<LogServerInfo, ApiError> {
+        let server = self.servers.get_mut(id).ok_or_else(|| create_unknown_server_error(id))?;
+        server.is_draining = is_draining;
+        self.describe_server(id)
+    }
+
+    pub fn remove_server(&mut self, id: &ServerId) -> Result<(), ApiError> {
+        if self.servers.get(id).is_some_and(|server| !server.is_down()) {
+            let message = format!("log server {id} is running; drain and stop it first");
+            return Err(ApiError::invalid_argument(message));
+        }
+        self.servers.remove(id);
+        Ok(())
+    }
+
+    pub fn describe_server(&self, id: &ServerId) -> Result<LogServerInfo, ApiError> {
+        let server = self.servers.get(id).ok_or_else(|| create_unknown_server_error(id))?;
+        let LogServerHeartbeat { member, zone, is_draining, is_stopping, failure, load } =
+            server.heartbeat.clone();
+        let state = if server.is_down() {
+            LogServerState::Down
+        } else if is_stopping {
+            LogServerState::Stopping
+        } else if server.is_draining {
+            let is_drained = is_draining
+                && load.stored_log_count == 0
+                && self.start_time.elapsed() >= STARTUP_PERIOD
+                && !(self.list_assignments()).any(|log| {
+                    has_server(&log.request.current, id) || has_server(&log.advised, id)
+                });
+            if is_drained { LogServerState::Drained } else { LogServerState::Draining }
+        } else if failure.is_some() {
+            LogServerState::Failed
+        } else {
+            LogServerState::Active
+        };
+        let log_count = (self.list_assignments())
+            .filter(|log| log.request.current.iter().flatten().any(|named| *named == member))
+            .count();
+        Ok(LogServerInfo { member, zone, state, failure, log_count, load })
+    }
+
+    pub fn describe_replication(&self) -> ReplicationInfo {
+        let log_servers = self.servers.keys().flat_map(|id| self.describe_server(id)).collect();
+        let mut info = ReplicationInfo { log_servers, ..ReplicationInfo::default() };
+        for Assignment { request, .. } in self.list_assignments() {
+            let is_working = |member: &LogMember| {
+                self.assess_member(member, request) != MemberCondition::Faulty
+                    && self.servers.get(&member.id).is_some_and(|server| !server.is_down())
+            };
+            match &request.current {
+                Some(members) if members.iter().all(is_working) => info.replicated_log_count += 1,
+                Some(_) => info.degraded_log_count += 1,
+                None => info.unreplicated_log_count += 1,
+            }
+        }
+        info
+    }
+}

@@ -1,0 +1,233 @@
+//! Serves one connection of an owner or a sealer.
+//!
+//! A connection starts on the control runtime, which never waits for `fdatasync`, so confirmations
+//! stay fast under load. `Open` moves it to the journal's runtime.
+
+use std::{
+    convert::Infallible,
+    future::poll_fn,
+    pin::Pin,
+    sync::Arc,
+    task::{Poll, ready},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use pagestore_log_protocol::{
+    MAX_SEGMENT_BYTES, MemberError, MemberRequest, MemberResponse, MemberResult, push_member_result,
+};
+use pagestore_node::{AuthenticatedConnection, close_with_error};
+use pagestore_platform::Stream;
+use pagestore_protocol::{FrameReader, FrameWriter, MAX_REQUEST_FRAME_BYTES, Permission};
+use pagestore_types::{ApiError, LogId};
+use tokio::{
+    runtime::Handle,
+    sync::watch,
+    time::{Instant, Sleep, sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    file_table::{SegmentLocation, select_segments},
+    format::{JOURNAL_FILE_BYTES, Record, scan_journal_file},
+    headers::refresh_header,
+    node::Node,
+};
+
+/// A connection is closed if it sends no request, or accepts no response, for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+const _: () = assert!(2 * MAX_SEGMENT_BYTES < JOURNAL_FILE_BYTES, "a file must hold any request");
+
+struct Connection {
+    node: Arc<Node>,
+    stream: Box<dyn Stream>,
+    input: FrameReader,
+    output: FrameWriter,
+    request_time: Instant,
+    /// It is reset only when it fires, which keeps timer operations off the append path.
+    idle_timer: Pin<Box<Sleep>>,
+}
+
+pub(crate) async fn serve_connection(
+    node: Arc<Node>,
+    journal_runtime: Handle,
+    AuthenticatedConnection { stream, principal, .. }: AuthenticatedConnection,
+) {
+    let authorization = principal.authorize(Permission::Admin, &node.environment);
+    let mut connection = Connection {
+        node,
+        stream,
+        input: FrameReader::new(MAX_REQUEST_FRAME_BYTES),
+        output: FrameWriter::new(),
+        request_time: Instant::now(),
+        idle_timer: Box::pin(sleep(IDLE_TIMEOUT)),
+    };
+    if let Err(error) = authorization {
+        return connection.close_with_refusal(error.into()).await;
+    }
+    match connection.serve_until_opened().await {
+        Ok((log_id, changes)) => {
+            let appends = journal_runtime.spawn(async move {
+                let Err(error) = connection.serve_appends(log_id, changes).await;
+                connection.close_with_refusal(error).await;
+            });
+            let _ = AbortOnDropHandle::new(appends).await;
+        }
+        Err(error) => connection.close_with_refusal(error).await,
+    }
+}
+
+impl Connection {
+    async fn serve_until_opened(&mut self) -> Result<(LogId, watch::Receiver<()>), MemberError> {
+        loop {
+            let request = self.receive_request().await?;
+            let MemberRequest::Open { log_id, incarnation, first_position } = request else {
+                let response = answer_query(&self.node, request).await?;
+                self.send_response(response).await?;
+                continue;
+            };
+            self.node.check_incarnation(incarnation)?;
+            // The first attempt needs no object store, so an owner can reconnect during an outage.
+            let mut result = self.node.replicas.lock().open_log(log_id, first_position);
+            if matches!(result, Err(MemberError::Failed(_))) {
+                refresh_header(&self.node, log_id).await?;
+                result = self.node.replicas.lock().open_log(log_id, first_position);
+            }
+            let (next_position, changes) = result?;
+            self.send_response(MemberResponse::Opened { next_position }).await?;
+            return Ok((log_id, changes));
+        }
+    }
+
+    async fn serve_appends(
+        &mut self,
+        log_id: LogId,
+        mut changes: watch::Receiver<()>,
+    ) -> Result<Infallible, MemberError> {
+        let mut reported_end = None;
+        loop {
+            let progress = self.node.replicas.lock().get_progress(log_id)?;
+            if reported_end.replace(progress.synced_end) != Some(progress.synced_end) {
+                self.send_response(MemberResponse::Synced { end: progress.synced_end }).await?;
+            }
+            let request = tokio::select! {
+                biased;
+                _ = changes.changed() => continue,
+                request = self.receive_request(), if progress.accepts_appends => request?,
+            };
+            if let MemberRequest::Append { position, content } = request {
+                self.node.replicas.lock().accept_record(Record { log_id, position, content })?;
+                self.node.journal_wakeup.notify_one();
+            } else {
+                let response = Box::pin(answer_query(&self.node, request)).await?;
+                self.send_response(response).await?;
+            }
+        }
+    }
+
+    /// Cancel-safe.
+    async fn receive_request(&mut self) -> Result<MemberRequest, ApiError> {
+        let (idle_timer, idle_deadline) = (&mut self.idle_timer, self.request_time + IDLE_TIMEOUT);
+        let wait_until_idle = poll_fn(|context| {
+            loop {
+                ready!(idle_timer.as_mut().poll(context));
+                if idle_timer.deadline() >= idle_deadline {
+                    return Poll::Ready(());
+                }
+                idle_timer.as_mut().reset(idle_deadline);
+            }
+        });
+        let frame = tokio::select! {
+            biased;
+            frame = self.input.read_frame(&mut self.stream) => frame?,
+            () = wait_until_idle => None,
+        };
+        self.request_time = Instant::now();
+        let frame = frame.ok_or_else(|| {
+            ApiError::unavailable(format!("the connection is closed or idle for {IDLE_TIMEOUT:?}"))
+        })?;
+        MemberRequest::decode(&frame)
+    }
+
+    async fn send_response(&mut self, response: MemberResponse) -> Result<(), ApiError> {
+        push_member_result(&mut self.output, &Ok(response));
+        timeout(IDLE_TIMEOUT, self.output.flush(&mut self.stream)).await.map_err(|_| {
+            ApiError::unavailable(format!("the peer read no response for {IDLE_TIMEOUT:?}"))
+        })?
+    }
+
+    async fn close_with_refusal(mut self, error: MemberError) {
+        tracing::debug!(%error, "closing a connection");
+        let reason = ApiError::unavailable(error.to_string());
+        push_member_result(&mut self.output, &Err(error));
+        close_with_error(self.stream, self.output, &reason).await;
+    }
+}
+
+/// Answers a request that does not depend on the state of its connection.
+async fn answer_query(node: &Node, request: MemberRequest) -> MemberResult {
+    match request {
+        MemberRequest::Confirm { log_id, incarnation } => {
+            node.check_incarnation(incarnation)?;
+            node.metrics.count_confirmation();
+            match node.replicas.lock().is_fenced(log_id) {
+                true => Err(MemberError::Fenced),
+                false => Ok(MemberResponse::Confirmed),
+            }
+        }
+        MemberRequest::Fence { log_id, member } => {
+            let standing = node.assess_standing(&member)?;
+            fence_log(node, log_id).await?;
+            let summary = node.replicas.lock().summarize_log(log_id, standing)?;
+            tracing::info!(%log_id, ?summary, "answered a sealer");
+            Ok(MemberResponse::Fenced(summary))
+        }
+        MemberRequest::Read { log_id, position } => {
+            fence_log(node, log_id).await?;
+            read_segments(node, log_id, position).await.map(MemberResponse::Segments)
+        }
+        MemberRequest::Open { .. } | MemberRequest::Append { .. } => {
+            let message = "a connection must send Open exactly once, and before any Append";
+            Err(ApiError::invalid_argument(message).into())
+        }
+    }
+}
+
+async fn fence_log(node: &Node, log_id: LogId) -> Result<(), MemberError> {
+    if !node.replicas.lock().is_fenced(log_id) {
+        refresh_header(node, log_id).await?;
+    }
+    node.replicas.lock().check_sealing(log_id)
+}
+
+async fn read_segments(
+    node: &Node,
+    log_id: LogId,
+    position: u64,
+) -> Result<Vec<Bytes>, MemberError> {
+    let numbers = match node.replicas.lock().files.locate_segments(log_id, position) {
+        SegmentLocation::Cached(segments) => return Ok(segments),
+        SegmentLocation::OnDisk(numbers) => numbers,
+    };
+    let mut cause = "it is in no journal file".to_owned();
+    for name in numbers.into_iter().map(|number| number.get_name()) {
+        cause = match node.disk.read_file(&name).await {
+            Ok(content) => {
+                let records = scan_journal_file(&content, node.member.disk_id);
+                let segments = select_segments(&records, log_id, position);
+                if !segments.is_empty() {
+                    return Ok(segments);
+                }
+                format!("its record in {name} is corrupt")
+            }
+            Err(error) => format!("cannot read {name}: {error}"),
+        };
+    }
+    // If another sealer has finished, the file may have been reused during the read.
+    node.replicas.lock().check_sealing(log_id)?;
+    Err(MemberError::Failed(ApiError::data_corrupt(format!(
+        "log server {} cannot supply segment {position} of log {log_id}: {cause}",
+        node.member.id
+    ))))
+}

@@ -1,0 +1,98 @@
+//! Tells the controller that this log server can join ensembles. Serving never depends on it.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use pagestore_protocol::{
+    ControllerLink,
+    control::{ControllerRequest, LogServerHeartbeat, LogServerHeartbeatReply, LogServerRequest},
+};
+use pagestore_types::ApiError;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::node::Node;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Every owner asks the controller about its ensemble within this time.
+const OWNER_POLL_PERIOD: Duration = Duration::from_millis(750);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Heartbeats {
+    node: Arc<Node>,
+    link: ControllerLink,
+    is_registered: AtomicBool,
+    is_stopping: AtomicBool,
+}
+
+impl Heartbeats {
+    pub fn new(node: Arc<Node>, link: ControllerLink) -> Self {
+        let is_registered = node.settings.controller_addresses.is_empty().into();
+        Self { node, link, is_registered, is_stopping: false.into() }
+    }
+
+    /// Succeeds from the first accepted heartbeat until the shutdown, while the disk works.
+    pub fn check_health(&self) -> Result<(), ApiError> {
+        if self.is_stopping.load(Relaxed) {
+            Err(ApiError::unavailable("the log server is shutting down"))
+        } else if !self.is_registered.load(Relaxed) {
+            Err(ApiError::unavailable("the log server has not registered with a controller yet"))
+        } else {
+            self.node.get_failure().map_or(Ok(()), |failure| Err(ApiError::unavailable(failure)))
+        }
+    }
+
+    pub async fn send_heartbeats(self: Arc<Self>) {
+        let mut was_accepted = None;
+        loop {
+            let result = self.send_heartbeat().await;
+            if was_accepted.replace(result.is_ok()) != Some(result.is_ok()) {
+                match &result {
+                    Ok(_) => tracing::info!("a controller accepts heartbeats"),
+                    Err(error) => tracing::warn!(%error, "no controller accepts heartbeats"),
+                }
+            }
+            sleep(result.map_or(RETRY_INTERVAL, |reply| Duration::from_millis(reply.interval_ms)))
+                .await;
+        }
+    }
+
+    /// Announces the shutdown, and waits for a bounded time until spares have taken over.
+    pub async fn hand_over_logs(&self) {
+        self.is_stopping.store(true, Relaxed);
+        let start_time = Instant::now();
+        let handover = async {
+            while let Ok(reply) = self.send_heartbeat().await
+                && !self.node.replicas.lock().list_logs().is_empty()
+                && (reply.leaving_log_count > 0 || start_time.elapsed() < OWNER_POLL_PERIOD)
+            {
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        if timeout(HANDOVER_TIMEOUT, handover).await.is_err() {
+            tracing::warn!(timeout = ?HANDOVER_TIMEOUT, "some logs have not moved to a spare");
+        }
+    }
+
+    async fn send_heartbeat(&self) -> Result<LogServerHeartbeatReply, ApiError> {
+        let node = &self.node;
+        let heartbeat = LogServerHeartbeat {
+            member: node.member.clone(),
+            zone: node.settings.zone.clone(),
+            is_draining: node.is_draining.load(Relaxed),
+            is_stopping: self.is_stopping.load(Relaxed),
+            failure: node.get_failure(),
+            load: node.measure_load(),
+        };
+        let request = ControllerRequest::LogServer(LogServerRequest::Heartbeat(heartbeat.into()));
+        let reply: LogServerHeartbeatReply = self.link.call(request, ATTEMPT_TIMEOUT).await?;
+        node.is_draining.store(reply.is_draining, Relaxed);
+        self.is_registered.store(true, Relaxed);
+        Ok(reply)
+    }
+}

@@ -1,0 +1,178 @@
+//! Starts and stops the parts of one log server.
+
+use std::{sync::Arc, time::Duration};
+
+use pagestore_bucket::{Bucket, wait_for_cluster};
+use pagestore_commit_log::LogRecovery;
+use pagestore_log_protocol::publish_address;
+use pagestore_node::{Acceptor, create_monitoring_router};
+use pagestore_platform::Environment;
+use pagestore_protocol::{Authenticator, ConnectionLimits, ControllerLink};
+use pagestore_types::{DiskId, Incarnation, LogMember};
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Handle,
+    sync::Notify,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use crate::{
+    JournalDisk, LogServerError, LogServerSettings,
+    connection::serve_connection,
+    headers::poll_headers,
+    heartbeats::Heartbeats,
+    journal::run_journal,
+    maintenance::{StateWriter, manage_files, supply_spare_files},
+    metrics::Metrics,
+    node::Node,
+    recovery::{recover_replicas, recover_state},
+};
+
+/// A log needs two connections, and a sealer one.
+const MAX_CONNECTIONS: usize = 1024;
+/// After a crash, damage to segments that are newer than this looks like a torn write.
+const STATE_WRITE_INTERVAL: Duration = Duration::from_millis(250);
+const PUBLISH_RETRY_DELAY: Duration = Duration::from_secs(1);
+const FINAL_STATE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct LogServerServices {
+    pub environment: Environment,
+    pub authenticator: Authenticator,
+    pub bucket: Bucket,
+    pub disk: Arc<dyn JournalDisk>,
+    /// Runs the appends. With a real disk it must be a single thread that has no other work.
+    pub journal_runtime: Handle,
+}
+
+/// A running log server. Dropping it stops all its tasks at once, like a crash.
+pub struct LogServer {
+    node: Arc<Node>,
+    heartbeats: Arc<Heartbeats>,
+    tasks: JoinSet<()>,
+    stop: CancellationToken,
+    state_task: AbortOnDropHandle<()>,
+}
+
+impl LogServer {
+    /// Verifies the object store, reads the disk and starts to serve as a new incarnation. It waits
+    /// for as long as the object store is unreachable.
+    pub async fn start(
+        settings: LogServerSettings,
+        services: LogServerServices,
+    ) -> Result<Self, LogServerError> {
+        let listener = (services.environment.network.listen(&settings.listen).await)
+            .map_err(LogServerError::wrap_system(format!("listen on {}", settings.listen)))?;
+        let address = (settings.advertise_address.clone()).unwrap_or(listener.get_local_address());
+        let (node, mut state_writer) = recover_node(settings, address, &services).await?;
+        state_writer.store_state(&node).await;
+        supply_spare_files(&node).await;
+
+        let LogServerServices { environment, authenticator, bucket, journal_runtime, .. } =
+            services;
+        let controller_addresses = node.settings.controller_addresses.clone();
+        let token = authenticator.get_admin_token().clone();
+        let link = ControllerLink::new(environment.clone(), token, controller_addresses);
+        let heartbeats = Arc::new(Heartbeats::new(node.clone(), link));
+        let (health, metrics_node) = (heartbeats.clone(), node.clone());
+        let acceptor = Acceptor {
+            environment,
+            authenticator,
+            limits: ConnectionLimits::default(),
+            max_connections: MAX_CONNECTIONS,
+            runtimes: vec![Handle::current()],
+            router: create_monitoring_router(
+                move || health.check_health(),
+                move || encode_metrics(&metrics_node),
+            ),
+        };
+
+        let mut tasks = JoinSet::new();
+        tasks.spawn_on(run_journal(node.clone()), &journal_runtime);
+        tasks.spawn(manage_files(node.clone()));
+        tasks.spawn(follow_object_store(node.clone(), bucket));
+        if !node.settings.controller_addresses.is_empty() {
+            tasks.spawn(heartbeats.clone().send_heartbeats());
+        }
+        let connection_node = node.clone();
+        tasks.spawn(acceptor.run(listener, |connection| {
+            serve_connection(connection_node, journal_runtime, connection)
+        }));
+        let stop = CancellationToken::new();
+        let state_task = tokio::spawn(store_states(node.clone(), state_writer, stop.clone()));
+        tracing::info!(member = ?node.member, "serving");
+        Ok(Self { node, heartbeats, tasks, stop, state_task: AbortOnDropHandle::new(state_task) })
+    }
+
+    pub fn get_member(&self) -> &LogMember {
+        &self.node.member
+    }
+
+    pub fn encode_metrics(&self) -> String {
+        encode_metrics(&self.node)
+    }
+
+    /// Waits until a task has panicked. The log server must then be replaced.
+    pub(crate) async fn wait_for_panic(&mut self) {
+        self.tasks.join_next().await;
+    }
+
+    /// Lets the logs move to spares, stops serving and records what the disk holds, within 10 s.
+    pub async fn shut_down(mut self) {
+        self.heartbeats.hand_over_logs().await;
+        let final_write = async {
+            self.tasks.shutdown().await;
+            self.stop.cancel();
+            self.state_task.await
+        };
+        let _ = timeout(FINAL_STATE_WRITE_TIMEOUT, final_write).await;
+    }
+}
+
+async fn recover_node(
+    settings: LogServerSettings,
+    address: String,
+    LogServerServices { environment, bucket, disk, .. }: &LogServerServices,
+) -> Result<(Arc<Node>, StateWriter), LogServerError> {
+    let cluster_id = wait_for_cluster(bucket, environment).await?;
+    let (id, new_disk_id) = (settings.id.clone(), DiskId(environment.generate_u64()));
+    let incarnation = Incarnation(environment.generate_u64());
+    let state = recover_state(&**disk, cluster_id, &id, new_disk_id, incarnation).await?;
+    let replicas = recover_replicas(&**disk, &state).await?;
+    let node = Node {
+        settings,
+        member: LogMember { id, address, disk_id: state.disk_id, incarnation },
+        known_incarnations: state.incarnations.clone(),
+        environment: environment.clone(),
+        headers: LogRecovery::new(bucket.clone(), environment.clone()),
+        disk: disk.clone(),
+        replicas: Mutex::new(replicas),
+        metrics: Metrics::new(),
+        is_draining: state.is_draining.into(),
+        journal_wakeup: Notify::new(),
+        file_manager_wakeup: Notify::new(),
+    };
+    Ok((Arc::new(node), StateWriter::new(state)))
+}
+
+async fn follow_object_store(node: Arc<Node>, bucket: Bucket) {
+    while let Err(error) = publish_address(&bucket, &node.member).await {
+        tracing::warn!(%error, "cannot publish the address in object storage");
+        sleep(PUBLISH_RETRY_DELAY).await;
+    }
+    poll_headers(node).await;
+}
+
+/// Stores the state periodically, and a last time after `stop` is cancelled.
+async fn store_states(node: Arc<Node>, mut writer: StateWriter, stop: CancellationToken) {
+    let mut is_stopped = false;
+    while !is_stopped {
+        is_stopped = timeout(STATE_WRITE_INTERVAL, stop.cancelled()).await.is_ok();
+        writer.store_state(&node).await;
+    }
+}
+
+fn encode_metrics(node: &Node) -> String {
+    node.metrics.encode_text(node.measure_load(), node.get_failure().is_some())
+}

@@ -1,0 +1,192 @@
+#![expect(clippy::single_range_in_vec_init, reason = "the tests compare lists of ranges")]
+
+use std::time::Duration;
+
+use pagestore_log_protocol::{ReplicaSummary, Standing};
+use pagestore_log_server::{JOURNAL_FILE_BYTES, JournalDisk, LogServerError, SimulatedJournalDisk};
+use tokio::time::{sleep, timeout};
+
+use crate::fixture::*;
+
+const MEBIBYTE: usize = 1 << 20;
+
+#[track_caller]
+fn assert_data_lost(summary: &ReplicaSummary, expected_reason: &str) {
+    let has_reason = |reason: &String| reason.contains(expected_reason);
+    let standing = &summary.standing;
+    assert!(matches!(standing, Standing::DataLost { reason } if has_reason(reason)), "{summary:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn torn_write_loses_only_the_unacknowledged_batch() {
+    let mut fixture = Fixture::start().await;
+    let mut connection = fixture.append_batches(0..3).await;
+    timeout(SYNC_LATENCY / 2, append_segments(&mut connection, 3..4, 20_000)).await.unwrap_err();
+    fixture.restart_server().await;
+    let summary = fixture.fence_log().await;
+    assert_eq!((summary.standing, summary.ranges), (Standing::Restarted, vec![0..3]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_disk_is_reported() {
+    let mut fixture = Fixture::start().await;
+    fixture.append_batches(0..3).await;
+    fixture.restart_on(SimulatedJournalDisk::default()).await.unwrap();
+    assert_data_lost(&fixture.fence_log().await, "disk id");
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_from_before_the_named_incarnation_is_reported() {
+    let mut fixture = Fixture::start().await;
+    let old_disk = fixture.disk.create_snapshot();
+    fixture.restart_server().await;
+    fixture.adopt_incarnation();
+    fixture.append_batches(0..3).await;
+    fixture.restart_on(old_disk).await.unwrap();
+    assert_data_lost(&fixture.fence_log().await, "older than incarnation");
+}
+
+#[tokio::test(start_paused = true)]
+async fn corruption_of_any_batch_is_reported_after_every_restart() {
+    for (position, expected_ranges) in [(0, vec![1..3]), (1, vec![0..1, 2..3]), (2, vec![0..2])] {
+        let mut fixture = Fixture::start().await;
+        fixture.append_batches(0..3).await;
+        sleep(Duration::from_millis(300)).await;
+        fixture.disk.corrupt_blocks(|name, index| name.starts_with("journal") && index == position);
+        fixture.restart_server().await;
+        fixture.restart_server().await;
+        let summary = fixture.fence_log().await;
+        assert_data_lost(&summary, &format!("segment {position} "));
+        assert_eq!(summary.ranges, expected_ranges);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_journal_files_are_reported_after_a_shutdown() {
+    let mut fixture = Fixture::start().await;
+    fixture.append_batches(0..1).await;
+    fixture.server.take().unwrap().shut_down().await;
+    for name in fixture.disk.list_files().await.unwrap() {
+        if name.starts_with("journal") {
+            fixture.disk.remove_file(&name).await.unwrap();
+        }
+    }
+    fixture.restart_server().await;
+    assert_data_lost(&fixture.fence_log().await, "segment 0 ");
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_trimmed_segments_and_one_state_file_is_harmless() {
+    for state_file in ["state-0", "state-1"] {
+        let mut fixture = Fixture::start().await;
+        fixture.append_batches(0..3).await;
+        fixture.trim_log(1).await;
+        fixture.disk.corrupt_blocks(|name, index| {
+            index == 0 && (name == state_file || name.starts_with("journal"))
+        });
+        fixture.restart_server().await;
+        let summary = fixture.fence_log().await;
+        assert_eq!((summary.standing, summary.ranges), (Standing::Restarted, vec![1..3]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_sync_ends_appends_but_not_recovery_reads() {
+    let fixture = Fixture::start().await;
+    let mut connection = fixture.append_batches(0..2).await;
+    sleep(Duration::from_secs(1)).await;
+    fixture.disk.set_sync_failure(true);
+    assert!(get_error_text(append_segments(&mut connection, 2..3, 8).await).contains("fdatasync"));
+    fixture.disk.set_sync_failure(false);
+    sleep(Duration::from_secs(10)).await;
+    assert!(get_error_text(fixture.open_log(0).await).contains("fdatasync"));
+    assert_eq!(fixture.get_metric("is_failed"), 1);
+    assert_eq!(fixture.fence_log().await.ranges, [0..2]);
+    fixture.verify_segments(0..2).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn unwritable_disk_still_answers_sealers_after_a_restart() {
+    let mut fixture = Fixture::start().await;
+    fixture.append_batches(0..2).await;
+    let disk = fixture.disk.create_snapshot();
+    disk.set_sync_failure(true);
+    fixture.restart_on(disk).await.unwrap();
+    assert_eq!(fixture.get_metric("is_failed"), 1);
+    assert_eq!(fixture.fence_log().await.standing, Standing::Restarted);
+    fixture.verify_segments(0..2).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    fixture.restart_server().await;
+    assert_eq!(fixture.fence_log().await.standing, Standing::Restarted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disk_refuses_appends_until_a_trim() {
+    const LIMIT_BYTES: usize = 4 * JOURNAL_FILE_BYTES;
+    for (limit, capacity, expected_cause) in
+        [(LIMIT_BYTES, None, "disk_limit"), (usize::MAX, Some(LIMIT_BYTES), "cannot create")]
+    {
+        let fixture =
+            Fixture::start_with(|settings| settings.disk_limit_bytes = limit as u64).await;
+        fixture.disk.set_capacity(capacity);
+        let (mut connection, _) = fixture.open_log(0).await.unwrap();
+        let error = get_error_text(append_segments(&mut connection, 0..40, MEBIBYTE).await);
+        assert!(error.contains(expected_cause), "{error}");
+        assert!(fixture.disk.count_bytes() < LIMIT_BYTES + MEBIBYTE);
+
+        fixture.trim_log(14).await;
+        let (mut connection, next_position) = fixture.open_log(14).await.unwrap();
+        append_segments(&mut connection, next_position..25, MEBIBYTE).await.unwrap();
+        assert_eq!(fixture.fence_log().await.ranges, [14..25]);
+        fixture.verify_segments(14..25).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reuse_of_files_keeps_the_untrimmed_segments_of_every_log() {
+    let mut fixture = Fixture::start().await;
+    fixture.append_batches(0..2).await;
+    let idle_log_id = fixture.log_id;
+    fixture.switch_to_new_log().await;
+    let (mut connection, _) = fixture.open_log(0).await.unwrap();
+    for start in (0..100).step_by(5) {
+        fixture.trim_log(start).await;
+        append_segments(&mut connection, start..start + 5, MEBIBYTE).await.unwrap();
+    }
+    assert!(fixture.disk.count_bytes() < 6 * JOURNAL_FILE_BYTES);
+    fixture.restart_server().await;
+    for (log_id, positions) in [(fixture.log_id, 95..100), (idle_log_id, 0..2)] {
+        fixture.log_id = log_id;
+        let summary = fixture.fence_log().await;
+        assert_eq!(
+            (summary.standing, summary.ranges),
+            (Standing::Restarted, vec![positions.clone()])
+        );
+        fixture.verify_segments(positions).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sealed_log_releases_its_disk_space() {
+    let fixture = Fixture::start().await;
+    let (mut connection, _) = fixture.open_log(0).await.unwrap();
+    append_segments(&mut connection, 0..40, MEBIBYTE).await.unwrap();
+    assert!(fixture.disk.count_bytes() > 6 * JOURNAL_FILE_BYTES);
+    fixture.seal_log().await;
+    sleep(Duration::from_secs(70)).await;
+    assert_eq!(fixture.get_metric("stored_logs"), 0);
+    assert!(fixture.disk.count_bytes() < 4 * JOURNAL_FILE_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn directory_of_another_log_server_or_cluster_is_refused() {
+    for changes_id in [true, false] {
+        let mut fixture = Fixture::start().await;
+        match changes_id {
+            true => fixture.settings.id = "other".parse().unwrap(),
+            false => fixture.store = pagestore_bucket::MemoryStore::new(),
+        }
+        let result = fixture.restart_on(fixture.disk.create_snapshot()).await;
+        assert!(matches!(result, Err(LogServerError::ForeignDirectory { .. })), "{result:?}");
+    }
+}
