@@ -1,10 +1,10 @@
 //! The interface to one bucket at one endpoint: single requests, without timeouts or retries.
 
-use std::{fmt, ops::Range};
+use std::{fmt, ops::Range, time::SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 
 use crate::{ListedObject, ObjectVersion, Payload};
 
@@ -71,7 +71,16 @@ pub(crate) enum RequestError {
 pub(crate) struct Download {
     pub version: ObjectVersion,
     pub byte_count: u64,
-    pub body: BoxFuture<'static, Result<Bytes, RequestError>>,
+    /// The `Date` header.
+    pub store_time: Option<SystemTime>,
+    pub body: BoxStream<'static, Result<Bytes, RequestError>>,
+}
+
+/// Where a listing continues.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) enum ListCursor {
+    Token(String),
+    AfterKey(String),
 }
 
 #[derive(Clone, Copy)]
@@ -79,7 +88,8 @@ pub(crate) struct ListRequest<'a> {
     pub prefix: &'a str,
     /// Groups the keys that contain `/` after `prefix` into directories.
     pub is_delimited: bool,
-    pub page_token: Option<&'a str>,
+    pub page_size: usize,
+    pub cursor: Option<&'a ListCursor>,
 }
 
 #[derive(Default)]
@@ -87,7 +97,7 @@ pub(crate) struct ListPage {
     pub objects: Vec<ListedObject>,
     /// Each starts with the prefix and has no trailing `/`.
     pub directories: Vec<String>,
-    pub next_page_token: Option<String>,
+    pub next_cursor: Option<ListCursor>,
 }
 
 #[async_trait]
@@ -110,4 +120,13 @@ pub(crate) trait Backend: Send + Sync {
     async fn delete(&self, keys: &[&str]) -> Result<(), RequestError>;
 
     async fn list(&self, request: ListRequest<'_>) -> Result<ListPage, RequestError>;
+
+    fn get_bucket_name(&self) -> Option<&str> {
+        None
+    }
+
+    /// Returns whether the last PUT has shown that deleted objects stay in the store for good.
+    fn retains_deleted_objects(&self) -> bool {
+        false
+    }
 }

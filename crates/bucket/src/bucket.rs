@@ -12,23 +12,30 @@ use std::{
     fmt,
     ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use pagestore_types::envelope::FormatLevel;
+use pagestore_platform::{ClockReading, ClockSource, Environment};
+use pagestore_types::{ClusterId, envelope::FormatLevel};
 use tokio::time::Instant;
 
 use crate::{
     BucketError, BucketStatistics, ListedObject, ObjectVersion, Payload, RequestKind, Result,
     RetryPolicy, StorePosition, StoredObject, WriteOutcome,
     backend::{Backend, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
+    request_context::CLUSTER_ID,
     routing::Routes,
     statistics::BucketCounters,
+    upload_timeout::UploadTimer,
 };
+
+/// The `Date` header has whole seconds, and HTTP servers reuse its value for up to a second.
+const DATE_UNCERTAINTY: Duration = Duration::from_secs(2);
 
 /// A handle to the object storage of a cluster. Clones share connections and counters.
 #[derive(Clone)]
@@ -36,7 +43,12 @@ pub struct Bucket {
     routes: Arc<Routes>,
     counters: Arc<BucketCounters>,
     retry_policy: RetryPolicy,
+    upload_timer: Arc<UploadTimer>,
+    list_page_size: usize,
+    /// Receives the time of the store from each GET response.
+    clock_observer: Arc<OnceLock<Environment>>,
     format_level: Arc<AtomicU32>,
+    cluster_id: Arc<OnceLock<ClusterId>>,
 }
 
 impl Bucket {
@@ -45,7 +57,11 @@ impl Bucket {
             routes: Arc::new(routes),
             counters: Arc::default(),
             retry_policy: RetryPolicy::default(),
+            upload_timer: Arc::default(),
+            clock_observer: Arc::default(),
+            list_page_size: MAX_KEYS_PER_REQUEST,
             format_level: Arc::new(AtomicU32::new(FormatLevel::V1.0)),
+            cluster_id: Arc::default(),
         }
     }
 
@@ -60,10 +76,14 @@ impl Bucket {
     }
 
     /// Returns this handle with the format level of `other`, another handle to the same cluster.
-    /// From then on, raising the level of either raises that of both.
+    /// From then on, raising the level of either, or binding it to the cluster, applies to both.
     #[must_use]
     pub fn with_format_level_of(self, other: &Self) -> Self {
-        Self { format_level: other.format_level.clone(), ..self }
+        Self {
+            format_level: other.format_level.clone(),
+            cluster_id: other.cluster_id.clone(),
+            ..self
+        }
     }
 
     #[must_use]
@@ -154,6 +174,33 @@ impl Bucket {
         Ok(names)
     }
 
+    /// Makes all later requests of all clones name `cluster_id`, so that an object server without
+    /// the data of that cluster refuses them.
+    pub fn bind_to_cluster(&self, cluster_id: ClusterId) {
+        self.cluster_id.get_or_init(|| cluster_id);
+    }
+
+    /// Returns `None` until this handle has been verified or bound to a cluster.
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.cluster_id.get().copied()
+    }
+
+    pub(crate) fn report_store_time_to(&self, environment: &Environment) {
+        self.clock_observer.get_or_init(|| environment.clone());
+    }
+
+    pub(crate) fn with_list_page_size(self, list_page_size: usize) -> Self {
+        Self { list_page_size, ..self }
+    }
+
+    pub(crate) fn get_main_bucket_name(&self) -> Option<&str> {
+        self.routes.get_backends()[0].get_bucket_name()
+    }
+
+    pub(crate) fn retains_deleted_objects(&self) -> bool {
+        self.routes.get_backends().iter().any(|backend| backend.retains_deleted_objects())
+    }
+
     /// Returns one handle per store, which sends all keys to that store.
     pub(crate) fn split_into_stores(&self) -> impl Iterator<Item = (StorePosition, Self)> {
         self.routes.get_backends().iter().enumerate().map(|(index, backend)| {
@@ -194,7 +241,7 @@ impl Bucket {
     async fn delete_from_backend(&self, backend: &dyn Backend, keys: &[&str]) -> Result<()> {
         for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
             let attempt = || {
-                let request = self.retry_policy.run_with_timeout(0, backend.delete(batch));
+                let request = self.retry_policy.run_with_timeout(backend.delete(batch));
                 self.count_request(RequestKind::Delete, request)
             };
             self.retry_policy.run_with_retries(RequestKind::Delete, batch[0], attempt).await?;
@@ -219,18 +266,28 @@ impl Bucket {
         is_delimited: bool,
     ) -> Result<Vec<ListPage>> {
         let mut pages = Vec::new();
-        let mut page_token = None;
+        let mut cursor = None;
         loop {
-            let request = ListRequest { prefix, is_delimited, page_token: page_token.as_deref() };
+            let request = ListRequest {
+                prefix,
+                is_delimited,
+                page_size: self.list_page_size,
+                cursor: cursor.as_ref(),
+            };
             let attempt = || {
-                let request = self.retry_policy.run_with_timeout(0, backend.list(request));
+                let request = self.retry_policy.run_with_timeout(backend.list(request));
                 self.count_request(RequestKind::List, request)
             };
             let mut page =
                 self.retry_policy.run_with_retries(RequestKind::List, prefix, attempt).await?;
-            page_token = page.next_page_token.take();
+            if cursor.is_some() && page.next_cursor == cursor {
+                let (kind, key) = (RequestKind::List, prefix.to_owned());
+                let reason = "the store repeats a page instead of continuing the listing".into();
+                return Err(BucketError::Rejected { kind, key, reason });
+            }
+            cursor = page.next_cursor.take();
             pages.push(page);
-            if page_token.is_none() {
+            if cursor.is_none() {
                 return Ok(pages);
             }
         }
@@ -242,12 +299,18 @@ impl Bucket {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<StoredObject>, RequestError> {
-        let policy = &self.retry_policy;
+        let (policy, start_time) = (&self.retry_policy, Instant::now());
         self.count_request(RequestKind::Get, async {
-            let Some(download) = policy.run_with_timeout(0, backend.get(key, range)).await? else {
+            let Some(download) = policy.run_with_timeout(backend.get(key, range)).await? else {
                 return Ok(None);
             };
-            let content = policy.run_with_timeout(download.byte_count, download.body).await?;
+            if let Some((environment, time)) = self.clock_observer.get().zip(download.store_time) {
+                let uncertainty = start_time.elapsed() + DATE_UNCERTAINTY;
+                let reading =
+                    ClockReading { time: time.into(), arrival_time: Instant::now(), uncertainty };
+                environment.record_clock_reading(ClockSource::ObjectStore, reading);
+            }
+            let content = policy.receive_body(download.byte_count, download.body).await?;
             self.count_bytes(RequestKind::Get, download.byte_count);
             Ok(Some(StoredObject { content, version: download.version }))
         })
@@ -262,8 +325,8 @@ impl Bucket {
         precondition: &Precondition,
     ) -> Result<ObjectVersion, RequestError> {
         let byte_count = content.get_byte_count();
-        let request =
-            self.retry_policy.run_with_timeout(byte_count, backend.put(key, content, precondition));
+        let upload = backend.put(key, content, precondition);
+        let request = self.upload_timer.run_upload(self.retry_policy.request_timeout, upload);
         let version = self.count_request(RequestKind::Put, request).await?;
         self.count_bytes(RequestKind::Put, byte_count);
         Ok(version)
@@ -277,7 +340,7 @@ impl Bucket {
         let counters = self.counters.get_counters(kind);
         counters.request_count.fetch_add(1, Relaxed);
         let start_time = Instant::now();
-        let result = request.await;
+        let result = CLUSTER_ID.scope(self.cluster_id.get().copied(), request).await;
         counters.duration_us.fetch_add(start_time.elapsed().as_micros() as u64, Relaxed);
         if matches!(result, Err(RequestError::Transient(_) | RequestError::Permanent(_))) {
             counters.failure_count.fetch_add(1, Relaxed);

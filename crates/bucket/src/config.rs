@@ -31,9 +31,21 @@ pub struct BucketConfig {
     #[arg(long, value_name = "SECRET", hide_env_values = true)]
     pub s3_secret_access_key: Option<Secret>,
 
-    /// Fetch credentials from the EC2 instance metadata service instead of using static ones
+    /// The session token, if the static credentials are temporary
+    #[arg(long, value_name = "SECRET", hide_env_values = true)]
+    pub s3_session_token: Option<Secret>,
+
+    /// Get credentials from this source instead of using static ones
+    #[arg(long, value_name = "SOURCE")]
+    pub s3_credentials: Option<CredentialSource>,
+
+    /// The same as `--s3-credentials instance`
     #[arg(long)]
     pub s3_instance_credentials: bool,
+
+    /// Accept a bucket with versioning. Deleted data then stays until a lifecycle rule expires it
+    #[arg(long)]
+    pub s3_allow_versioning: bool,
 
     /// A PEM file with the only certificate authorities to trust [default: those of the system]
     #[arg(long, value_name = "FILE")]
@@ -58,12 +70,31 @@ impl BucketConfig {
             s3_region: DEFAULT_REGION.to_owned(),
             s3_access_key_id: Some(access_key_id.to_owned()),
             s3_secret_access_key: Some(secret_access_key.into()),
+            s3_session_token: None,
+            s3_credentials: None,
             s3_instance_credentials: false,
+            s3_allow_versioning: false,
             s3_ca_file: None,
             s3_log_bucket: None,
             s3_log_endpoints: Vec::new(),
         }
     }
+
+    pub(crate) fn read_ca_file(&self) -> Result<Option<Vec<u8>>, ConfigError> {
+        let read_file = |path: &PathBuf| {
+            std::fs::read(path).map_err(|source| ConfigError::CaFile { path: path.clone(), source })
+        };
+        self.s3_ca_file.as_ref().map(read_file).transpose()
+    }
+}
+
+/// Each source reads the `AWS_*` environment variables that its platform sets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CredentialSource {
+    Environment,
+    WebIdentity,
+    Container,
+    Instance,
 }
 
 /// An invalid [`BucketConfig`].
@@ -73,12 +104,20 @@ pub enum ConfigError {
     NoEndpoints,
     #[error("S3 endpoint {0:?} must be a URL that starts with http:// or https://")]
     InvalidEndpoint(String),
-    #[error("set either s3-access-key-id and s3-secret-access-key, or s3-instance-credentials")]
+    #[error("set either s3-access-key-id and s3-secret-access-key, or s3-credentials")]
     InvalidCredentials,
-    #[error("s3-access-key-id and s3-region must consist of printable ASCII characters")]
+    #[error("the source in s3-credentials needs the environment variable {0}")]
+    MissingVariable(&'static str),
+    #[error(
+        "the access key id, the session token and s3-region must consist of printable ASCII characters"
+    )]
     InvalidCharacter,
     #[error("cannot read s3-ca-file {}: {source}", path.display())]
     CaFile { path: PathBuf, source: io::Error },
     #[error("cannot create the S3 client: {0}")]
     Client(#[from] object_store::Error),
+    #[error(
+        "cannot create the HTTP client; check s3-ca-file and the certificate authorities of the system: {0}"
+    )]
+    Transport(#[from] reqwest::Error),
 }

@@ -11,23 +11,26 @@ mod config;
 mod error;
 mod memory;
 mod object;
+mod request_context;
 mod retry;
 mod routing;
 mod s3;
 mod statistics;
+mod upload_timeout;
 
 pub use backend::RequestKind;
 pub use bucket::Bucket;
 pub use cluster::{
-    CLUSTER_KEY, ClusterMarker, StorePosition, VerificationError, create_cluster_at_level,
-    verify_cluster, wait_for_cluster,
+    CLUSTER_KEY, ClusterMarker, StoreDefect, StorePosition, VerificationError,
+    create_cluster_at_level, verify_cluster, wait_for_cluster,
 };
-pub use config::{BucketConfig, ConfigError};
+pub use config::{BucketConfig, ConfigError, CredentialSource};
 pub use error::{BucketError, Result};
 pub use memory::{
     Interception, InterceptionHandle, LoggedRequest, MemoryFaults, MemoryStore, RequestFilter,
 };
 pub use object::{ListedObject, ObjectVersion, Payload, StoredObject, WriteOutcome};
+pub use request_context::{CLUSTER_ID_HEADER, WRITE_SEQUENCE_HEADER};
 pub use retry::RetryPolicy;
 pub use routing::LOG_PREFIX;
 pub use statistics::{BucketStatistics, RequestStatistics};

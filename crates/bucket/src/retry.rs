@@ -2,10 +2,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::{TryStreamExt, stream::BoxStream};
 use pagestore_types::compute_checksum;
 use tokio::time::Instant;
 
-use crate::{BucketError, RequestKind, Result, backend::RequestError};
+use crate::{
+    BucketError, RequestKind, Result,
+    backend::RequestError,
+    upload_timeout::{MIN_ASSUMED_RATE, compute_transfer_time},
+};
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
@@ -13,37 +19,51 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// Bounds the duration of an operation: `retry_period` plus the timeouts of one attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RetryPolicy {
-    /// The timeout of a request without a body.
+    /// How long a request may make no progress.
     pub request_timeout: Duration,
-    /// A body extends the timeout by its transfer time at this rate.
-    pub min_bytes_per_second: u64,
     /// No attempt starts later than this after the first.
     pub retry_period: Duration,
 }
 
 impl Default for RetryPolicy {
     fn default() -> Self {
-        Self {
-            request_timeout: Duration::from_secs(4),
-            min_bytes_per_second: 4 << 20,
-            retry_period: Duration::from_secs(5),
-        }
+        Self { request_timeout: Duration::from_secs(4), retry_period: Duration::from_secs(5) }
     }
 }
 
 impl RetryPolicy {
-    /// Runs one request that transfers `byte_count` bytes under its timeout.
     pub(crate) async fn run_with_timeout<T>(
         &self,
-        byte_count: u64,
         request: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
-        let transfer_time =
-            Duration::from_millis(byte_count.saturating_mul(1000) / self.min_bytes_per_second);
-        let timeout = self.request_timeout + transfer_time;
-        tokio::time::timeout(timeout, request)
-            .await
-            .unwrap_or_else(|_| Err(RequestError::Transient(format!("timeout after {timeout:?}"))))
+        apply_timeout(self.request_timeout, request).await
+    }
+
+    /// Receives a response body of `byte_count` bytes, for as long as it makes progress.
+    pub(crate) async fn receive_body(
+        &self,
+        byte_count: u64,
+        mut body: BoxStream<'_, Result<Bytes, RequestError>>,
+    ) -> Result<Bytes, RequestError> {
+        let timeout = self.request_timeout + compute_transfer_time(byte_count, MIN_ASSUMED_RATE);
+        apply_timeout(timeout, async {
+            let first_chunk = self.run_with_timeout(body.try_next()).await?.unwrap_or_default();
+            let mut content = Vec::new();
+            while let Some(chunk) = self.run_with_timeout(body.try_next()).await? {
+                if content.is_empty() {
+                    content.reserve_exact(byte_count as usize);
+                    content.extend_from_slice(&first_chunk);
+                }
+                content.extend_from_slice(&chunk);
+            }
+            let content = if content.is_empty() { first_chunk } else { content.into() };
+            if content.len() as u64 != byte_count {
+                let reason = format!("received {} bytes instead of {byte_count}", content.len());
+                return Err(RequestError::Transient(reason));
+            }
+            Ok(content)
+        })
+        .await
     }
 
     /// Repeats `attempt` until it succeeds, fails permanently, or `retry_period` ends.
@@ -73,6 +93,15 @@ impl RetryPolicy {
             backoff = (backoff * 2).min(MAX_BACKOFF);
         }
     }
+}
+
+async fn apply_timeout<T>(
+    timeout: Duration,
+    request: impl Future<Output = Result<T, RequestError>>,
+) -> Result<T, RequestError> {
+    tokio::time::timeout(timeout, request)
+        .await
+        .unwrap_or_else(|_| Err(RequestError::Transient(format!("timeout after {timeout:?}"))))
 }
 
 /// Scales `backoff` by a factor between 0.5 and 1 that depends on `key`, which spreads the retries

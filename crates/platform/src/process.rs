@@ -1,32 +1,44 @@
 //! Replaces the image of a multi-threaded process.
 
 use std::{
-    ffi::{CString, OsString},
+    env,
+    ffi::{CString, NulError, OsString},
     io,
     os::unix::ffi::{OsStrExt, OsStringExt},
     path::Path,
     ptr,
 };
 
-/// Runs `executable` in this process. `arguments` start with the program name. It returns only on
-/// failure.
+/// Runs `executable` in this process, with the environment variable `name` set to `value`.
+/// `arguments` start with the program name. It returns only on failure.
 ///
 /// `CommandExt::exec` would first restore the default action of SIGPIPE. Another thread that then
 /// writes to a closed socket would kill the process.
 pub fn replace_process_image(
     executable: &Path,
     arguments: impl IntoIterator<Item = OsString>,
+    (name, value): (&str, &str),
 ) -> io::Error {
-    let arguments: Result<Vec<_>, _> =
-        arguments.into_iter().map(|argument| CString::new(argument.into_vec())).collect();
-    let (executable, arguments) = match (CString::new(executable.as_os_str().as_bytes()), arguments)
-    {
-        (Ok(executable), Ok(arguments)) => (executable, arguments),
-        (Err(error), _) | (_, Err(error)) => return error.into(),
+    let variables = (env::vars_os().filter(|variable| variable.0 != name))
+        .chain([(name.into(), value.into())])
+        .map(|(name, value)| [name, value].join("=".as_ref()));
+    let (Ok(executable), Ok(arguments), Ok(variables)) = (
+        CString::new(executable.as_os_str().as_bytes()),
+        convert_strings(arguments),
+        convert_strings(variables),
+    ) else {
+        return io::Error::new(io::ErrorKind::InvalidInput, "an argument contains a NUL byte");
     };
-    let pointers: Vec<_> =
-        arguments.iter().map(|argument| argument.as_ptr()).chain([ptr::null()]).collect();
-    // SAFETY: all strings end with NUL and outlive the call, and `pointers` ends with null.
-    unsafe { libc::execv(executable.as_ptr(), pointers.as_ptr()) };
+    let [argument_pointers, variable_pointers] = [&arguments, &variables].map(|strings| {
+        strings.iter().map(|string| string.as_ptr()).chain([ptr::null()]).collect::<Vec<_>>()
+    });
+    // SAFETY: all strings end with NUL and outlive the call, and both arrays end with null.
+    unsafe {
+        libc::execve(executable.as_ptr(), argument_pointers.as_ptr(), variable_pointers.as_ptr())
+    };
     io::Error::last_os_error()
+}
+
+fn convert_strings(strings: impl IntoIterator<Item = OsString>) -> Result<Vec<CString>, NulError> {
+    strings.into_iter().map(|string| CString::new(string.into_vec())).collect()
 }

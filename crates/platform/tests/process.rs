@@ -14,8 +14,8 @@ fn replace_image_during_failing_writes() -> ! {
         while writer.write(b"x").is_err() {}
     });
     receiver.recv().unwrap();
-    let arguments = ["sh", "-c", "exit 42"].map(Into::into);
-    panic!("{}", replace_process_image(Path::new("/bin/sh"), arguments));
+    let arguments = ["sh", "-c", "exit $EXIT_CODE"].map(Into::into);
+    panic!("{}", replace_process_image(Path::new("/bin/sh"), arguments, ("EXIT_CODE", "42")));
 }
 
 #[test]

@@ -6,11 +6,13 @@
 //! create the first store's marker, create the others, then set `is_complete` in the first.
 
 mod marker;
+mod probe;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use marker::Store;
 pub use marker::{CLUSTER_KEY, ClusterMarker, StorePosition};
 use pagestore_platform::{Backoff, Environment};
@@ -18,6 +20,8 @@ use pagestore_types::{
     ClusterId,
     envelope::{FormatError, FormatLevel},
 };
+pub use probe::StoreDefect;
+use probe::{ProbeError, probe_store};
 
 use crate::{Bucket, BucketError, ObjectVersion, WriteOutcome};
 
@@ -39,7 +43,7 @@ pub enum VerificationError {
          configured as {configured} was created as {stored}"
     )]
     WrongPosition { configured: StorePosition, stored: StorePosition },
-    #[error("{position} belongs to cluster {actual}, but the first store belongs to {expected}")]
+    #[error("{position} belongs to cluster {actual}, not to cluster {expected}")]
     WrongCluster { position: StorePosition, expected: ClusterId, actual: ClusterId },
     #[error(
         "{position} has no object {CLUSTER_KEY:?} although the cluster exists: its endpoint or \
@@ -53,6 +57,14 @@ pub enum VerificationError {
         FormatLevel::LATEST.0
     )]
     UnsupportedLevel { required: FormatLevel },
+    #[error("{position} is unusable: {defect}")]
+    DefectiveStore { position: StorePosition, defect: StoreDefect },
+    #[error(
+        "the bucket has a cluster under the prefix \"{bucket_name}/\", which an endpoint URL that \
+         contained the bucket name has created; stop all nodes and move those objects to the root \
+         of the bucket"
+    )]
+    MisplacedCluster { bucket_name: String },
 }
 
 type Result<T> = std::result::Result<T, VerificationError>;
@@ -61,7 +73,7 @@ type Result<T> = std::result::Result<T, VerificationError>;
 /// `bucket` learns the cluster's format level.
 ///
 /// Fails unless the stores are those of the cluster, in the same order, and each of them enforces
-/// both kinds of conditional write.
+/// both kinds of conditional write and has no [`StoreDefect`].
 pub async fn verify_cluster(bucket: &Bucket, environment: &Environment) -> Result<ClusterId> {
     create_cluster_at_level(bucket, environment, FormatLevel::LATEST).await
 }
@@ -73,14 +85,21 @@ pub async fn create_cluster_at_level(
     environment: &Environment,
     initial_level: FormatLevel,
 ) -> Result<ClusterId> {
+    bucket.report_store_time_to(environment);
     let stores = Store::list_all(bucket, environment);
     let (first_store, other_stores) = stores.split_first().expect("a bucket has a store");
+    try_join_all(stores.iter().map(Store::check_operations)).await?;
 
     // The first store is read last, because a concurrent creator writes it first.
     let mut is_existing_cluster = false;
     if first_store.read_marker().await?.is_none() {
         let directories = bucket.list_directories("").await?;
         is_existing_cluster = directories.iter().any(|name| DATA_DIRECTORIES.contains(&&**name));
+        if let Some(name) = bucket.get_main_bucket_name()
+            && first_store.bucket.get(&format!("{name}/{CLUSTER_KEY}")).await?.is_some()
+        {
+            return Err(VerificationError::MisplacedCluster { bucket_name: name.to_owned() });
+        }
     }
     for store in other_stores {
         is_existing_cluster |= store.read_marker().await?.is_some();
@@ -101,10 +120,7 @@ pub async fn create_cluster_at_level(
             None if first_marker.is_complete => return Err(store.create_missing_marker_error()),
             None => store.create_marker(expected, first_marker.format_level).await?,
         };
-        if marker.cluster_id != expected {
-            let (position, actual) = (store.position, marker.cluster_id);
-            return Err(VerificationError::WrongCluster { position, expected, actual });
-        }
+        store.check_cluster_id(marker.cluster_id, expected)?;
         store.check_conditions(marker).await?;
     }
 
@@ -115,24 +131,70 @@ pub async fn create_cluster_at_level(
         let _ = first_store.bucket.replace(CLUSTER_KEY, &first_version, content).await?;
     }
     bucket.raise_format_level(first_marker.format_level);
+    bucket.bind_to_cluster(expected);
     Ok(expected)
 }
 
 /// Repeats [`verify_cluster`] for as long as the object storage is unavailable.
+///
+/// A `bucket` that is already bound to a cluster belongs to a node that restarts itself, whose
+/// configuration is known to be right. It waits through every error, and creates no cluster.
 pub async fn wait_for_cluster(bucket: &Bucket, environment: &Environment) -> Result<ClusterId> {
     let mut backoff = Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(1));
+    let known_id = bucket.get_cluster_id();
     loop {
-        match verify_cluster(bucket, environment).await {
-            Err(VerificationError::Bucket(error @ BucketError::Unavailable { .. })) => {
-                tracing::warn!(%error, "waiting for the object store");
-                backoff.sleep().await;
-            }
-            result => return result,
-        }
+        let result = match known_id {
+            Some(cluster_id) => rejoin_cluster(bucket, environment, cluster_id).await,
+            None => verify_cluster(bucket, environment).await,
+        };
+        let error = match result {
+            Ok(_) | Err(VerificationError::UnsupportedLevel { .. }) => return result,
+            Err(error @ VerificationError::Bucket(BucketError::Unavailable { .. })) => error,
+            Err(error) if known_id.is_some() => error,
+            Err(_) => return result,
+        };
+        tracing::warn!(%error, "waiting for the object store");
+        backoff.sleep().await;
     }
 }
 
+/// Checks that every store still belongs to the cluster `expected`, and learns its format level.
+async fn rejoin_cluster(
+    bucket: &Bucket,
+    environment: &Environment,
+    expected: ClusterId,
+) -> Result<ClusterId> {
+    bucket.report_store_time_to(environment);
+    let stores = Store::list_all(bucket, environment);
+    let markers = try_join_all(stores.iter().map(|store| async move {
+        let stored = store.read_marker().await?;
+        let (marker, _) = stored.ok_or_else(|| store.create_missing_marker_error())?;
+        store.check_cluster_id(marker.cluster_id, expected).map(|()| marker)
+    }));
+    bucket.raise_format_level(markers.await?[0].format_level);
+    Ok(expected)
+}
+
 impl Store<'_> {
+    fn check_cluster_id(&self, actual: ClusterId, expected: ClusterId) -> Result<()> {
+        if actual != expected {
+            return Err(VerificationError::WrongCluster {
+                position: self.position,
+                expected,
+                actual,
+            });
+        }
+        Ok(())
+    }
+
+    async fn check_operations(&self) -> Result<()> {
+        let position = self.position;
+        probe_store(&self.bucket, self.environment).await.map_err(|error| match error {
+            ProbeError::Unavailable(error) => error.into(),
+            ProbeError::Defect(defect) => VerificationError::DefectiveStore { position, defect },
+        })
+    }
+
     /// Sends two writes that must fail. If the store applies them, only the nonce changes.
     async fn check_conditions(&self, marker: ClusterMarker) -> Result<()> {
         let expect_conflict = |outcome, header| match outcome {

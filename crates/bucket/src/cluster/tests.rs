@@ -45,8 +45,8 @@ async fn concurrent_processes_agree_on_the_cluster_id() {
 #[tokio::test(start_paused = true)]
 async fn resumes_an_interrupted_creation() {
     let [first, second] = &create_stores();
-    let failure =
-        second.intercept_requests(RequestFilter::new(RequestKind::Put, ""), Interception::Fail);
+    let failure = second
+        .intercept_requests(RequestFilter::new(RequestKind::Put, CLUSTER_KEY), Interception::Fail);
     assert!(matches!(
         verify_stores(&[first, second], &[]).await,
         Err(VerificationError::Bucket(_))
@@ -117,6 +117,33 @@ async fn a_store_with_data_and_no_marker_is_not_a_new_cluster() {
     store.remove_object(CLUSTER_KEY);
     assert!(matches!(verify_stores(&[&store], &[]).await, Err(MissingMarker { .. })));
     assert_eq!(store.list_keys(""), ["catalog/head"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_node_waits_for_its_cluster_and_creates_none() {
+    let (store, environment) = (MemoryStore::new(), Environment::system());
+    let cluster_id = verify_stores(&[&store], &[]).await.unwrap();
+    let (marker, bucket) = (store.get_object(CLUSTER_KEY).unwrap(), store.connect());
+    bucket.bind_to_cluster(cluster_id);
+    store.remove_object(CLUSTER_KEY);
+    let restore_marker = async {
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        assert!(store.list_keys("").is_empty());
+        store.set_object(CLUSTER_KEY, marker);
+    };
+    let (result, ()) = tokio::join!(wait_for_cluster(&bucket, &environment), restore_marker);
+    assert_eq!((result.unwrap(), bucket.get_format_level()), (cluster_id, FormatLevel::LATEST));
+}
+
+#[tokio::test]
+async fn removes_the_objects_of_old_probes_only() {
+    let store = MemoryStore::new();
+    let kept_keys = ["probes/1-0/a/other", "probes/99999999999-0/a/pagestore-probe"];
+    for key in kept_keys.iter().chain(&["probes/1-0/a/pagestore-probe"]) {
+        store.set_object(key, "content");
+    }
+    verify_stores(&[&store], &[]).await.unwrap();
+    assert_eq!(store.list_keys("probes/"), kept_keys);
 }
 
 struct FaultyBackend {

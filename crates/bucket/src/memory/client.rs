@@ -3,13 +3,14 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use futures::{FutureExt, future};
+use futures::{FutureExt, StreamExt, future, stream};
 use rand::Rng;
 
 use super::{Interception, LoggedRequest, MAX_LOGGED_REQUESTS, MemoryStore, objects::ObjectMap};
 use crate::{
     ObjectVersion, Payload, RequestKind,
     backend::{Backend, Download, ListPage, ListRequest, Precondition, RequestError},
+    upload_timeout::UploadProgress,
 };
 
 pub(super) struct MemoryClient {
@@ -141,7 +142,12 @@ impl Backend for MemoryClient {
             let clamp_offset = |offset: u64| offset.min(object.content.len() as u64) as usize;
             let content = object.content.slice(clamp_offset(start)..clamp_offset(end));
             let byte_count = content.len() as u64;
-            Download { version: object.version, byte_count, body: future::ok(content).boxed() }
+            Download {
+                version: object.version,
+                store_time: None,
+                byte_count,
+                body: stream::iter([Ok(content)]).boxed(),
+            }
         }))
     }
 
@@ -151,6 +157,9 @@ impl Backend for MemoryClient {
         content: &Payload,
         precondition: &Precondition,
     ) -> Result<ObjectVersion, RequestError> {
+        if let Some(progress) = UploadProgress::get_current() {
+            progress.record_bytes(content.get_byte_count());
+        }
         let has_conflict = !matches!(precondition, Precondition::None) && self.draw_conflict();
         let (owned_key, content) = (key.to_owned(), content.concatenate_chunks());
         let precondition = precondition.clone();
@@ -174,11 +183,11 @@ impl Backend for MemoryClient {
     }
 
     async fn list(&self, request: ListRequest<'_>) -> Result<ListPage, RequestError> {
-        let (prefix, is_delimited) = (request.prefix.to_owned(), request.is_delimited);
-        let page_token = request.page_token.map(str::to_owned);
+        let ListRequest { is_delimited, page_size, .. } = request;
+        let (prefix, cursor) = (request.prefix.to_owned(), request.cursor.cloned());
         self.execute_request(RequestKind::List, &[request.prefix], move |objects| {
-            let page_token = page_token.as_deref();
-            Ok(objects.list_page(ListRequest { prefix: &prefix, is_delimited, page_token }))
+            let (prefix, cursor) = (prefix.as_str(), cursor.as_ref());
+            Ok(objects.list_page(ListRequest { prefix, is_delimited, page_size, cursor }))
         })
         .await
     }

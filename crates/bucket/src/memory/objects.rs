@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::{
     ListedObject, ObjectVersion, StoredObject,
-    backend::{ListPage, ListRequest, MAX_KEYS_PER_REQUEST},
+    backend::{ListCursor, ListPage, ListRequest},
 };
 
 #[derive(Default)]
@@ -46,15 +46,19 @@ impl ObjectMap {
     /// The page token is the first key of the next page.
     pub fn list_page(&self, request: ListRequest<'_>) -> ListPage {
         let mut page = ListPage::default();
-        for (key, object) in self.scan_prefix(request.prefix, request.page_token) {
+        let start_key = request.cursor.map(|cursor| match cursor {
+            ListCursor::Token(key) => key.clone(),
+            ListCursor::AfterKey(key) => format!("{key}\0"),
+        });
+        for (key, object) in self.scan_prefix(request.prefix, start_key.as_deref()) {
             let directory = (key[request.prefix.len()..].find('/'))
                 .filter(|_| request.is_delimited)
                 .map(|index| &key[..request.prefix.len() + index]);
             if directory.is_some() && directory == page.directories.last().map(String::as_str) {
                 continue;
             }
-            if page.objects.len() + page.directories.len() == MAX_KEYS_PER_REQUEST {
-                page.next_page_token = Some(key.clone());
+            if page.objects.len() + page.directories.len() == request.page_size {
+                page.next_cursor = Some(ListCursor::Token(key.clone()));
                 break;
             }
             let byte_count = object.content.len() as u64;

@@ -28,6 +28,9 @@ use crate::{Server, ServerError, ServerServices, StorageResources, server::SHUTD
 
 const _: () = assert!(SHUTDOWN_TIMEOUT.as_secs() < 29, "SIGTERM must end the process within 30 s");
 
+/// Tells a server that has restarted itself which cluster it belongs to.
+const CLUSTER_ID_VARIABLE: &str = "PAGESTORE_RESTARTED_CLUSTER_ID";
+
 enum StopReason {
     Signal,
     Fenced,
@@ -42,14 +45,18 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
     let executable = env::current_exe().map_err(ServerError::wrap_system("find the executable"))?;
     let descriptor_limit =
         raise_descriptor_limit().map_err(ServerError::wrap_system("raise RLIMIT_NOFILE"))?;
+    let bucket = Bucket::connect(&config.bucket)?;
+    if let Some(cluster_id) = env::var(CLUSTER_ID_VARIABLE).ok().and_then(|id| id.parse().ok()) {
+        bucket.bind_to_cluster(cluster_id);
+    }
     let main_runtime = Builder::new_current_thread().enable_all().build();
     let main_runtime = main_runtime.map_err(ServerError::wrap_system("start the main runtime"))?;
     let runtimes = Runtimes::start(config.create_runtime_config())
         .map_err(ServerError::wrap_system("start the worker threads"))?;
-    let start = start_server(&config, &runtimes, descriptor_limit);
+    let start = start_server(&config, &runtimes, bucket.clone(), descriptor_limit);
     let result = match main_runtime.block_on(serve_until_stopped(start)) {
         Ok(StopReason::Signal) => Ok(()),
-        Ok(StopReason::Fenced) => Err(replace_process(&executable)),
+        Ok(StopReason::Fenced) => Err(replace_process(&executable, &bucket)),
         Err(error) => Err(error),
     };
     // Neither call waits for a thread, which may be stuck.
@@ -85,6 +92,7 @@ async fn serve_until_stopped(
 async fn start_server(
     config: &ServerConfig,
     runtimes: &Runtimes,
+    bucket: Bucket,
     descriptor_limit: u64,
 ) -> Result<Server, ServerError> {
     let authenticator = config.security.load_authenticator().map_err(wrap_config_error)?;
@@ -107,7 +115,7 @@ async fn start_server(
         reactors: runtimes.get_reactors().to_vec(),
         storage: StorageResources {
             log_bucket: Bucket::connect(&config.bucket)?,
-            bucket: Bucket::connect(&config.bucket)?,
+            bucket,
             background_bucket: Bucket::connect(&config.bucket)?,
             disk: Arc::new(disk),
             foreground: runtimes.get_foreground().clone(),
@@ -142,8 +150,10 @@ fn wrap_config_error(error: ApiError) -> ServerError {
 }
 
 /// Executes this program again with the same arguments and process id. Returns only on failure.
-fn replace_process(executable: &Path) -> ServerError {
+fn replace_process(executable: &Path, bucket: &Bucket) -> ServerError {
     LogQueue::flush_before_exit();
-    let cause = replace_process_image(executable, env::args_os());
+    let cluster_id = bucket.get_cluster_id().map(|id| id.to_string()).unwrap_or_default();
+    let cause =
+        replace_process_image(executable, env::args_os(), (CLUSTER_ID_VARIABLE, &cluster_id));
     ServerError::System { operation: "restart the fenced server", cause }
 }

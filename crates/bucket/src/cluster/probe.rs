@@ -1,0 +1,154 @@
+//! Tries every operation that recovery and deletion need on one store, before any data depends on it.
+//!
+//! Commits need only PUT, so a store that cannot list or delete would otherwise be found out by the
+//! first failover. A probe writes two small objects under a prefix of its own, and deletes them.
+
+use std::time::{Duration, SystemTime};
+
+use futures::try_join;
+use pagestore_platform::Environment;
+
+use crate::{Bucket, BucketError, WriteOutcome};
+
+/// The prefix of the objects of all probes. They contain no data of the cluster.
+const PROBE_PREFIX: &str = "probes/";
+const DIRECTORY_NAMES: [&str; 2] = ["a", "b"];
+const KEY_SUFFIX: &str = "/pagestore-probe";
+const MAX_DELETION_COUNT: usize = 3;
+/// Older objects belong to a probe that was interrupted. It is far above any usable clock error.
+const MAX_PROBE_AGE: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// A property of a store that makes it unsafe for a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreDefect {
+    #[error(
+        "GET does not reflect a completed {0}; turn off caching in any gateway or proxy, or use a \
+         store with read-after-write consistency"
+    )]
+    StaleRead(&'static str),
+    #[error(
+        "LIST returned {actual:?} instead of {expected:?}; turn off caching in any gateway or \
+         proxy, or use a store with complete and consistent listings"
+    )]
+    WrongListing { expected: Vec<String>, actual: Vec<String> },
+    #[error("GET returned the wrong bytes for a Range header; use a store that supports ranges")]
+    WrongRange,
+    #[error("PUT failed although its {0} condition holds; use a store with conditional writes")]
+    FalseConflict(&'static str),
+    #[error(
+        "the bucket has versioning enabled, so deleted data would never be erased; suspend \
+         versioning, or add a lifecycle rule that expires noncurrent versions and delete markers \
+         and set s3-allow-versioning"
+    )]
+    Versioning,
+    #[error(
+        "{0}. pagestore needs an existing bucket and the permissions s3:GetObject, s3:PutObject, \
+         s3:DeleteObject and s3:ListBucket on all of it"
+    )]
+    Rejection(BucketError),
+}
+
+pub(super) enum ProbeError {
+    Unavailable(BucketError),
+    Defect(StoreDefect),
+}
+
+impl From<StoreDefect> for ProbeError {
+    fn from(defect: StoreDefect) -> Self {
+        Self::Defect(defect)
+    }
+}
+
+impl From<BucketError> for ProbeError {
+    fn from(error: BucketError) -> Self {
+        match error {
+            BucketError::Unavailable { .. } => Self::Unavailable(error),
+            BucketError::Rejected { .. } => StoreDefect::Rejection(error).into(),
+            BucketError::NotFound { .. } => StoreDefect::StaleRead("PUT of a new key").into(),
+        }
+    }
+}
+
+/// `store` must be a handle of a single store.
+pub(super) async fn probe_store(
+    store: &Bucket,
+    environment: &Environment,
+) -> Result<(), ProbeError> {
+    let now = SystemTime::from(environment.get_wall_time());
+    let now_s = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    // The listing comes first, so that nothing is written through a wrong endpoint URL.
+    let mut expired_keys = list_keys(store, PROBE_PREFIX).await?;
+    expired_keys.retain(|key| {
+        parse_creation_time_s(key)
+            .is_some_and(|time_s| now_s.saturating_sub(time_s) > MAX_PROBE_AGE.as_secs())
+    });
+
+    let prefix = format!("{PROBE_PREFIX}{now_s}-{:016x}/", environment.generate_u64());
+    let keys = DIRECTORY_NAMES.map(|name| format!("{prefix}{name}{KEY_SUFFIX}"));
+    let write_result = probe_writes_and_reads(store, &prefix, &keys).await;
+    let delete_result = store.delete(&[&keys[..], &expired_keys].concat()).await;
+    write_result?;
+    delete_result?;
+    // A PUT that timed out and was sent again can be applied after a deletion.
+    for _ in 1..MAX_DELETION_COUNT {
+        if check_deletion(store, &prefix, &keys[0]).await.is_ok() {
+            return Ok(());
+        }
+        store.delete(&keys).await?;
+    }
+    check_deletion(store, &prefix, &keys[0]).await
+}
+
+async fn check_deletion(store: &Bucket, prefix: &str, key: &str) -> Result<(), ProbeError> {
+    let (object, listed_keys) = try_join!(store.get(key), list_keys(store, prefix))?;
+    check_condition(object.is_none(), StoreDefect::StaleRead("DELETE"))?;
+    check_listing(listed_keys, Vec::new())
+}
+
+fn parse_creation_time_s(key: &str) -> Option<u64> {
+    key.strip_prefix(PROBE_PREFIX)?.strip_suffix(KEY_SUFFIX)?.split_once('-')?.0.parse().ok()
+}
+
+/// Each read is sent before and after a change, so a cache would return the earlier response.
+async fn probe_writes_and_reads(
+    store: &Bucket,
+    prefix: &str,
+    keys @ [key, other_key]: &[String; 2],
+) -> Result<(), ProbeError> {
+    let paged_store = store.clone().with_list_page_size(1);
+    try_join!(store.get(key), paged_store.list(prefix), store.put(other_key, "0123456789"))?;
+    check_condition(!store.retains_deleted_objects(), StoreDefect::Versioning)?;
+
+    let WriteOutcome::Written(_) = store.create(key, "created").await? else {
+        return Err(StoreDefect::FalseConflict("If-None-Match").into());
+    };
+    let (object, range, listed_keys, directories) = try_join!(
+        store.get(key),
+        store.get_range(other_key, 2..5),
+        list_keys(&paged_store, prefix),
+        paged_store.list_directories(prefix),
+    )?;
+    let object = object.filter(|object| object.content == "created");
+    let object = object.ok_or(StoreDefect::StaleRead("PUT of a new key"))?;
+    check_condition(range == "234", StoreDefect::WrongRange)?;
+    check_listing(listed_keys, keys.to_vec())?;
+    check_listing(directories, DIRECTORY_NAMES.map(String::from).into())?;
+
+    let WriteOutcome::Written(_) = store.replace(key, &object.version, "replaced").await? else {
+        return Err(StoreDefect::FalseConflict("If-Match").into());
+    };
+    let is_replaced = store.get(key).await?.is_some_and(|object| object.content == "replaced");
+    check_condition(is_replaced, StoreDefect::StaleRead("PUT of an existing key"))
+}
+
+async fn list_keys(store: &Bucket, prefix: &str) -> Result<Vec<String>, BucketError> {
+    Ok(store.list(prefix).await?.into_iter().map(|object| object.key).collect())
+}
+
+fn check_listing(actual: Vec<String>, expected: Vec<String>) -> Result<(), ProbeError> {
+    check_condition(actual == expected, StoreDefect::WrongListing { expected, actual })
+}
+
+fn check_condition(condition: bool, defect: StoreDefect) -> Result<(), ProbeError> {
+    if condition { Ok(()) } else { Err(defect.into()) }
+}

@@ -1,0 +1,136 @@
+//! Each source of credentials, against a mock of its service on loopback.
+
+use std::fs;
+
+use pagestore_platform::Environment;
+use pagestore_tls::TlsConfig;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+use super::*;
+
+const JSON_CREDENTIALS: &str = r#"{"AccessKeyId": "id", "SecretAccessKey": "secret",
+    "Token": "token", "Expiration": "2999-01-01T00:00:00Z"}"#;
+const XML_CREDENTIALS: &str = "<Response><AssumeRoleWithWebIdentityResult><Credentials>\
+    <AccessKeyId>id</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>\
+    <SessionToken>token</SessionToken><Expiration>2999-01-01T00:00:00Z</Expiration>\
+    </Credentials></AssumeRoleWithWebIdentityResult></Response>";
+
+/// Returns the address of a server that expects one request per exchange. The request must contain
+/// the first string, and gets the second.
+async fn start_mock(tls: TlsConfig, exchanges: &'static [(&str, &str)]) -> String {
+    let network = tls.secure_environment(Environment::system()).unwrap().network;
+    let mut listener = network.listen("127.0.0.1:0").await.unwrap();
+    let address = listener.get_local_address();
+    tokio::spawn(async move {
+        for (expected_text, body) in exchanges {
+            let stream = listener.accept().await.unwrap().into_stream().await.unwrap();
+            let (mut stream, mut request) = (BufReader::new(stream), String::new());
+            while stream.read_line(&mut request).await.unwrap() > "\r\n".len() {}
+            assert!(request.contains(expected_text), "{request}");
+            let headers = format!("Content-Length: {}\r\nConnection: close", body.len());
+            let response = format!("HTTP/1.1 200 OK\r\n{headers}\r\n\r\n{body}");
+            stream.write_all(response.as_bytes()).await.unwrap();
+            stream.flush().await.unwrap();
+        }
+    });
+    address
+}
+
+fn create_provider(
+    source: CredentialSource,
+    authorities_pem: Option<&[u8]>,
+    variables: &[(&str, &str)],
+) -> Result<AwsCredentialProvider, ConfigError> {
+    let config = BucketConfig {
+        s3_credentials: Some(source),
+        s3_access_key_id: None,
+        s3_secret_access_key: None,
+        ..BucketConfig::new("", "", "")
+    };
+    create_credential_provider(&config, authorities_pem, |name| {
+        variables.iter().find(|variable| variable.0 == name).map(|variable| variable.1.to_owned())
+    })
+}
+
+async fn assert_credentials(provider: Result<AwsCredentialProvider, ConfigError>) {
+    let credential = provider.unwrap().get_credential().await.unwrap();
+    assert_eq!(
+        (&*credential.key_id, &*credential.secret_key, credential.token.as_deref()),
+        ("id", "secret", Some("token"))
+    );
+}
+
+fn create_token_file() -> tempfile::TempPath {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    fs::write(&path, "token-from-file").unwrap();
+    path
+}
+
+#[tokio::test]
+async fn session_token_comes_from_the_options_or_the_environment() {
+    let config = BucketConfig {
+        s3_session_token: Some("token".into()),
+        ..BucketConfig::new("", "id", "secret")
+    };
+    assert_credentials(create_credential_provider(&config, None, |_| None)).await;
+    let variables = [
+        ("AWS_ACCESS_KEY_ID", "id"),
+        ("AWS_SECRET_ACCESS_KEY", "secret"),
+        ("AWS_SESSION_TOKEN", "token"),
+    ];
+    assert_credentials(create_provider(CredentialSource::Environment, None, &variables)).await;
+}
+
+#[tokio::test]
+async fn fetches_container_credentials() {
+    let address = start_mock(TlsConfig::default(), &[("token-from-file", JSON_CREDENTIALS)]).await;
+    let token_file = create_token_file();
+    let variables = [
+        ("AWS_CONTAINER_CREDENTIALS_FULL_URI", &*format!("http://{address}/credentials")),
+        ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", token_file.to_str().unwrap()),
+    ];
+    assert_credentials(create_provider(CredentialSource::Container, None, &variables)).await;
+}
+
+#[tokio::test]
+async fn fetches_instance_credentials() {
+    let exchanges = &[
+        ("PUT /latest/api/token", "metadata-token"),
+        ("metadata-token", "role"),
+        ("security-credentials/role", JSON_CREDENTIALS),
+    ];
+    let url = format!("http://{}", start_mock(TlsConfig::default(), exchanges).await);
+    let variables = [("AWS_EC2_METADATA_SERVICE_ENDPOINT", &*url)];
+    assert_credentials(create_provider(CredentialSource::Instance, None, &variables)).await;
+}
+
+#[tokio::test]
+async fn exchanges_a_web_identity_token() {
+    let certified_key = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let (directory, pem) = (tempfile::tempdir().unwrap(), certified_key.cert.pem());
+    let [cert_file, key_file] = ["cert", "key"].map(|name| directory.path().join(name));
+    fs::write(&cert_file, &pem).unwrap();
+    fs::write(&key_file, certified_key.signing_key.serialize_pem()).unwrap();
+    let (tls_cert_file, tls_key_file) = (Some(cert_file), Some(key_file));
+    let tls = TlsConfig { tls_cert_file, tls_key_file, ..TlsConfig::default() };
+    let address = start_mock(tls, &[("WebIdentityToken=token-from-file", XML_CREDENTIALS)]).await;
+    let token_file = create_token_file();
+    let variables = [
+        ("AWS_ENDPOINT_URL_STS", &*format!("https://{address}")),
+        ("AWS_ROLE_ARN", "role"),
+        ("AWS_WEB_IDENTITY_TOKEN_FILE", token_file.to_str().unwrap()),
+    ];
+    let source = CredentialSource::WebIdentity;
+    assert_credentials(create_provider(source, Some(pem.as_bytes()), &variables)).await;
+}
+
+/// No request is sent, whatever the result.
+#[test]
+fn source_without_its_variables_is_refused() {
+    use CredentialSource::{Container, Environment, WebIdentity};
+
+    for source in [Environment, WebIdentity, Container] {
+        let result = create_provider(source, None, &[("AWS_ROLE_ARN", "role")]);
+        assert!(matches!(result, Err(ConfigError::MissingVariable(_))), "{source:?}");
+    }
+}

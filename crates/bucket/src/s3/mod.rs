@@ -1,0 +1,247 @@
+//! The S3 backend, on the `object_store` crate.
+
+mod credentials;
+mod errors;
+mod transport;
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use httpdate::HttpDate;
+use object_store::{
+    GetOptions, ObjectStore, PutMode, PutResult, RetryConfig, UpdateVersion,
+    aws::{AmazonS3, AmazonS3Builder, Checksum},
+    list::{PaginatedListOptions, PaginatedListStore},
+    path::Path,
+};
+
+use self::{
+    credentials::create_credential_provider,
+    errors::{classify_error, classify_list_error, find_error_response},
+    transport::{ChecksumConfirmed, ListingRequest, ListingStatus, SharedTransport},
+};
+use crate::{
+    Bucket, BucketConfig, ConfigError, ListedObject, ObjectVersion, Payload,
+    backend::{Backend, Download, ListCursor, ListPage, ListRequest, Precondition, RequestError},
+    routing::Routes,
+};
+
+/// The progress of an upload is measured in frames of at most this size.
+const MAX_FRAME_BYTES: usize = 256 << 10;
+
+impl Bucket {
+    /// Creates an independent connection pool, without sending a request.
+    ///
+    /// A connection is driven by the runtime that opened it, so runtimes with different priorities
+    /// should not share a pool.
+    pub fn connect(config: &BucketConfig) -> Result<Self, ConfigError> {
+        if config.s3_endpoints.is_empty() {
+            return Err(ConfigError::NoEndpoints);
+        }
+        let authorities_pem = config.read_ca_file()?;
+        let authorities_pem = authorities_pem.as_deref();
+        let get_variable = |name: &str| std::env::var(name).ok();
+        let builder = AmazonS3Builder::new()
+            .with_credentials(create_credential_provider(config, authorities_pem, get_variable)?)
+            .with_region(&config.s3_region)
+            .with_checksum_algorithm(Checksum::CRC64NVME)
+            // A hidden retry makes a successful conditional write look like a lost race.
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let create_backends = |endpoints: &[String], bucket_name: &str| {
+            (endpoints.iter())
+                .map(|endpoint| {
+                    create_backend(config, builder.clone(), authorities_pem, endpoint, bucket_name)
+                })
+                .collect::<Result<Vec<_>, _>>()
+        };
+        let log_backends = match (&config.s3_log_bucket, config.s3_log_endpoints.as_slice()) {
+            (None, _) => Vec::new(),
+            (Some(bucket_name), []) => create_backends(&config.s3_endpoints, bucket_name)?,
+            (Some(bucket_name), endpoints) => create_backends(endpoints, bucket_name)?,
+        };
+        let main_backends = create_backends(&config.s3_endpoints, &config.s3_bucket)?;
+        Ok(Self::new(Routes::new(main_backends, log_backends)))
+    }
+}
+
+fn create_backend(
+    config: &BucketConfig,
+    builder: AmazonS3Builder,
+    authorities_pem: Option<&[u8]>,
+    endpoint: &str,
+    bucket_name: &str,
+) -> Result<Arc<dyn Backend>, ConfigError> {
+    let url = (url::Url::parse(endpoint).ok())
+        .filter(|url| matches!(url.scheme(), "http" | "https"))
+        .ok_or_else(|| ConfigError::InvalidEndpoint(endpoint.to_owned()))?;
+    // The endpoint of a directory bucket contains the bucket name.
+    let is_directory_bucket = bucket_name.ends_with("--x-s3");
+    let builder = builder
+        .with_endpoint(url.as_str().trim_end_matches('/'))
+        .with_bucket_name(bucket_name)
+        .with_s3_express(is_directory_bucket)
+        .with_virtual_hosted_style_request(is_directory_bucket)
+        .with_http_connector(SharedTransport::new(&url, authorities_pem)?);
+    Ok(Arc::new(S3Backend {
+        client: builder.clone().with_unsigned_payload(true).build()?,
+        payload_signing_client: builder.build()?,
+        bucket_name: bucket_name.to_owned(),
+        allows_versioning: config.s3_allow_versioning,
+        verifies_crc: AtomicBool::new(false),
+        has_versioning: AtomicBool::new(false),
+    }))
+}
+
+struct S3Backend {
+    client: AmazonS3,
+    /// Also sends the SHA-256 of an upload, which every store verifies but which is much slower.
+    payload_signing_client: AmazonS3,
+    bucket_name: String,
+    allows_versioning: bool,
+    /// The response to the last upload has confirmed its CRC-64.
+    verifies_crc: AtomicBool,
+    /// The response to the last upload had a version id.
+    has_versioning: AtomicBool,
+}
+
+impl S3Backend {
+    fn record_store_properties(&self, response: &PutResult) {
+        self.verifies_crc.store(response.extensions.get::<ChecksumConfirmed>().is_some(), Relaxed);
+        // A bucket whose versioning is suspended reports the version id "null".
+        let has_versioning = response.version.as_ref().is_some_and(|id| id != "null");
+        if !self.has_versioning.swap(has_versioning, Relaxed) && self.retains_deleted_objects() {
+            let bucket = &self.bucket_name;
+            tracing::error!(bucket, "versioning is enabled, so the bucket retains deleted data");
+        }
+    }
+}
+
+#[async_trait]
+impl Backend for S3Backend {
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Download>, RequestError> {
+        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        let error = match self.client.get_opts(&parse_key(key)?, options).await {
+            Ok(mut response) => {
+                return Ok(Some(Download {
+                    version: parse_version(response.meta.e_tag.take())?,
+                    byte_count: response.range.end - response.range.start,
+                    store_time: response.extensions.get::<HttpDate>().map(|date| (*date).into()),
+                    body: response.into_stream().map_err(classify_error).boxed(),
+                }));
+            }
+            Err(error) => error,
+        };
+        match find_error_response(&error) {
+            Some((404, body)) if body.contains("<Code>NoSuchKey</Code>") => Ok(None),
+            // The range starts at or after the end. Ranged reads do not use the version.
+            Some((416, _)) => Ok(Some(Download {
+                version: ObjectVersion(Arc::default()),
+                byte_count: 0,
+                store_time: None,
+                body: stream::empty().boxed(),
+            })),
+            _ => Err(classify_error(error)),
+        }
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        content: &Payload,
+        precondition: &Precondition,
+    ) -> Result<ObjectVersion, RequestError> {
+        let mode = match precondition {
+            Precondition::None => PutMode::Overwrite,
+            Precondition::Absent => PutMode::Create,
+            Precondition::Version(ObjectVersion(etag)) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(etag.to_string()), version: None })
+            }
+        };
+        let frames = content
+            .get_chunks()
+            .iter()
+            .flat_map(|chunk| chunk.chunks(MAX_FRAME_BYTES).map(|frame| chunk.slice_ref(frame)));
+        let client = match self.verifies_crc.load(Relaxed) {
+            true => &self.client,
+            false => &self.payload_signing_client,
+        };
+        let response = client.put_opts(&parse_key(key)?, frames.collect(), mode.into()).await;
+        let response = response.map_err(classify_error)?;
+        self.record_store_properties(&response);
+        parse_version(response.e_tag)
+    }
+
+    async fn delete(&self, keys: &[&str]) -> Result<(), RequestError> {
+        let paths = keys.iter().map(|key| parse_key(key)).collect::<Result<Vec<_>, _>>()?;
+        let results = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
+        results.try_for_each(|_| future::ok(())).await.map_err(classify_error)
+    }
+
+    async fn list(&self, request: ListRequest<'_>) -> Result<ListPage, RequestError> {
+        let mut options = PaginatedListOptions {
+            delimiter: request.is_delimited.then_some("/".into()),
+            max_keys: Some(request.page_size),
+            ..PaginatedListOptions::default()
+        };
+        match request.cursor.cloned() {
+            Some(ListCursor::Token(token)) => options.page_token = Some(token),
+            Some(ListCursor::AfterKey(key)) => options.offset = Some(key),
+            None => {}
+        }
+        options.extensions.insert(ListingRequest);
+        let prefix = Some(request.prefix).filter(|prefix| !prefix.is_empty());
+        let response =
+            self.client.list_paginated(prefix, options).await.map_err(classify_list_error)?;
+        let (result, token) = (response.result, response.page_token);
+        let mut page = ListPage {
+            objects: (result.objects.into_iter())
+                .map(|object| ListedObject { key: object.location.into(), byte_count: object.size })
+                .collect(),
+            directories: result.common_prefixes.into_iter().map(String::from).collect(),
+            next_cursor: token.filter(|token| !token.is_empty()).map(ListCursor::Token),
+        };
+        let status = result.extensions.get::<ListingStatus>();
+        if page.next_cursor.is_none() && status.is_some_and(|status| status.is_truncated) {
+            page.next_cursor = Some(create_cursor_after(&page)?);
+        }
+        Ok(page)
+    }
+
+    fn get_bucket_name(&self) -> Option<&str> {
+        Some(&self.bucket_name)
+    }
+
+    fn retains_deleted_objects(&self) -> bool {
+        self.has_versioning.load(Relaxed) && !self.allows_versioning
+    }
+}
+
+/// Continues a truncated listing that has no continuation token, which needs sorted keys.
+fn create_cursor_after(page: &ListPage) -> Result<ListCursor, RequestError> {
+    let last_key = page.objects.last().map(|object| object.key.clone());
+    let directory_end = page.directories.last().map(|name| format!("{name}/{}", char::MAX));
+    let key = last_key.max(directory_end).filter(|_| page.objects.is_sorted());
+    key.map(ListCursor::AfterKey).ok_or_else(|| {
+        RequestError::Permanent("the store truncates a listing without a continuation token".into())
+    })
+}
+
+fn parse_key(key: &str) -> Result<Path, RequestError> {
+    Path::parse(key).map_err(|error| RequestError::Permanent(error.to_string()))
+}
+
+fn parse_version(etag: Option<String>) -> Result<ObjectVersion, RequestError> {
+    etag.map(|etag| ObjectVersion(etag.into()))
+        .ok_or_else(|| RequestError::Permanent("the response has no ETag header".to_owned()))
+}

@@ -1,0 +1,227 @@
+//! The HTTP transport under the S3 library. It sees what the library hides: redirects, cached
+//! responses, the progress of an upload, and whether a listing is complete.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use http::{
+    HeaderMap, HeaderValue, Method, StatusCode,
+    header::{AGE, CACHE_CONTROL, DATE, LOCATION},
+};
+use http_body_util::BodyExt;
+use httpdate::HttpDate;
+use object_store::{
+    ClientOptions,
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+        HttpResponseBody, HttpService,
+    },
+};
+use rand::seq::SliceRandom;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use serde::Deserialize;
+use url::{Host, Url};
+
+use crate::{
+    request_context::{CLUSTER_ID, CLUSTER_ID_HEADER, WRITE_SEQUENCE_HEADER},
+    upload_timeout::UploadProgress,
+};
+
+/// Below the idle timeouts of S3 (about 20 s) and of the object server, so that a request is rarely
+/// sent on a connection that the store is closing.
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_IDLE_CONNECTIONS: usize = 256;
+const CHECKSUM_HEADER: &str = "x-amz-checksum-crc64nvme";
+
+/// A response extension: the store has computed the same CRC-64 as the client.
+#[derive(Clone, Copy)]
+pub(super) struct ChecksumConfirmed;
+
+/// A request extension that asks for the response extension [`ListingStatus`].
+#[derive(Clone, Copy)]
+pub(super) struct ListingRequest;
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(super) struct ListingStatus {
+    pub is_truncated: bool,
+}
+
+/// A response that shows a wrong endpoint. A retry would get the same one.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum EndpointError {
+    #[error(
+        "the store redirects the request (status {status}, region {region}, location {location}); \
+         set s3-region and s3-endpoints to those of the bucket"
+    )]
+    Redirect { status: u16, region: String, location: String },
+    #[error(
+        "the response comes from a cache (it has the header Age: {0}); turn off caching in the \
+         gateway, or connect to the store directly"
+    )]
+    CachedResponse(String),
+    #[error("the response is not an S3 listing: {0}")]
+    InvalidListing(quick_xml::DeError),
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the store has received content with another CRC-64 than the content that was sent")]
+struct ChecksumMismatch;
+
+/// Gives the same connection pool to every S3 client of one store.
+#[derive(Clone, Debug)]
+pub(super) struct SharedTransport(HttpClient);
+
+impl SharedTransport {
+    /// `authorities_pem` replaces the certificate authorities of the system.
+    pub fn new(endpoint: &Url, authorities_pem: Option<&[u8]>) -> reqwest::Result<Self> {
+        let is_plaintext = endpoint.scheme() == "http";
+        let mut builder = reqwest::Client::builder()
+            .user_agent(concat!("pagestore/", env!("CARGO_PKG_VERSION")))
+            .redirect(reqwest::redirect::Policy::none())
+            .dns_resolver(ShufflingResolver)
+            .http1_only()
+            .https_only(!is_plaintext)
+            .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS);
+        if is_plaintext || authorities_pem.is_some() {
+            let pem = authorities_pem.unwrap_or_default();
+            builder = builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem)?);
+        }
+        if is_loopback(endpoint) {
+            builder = builder.no_proxy();
+        }
+        let transport = Transport { client: builder.build()?, write_sequence: AtomicU64::new(0) };
+        Ok(Self(HttpClient::new(transport)))
+    }
+}
+
+impl HttpConnector for SharedTransport {
+    fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(self.0.clone())
+    }
+}
+
+pub(super) fn is_loopback(url: &Url) -> bool {
+    match url.host() {
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.is_loopback(),
+        host => host == Some(Host::Domain("localhost")),
+    }
+}
+
+/// Spreads connections over all addresses of an endpoint.
+struct ShufflingResolver;
+
+impl Resolve for ShufflingResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(async move {
+            let mut addresses: Vec<_> =
+                tokio::net::lookup_host((name.as_str(), 0)).await?.collect();
+            addresses.shuffle(&mut rand::rng());
+            Ok(Box::new(addresses.into_iter()) as Addrs)
+        })
+    }
+}
+
+#[derive(Debug)]
+struct Transport {
+    client: reqwest::Client,
+    /// The highest value of [`WRITE_SEQUENCE_HEADER`] that the store of the cluster has sent.
+    write_sequence: AtomicU64,
+}
+
+impl Transport {
+    async fn send_request(&self, mut request: HttpRequest) -> reqwest::Result<reqwest::Response> {
+        let cluster_id = CLUSTER_ID.try_with(|cluster_id| *cluster_id).ok().flatten();
+        if request.method() == Method::GET {
+            request.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+        }
+        if let Some(cluster_id) = cluster_id {
+            let cluster_id = cluster_id.to_string().try_into().expect("an id is hexadecimal");
+            let headers = request.headers_mut();
+            headers.insert(CLUSTER_ID_HEADER, cluster_id);
+            headers.insert(WRITE_SEQUENCE_HEADER, self.write_sequence.load(Relaxed).into());
+        }
+        let progress = UploadProgress::get_current();
+        let request = request.map(|body| {
+            if let Some(document) = body.as_bytes() {
+                return document.clone().into();
+            }
+            reqwest::Body::wrap(body.map_frame(move |frame| {
+                if let Some((progress, chunk)) = progress.as_ref().zip(frame.data_ref()) {
+                    progress.record_bytes(chunk.len() as u64);
+                }
+                frame
+            }))
+        });
+        let response = self.client.execute(request.try_into()?).await?;
+        if cluster_id.is_some()
+            && response.status().is_success()
+            && let Some(text) = get_header(response.headers(), WRITE_SEQUENCE_HEADER)
+        {
+            self.write_sequence.fetch_max(text.parse().unwrap_or(0), Relaxed);
+        }
+        Ok(response)
+    }
+}
+
+#[async_trait]
+impl HttpService for Transport {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_listing = request.extensions().get::<ListingRequest>().is_some();
+        let sent_checksum = request.headers().get(CHECKSUM_HEADER).cloned();
+        let response = self.send_request(request).await.map_err(wrap_transport_error)?;
+        let (mut head, body) = http::Response::from(response).into_parts();
+        check_response_source(head.status, &head.headers).map_err(wrap_error)?;
+        match sent_checksum.zip(head.headers.get(CHECKSUM_HEADER)) {
+            Some((sent, stored)) if sent == stored => _ = head.extensions.insert(ChecksumConfirmed),
+            Some(_) => return Err(wrap_error(ChecksumMismatch)),
+            None => {}
+        }
+        if let Some(Ok(date)) = get_header(&head.headers, DATE.as_str()).map(str::parse::<HttpDate>)
+        {
+            head.extensions.insert(date);
+        }
+        let mut body = HttpResponseBody::new(body.map_err(wrap_transport_error));
+        if is_listing && head.status.is_success() {
+            let document = body.bytes().await?;
+            let status: ListingStatus = quick_xml::de::from_reader(document.as_ref())
+                .map_err(|error| wrap_error(EndpointError::InvalidListing(error)))?;
+            head.extensions.insert(status);
+            body = document.into();
+        }
+        Ok(HttpResponse::from_parts(head, body))
+    }
+}
+
+/// Fails unless the store of the bucket has itself answered the request.
+fn check_response_source(status: StatusCode, headers: &HeaderMap) -> Result<(), EndpointError> {
+    // Some stores answer a failed `If-None-Match` with status 304.
+    if status.is_redirection() && status != StatusCode::NOT_MODIFIED {
+        let [region, location] = ["x-amz-bucket-region", LOCATION.as_str()]
+            .map(|name| get_header(headers, name).unwrap_or("unknown").to_owned());
+        return Err(EndpointError::Redirect { status: status.as_u16(), region, location });
+    }
+    // Some proxies add `Age: 0` to responses that they only forward.
+    match get_header(headers, AGE.as_str()) {
+        None | Some("0") => Ok(()),
+        Some(age) => Err(EndpointError::CachedResponse(age.to_owned())),
+    }
+}
+
+fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    headers.get(name)?.to_str().ok()
+}
+
+fn wrap_transport_error(error: reqwest::Error) -> HttpError {
+    wrap_error(error.without_url())
+}
+
+/// The library uses the kind of an error only for its own retries, which are off.
+fn wrap_error(error: impl std::error::Error + Send + Sync + 'static) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, error)
+}
