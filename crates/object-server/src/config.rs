@@ -29,7 +29,8 @@ pub struct ObjectServerConfig {
     #[arg(long, value_name = "NAME", value_delimiter = ',', default_value = "pagestore")]
     pub buckets: Vec<String>,
 
-    /// Further connections are closed immediately. Each connection has one thread
+    /// Further connections are closed immediately. Each connection has one thread. The value is
+    /// lowered to what the limit on file descriptors allows
     #[arg(long, value_name = "COUNT", default_value_t = 8192)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     pub max_connections: u32,
@@ -57,8 +58,8 @@ pub struct ObjectServerConfig {
     #[arg(long, value_name = "MILLISECONDS", default_value_t = 0.0)]
     pub latency_ms: f64,
 
-    /// For tests: inject conflict, internal-error, slow-down, lost-response, stall or
-    /// truncated-body with a probability, such as `slow-down=0.01`
+    /// For tests: inject access-denied, conflict, internal-error, slow-down, lost-response, stall
+    /// or truncated-body with a probability, such as `slow-down=0.01`
     #[arg(long, value_name = "ACTION=PROBABILITY", value_delimiter = ',')]
     pub faults: Vec<FaultRule>,
 

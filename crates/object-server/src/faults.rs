@@ -37,6 +37,8 @@ impl Default for Faults {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum FaultAction {
+    /// Status 403 without effect.
+    AccessDenied,
     /// Status 409 without effect. Only conditional PUTs match.
     Conflict,
     /// Status 500 without effect.

@@ -7,6 +7,7 @@
 mod admin_client;
 mod body;
 mod config;
+mod continuity;
 mod faults;
 mod metrics;
 mod request_log;

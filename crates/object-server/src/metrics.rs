@@ -31,6 +31,8 @@ pub(crate) struct Metrics {
     objects: Gauge,
     stored_bytes: Gauge,
     spare_bytes: Gauge,
+    damaged_objects: Gauge,
+    pub missing_data_refusals: Counter,
     pub injected_faults: Counter,
     pub storage_errors: Counter,
     pub authentication_failures: Counter,
@@ -49,6 +51,16 @@ impl Metrics {
             objects: register_metric(registry, "objects", "Stored objects"),
             stored_bytes: register_metric(registry, "stored_bytes", "Sum of the object sizes"),
             spare_bytes: register_metric(registry, "spare_bytes", "Size of the unused files"),
+            damaged_objects: register_metric(
+                registry,
+                "damaged_objects",
+                "Objects whose file was truncated, missing or out of date at start-up",
+            ),
+            missing_data_refusals: register_metric(
+                registry,
+                "missing_data_refusals",
+                "Requests of a cluster whose data is not in the data directory",
+            ),
             injected_faults: register_metric(registry, "injected_faults", "Fault rules applied"),
             storage_errors: register_metric(registry, "storage_errors", "Failed disk operations"),
             authentication_failures: register_metric(
@@ -86,6 +98,7 @@ impl Metrics {
         self.objects.set(usage.object_count as i64);
         self.stored_bytes.set(usage.stored_bytes as i64);
         self.spare_bytes.set(usage.spare_bytes as i64);
+        self.damaged_objects.set(usage.damaged_object_count as i64);
         let mut text = String::new();
         encode(&mut text, &self.registry).expect("writing to a String cannot fail");
         text

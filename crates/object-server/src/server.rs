@@ -7,10 +7,15 @@
 
 use std::{io, num::NonZero, path::PathBuf, pin::pin, sync::Arc, thread, time::Duration};
 
-use hyper::{server::conn::http1, service::service_fn};
+use hyper::{
+    header::{CONNECTION, HeaderValue},
+    server::conn::http1,
+    service::service_fn,
+};
 use hyper_util::rt::TokioIo;
 use pagestore_platform::{AcceptedConnection, Environment, Listener};
 use pagestore_types::ApiError;
+use rustix::process::{Resource, getrlimit};
 use tokio::{sync::Semaphore, task::JoinHandle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -21,6 +26,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Bounds the request headers and one read from a socket.
 const MAX_SOCKET_BUFFER_SIZE: usize = 256 << 10;
+/// The socket, three for the runtime of the thread, the new file and the replaced one.
+const DESCRIPTORS_PER_CONNECTION: u64 = 6;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -59,13 +66,15 @@ impl ObjectServer {
             config.tls.check_listen_address(socket_address)?;
         }
         let shutdown = CancellationToken::new();
+        let max_connections = limit_connection_count(config.max_connections);
         let context = ConnectionContext {
+            permits: Arc::new(Semaphore::new(max_connections as usize)),
+            max_connections,
             service,
             idle_timeout: config.idle_timeout,
             shutdown: shutdown.clone(),
         };
-        let accept_task =
-            tokio::spawn(accept_connections(listener, context, config.max_connections));
+        let accept_task = tokio::spawn(accept_connections(listener, context));
         Ok(Self { address, accept_task, shutdown_guard: shutdown.drop_guard() })
     }
 
@@ -83,19 +92,28 @@ impl ObjectServer {
     }
 }
 
+/// Lowers `max_connections` so that connections use at most 7/8 of the process's descriptors.
+fn limit_connection_count(max_connections: u32) -> u32 {
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let supported_count = descriptor_limit / 8 * 7 / DESCRIPTORS_PER_CONNECTION;
+    let count = supported_count.clamp(1, max_connections.into()) as u32;
+    if count < max_connections {
+        tracing::info!(descriptor_limit, "the descriptor limit lowers max-connections to {count}");
+    }
+    count
+}
+
 #[derive(Clone)]
 struct ConnectionContext {
+    permits: Arc<Semaphore>,
+    max_connections: u32,
     service: Arc<Service>,
     idle_timeout: Duration,
     shutdown: CancellationToken,
 }
 
-async fn accept_connections(
-    mut listener: Box<dyn Listener>,
-    context: ConnectionContext,
-    max_connections: u32,
-) {
-    let permits = Arc::new(Semaphore::new(max_connections as usize));
+async fn accept_connections(mut listener: Box<dyn Listener>, context: ConnectionContext) {
+    let permits = &context.permits;
     while let Some(result) = context.shutdown.run_until_cancelled(listener.accept()).await {
         let result = result.and_then(|connection| {
             let Ok(permit) = permits.clone().try_acquire_owned() else {
@@ -117,7 +135,7 @@ async fn accept_connections(
         }
     }
     drop(listener);
-    let _ = permits.acquire_many(max_connections).await;
+    let _ = permits.acquire_many(context.max_connections).await;
 }
 
 fn run_connection_thread(
@@ -151,7 +169,14 @@ async fn serve_connection(
     idle_timer: &IdleTimer,
 ) -> io::Result<()> {
     let stream = TokioIo::new(connection.into_stream().await?);
-    let service = service_fn(|request| context.service.handle_request(request, idle_timer));
+    let service = service_fn(|request| async {
+        let mut response = context.service.handle_request(request, idle_timer).await?;
+        // Otherwise the idle connections that a burst leaves in pools would exclude other clients.
+        if context.permits.available_permits() < context.max_connections as usize / 4 {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        io::Result::Ok(response)
+    });
     let mut builder = http1::Builder::new();
     // As on S3, a complete request is executed even if its client has disconnected.
     builder.half_close(true).max_buf_size(MAX_SOCKET_BUFFER_SIZE);

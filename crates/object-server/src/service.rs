@@ -16,6 +16,7 @@ use serde::Serialize;
 use crate::{
     FaultAction, Faults, ObjectServerConfig, StartError,
     body::{IdleTimer, RequestBody, Response, create_empty_response, create_text_response},
+    continuity::ContinuityCheck,
     faults::FaultInjector,
     metrics::Metrics,
     request_log::RequestLog,
@@ -65,7 +66,11 @@ impl Service {
                 secret_access_key: config.secret_access_key.clone(),
             },
             bucket_names: config.buckets.clone(),
-            executor: Executor { store, max_object_size: config.max_object_size.as_u64() },
+            executor: Executor {
+                store,
+                continuity: ContinuityCheck::default(),
+                max_object_size: config.max_object_size.as_u64(),
+            },
             faults,
             request_log: request_log.transpose()?,
             metrics: Metrics::new(),
@@ -159,15 +164,12 @@ impl Service {
             tokio::time::sleep(plan.stall).await;
         }
         let result = match plan.action {
+            Some(FaultAction::AccessDenied) => Err(S3Error::AccessDenied("injected fault")),
             Some(FaultAction::Conflict) => Err(S3Error::ConditionalRequestConflict),
             Some(FaultAction::InternalError) => Err(io::Error::other("injected fault").into()),
             Some(FaultAction::SlowDown) => Err(S3Error::SlowDown),
-            _ => self.executor.execute_operation(operation, body).await.inspect_err(|error| {
-                if let S3Error::InternalError(error) = error {
-                    self.metrics.storage_errors.inc();
-                    tracing::error!(%error, path = request.uri.path(), "a disk operation failed");
-                }
-            }),
+            _ => (self.executor.execute_operation(operation, &request.headers, body).await)
+                .inspect_err(|error| self.report_error(error, request.uri.path())),
         };
         let response = match result {
             Ok(response) => response,
@@ -178,6 +180,25 @@ impl Service {
             Some(FaultAction::LostResponse) => Err(io::Error::other("injected lost response")),
             Some(FaultAction::TruncatedBody) => Ok(truncate_body(response)),
             _ => Ok(response),
+        }
+    }
+
+    fn report_error(&self, error: &S3Error, path: &str) {
+        match error {
+            S3Error::InternalError(error) => {
+                self.metrics.storage_errors.inc();
+                tracing::error!(%error, path, "a disk operation failed");
+            }
+            S3Error::ClusterDataMissing(_) => {
+                let request_count = self.metrics.missing_data_refusals.inc() + 1;
+                if request_count.is_power_of_two() {
+                    tracing::error!(%error, request_count, "refusing the requests of a cluster");
+                }
+            }
+            S3Error::BadDigest | S3Error::XAmzContentSHA256Mismatch => {
+                tracing::warn!(%error, path, "refused an upload that was altered in transit");
+            }
+            _ => {}
         }
     }
 

@@ -1,5 +1,7 @@
 //! Fault injection, and how the S3 backend of `Bucket` handles each fault.
 
+mod data_loss;
+mod gateways;
 mod support;
 
 use std::time::Duration;

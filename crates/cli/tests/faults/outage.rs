@@ -2,13 +2,18 @@
 
 use std::{
     fs,
+    pin::pin,
     time::{Duration, Instant},
 };
 
 use futures::future::join_all;
+use pagestore_bucket::{Bucket, BucketConfig, CLUSTER_KEY, RetryPolicy};
 use pagestore_client::{Lsn, Operation, RecordBatchBuilder, Writer};
+use pagestore_commit_log::LogRecovery;
 use pagestore_fault_runner::observation::connect_to_object_server;
-use pagestore_local_cluster::{Node, Role};
+use pagestore_local_cluster::{Node, Role, Secrets};
+use pagestore_object_server::{FaultAction, FaultRule, Faults};
+use pagestore_platform::Environment;
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
@@ -36,6 +41,22 @@ fn read_anonymous_memory_bytes(node: &Node) -> u64 {
     let status = fs::read_to_string(format!("/proc/{}/status", node.get_pid().unwrap())).unwrap();
     let value = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
     value.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
+}
+
+fn connect_to_bucket(cluster: &TestCluster) -> Bucket {
+    let url = cluster.processes.get_node(Role::ObjectServer, 0).get_url();
+    let Secrets { access_key_id, secret_access_key, .. } = cluster.processes.get_secrets();
+    Bucket::connect(&BucketConfig::new(url, access_key_id, secret_access_key)).unwrap()
+}
+
+async fn wait_until_blocked_on_the_store(node: &Node) {
+    let polling = async {
+        while !node.read_log_tail().contains("waiting for the object store") {
+            assert!(node.is_running(), "{}", node.read_log_tail());
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(HANG_TIMEOUT, polling).await.unwrap();
 }
 
 #[tokio::test]
@@ -105,15 +126,71 @@ async fn controller_that_starts_during_an_outage_waits_for_the_object_store() {
     object_server.kill().await.unwrap();
 
     controller.spawn_process().unwrap();
-    let polling = async {
-        while !controller.read_log_tail().contains("waiting for the object store") {
-            assert!(controller.is_running(), "{}", controller.read_log_tail());
-            sleep(Duration::from_millis(50)).await;
-        }
-    };
-    timeout(HANG_TIMEOUT, polling).await.unwrap();
+    wait_until_blocked_on_the_store(controller).await;
 
     object_server.start().await.unwrap();
     let database = cluster.create_database("a").await;
     assert_content(&database, append_commit(&database).await).await;
+}
+
+#[tokio::test]
+async fn object_server_on_an_empty_directory_causes_an_outage_and_no_loss() {
+    let cluster = TestCluster::start(|_| {}).await;
+    let database = cluster.create_database("a").await;
+    let writer = database.open_writer().await.unwrap();
+    let object_server = cluster.processes.get_node(Role::ObjectServer, 0);
+    let directory = object_server.get_data_directory();
+    object_server.stop().await.unwrap();
+    fs::rename(directory, directory.with_extension("unmounted")).unwrap();
+    object_server.start().await.unwrap();
+
+    let commit = specify_commit(1).to_commit(PAGE_SIZE);
+    let mut acknowledgement = pin!(writer.submit_commit(commit).unwrap());
+    timeout(Duration::from_secs(1), &mut acknowledgement).await.unwrap_err();
+
+    object_server.stop().await.unwrap();
+    fs::remove_dir_all(directory).unwrap();
+    fs::rename(directory.with_extension("unmounted"), directory).unwrap();
+    object_server.start().await.unwrap();
+    let lsn = acknowledgement.await.unwrap();
+    cluster.get_server().kill().await.unwrap();
+    cluster.get_server().start().await.unwrap();
+    assert_content(&database, lsn).await;
+}
+
+#[tokio::test]
+async fn burst_of_connections_does_not_exhaust_the_descriptors_of_the_object_server() {
+    let cluster = TestCluster::start(|config| {
+        let command = ["sh", "-c", "ulimit -n 512 && exec \"$@\"", "sh"];
+        config.object_servers[0].wrapper_command = command.map(String::from).into();
+    })
+    .await;
+    let object_server = cluster.processes.get_node(Role::ObjectServer, 0);
+    let policy = RetryPolicy { retry_period: HANG_TIMEOUT, ..RetryPolicy::default() };
+    let bucket = connect_to_bucket(&cluster).with_retry_policy(policy);
+    join_all((0..300).map(async |_| bucket.put("key", "content").await.unwrap())).await;
+    let log = fs::read_to_string(object_server.get_log_path()).unwrap();
+    assert!(!log.contains("Too many open files"), "{log}");
+    append_commit(&cluster.create_database("a").await).await;
+}
+
+#[tokio::test]
+async fn fenced_server_outlasts_status_403() {
+    let cluster = TestCluster::start(|_| {}).await;
+    let database = cluster.create_database("a").await;
+    append_commit(&database).await;
+    let object_server = connect_to_object_server(&cluster.processes);
+    let key_substring = CLUSTER_KEY.to_owned();
+    let rules = vec![FaultRule { key_substring, ..FaultRule::new(FaultAction::AccessDenied, 1.0) }];
+    object_server.set_faults(&Faults { rules, ..Faults::default() }).await.unwrap();
+
+    let log_id = cluster.client.list_servers().await.unwrap()[0].log_id;
+    let recovery = LogRecovery::new(connect_to_bucket(&cluster), Environment::system());
+    recovery.seal(log_id).await.unwrap();
+    let end_fault = async {
+        wait_until_blocked_on_the_store(cluster.get_server()).await;
+        object_server.set_faults(&Faults::default()).await.unwrap();
+    };
+    let (lsn, ()) = tokio::join!(append_commit(&database), end_fault);
+    assert_content(&database, lsn).await;
 }

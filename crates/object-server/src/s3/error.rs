@@ -13,6 +13,13 @@ use crate::{
 pub(crate) enum S3Error {
     #[error("{0}")]
     AccessDenied(&'static str),
+    #[error("the request body does not match x-amz-checksum-crc64nvme")]
+    BadDigest,
+    #[error(
+        "the data directory of the object server lacks data of this cluster: {0}; start the object \
+         server on the right directory or, after restoring a backup, restart all nodes"
+    )]
+    ClusterDataMissing(String),
     #[error("a conflicting operation is in progress")]
     ConditionalRequestConflict,
     #[error("the request body exceeds the limit of {0} bytes")]
@@ -55,6 +62,8 @@ impl S3Error {
     pub fn into_response(self) -> Response {
         let (status, code) = match self {
             Self::AccessDenied(_) => (403, "AccessDenied"),
+            Self::BadDigest => (400, "BadDigest"),
+            Self::ClusterDataMissing(_) => (503, "ClusterDataMissing"),
             Self::ConditionalRequestConflict => (409, "ConditionalRequestConflict"),
             Self::EntityTooLarge(_) => (400, "EntityTooLarge"),
             Self::IncompleteBody => (400, "IncompleteBody"),

@@ -1,14 +1,15 @@
 //! Executes S3 operations on the store and builds their responses.
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use hyper::{
-    StatusCode,
+    HeaderMap, StatusCode,
     header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, HeaderName, LAST_MODIFIED},
 };
+use pagestore_bucket::WRITE_SEQUENCE_HEADER;
 
 use super::{
     Operation, S3Error,
-    operation::{ByteRange, format_etag},
+    operation::{ByteRange, DIGEST_HEADER, format_digest, format_etag},
     xml::{
         CommonPrefix, DeleteResult, ListBucketResult, ListedObject, ObjectIdentifier,
         create_xml_response,
@@ -16,11 +17,13 @@ use super::{
 };
 use crate::{
     body::{RequestBody, Response, create_empty_response},
+    continuity::ContinuityCheck,
     store::{ListQuery, Precondition, Store},
 };
 
 pub(crate) struct Executor {
     pub store: Store,
+    pub continuity: ContinuityCheck,
     pub max_object_size: u64,
 }
 
@@ -28,23 +31,31 @@ impl Executor {
     pub async fn execute_operation(
         &self,
         operation: Operation,
+        headers: &HeaderMap,
         body: &mut RequestBody<'_>,
     ) -> Result<Response, S3Error> {
-        match operation {
+        if let Some(bucket) = operation.get_bucket_name() {
+            self.continuity.check_request(&self.store, bucket, headers)?;
+        }
+        let mut response = match operation {
             Operation::CheckBucket { .. } => Ok(create_empty_response(StatusCode::OK)),
             Operation::Get { key, range, precondition } => {
                 self.get_object(&key, range, precondition)
             }
-            Operation::Put { key, byte_count, precondition } => {
-                self.put_object(key, byte_count, precondition, body).await
+            Operation::Put { key, byte_count, digest, precondition } => {
+                self.put_object(key, byte_count, digest, precondition, body).await
             }
             Operation::Delete { key } => {
-                self.store.delete_object(&key)?;
+                self.store.delete_objects(&[key])?;
                 Ok(create_empty_response(StatusCode::NO_CONTENT))
             }
             Operation::DeleteMany { keys, is_quiet } => self.delete_objects(&keys, is_quiet),
             Operation::List(query) => Ok(self.list_objects(&query)),
-        }
+        }?;
+        response
+            .headers_mut()
+            .insert(WRITE_SEQUENCE_HEADER, self.store.get_write_sequence().into());
+        Ok(response)
     }
 
     fn get_object(
@@ -59,8 +70,10 @@ impl Executor {
         let size = metadata.byte_count;
         let offsets = range.map_or(Ok(0..size), |range| range.resolve_offsets(size))?;
 
-        let mut response =
-            Response::new(self.store.read_object(object, offsets.clone()).boxed_local());
+        let key = key.to_owned();
+        let content = (self.store.read_object(object, offsets.clone()))
+            .inspect_err(move |error| tracing::error!(%error, key, "cannot read an object's file"));
+        let mut response = Response::new(content.boxed_local());
         response.headers_mut().insert(CONTENT_LENGTH, (offsets.end - offsets.start).into());
         set_header(&mut response, ACCEPT_RANGES, "bytes".to_owned());
         set_header(&mut response, ETAG, format_etag(metadata.version));
@@ -77,6 +90,7 @@ impl Executor {
         &self,
         key: String,
         byte_count: u64,
+        expected_digest: Option<u64>,
         precondition: Precondition,
         body: &mut RequestBody<'_>,
     ) -> Result<Response, S3Error> {
@@ -87,9 +101,14 @@ impl Executor {
         while let Some(chunk) = body.read_chunk().await? {
             upload.append_chunk(&chunk).await?;
         }
-        let version =
-            self.store.commit_upload(key, upload.finish_content().await?, precondition)?;
+        let upload = upload.finish_content().await?;
+        let digest = upload.get_content_digest();
+        if expected_digest.is_some_and(|expected| expected != digest) {
+            return Err(S3Error::BadDigest);
+        }
+        let version = self.store.commit_upload(key, upload, precondition)?;
         let mut response = create_empty_response(StatusCode::OK);
+        set_header(&mut response, DIGEST_HEADER, format_digest(digest));
         set_header(&mut response, ETAG, format_etag(version));
         Ok(response)
     }

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, ops::Range, slice};
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use hyper::{
     Method,
     header::{HeaderName, IF_MATCH, IF_NONE_MATCH, RANGE},
@@ -20,6 +21,7 @@ use crate::{
 };
 
 const MAX_KEYS_PER_REQUEST: usize = 1000;
+pub(super) const DIGEST_HEADER: HeaderName = HeaderName::from_static("x-amz-checksum-crc64nvme");
 
 type Query = BTreeMap<String, String>;
 
@@ -60,6 +62,8 @@ pub(crate) enum Operation {
     Put {
         key: String,
         byte_count: u64,
+        /// The CRC-64/NVME that the content must have.
+        digest: Option<u64>,
         precondition: Precondition,
     },
     Delete {
@@ -111,6 +115,7 @@ impl Operation {
             (&Method::PUT, _) if !has_header("x-amz-copy-source") => Ok(Self::Put {
                 key: qualify_key(bucket, key)?,
                 byte_count: body.get_remaining_length().ok_or(S3Error::MissingContentLength)?,
+                digest: get_header(request, DIGEST_HEADER)?.map(parse_digest).transpose()?,
                 precondition: parse_precondition(request)?,
             }),
             (&Method::DELETE, _) if !has_header(IF_MATCH.as_str()) => {
@@ -138,6 +143,11 @@ impl Operation {
             | Self::List(ListQuery { prefix: key, .. }) => slice::from_ref(key),
             Self::DeleteMany { keys, .. } => keys,
         }
+    }
+
+    /// Returns `None` for a bulk delete without keys.
+    pub fn get_bucket_name(&self) -> Option<&str> {
+        self.get_keys().first()?.split('/').next()
     }
 
     pub fn is_conditional_put(&self) -> bool {
@@ -176,6 +186,17 @@ impl ByteRange {
 
 pub(super) fn format_etag(version: Version) -> String {
     format!("\"{:016x}\"", version.0)
+}
+
+pub(super) fn format_digest(digest: u64) -> String {
+    BASE64_STANDARD.encode(digest.to_be_bytes())
+}
+
+fn parse_digest(text: &str) -> Result<u64, S3Error> {
+    let bytes = BASE64_STANDARD.decode(text).ok().and_then(|bytes| bytes.try_into().ok());
+    bytes.map(u64::from_be_bytes).ok_or_else(|| {
+        S3Error::InvalidArgument(format!("header {DIGEST_HEADER} must be 8 bytes in base64"))
+    })
 }
 
 fn parse_precondition(request: &Parts) -> Result<Precondition, S3Error> {

@@ -1,4 +1,4 @@
-//! The data directory: a lock file, and `objects/` with files that are named by number.
+//! The data directory: a lock file, the inventory, and `objects/` with files that are named by number.
 
 use std::{
     ffi::OsStr,
@@ -15,6 +15,7 @@ use super::header::MAGIC;
 
 pub(super) const OBJECTS_DIRECTORY: &str = "objects";
 const LOCK_FILE: &str = "lock";
+const INVENTORY_FILE: &str = "inventory";
 const FILE_MODE: Mode = Mode::RUSR.union(Mode::WUSR);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,7 +53,7 @@ pub(super) struct Directory {
     descriptor: File,
     /// `O_DIRECT` if the file system supports it.
     direct_flag: OFlags,
-    _lock_file: File,
+    lock_file: File,
 }
 
 impl Directory {
@@ -63,7 +64,7 @@ impl Directory {
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
         File::open(root)?.sync_all()?;
         let lock_path = root.join(LOCK_FILE);
-        let lock_file = File::create(&lock_path)?;
+        let lock_file = open_or_create_file(&lock_path)?;
         lock_file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => io::Error::other("another object server is using it"),
             TryLockError::Error(error) => error,
@@ -71,7 +72,20 @@ impl Directory {
         let has_direct_io =
             rustix::fs::open(&lock_path, OFlags::DIRECT | OFlags::CLOEXEC, FILE_MODE).is_ok();
         let direct_flag = if has_direct_io { OFlags::DIRECT } else { OFlags::empty() };
-        Ok(Self { descriptor: File::open(&path)?, path, direct_flag, _lock_file: lock_file })
+        Ok(Self { descriptor: File::open(&path)?, path, direct_flag, lock_file })
+    }
+
+    /// Opens the inventory, and empties it if a process that does not maintain it has run since.
+    /// Release 0.1.0 is such a process, and truncates the lock file when it starts.
+    pub fn open_inventory_file(&self) -> io::Result<File> {
+        let file = open_or_create_file(&self.path.with_file_name(INVENTORY_FILE))?;
+        if self.lock_file.metadata()?.len() == 0 {
+            file.set_len(0)?;
+            file.sync_all()?;
+            self.lock_file.set_len(1)?;
+            self.lock_file.sync_all()?;
+        }
+        Ok(file)
     }
 
     /// Entries with other names, such as `lost+found`, are ignored.
@@ -113,4 +127,8 @@ impl Directory {
         let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
         Ok(rustix::fs::openat(&self.descriptor, id.format_name(), flags, FILE_MODE)?.into())
     }
+}
+
+fn open_or_create_file(path: &Path) -> io::Result<File> {
+    Ok(rustix::fs::open(path, OFlags::CREATE | OFlags::RDWR | OFlags::CLOEXEC, FILE_MODE)?.into())
 }

@@ -19,7 +19,11 @@ use super::{Metadata, Version};
 pub(super) const MAGIC: [u8; 4] = *b"PSOB";
 const FORMAT_VERSION: u16 = 1;
 
+pub(super) const HEADER_SIZE: usize = 512;
 pub(crate) const MAX_KEY_LENGTH: usize = 456;
+/// The digest occupies the end of the key field if the key leaves it unused. Release 0.1.0 writes
+/// zeros there and ignores them, so both releases read each other's files.
+const DIGEST_OFFSET: usize = MAX_KEY_LENGTH - size_of::<u64>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Header {
@@ -31,6 +35,9 @@ pub(super) struct Header {
     /// The CRC-32C of the content of a small object, which is written together with the header.
     /// Zero for a large object, whose content is durable before its header is written.
     pub content_checksum: u32,
+    /// The CRC-64/NVME of the content. Unlike `content_checksum`, it differs between contents that
+    /// end with their own CRC-32C.
+    pub content_digest: Option<u64>,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -50,7 +57,7 @@ struct Sector {
     header_checksum: U32,
 }
 
-const _: () = assert!(size_of::<Sector>() == 512);
+const _: () = assert!(size_of::<Sector>() == HEADER_SIZE);
 
 impl Sector {
     fn compute_header_checksum(&self) -> U32 {
@@ -59,6 +66,18 @@ impl Sector {
 }
 
 impl Header {
+    /// Returns a header that describes no object and carries only `sequence`.
+    pub fn with_sequence(sequence: u64) -> Self {
+        let write_time = SystemTime::UNIX_EPOCH;
+        Self {
+            metadata: Metadata { version: Version::UNUSED, byte_count: 0, write_time },
+            sequence,
+            lowest_pending_sequence: 0,
+            content_checksum: 0,
+            content_digest: None,
+        }
+    }
+
     /// Writes the header to the start of `block`. `key` must not exceed [`MAX_KEY_LENGTH`].
     pub fn encode(&self, key: &str, block: &mut [u8]) {
         let write_time = self.metadata.write_time.duration_since(SystemTime::UNIX_EPOCH);
@@ -76,6 +95,9 @@ impl Header {
             header_checksum: U32::ZERO,
         };
         sector.key[..key.len()].copy_from_slice(key.as_bytes());
+        if let Some(digest) = self.content_digest.filter(|_| key.len() <= DIGEST_OFFSET) {
+            sector.key[DIGEST_OFFSET..].copy_from_slice(&digest.to_le_bytes());
+        }
         sector.header_checksum = sector.compute_header_checksum();
         block[..size_of::<Sector>()].copy_from_slice(sector.as_bytes());
     }
@@ -106,6 +128,8 @@ impl Header {
             sequence: sector.sequence.get(),
             lowest_pending_sequence: sector.lowest_pending_sequence.get(),
             content_checksum: sector.content_checksum.get(),
+            content_digest: (sector.key.last_chunk().copied().map(u64::from_le_bytes))
+                .filter(|digest| key.len() <= DIGEST_OFFSET && *digest != 0),
         };
         Ok(Some((key.to_owned(), header)))
     }

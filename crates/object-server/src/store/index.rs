@@ -24,6 +24,7 @@ pub(crate) struct ListPage {
 pub(super) struct Index {
     objects: BTreeMap<String, Arc<Object>>,
     stored_bytes: u64,
+    damaged_object_count: u64,
 }
 
 impl Index {
@@ -38,12 +39,25 @@ impl Index {
 
     pub fn insert_object(&mut self, key: String, object: Arc<Object>) {
         self.stored_bytes += object.metadata.byte_count;
-        self.stored_bytes -=
-            self.objects.insert(key, object).map_or(0, |it| it.metadata.byte_count);
+        self.damaged_object_count += u64::from(object.is_damaged);
+        if let Some(replaced) = self.objects.insert(key, object) {
+            self.subtract_from_totals(&replaced);
+        }
     }
 
     pub fn remove_object(&mut self, key: &str) {
-        self.stored_bytes -= self.objects.remove(key).map_or(0, |it| it.metadata.byte_count);
+        if let Some(removed) = self.objects.remove(key) {
+            self.subtract_from_totals(&removed);
+        }
+    }
+
+    fn subtract_from_totals(&mut self, object: &Object) {
+        self.stored_bytes -= object.metadata.byte_count;
+        self.damaged_object_count -= u64::from(object.is_damaged);
+    }
+
+    pub fn count_damaged_objects(&self) -> u64 {
+        self.damaged_object_count
     }
 
     /// The cost depends on the entries returned, and not on the keys within a common prefix.

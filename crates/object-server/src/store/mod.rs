@@ -15,6 +15,8 @@ mod directory;
 mod header;
 mod index;
 mod inspection;
+mod inventory;
+mod object;
 mod pool;
 mod recovery;
 mod scheduler;
@@ -28,7 +30,10 @@ use std::{
     ops::Range,
     panic::resume_unwind,
     path::Path,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     thread,
     time::SystemTime,
 };
@@ -40,44 +45,27 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 pub use self::inspection::{StoredObjectFile, list_stored_objects};
 use self::{
-    buffer::{BLOCK_SIZE, BufferPool},
+    buffer::BufferPool,
     directory::Directory,
     header::Header,
     index::{Index, ListPage},
-    pool::{FileLease, FilePool},
+    inventory::Inventory,
+    pool::FilePool,
+    recovery::RecoveredObject,
     scheduler::{BULK_PIECE_SIZE, DiskScheduler, MAX_SMALL_TRANSFER_SIZE},
     upload::{CompleteUpload, Upload},
 };
-pub(crate) use self::{header::MAX_KEY_LENGTH, index::ListQuery};
+pub(crate) use self::{
+    header::MAX_KEY_LENGTH,
+    index::ListQuery,
+    object::{Metadata, Object, Version},
+};
 
 /// Objects up to this size, such as log headers and most manifests, are also kept in memory.
 const MAX_CACHED_OBJECT_SIZE: u64 = 1 << 10;
 const KEY_LOCK_COUNT: usize = 4096;
 const MAX_DELETE_THREAD_COUNT: usize = 8;
 const MIN_KEYS_PER_THREAD: usize = 64;
-
-/// A random number that identifies one write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Version(pub u64);
-
-impl Version {
-    /// No object has this version.
-    pub const UNUSED: Self = Self(0);
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Metadata {
-    pub version: Version,
-    pub byte_count: u64,
-    pub write_time: SystemTime,
-}
-
-/// One version of an object. It stays readable after it has been replaced or deleted.
-pub(crate) struct Object {
-    pub metadata: Metadata,
-    file: FileLease,
-    cached_content: Option<Bytes>,
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Precondition {
@@ -112,6 +100,7 @@ pub(crate) struct StoreUsage {
     pub object_count: u64,
     pub stored_bytes: u64,
     pub spare_bytes: u64,
+    pub damaged_object_count: u64,
 }
 
 struct Sequences {
@@ -123,6 +112,9 @@ pub(crate) struct Store {
     index: RwLock<Index>,
     key_locks: Box<[Mutex<()>]>,
     sequences: Mutex<Sequences>,
+    /// Above the sequence number of every completed write. A restart does not lower it.
+    write_sequence: AtomicU64,
+    inventory: Inventory,
     scheduler: Arc<DiskScheduler>,
     buffers: BufferPool,
     files: FilePool,
@@ -135,18 +127,18 @@ impl Store {
         let recovered = recovery::recover_directory(&directory)?;
         let files = FilePool::start(directory, recovered.next_file_id)?;
         let mut index = Index::default();
-        for (key, file) in recovered.objects {
-            let metadata = file.header.metadata;
-            let file = files.lease_existing_file(file.id, file.capacity);
-            index.insert_object(key, Arc::new(Object { metadata, file, cached_content: None }));
+        for (key, RecoveredObject { metadata, file, is_damaged }) in recovered.objects {
+            let file = file.map(|file| files.lease_existing_file(file.id, file.capacity));
+            let object = Object { metadata, file, is_damaged, cached_content: None };
+            index.insert_object(key, Arc::new(object));
         }
+        let next_sequence = recovered.inventory.get_next_sequence();
         Ok(Self {
             index: RwLock::new(index),
             key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
-            sequences: Mutex::new(Sequences {
-                next: recovered.next_sequence,
-                pending: BTreeSet::new(),
-            }),
+            sequences: Mutex::new(Sequences { next: next_sequence, pending: BTreeSet::new() }),
+            write_sequence: next_sequence.into(),
+            inventory: recovered.inventory,
             scheduler: Arc::new(DiskScheduler::new(bulk_io_depth)),
             buffers: BufferPool::default(),
             files,
@@ -161,8 +153,15 @@ impl Store {
     }
 
     pub fn get_usage(&self) -> StoreUsage {
-        let (object_count, stored_bytes) = self.index.read().get_totals();
-        StoreUsage { object_count, stored_bytes, spare_bytes: self.files.get_spare_bytes() }
+        let spare_bytes = self.files.get_spare_bytes();
+        let index = self.index.read();
+        let (object_count, stored_bytes) = index.get_totals();
+        let damaged_object_count = index.count_damaged_objects();
+        StoreUsage { object_count, stored_bytes, spare_bytes, damaged_object_count }
+    }
+
+    pub fn get_write_sequence(&self) -> u64 {
+        self.write_sequence.load(SeqCst)
     }
 
     pub fn find_object(&self, key: &str) -> Option<Arc<Object>> {
@@ -187,14 +186,9 @@ impl Store {
             }
             let end =
                 if is_bulk { range.end.min(start + BULK_PIECE_SIZE as u64) } else { range.end };
-            let piece = if let Some(content) = &object.cached_content {
-                content.slice(start as usize..end as usize)
-            } else {
-                let file = object.file.open_file()?;
-                let (offset, length) = (BLOCK_SIZE as u64 + start, (end - start) as usize);
-                let read_piece = || buffer::read_range(&file, offset, length);
-                if is_bulk { scheduler.run_bulk_piece(read_piece).await? } else { read_piece()? }
-            };
+            let read_piece = || object.read_range(start..end);
+            let piece =
+                if is_bulk { scheduler.run_bulk_piece(read_piece).await? } else { read_piece()? };
             Ok(Some((piece, (object, scheduler, end))))
         })
     }
@@ -214,7 +208,7 @@ impl Store {
         let previous = self.find_object(&key);
         precondition.check_version(previous.as_ref().map(|object| object.metadata.version))?;
         // Opened first, so that a shortage of descriptors fails the request and not the store.
-        let previous_file = previous.as_ref().map(|object| object.file.open_file()).transpose()?;
+        let previous_file = previous.as_deref().map(Object::open_file).transpose()?.flatten();
 
         let metadata = Metadata {
             version: Version(rand::random_range(1..=u64::MAX)),
@@ -222,39 +216,70 @@ impl Store {
             write_time: SystemTime::now(),
         };
         let (sequence, lowest_pending_sequence) = self.allocate_sequence();
-        let content_checksum = upload.get_content_checksum();
-        let header = Header { metadata, sequence, lowest_pending_sequence, content_checksum };
+        let header = Header {
+            metadata,
+            sequence,
+            lowest_pending_sequence,
+            content_checksum: upload.get_content_checksum(),
+            content_digest: Some(upload.get_content_digest()),
+        };
         let result = self.scheduler.run_small_write(|| upload.write_header(&header, &key));
         if result.is_err() {
             self.disable_writes_on_error(upload.remove_file())?;
         }
         self.sequences.lock().pending.remove(&sequence);
         result?;
+        self.write_sequence.fetch_max(sequence + 1, SeqCst);
 
         let object = Arc::new(upload.into_object(metadata));
-        self.index.write().insert_object(key, object);
-        if let Some((previous, file)) = previous.zip(previous_file) {
-            self.disable_writes_on_error(previous.file.erase_header(&file))?;
+        self.index.write().insert_object(key.clone(), object);
+        if let Some((lease, file)) = previous_file {
+            self.disable_writes_on_error(lease.erase_header(&file))?;
         }
+        self.inventory.record_entry(&key, &header);
         Ok(metadata.version)
     }
 
-    /// Deletes `key` durably, if it exists.
-    pub fn delete_object(&self, key: &str) -> io::Result<()> {
+    /// Erases the object at `key`. The inventory entry of `cleared_version` is durably cleared.
+    fn erase_object(&self, key: &str, cleared_version: Version) -> io::Result<()> {
         let _key_guard = self.lock_key(key)?;
-        if let Some(object) = self.find_object(key) {
-            let file = object.file.open_file()?;
-            self.disable_writes_on_error(object.file.erase_header(&file))?;
-            self.index.write().remove_object(key);
+        let Some(object) = self.find_object(key) else { return Ok(()) };
+        if object.metadata.version != cleared_version {
+            self.inventory.clear_entry(key)?;
+            self.inventory.sync_entries(self.get_write_sequence())?;
         }
+        if let Some((lease, file)) = object.open_file()? {
+            self.disable_writes_on_error(lease.erase_header(&file))?;
+        }
+        self.index.write().remove_object(key);
         Ok(())
+    }
+
+    /// Durably clears the inventory entries of `keys`, and returns the objects that exist.
+    fn clear_inventory_entries<'a>(
+        &self,
+        keys: &'a [String],
+    ) -> io::Result<Vec<(&'a str, Version)>> {
+        let mut objects = Vec::new();
+        for key in keys {
+            let _key_guard = self.lock_key(key)?;
+            self.inventory.clear_entry(key)?;
+            objects.extend(self.find_object(key).map(|object| (&**key, object.metadata.version)));
+        }
+        if !objects.is_empty() {
+            self.inventory.sync_entries(self.get_write_sequence())?;
+        }
+        Ok(objects)
     }
 
     /// Deletes `keys` durably. Each waits for a write and a sync, so a long list is divided among threads.
     pub fn delete_objects(&self, keys: &[String]) -> io::Result<()> {
-        let delete_all = |keys: &[String]| keys.iter().try_for_each(|key| self.delete_object(key));
-        let mut groups =
-            keys.chunks(keys.len().div_ceil(MAX_DELETE_THREAD_COUNT).max(MIN_KEYS_PER_THREAD));
+        let objects = self.clear_inventory_entries(keys)?;
+        let delete_all = |objects: &[(&str, Version)]| {
+            objects.iter().try_for_each(|&(key, version)| self.erase_object(key, version))
+        };
+        let mut groups = objects
+            .chunks(objects.len().div_ceil(MAX_DELETE_THREAD_COUNT).max(MIN_KEYS_PER_THREAD));
         let own_group = groups.next().unwrap_or_default();
         thread::scope(|scope| {
             let spawn =

@@ -1,17 +1,20 @@
 //! Rebuilds the index from the headers of the files, and removes all files that hold no object.
 //!
-//! Only a file whose sequence number may still have been pending can be torn by a crash. Its
-//! content is verified. Other content is served as it is, so that damage reaches the checksums of
-//! the client and an acknowledged object does not silently disappear.
+//! A file that may have been torn by a crash is verified, and removed if it fails. An acknowledged
+//! object never disappears: whatever is left of it is served, so that the damage reaches the
+//! checksums of the client.
 
-use std::{collections::BTreeMap, io, panic::resume_unwind, thread};
+use std::{collections::BTreeMap, fs, io, panic::resume_unwind, thread};
 
+use crc_fast::CrcAlgorithm;
 use pagestore_types::compute_checksum;
 
 use super::{
+    Metadata,
     buffer::{BLOCK_SIZE, read_range},
     directory::{Directory, FileId},
     header::Header,
+    inventory::Inventory,
     scheduler::MAX_SMALL_TRANSFER_SIZE,
     upload::compute_file_size,
 };
@@ -24,32 +27,92 @@ pub(super) struct ObjectFile {
     pub header: Header,
 }
 
+/// The CRC-32C of every byte string that ends with its own CRC-32C, as stored metadata does.
+const CRC_RESIDUE: u32 = 0x4867_4bc7;
+
+pub(super) struct RecoveredObject {
+    /// `byte_count` covers only the content that is left.
+    pub metadata: Metadata,
+    pub file: Option<ObjectFile>,
+    pub is_damaged: bool,
+}
+
 pub(super) struct RecoveredState {
-    pub objects: BTreeMap<String, ObjectFile>,
+    pub objects: Vec<(String, RecoveredObject)>,
+    pub inventory: Inventory,
     pub next_file_id: FileId,
-    pub next_sequence: u64,
 }
 
 pub(super) fn recover_directory(directory: &Directory) -> io::Result<RecoveredState> {
+    let (inventory, mut entries) = Inventory::load(directory.open_inventory_file()?)?;
     let ids = directory.list_files()?;
-    let mut files = scan_files(directory, &ids)?;
+    let mut files = select_current_files(directory, scan_files(directory, &ids)?, &mut entries)?;
+    directory.sync_entries()?;
+
+    for (key, file) in &files {
+        if entries.get(key).is_none_or(|entry| entry.sequence < file.header.sequence) {
+            inventory.record_entry(key, &file.header);
+            entries.insert(key.clone(), file.header);
+        }
+    }
+    inventory.sync_entries(entries.values().map(|entry| entry.sequence + 1).max().unwrap_or(0))?;
+    let objects = entries.into_iter().map(|(key, entry)| {
+        let object = recover_object(&key, entry.metadata, files.remove(&key));
+        (key, object)
+    });
+    let next_file_id = ids.iter().max().map_or(FileId(0), |id| FileId(id.0 + 1));
+    Ok(RecoveredState { objects: objects.collect(), inventory, next_file_id })
+}
+
+/// Keeps the last complete file of each key, and removes the others.
+fn select_current_files(
+    directory: &Directory,
+    mut files: Vec<(String, ObjectFile)>,
+    entries: &mut BTreeMap<String, Header>,
+) -> io::Result<BTreeMap<String, ObjectFile>> {
     files.sort_by_key(|(_, file)| file.header.sequence);
-    let next_sequence = files.last().map_or(0, |(_, file)| file.header.sequence + 1);
     let lowest_pending_sequence =
         files.iter().map(|(_, file)| file.header.lowest_pending_sequence).max().unwrap_or(0);
-
-    let mut objects = BTreeMap::new();
+    let mut current_files = BTreeMap::new();
     for (key, file) in files {
-        if file.header.sequence >= lowest_pending_sequence && !verify_and_sync(directory, &file)? {
-            tracing::warn!(key, "removing an incomplete write");
+        let Header { sequence, content_checksum, content_digest, .. } = file.header;
+        // A replacement is acknowledged only after the previous header has been erased.
+        let has_previous_version = current_files.contains_key(&key);
+        let was_complete = sequence < lowest_pending_sequence
+            || entries.get(&key).is_some_and(|entry| entry.sequence >= sequence);
+        // Without a digest, such content cannot be told from the former content of a reused file.
+        let is_unverifiable = content_digest.is_none() && content_checksum == CRC_RESIDUE;
+        let is_usable = match has_previous_version {
+            true => !is_unverifiable && verify_and_sync(directory, &file)?,
+            false => was_complete || verify_and_sync(directory, &file)?,
+        };
+        if !is_usable {
+            tracing::warn!(key, "removing a write that was interrupted before its acknowledgement");
+            entries.remove(&key);
             directory.remove_file(file.id)?;
-        } else if let Some(replaced) = objects.insert(key, file) {
+        } else if let Some(replaced) = current_files.insert(key, file) {
             directory.remove_file(replaced.id)?;
         }
     }
-    directory.sync_entries()?;
-    let next_file_id = ids.iter().max().map_or(FileId(0), |id| FileId(id.0 + 1));
-    Ok(RecoveredState { objects, next_file_id, next_sequence })
+    Ok(current_files)
+}
+
+/// Returns what `file` still has of the acknowledged version `expected`.
+fn recover_object(key: &str, expected: Metadata, file: Option<ObjectFile>) -> RecoveredObject {
+    let block_count = (file.as_ref())
+        .filter(|file| file.header.metadata.version == expected.version)
+        .map_or(0, |file| file.capacity / BLOCK_SIZE as u64);
+    let byte_count = expected.byte_count.min(block_count.saturating_sub(1) * BLOCK_SIZE as u64);
+    let is_damaged = byte_count < expected.byte_count;
+    if is_damaged {
+        tracing::error!(
+            key,
+            stored_bytes = expected.byte_count,
+            remaining_bytes = byte_count,
+            "the file of an acknowledged object is truncated, missing or out of date"
+        );
+    }
+    RecoveredObject { metadata: Metadata { byte_count, ..expected }, file, is_damaged }
 }
 
 fn scan_files(directory: &Directory, ids: &[FileId]) -> io::Result<Vec<(String, ObjectFile)>> {
@@ -78,8 +141,12 @@ fn scan_files(directory: &Directory, ids: &[FileId]) -> io::Result<Vec<(String, 
 fn scan_file(directory: &Directory, id: FileId) -> io::Result<Option<(String, ObjectFile)>> {
     let file = directory.open_file(id)?;
     let capacity = file.metadata()?.len();
-    if capacity >= BLOCK_SIZE as u64
-        && let Some((key, header)) = Header::decode(&read_range(&file, 0, BLOCK_SIZE)?)?
+    let first_block = match capacity < BLOCK_SIZE as u64 {
+        true => fs::read(directory.get_file_path(id))?.into(),
+        false => read_range(&file, 0, BLOCK_SIZE)?,
+    };
+    if first_block.iter().any(|byte| *byte != 0)
+        && let Some((key, header)) = Header::decode(&first_block)?
     {
         return Ok(Some((key, ObjectFile { id, capacity, header })));
     }
@@ -90,13 +157,16 @@ fn scan_file(directory: &Directory, id: FileId) -> io::Result<Option<(String, Ob
 /// may have left it in a volatile cache.
 fn verify_and_sync(directory: &Directory, object_file: &ObjectFile) -> io::Result<bool> {
     let file = directory.open_file(object_file.id)?;
-    let Header { metadata, content_checksum, .. } = object_file.header;
+    let Header { metadata, content_checksum, content_digest, .. } = object_file.header;
     if metadata.byte_count <= MAX_SMALL_TRANSFER_SIZE {
         if object_file.capacity < compute_file_size(metadata.byte_count) {
             return Ok(false);
         }
         let content = read_range(&file, BLOCK_SIZE as u64, metadata.byte_count as usize)?;
-        if compute_checksum(&content) != content_checksum {
+        let digest = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &content);
+        if compute_checksum(&content) != content_checksum
+            || content_digest.is_some_and(|expected| expected != digest)
+        {
             return Ok(false);
         }
     }

@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use futures::{TryStreamExt, executor::block_on};
 use tempfile::TempDir;
 
-use super::*;
+use super::{buffer::BLOCK_SIZE, *};
 
 const LARGE_SIZE: usize = MAX_SMALL_TRANSFER_SIZE as usize + 1;
 
@@ -18,6 +18,10 @@ fn put_object(store: &Store, key: &str, content: &[u8]) -> Version {
     block_on(upload.append_chunk(content)).unwrap();
     let upload = block_on(upload.finish_content()).unwrap();
     store.commit_upload(key.to_owned(), upload, Precondition::None).unwrap()
+}
+
+fn delete_object(store: &Store, key: &str) {
+    store.delete_objects(&[key.to_owned()]).unwrap();
 }
 
 fn read_content(store: &Store, object: Arc<Object>) -> Vec<u8> {
@@ -51,6 +55,28 @@ fn modify_file(path: &Path, modify: impl FnOnce(&mut Vec<u8>)) {
     fs::write(path, content).unwrap();
 }
 
+/// Writes `content` to "key", and leaves the state of a crash before the previous header is erased
+/// and the inventory is updated. `damage` modifies the new file.
+fn crash_during_put(
+    store: Store,
+    directory: &TempDir,
+    content: &[u8],
+    damage: impl FnOnce(&mut Vec<u8>),
+) {
+    let previous_path = store.find_object("key").map(|_| find_file(directory, "key"));
+    let paths = previous_path.into_iter().chain([directory.path().join("inventory")]);
+    let saved_files: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    put_object(&store, "key", content);
+    drop(store);
+    modify_file(&find_file(directory, "key"), damage);
+    saved_files.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+}
+
+/// Returns content that ends with its own CRC-32C, as a manifest does.
+fn create_envelope(byte: u8) -> Vec<u8> {
+    [&[byte; 100][..], &compute_checksum(&[byte; 100]).to_le_bytes()].concat()
+}
+
 #[test]
 fn random_history_survives_restarts() {
     let directory = TempDir::new().unwrap();
@@ -64,7 +90,7 @@ fn random_history_survives_restarts() {
             let version = store.find_object(&key).map(|object| object.metadata.version);
             assert!(version.zip(get_object(&store, &key)) == expected[index]);
             expected[index] = if rand::random_bool(0.3) {
-                store.delete_object(&key).unwrap();
+                delete_object(&store, &key);
                 None
             } else {
                 let mut content = vec![0; (LARGE_SIZE * 2) >> rand::random_range(0..24)];
@@ -91,20 +117,80 @@ fn interrupted_replacement_keeps_one_complete_version() {
         let directory = TempDir::new().unwrap();
         let store = open_store(&directory);
         put_object(&store, "key", &[1; 9000]);
-        let old_path = find_file(&directory, "key");
-        let old_file = fs::read(&old_path).unwrap();
-        put_object(&store, "key", &[2; 9000]);
-        drop(store);
-        // The crash happens before the old header is erased.
-        modify_file(&find_file(&directory, "key"), damage);
-        fs::write(old_path, old_file).unwrap();
+        crash_during_put(store, &directory, &[2; 9000], damage);
 
         let store = open_store(&directory);
         assert_eq!(get_object(&store, "key"), Some(vec![expected_byte; 9000]));
-        store.delete_object("key").unwrap();
+        delete_object(&store, "key");
         drop(store);
         assert_eq!(get_object(&open_store(&directory), "key"), None);
     }
+}
+
+#[test]
+fn former_content_of_a_reused_file_is_not_taken_for_a_new_object() {
+    for (previous, has_digest) in [(Some(1), true), (Some(1), false), (None, true)] {
+        let (directory, previous) = (TempDir::new().unwrap(), previous.map(create_envelope));
+        let store = open_store(&directory);
+        previous.iter().for_each(|content| _ = put_object(&store, "key", content));
+        crash_during_put(store, &directory, &create_envelope(2), |file| {
+            file[BLOCK_SIZE..][..104].copy_from_slice(&create_envelope(3));
+            let (key, header) = Header::decode(file).unwrap().unwrap();
+            let content_digest = header.content_digest.filter(|_| has_digest);
+            Header { content_digest, ..header }.encode(&key, file);
+        });
+        let store = open_store(&directory);
+        assert_eq!(get_object(&store, "key"), previous);
+        assert_eq!(store.get_usage().damaged_object_count, 0);
+    }
+}
+
+#[test]
+fn damaged_file_of_the_last_acknowledged_write_is_reported() {
+    type Damage = fn(&Path, &[u8]);
+    let cases: [(Damage, usize); 6] = [
+        (|path, _| modify_file(path, |file| file.truncate(2 * BLOCK_SIZE + 1)), BLOCK_SIZE),
+        (|path, _| modify_file(path, |file| file.truncate(600)), 0),
+        (|path, _| modify_file(path, Vec::clear), 0),
+        (|path, _| modify_file(path, |file| file.fill(0)), 0),
+        (|path, _| fs::remove_file(path).unwrap(), 0),
+        (|path, previous_file| fs::write(path, previous_file).unwrap(), 0),
+    ];
+    for (damage, remaining_bytes) in cases {
+        let directory = TempDir::new().unwrap();
+        let store = open_store(&directory);
+        put_object(&store, "key", &[1; 9000]);
+        let previous_file = fs::read(find_file(&directory, "key")).unwrap();
+        put_object(&store, "key", &[2; 9000]);
+        drop(store);
+        damage(&find_file(&directory, "key"), &previous_file);
+        for _ in 0..2 {
+            let store = open_store(&directory);
+            assert_eq!(get_object(&store, "key"), Some(vec![2; remaining_bytes]));
+            assert_eq!(store.get_usage().damaged_object_count, 1);
+        }
+        delete_object(&open_store(&directory), "key");
+        assert_eq!(get_object(&open_store(&directory), "key"), None);
+    }
+}
+
+#[test]
+fn deletion_by_a_release_without_an_inventory_is_not_damage() {
+    let directory = TempDir::new().unwrap();
+    put_object(&open_store(&directory), "key", &[1]);
+    fs::File::create(directory.path().join("lock")).unwrap();
+    fs::remove_file(find_file(&directory, "key")).unwrap();
+    assert_eq!(get_object(&open_store(&directory), "key"), None);
+}
+
+#[test]
+fn write_sequence_survives_the_deletion_of_the_last_write() {
+    let directory = TempDir::new().unwrap();
+    let store = open_store(&directory);
+    put_object(&store, "key", &[1]);
+    delete_object(&store, "key");
+    drop(store);
+    assert_eq!(open_store(&directory).get_write_sequence(), 1);
 }
 
 #[test]
@@ -147,7 +233,7 @@ fn file_is_reused_only_after_its_last_reader() {
     let store = open_store(&directory);
     put_object(&store, "first", &[1; 9000]);
     let (path, object) = (find_file(&directory, "first"), store.find_object("first").unwrap());
-    store.delete_object("first").unwrap();
+    delete_object(&store, "first");
     put_object(&store, "second", &[2; 9000]);
     assert_eq!(read_content(&store, object), [1; 9000]);
     put_object(&store, "third", &[3; 8500]);

@@ -6,6 +6,7 @@
 use std::{fs::File, io};
 
 use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
 use pagestore_types::compute_checksum;
 use rustix::{
     fs::{FallocateFlags, fallocate},
@@ -32,6 +33,7 @@ pub(crate) struct Upload<'a> {
     /// The header block, followed by the content of a small object.
     first_blocks: PooledBuffer<'a>,
     bulk_writer: Option<BulkWriter<'a>>,
+    digest: Digest,
 }
 
 struct BulkWriter<'a> {
@@ -69,11 +71,13 @@ impl<'a> Upload<'a> {
         let buffered_size = if bulk_writer.is_some() { BLOCK_SIZE } else { file_size as usize };
         let mut first_blocks = store.buffers.take_buffer(buffered_size);
         first_blocks.set_length(BLOCK_SIZE);
-        Ok(Self { lease, file, byte_count, first_blocks, bulk_writer })
+        let digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+        Ok(Self { lease, file, byte_count, first_blocks, bulk_writer, digest })
     }
 
     /// The chunks must add up to the `byte_count` that the upload was started with.
     pub async fn append_chunk(&mut self, mut chunk: &[u8]) -> io::Result<()> {
+        self.digest.update(chunk);
         let Some(writer) = &mut self.bulk_writer else {
             self.first_blocks.append_bytes(chunk);
             return Ok(());
@@ -91,13 +95,21 @@ impl<'a> Upload<'a> {
 
     /// Does the work that needs no lock on the key.
     pub async fn finish_content(self) -> io::Result<CompleteUpload<'a>> {
-        let Self { lease, file, byte_count, first_blocks, bulk_writer } = self;
+        let Self { lease, file, byte_count, first_blocks, bulk_writer, digest } = self;
         if let Some(mut writer) = bulk_writer {
             writer.write_piece(&file).await?;
             file.sync_data()?;
         }
         let content_checksum = compute_checksum(&first_blocks.as_ref()[BLOCK_SIZE..]);
-        Ok(CompleteUpload { lease, file, byte_count, first_blocks, content_checksum })
+        let content_digest = digest.finalize();
+        Ok(CompleteUpload {
+            lease,
+            file,
+            byte_count,
+            first_blocks,
+            content_checksum,
+            content_digest,
+        })
     }
 }
 
@@ -108,6 +120,7 @@ pub(crate) struct CompleteUpload<'a> {
     byte_count: u64,
     first_blocks: PooledBuffer<'a>,
     content_checksum: u32,
+    content_digest: u64,
 }
 
 impl CompleteUpload<'_> {
@@ -117,6 +130,11 @@ impl CompleteUpload<'_> {
 
     pub(super) fn get_content_checksum(&self) -> u32 {
         self.content_checksum
+    }
+
+    /// Returns the CRC-64/NVME of the content.
+    pub fn get_content_digest(&self) -> u64 {
+        self.content_digest
     }
 
     pub(super) fn write_header(&mut self, header: &Header, key: &str) -> io::Result<()> {
@@ -134,6 +152,6 @@ impl CompleteUpload<'_> {
                 &self.first_blocks.as_ref()[BLOCK_SIZE..][..self.byte_count as usize],
             )
         });
-        Object { metadata, file: self.lease, cached_content }
+        Object { metadata, file: Some(self.lease), is_damaged: false, cached_content }
     }
 }

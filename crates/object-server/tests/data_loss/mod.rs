@@ -1,0 +1,73 @@
+//! An object server that lacks the data of a cluster refuses the nodes of that cluster.
+
+use std::{path::Path, process::Command, time::Duration};
+
+use pagestore_bucket::{Bucket, BucketError, RetryPolicy, verify_cluster};
+use pagestore_object_server::ObjectServer;
+use pagestore_platform::Environment;
+
+use crate::support::TestServer;
+
+/// Restarts `server` at the same address on the directory `name`. `prepare` runs in between.
+async fn switch_directory(
+    server: TestServer,
+    name: &str,
+    prepare: impl FnOnce(&Path),
+) -> TestServer {
+    let TestServer { server, mut config, directory } = server;
+    config.listen = server.get_address().to_owned();
+    config.data_dir = directory.path().join(name);
+    server.shut_down().await;
+    prepare(directory.path());
+    let server = ObjectServer::start(config.clone(), &Environment::system()).await.unwrap();
+    TestServer { server, config, directory }
+}
+
+async fn connect_node(server: &TestServer) -> Bucket {
+    let bucket = server.connect();
+    verify_cluster(&bucket, &Environment::system()).await.unwrap();
+    bucket
+}
+
+async fn assert_unavailable(bucket: &Bucket, expected_text: &str) {
+    let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
+    let bucket = bucket.clone().with_retry_policy(policy);
+    bucket.put("other", "content").await.unwrap_err();
+    bucket.list("").await.unwrap_err();
+    // The first errors may be those of the connections to the previous process.
+    crate::support::wait_until(async || {
+        let error = bucket.get("key").await.unwrap_err();
+        matches!(error, BucketError::Unavailable { reason, .. } if reason.contains(expected_text))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn empty_or_foreign_directory_is_an_outage() {
+    let server = TestServer::start().await;
+    let bucket = connect_node(&server).await;
+    bucket.put("key", "content").await.unwrap();
+    let server = switch_directory(server, "empty", |_| {}).await;
+    assert_unavailable(&bucket, "has no object \"cluster\"").await;
+    connect_node(&server).await;
+    assert_unavailable(&bucket, "belongs to cluster").await;
+    let _server = switch_directory(server, "data", |_| {}).await;
+    assert_eq!(bucket.get("key").await.unwrap().unwrap().content, "content");
+}
+
+#[tokio::test]
+async fn older_copy_of_the_directory_is_an_outage() {
+    let server = TestServer::start().await;
+    let (bucket, idle_bucket) = (connect_node(&server).await, connect_node(&server).await);
+    let copy_directory = |path: &Path| {
+        let status = Command::new("cp").args(["-r", "data", "copy"]).current_dir(path).status();
+        assert!(status.unwrap().success());
+    };
+    let server = switch_directory(server, "data", copy_directory).await;
+    bucket.put("key", "content").await.unwrap();
+    let server = switch_directory(server, "copy", |_| {}).await;
+    assert_unavailable(&bucket, "a node has seen write").await;
+    assert_unavailable(&idle_bucket, "a node has seen write").await;
+    let _server = switch_directory(server, "data", |_| {}).await;
+    assert_eq!(bucket.get("key").await.unwrap().unwrap().content, "content");
+}

@@ -1,0 +1,216 @@
+//! Defective gateways and misconfigured endpoints give right results, or a refusal at start-up.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use hyper::{Method, header::HeaderValue};
+use pagestore_bucket::{Bucket, BucketConfig, RetryPolicy, verify_cluster, wait_for_cluster};
+use pagestore_platform::Environment;
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
+
+use crate::support::{
+    TestServer,
+    gateway::{Exchange, Response, create_response, start_gateway},
+    generate_content,
+};
+
+async fn assert_startup_refused(config: &BucketConfig, expected_text: &str) {
+    let (bucket, environment) = (Bucket::connect(config).unwrap(), Environment::system());
+    let result = timeout(Duration::from_secs(60), wait_for_cluster(&bucket, &environment)).await;
+    let message = result.expect(expected_text).expect_err(expected_text).to_string();
+    assert!(message.contains(expected_text), "{expected_text:?} is not in: {message}");
+}
+
+async fn forward_with_header(
+    exchange: Exchange,
+    name: &'static str,
+    value: &'static str,
+) -> Response {
+    let mut response = exchange.forward_request().await;
+    response.headers_mut().insert(name, HeaderValue::from_static(value));
+    response
+}
+
+#[tokio::test]
+async fn altered_upload_is_refused_and_sent_again() {
+    for supports_crc in [true, false] {
+        let (server, put_count) = (TestServer::start().await, AtomicUsize::new(0));
+        let unsigned_count = Arc::new(AtomicUsize::new(0));
+        let counter = unsigned_count.clone();
+        let config = start_gateway(&server, move |mut exchange| {
+            let request = &mut exchange.request;
+            if request.method() == Method::PUT && put_count.fetch_add(1, Relaxed) % 2 == 0 {
+                let is_unsigned = request.headers()["x-amz-content-sha256"] == "UNSIGNED-PAYLOAD";
+                counter.fetch_add(is_unsigned.into(), Relaxed);
+                *request.body_mut() = [&[0; 50], &request.body()[50..]].concat().into();
+            }
+            async move {
+                let mut response = exchange.forward_request().await;
+                if !supports_crc {
+                    response.headers_mut().remove("x-amz-checksum-crc64nvme");
+                }
+                response
+            }
+        });
+        let bucket = Bucket::connect(&config.await).unwrap();
+        for content in [100, 100, 3 << 20].map(generate_content) {
+            bucket.put("key", content.clone()).await.unwrap();
+            assert!(bucket.get("key").await.unwrap().unwrap().content == content);
+        }
+        // SHA-256 is omitted only after the store has confirmed a CRC.
+        assert_eq!(unsigned_count.load(Relaxed), if supports_crc { 2 } else { 0 });
+    }
+}
+
+#[tokio::test]
+async fn caching_gateway_is_refused() {
+    for (caches_listings, status, expected_text) in [
+        (false, 200, "GET does not reflect a completed PUT of an existing key"),
+        (false, 404, "GET does not reflect a completed PUT of a new key"),
+        (true, 200, "LIST returned []"),
+    ] {
+        let server = TestServer::start().await;
+        let cache = Arc::new(Mutex::new(HashMap::<_, Response>::new()));
+        let config = start_gateway(&server, move |exchange| {
+            let (cache, uri) = (cache.clone(), exchange.request.uri().clone());
+            let is_cacheable = exchange.request.method() == Method::GET
+                && exchange.is_listing() == caches_listings;
+            async move {
+                let response = exchange.forward_request().await;
+                let mut cache = cache.lock();
+                if is_cacheable && response.status() == status {
+                    cache.entry(uri.clone()).or_insert_with(|| response.clone());
+                }
+                cache.get(&uri).filter(|_| is_cacheable).cloned().unwrap_or(response)
+            }
+        });
+        assert_startup_refused(&config.await, expected_text).await;
+    }
+    let server = TestServer::start().await;
+    let config = start_gateway(&server, |exchange| forward_with_header(exchange, "age", "3")).await;
+    assert_startup_refused(&config, "comes from a cache").await;
+}
+
+#[tokio::test]
+async fn truncated_listing_without_a_token_is_continued() {
+    let server = TestServer::start().await;
+    let config = start_gateway(&server, async |exchange: Exchange| {
+        let response = exchange.forward_request().await;
+        response.map(|body| match str::from_utf8(&body) {
+            Ok(text) => text.replace("NextContinuationToken", "LostContinuationToken").into(),
+            Err(_) => body,
+        })
+    });
+    let bucket = Bucket::connect(&config.await).unwrap();
+    // The start-up check lists objects and directories in pages of one key.
+    verify_cluster(&bucket, &Environment::system()).await.unwrap();
+}
+
+#[tokio::test]
+async fn endpoint_that_cannot_list_or_delete_is_refused() {
+    const KEY_ERROR: &str = "<DeleteResult><Error><Key>{key}</Key><Code>AccessDenied</Code>\
+        <Message>denied</Message></Error></DeleteResult>";
+    for (query, status, body, expected_text) in [
+        ("list-type", 404, "<Error><Code>NoSuchKey</Code></Error>", "contains the bucket name"),
+        ("list-type", 403, "", "s3:ListBucket"),
+        ("list-type", 200, "<html></html>", "not an S3 listing"),
+        ("list-type", 301, "", "set s3-region"),
+        ("delete", 403, "", "s3:DeleteObject"),
+        ("delete", 200, KEY_ERROR, "s3:DeleteObject"),
+        (
+            "delete",
+            200,
+            "<DeleteResult><Deleted><Key>{key}</Key></Deleted></DeleteResult>",
+            "a completed DELETE",
+        ),
+    ] {
+        let server = TestServer::start().await;
+        let config = start_gateway(&server, move |exchange| async move {
+            if !exchange.request.uri().query().unwrap_or_default().contains(query) {
+                return exchange.forward_request().await;
+            }
+            let mut fields = str::from_utf8(exchange.request.body()).unwrap().split(['<', '>']);
+            let key = fields.find(|field| field.starts_with("probes/")).unwrap_or_default();
+            create_response(status, body.replace("{key}", key))
+        });
+        assert_startup_refused(&config.await, expected_text).await;
+        assert_eq!(server.connect().get("cluster").await, Ok(None));
+    }
+}
+
+#[tokio::test]
+async fn corrected_endpoint_does_not_start_an_empty_cluster() {
+    let server = TestServer::start().await;
+    server.connect().put("pagestore/cluster", "marker").await.unwrap();
+    assert_startup_refused(&server.get_bucket_config(), "under the prefix \"pagestore/\"").await;
+}
+
+#[tokio::test]
+async fn versioned_bucket_is_refused_unless_it_is_allowed() {
+    let server = TestServer::start().await;
+    let add_version = |exchange| forward_with_header(exchange, "x-amz-version-id", "1");
+    let config = start_gateway(&server, add_version).await;
+    assert_startup_refused(&config, "s3-allow-versioning").await;
+    let bucket = Bucket::connect(&BucketConfig { s3_allow_versioning: true, ..config }).unwrap();
+    verify_cluster(&bucket, &Environment::system()).await.unwrap();
+}
+
+#[tokio::test]
+async fn startup_check_reads_the_clock_of_the_store() {
+    let (server, environment) = (TestServer::start().await, Environment::system());
+    let set_date =
+        |exchange| forward_with_header(exchange, "date", "Thu, 01 Jan 1970 00:00:00 GMT");
+    let bucket = Bucket::connect(&start_gateway(&server, set_date).await).unwrap();
+    verify_cluster(&bucket, &environment).await.unwrap();
+    let earliest_time = Duration::from_micros(environment.get_cluster_time().earliest.0);
+    assert!(earliest_time < Duration::from_secs(3600), "{earliest_time:?}");
+}
+
+/// Copies `source` to `target` at 1 MiB/s or less.
+async fn copy_slowly(
+    mut source: impl AsyncReadExt + Unpin,
+    mut target: impl AsyncWriteExt + Unpin,
+) {
+    let mut buffer = vec![0; 16 << 10];
+    while let Ok(length @ 1..) = source.read(&mut buffer).await
+        && target.write_all(&buffer[..length]).await.is_ok()
+    {
+        sleep(Duration::from_millis(16)).await;
+    }
+}
+
+#[tokio::test]
+async fn transfers_complete_on_a_slow_link() {
+    let server = TestServer::start().await;
+    let server_address = server.server.get_address().to_owned();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let s3_endpoints = vec![format!("http://{}", listener.local_addr().unwrap())];
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let upstream = TcpStream::connect(&server_address).await.unwrap().into_split();
+            let client = client.into_split();
+            tokio::spawn(copy_slowly(client.0, upstream.1));
+            tokio::spawn(copy_slowly(upstream.0, client.1));
+        }
+    });
+    let policy = RetryPolicy {
+        request_timeout: Duration::from_millis(500),
+        retry_period: Duration::from_secs(120),
+    };
+    let config = BucketConfig { s3_endpoints, ..server.get_bucket_config() };
+    let bucket = Bucket::connect(&config).unwrap().with_retry_policy(policy);
+    let content = generate_content(1 << 20);
+    bucket.put("key", content.clone()).await.unwrap();
+    assert!(bucket.get("key").await.unwrap().unwrap().content == content);
+}
