@@ -28,6 +28,7 @@ use crate::{
     BucketError, BucketStatistics, ListedObject, ObjectVersion, Payload, RequestKind, Result,
     RetryPolicy, StorePosition, StoredObject, WriteOutcome,
     backend::{Backend, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
+    memory::OverlayBackend,
     request_context::CLUSTER_ID,
     routing::Routes,
     statistics::BucketCounters,
@@ -89,6 +90,12 @@ impl Bucket {
     #[must_use]
     pub fn with_retry_policy(self, retry_policy: RetryPolicy) -> Self {
         Self { retry_policy, ..self }
+    }
+
+    /// Returns a handle for a dry run. It reads its own writes, and sends none to the store.
+    #[must_use]
+    pub fn with_writes_in_memory(self) -> Self {
+        Self { routes: Arc::new(self.routes.map_backends(OverlayBackend::wrap)), ..self }
     }
 
     pub fn get_statistics(&self) -> BucketStatistics {

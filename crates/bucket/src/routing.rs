@@ -23,6 +23,10 @@ impl Routes {
         Self { backends: [main_backends, log_backends].concat(), main_backend_count }
     }
 
+    pub fn map_backends(&self, map: impl Fn(Arc<dyn Backend>) -> Arc<dyn Backend>) -> Self {
+        Self { backends: self.backends.iter().cloned().map(map).collect(), ..*self }
+    }
+
     pub fn get_backends(&self) -> &[Arc<dyn Backend>] {
         &self.backends
     }

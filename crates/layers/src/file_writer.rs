@@ -45,7 +45,7 @@ impl CommitTable {
         shrinks.map(|[_, b]| Shrink { lsn: b.lsn, page_count: b.page_count }).collect()
     }
 
-    fn summarize(&self, shrinks: &[Shrink]) -> Option<CommitRange> {
+    pub(crate) fn summarize(&self, shrinks: &[Shrink]) -> Option<CommitRange> {
         Some(CommitRange {
             start_time: self.commits.first()?.time,
             end_time: self.commits.last()?.time,

@@ -1,16 +1,18 @@
 //! Operations on a whole layer file that is in memory.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use pagestore_manifest::{Extent, ObjectName};
+use pagestore_manifest::{Extent, LayerDescriptor, LayerKind, ObjectName};
 use pagestore_types::{
-    CommitInfo, DatabaseId, PageSize, compute_checksum,
+    CommitInfo, DatabaseId, Lsn, PageSize,
     envelope::{FormatError, StoredFormat},
 };
 use serde::Serialize;
 
 use crate::{
-    Block, BlockAddress, BlockKind, FileContent, LayerIdentity, Shrink, Summary,
-    file_writer::TRAILER_MAGIC,
+    Block, BlockAddress, BlockKind, ChecksumKind, CommitTable, FileContent, IndexEntry,
+    LayerIdentity, Shrink, Summary, block::SummaryV1, file_writer::TRAILER_MAGIC,
 };
 
 /// Decodes the summary, every index and commit block, and the chunks that `is_chunk_selected`
@@ -49,6 +51,10 @@ pub struct LayerFileDescription {
     pub page_size: PageSize,
     pub first_page: Option<u64>,
     pub last_page: Option<u64>,
+    pub stored_page_count: u64,
+    /// The lowest LSN of any image or record.
+    pub first_lsn: Option<Lsn>,
+    pub summary: Extent,
     pub chunk_count: usize,
     pub image_count: usize,
     pub record_count: usize,
@@ -68,14 +74,19 @@ pub fn describe_layer_file(content: &[u8]) -> Result<LayerFileDescription, Forma
     let length = u32::from_le_bytes(*length);
     let offset = rest.len().checked_sub(length as usize).ok_or(FormatError::Truncated)?;
     let Summary { database_id, name, page_size, shrinks, .. } = Summary::decode(&rest[offset..])?;
-    let extent =
-        Extent { offset: offset as u64, length, checksum: compute_checksum(&rest[offset..]) };
+    let checksum_kind =
+        match rest[offset + 4..].starts_with(&SummaryV1::FORMAT_VERSION.to_le_bytes()) {
+            true => ChecksumKind::Crc32c,
+            false => ChecksumKind::Xxh3,
+        };
+    let checksum = checksum_kind.compute_checksum(&rest[offset..]);
+    let extent = Extent { offset: offset as u64, length, checksum };
 
-    let (mut pages, mut commits) = (Vec::new(), Vec::<CommitInfo>::new());
+    let (mut index, mut commits) = (Vec::new(), Vec::<CommitInfo>::new());
     let (mut image_count, mut record_count) = (0, 0);
     let count_block = |_, block| match block {
         Block::Summary(_) => {}
-        Block::Index(entries) => pages.extend(entries.iter().map(|entry| entry.get_page())),
+        Block::Index(entries) => index.extend_from_slice(&entries),
         Block::Commits(entries) => commits.extend(entries.iter().copied().map(CommitInfo::from)),
         Block::Chunk(chunk) => {
             image_count += usize::from(chunk.get_image().is_some());
@@ -91,16 +102,48 @@ pub fn describe_layer_file(content: &[u8]) -> Result<LayerFileDescription, Forma
         count_block,
     )?;
     commits.sort_by_key(|commit| commit.lsn);
+    let pages: BTreeSet<_> = index.iter().map(IndexEntry::get_page).collect();
     Ok(LayerFileDescription {
         database_id,
         name,
         page_size,
-        first_page: pages.iter().copied().min(),
-        last_page: pages.iter().copied().max(),
-        chunk_count: pages.len(),
+        first_page: pages.first().copied(),
+        last_page: pages.last().copied(),
+        stored_page_count: pages.len() as u64,
+        first_lsn: index.iter().map(IndexEntry::get_first_lsn).min(),
+        summary: extent,
+        chunk_count: index.len(),
         image_count,
         record_count,
         shrinks,
         commits,
     })
+}
+
+/// Verifies a layer object whose manifest is lost, and returns what the object shows of its
+/// descriptor. It does not show the LSN range of a delta without a commit table, the LSN of an
+/// empty image, or how far the page range of an image exceeds its stored pages.
+pub fn rebuild_descriptor(
+    content: &[u8],
+    kind: LayerKind,
+) -> Result<(LayerDescriptor, LayerFileDescription), FormatError> {
+    let file = describe_layer_file(content)?;
+    let table = CommitTable { commits: file.commits.clone(), max_durability_delay_us: 0 };
+    let get_lsn = |commit: Option<&CommitInfo>| {
+        commit.map(|commit| commit.lsn).or(file.first_lsn).unwrap_or_default()
+    };
+    let descriptor = LayerDescriptor {
+        name: file.name,
+        kind,
+        first_page: file.first_page.filter(|_| file.commits.is_empty()).unwrap_or(0),
+        last_page: file.last_page.unwrap_or(0),
+        last_stored_page: file.last_page.unwrap_or(0),
+        stored_page_count: file.stored_page_count,
+        start_lsn: get_lsn(file.commits.first()),
+        end_lsn: get_lsn(file.commits.last()),
+        byte_count: content.len() as u64,
+        summary: file.summary,
+        commits: table.summarize(&file.shrinks),
+    };
+    Ok((descriptor, file))
 }

@@ -31,7 +31,7 @@ pub use checksum::ChecksumKind;
 pub use compaction_policy::{CompactionJob, CompactionPolicy, PartitionPlanner};
 pub use file_content::FileContent;
 pub use file_writer::{CommitTable, LayerFileWriter};
-pub use layer_file::{LayerFileDescription, describe_layer_file, visit_blocks};
+pub use layer_file::{LayerFileDescription, describe_layer_file, rebuild_descriptor, visit_blocks};
 pub use layer_map::{LayerHandle, LayerMap};
 pub use memory_layer::{AppendOutcome, MemoryContent, MemoryLayer};
 pub use source::{BaseKey, BlockSource};

@@ -7,6 +7,7 @@
 
 mod marker;
 mod probe;
+mod restore;
 #[cfg(test)]
 mod tests;
 
@@ -47,7 +48,8 @@ pub enum VerificationError {
     WrongCluster { position: StorePosition, expected: ClusterId, actual: ClusterId },
     #[error(
         "{position} has no object {CLUSTER_KEY:?} although the cluster exists: its endpoint or \
-         bucket name is wrong, or it has lost its data"
+         bucket name is wrong, or it has lost its data, in which case `pagestore cluster recover` \
+         recovers what is left"
     )]
     MissingMarker { position: StorePosition },
     #[error(

@@ -110,6 +110,22 @@ async fn refuses_a_cluster_of_a_higher_format_level() {
 }
 
 #[tokio::test]
+async fn restores_a_lost_marker_but_not_that_of_a_misconfigured_store() {
+    let [main, log, empty] = &create_stores();
+    let cluster_id = verify_stores(&[main], &[log]).await.unwrap();
+    let restore_markers = async |main: &MemoryStore, log: &MemoryStore| {
+        let bucket =
+            Bucket::new(Routes::new(vec![main.create_backend("")], vec![log.create_backend("")]));
+        bucket.restore_markers(&Environment::system(), None).await
+    };
+    assert!(matches!(restore_markers(log, empty).await, Err(WrongPosition { .. })));
+    assert!(matches!(restore_markers(empty, empty).await, Ok(None)));
+    assert!(empty.list_keys("").is_empty());
+    assert_eq!(restore_markers(main, empty).await.unwrap().unwrap().1.len(), 1);
+    assert_eq!(verify_stores(&[main], &[empty]).await.unwrap(), cluster_id);
+}
+
+#[tokio::test]
 async fn a_store_with_data_and_no_marker_is_not_a_new_cluster() {
     let store = MemoryStore::new();
     verify_stores(&[&store], &[]).await.unwrap();

@@ -5,6 +5,7 @@
 mod client;
 mod faults;
 mod objects;
+mod overlay;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -16,6 +17,7 @@ use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
 
 pub use self::faults::{Interception, InterceptionHandle, MemoryFaults, RequestFilter};
+pub(crate) use self::overlay::OverlayBackend;
 use self::{client::MemoryClient, faults::InterceptionRule, objects::ObjectMap};
 use crate::{Bucket, RequestKind, backend::Backend, routing::Routes};
 
