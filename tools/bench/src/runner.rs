@@ -50,7 +50,8 @@ pub(crate) fn record_run(
     let cpus = list_allowed_cpus().map_err(BenchError::for_system("list the CPUs"))?;
     let layout = match options.existing.controller {
         Some(_) => CpuLayout::share(&cpus),
-        None => CpuLayout::divide(&cpus, workload.cluster.server_count, workload.cluster.cpu_count),
+        None => CpuLayout::divide(&cpus, workload.cluster.server_count, workload.cluster.cpu_count)
+            .with_log_servers(workload.cluster.log_server_count),
     };
     // A thread of its own leaves the caller's CPU affinity and runtime alone.
     let run_on_support_cpus = || {

@@ -40,6 +40,7 @@ impl LocalCluster {
         first_controller.spawn_process()?;
         first_controller.wait_until_healthy().await?;
         try_join_all(cluster.list_nodes(Role::Controller).skip(1).map(Node::start)).await?;
+        try_join_all(cluster.list_nodes(Role::LogServer).map(Node::start)).await?;
         try_join_all(cluster.list_nodes(Role::Server).map(Node::start)).await?;
         for server in cluster.list_nodes(Role::Server) {
             cluster.wait_until_registered(server).await?;
@@ -54,7 +55,7 @@ impl LocalCluster {
     /// Object servers stop last, because they receive the servers' final flushes.
     pub async fn stop(&self) -> Result<(), ClusterError> {
         let mut results = Vec::new();
-        for role in [Role::Controller, Role::Server, Role::ObjectServer] {
+        for role in [Role::Controller, Role::Server, Role::LogServer, Role::ObjectServer] {
             results.extend(join_all(self.list_nodes(role).map(Node::stop)).await);
         }
         self.remove_description()?;
@@ -207,6 +208,10 @@ fn create_nodes(
         let message = "a cluster needs at least one controller and one object server";
         return Err(ClusterError::InvalidConfig(message.to_owned()));
     }
+    if let count @ 1..=2 = config.log_servers.len() {
+        let message = format!("the log server count is {count}; it must be 0 or at least 3");
+        return Err(ClusterError::InvalidConfig(message));
+    }
     let log_directory = create_directory(&data_directory.join("logs"))?;
     let object_store_directory =
         create_directory(config.object_store_directory.as_deref().unwrap_or(data_directory))?;
@@ -214,6 +219,7 @@ fn create_nodes(
         (Role::Controller, &config.controllers, data_directory),
         (Role::ObjectServer, &config.object_servers, &object_store_directory),
         (Role::Server, &config.servers, data_directory),
+        (Role::LogServer, &config.log_servers, data_directory),
     ];
     let node_count = groups.iter().map(|(_, node_configs, _)| node_configs.len()).sum();
     let mut ports = PortReservation::reserve_ports(config.first_port, node_count)?.into_iter();

@@ -31,6 +31,8 @@ pub struct ClusterConfig {
     pub controllers: Vec<NodeConfig>,
     /// One entry per object server. The count is fixed at the first start.
     pub object_servers: Vec<NodeConfig>,
+    /// One entry per log server, each in a zone of its own. There must be none or at least three.
+    pub log_servers: Vec<NodeConfig>,
     /// Replaces the addresses in the nodes' options, for example with those of proxies.
     pub link_hook: Option<LinkHook>,
 }
@@ -39,7 +41,7 @@ pub struct ClusterConfig {
 pub type LinkHook = Arc<dyn Fn(Link) -> io::Result<String> + Send + Sync>;
 
 /// An address in the options of a node: a controller, an object server, or the address that a
-/// server advertises for itself.
+/// server or log server advertises for itself.
 #[derive(Clone, Debug)]
 pub struct Link {
     pub node_id: String,
@@ -66,6 +68,7 @@ impl ClusterConfig {
             servers: vec![NodeConfig::default(); server_count],
             controllers: vec![NodeConfig::default()],
             object_servers: vec![NodeConfig::default()],
+            log_servers: Vec::new(),
             link_hook: None,
         }
     }
@@ -76,7 +79,7 @@ impl ClusterConfig {
 pub struct NodeConfig {
     /// The memory limit of a page server.
     pub memory_bytes: Option<u64>,
-    /// The local disk limit of a page server.
+    /// The local disk limit of a page server or a log server.
     pub local_disk_bytes: Option<u64>,
     /// Appended to the command line.
     pub extra_arguments: Vec<String>,

@@ -16,6 +16,7 @@ pub enum Role {
     Server,
     Controller,
     ObjectServer,
+    LogServer,
 }
 
 impl fmt::Display for Role {
@@ -24,6 +25,7 @@ impl fmt::Display for Role {
             Self::Server => "server",
             Self::Controller => "controller",
             Self::ObjectServer => "object-server",
+            Self::LogServer => "log-server",
         })
     }
 }

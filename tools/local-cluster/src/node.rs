@@ -85,7 +85,7 @@ impl Node {
             Role::Controller => {
                 self.wait_until_ready(|| async { self.get_health().await.is_some() }).await
             }
-            Role::Server | Role::ObjectServer => self.wait_until_healthy().await,
+            Role::Server | Role::LogServer | Role::ObjectServer => self.wait_until_healthy().await,
         }
     }
 

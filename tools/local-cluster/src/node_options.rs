@@ -53,6 +53,20 @@ impl SharedOptions<'_> {
         Ok(urls.join(","))
     }
 
+    fn add_identity_flags(
+        &self,
+        node: &Node,
+        options: &mut NodeOptions,
+    ) -> Result<(), ClusterError> {
+        options.add_flag("id", &node.id);
+        options.add_flag("data-dir", node.data_directory.display());
+        if self.config.link_hook.is_some() {
+            let address = self.resolve_link(node, node.role, node.get_address())?;
+            options.add_flag("advertise-address", address);
+        }
+        Ok(())
+    }
+
     fn collect_options(&self, node: &Node) -> Result<NodeOptions, ClusterError> {
         let mut options = NodeOptions::default();
         options.add_flag("listen", node.get_address());
@@ -74,8 +88,15 @@ impl SharedOptions<'_> {
                 return Ok(options);
             }
             Role::Controller => options.add_flag("rebalance", self.config.rebalance),
+            Role::LogServer => {
+                self.add_identity_flags(node, &mut options)?;
+                options.add_flag("zone", node.id.replace("log-server", "zone"));
+                if let Some(local_disk_bytes) = node.config.local_disk_bytes {
+                    options.add_flag("disk-limit", local_disk_bytes);
+                }
+            }
             Role::Server => {
-                options.add_flag("id", &node.id);
+                self.add_identity_flags(node, &mut options)?;
                 // The nodes share this machine's CPUs unless the caller has divided them.
                 if !node
                     .config
@@ -85,11 +106,6 @@ impl SharedOptions<'_> {
                 {
                     options.add_flag("pin-threads", false);
                 }
-                if self.config.link_hook.is_some() {
-                    let address = self.resolve_link(node, Role::Server, node.get_address())?;
-                    options.add_flag("advertise-address", address);
-                }
-                options.add_flag("data-dir", node.data_directory.display());
                 if let Some(memory_bytes) = node.config.memory_bytes {
                     options.add_flag("memory-limit", memory_bytes);
                 }

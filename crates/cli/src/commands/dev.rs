@@ -27,6 +27,10 @@ pub struct DevOptions {
     #[arg(long, value_name = "COUNT", default_value_t = 3)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1000))]
     servers: u16,
+    /// The number of log servers: 0, which keeps the commit log in object storage alone, or at
+    /// least 3 [default: as many as have data in DIR]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(0..=100))]
+    log_servers: Option<u16>,
     /// Holds all data, the logs and cluster.json
     #[arg(long, value_name = "DIR", default_value = DEFAULT_DATA_DIRECTORY)]
     data_dir: PathBuf,
@@ -65,6 +69,12 @@ fn parse_milliseconds(text: &str) -> Result<Duration> {
 }
 
 impl DevOptions {
+    /// After a crash, the log servers of the previous run hold acknowledged commits.
+    fn count_log_servers(&self) -> usize {
+        let has_data = |index: &usize| self.data_dir.join(format!("log-server-{index}")).exists();
+        self.log_servers.map_or_else(|| (0..).take_while(has_data).count(), usize::from)
+    }
+
     fn to_cluster_config(&self) -> Result<ClusterConfig> {
         let executable = std::env::current_exe().context("cannot locate the executable")?;
         // One further share is for the other nodes.
@@ -81,6 +91,7 @@ impl DevOptions {
             tls: self.tls,
             rebalance: self.rebalance,
             servers: vec![server_config; self.servers.into()],
+            log_servers: vec![NodeConfig::default(); self.count_log_servers()],
             controllers: vec![NodeConfig::default(); 1 + usize::from(self.standby)],
             object_servers: vec![NodeConfig::default(); self.object_servers.into()],
             ..ClusterConfig::new(executable, &self.data_dir, 0)

@@ -25,7 +25,7 @@ use crate::{
     values::set_value_parsers,
 };
 
-pub const NODE_COMMANDS: [&str; 3] = ["server", "controller", "object-server"];
+pub const NODE_COMMANDS: [&str; 4] = ["server", "controller", "log-server", "object-server"];
 
 /// A clustered page server that serves any page of a database as of any LSN
 #[derive(Parser)]
@@ -37,6 +37,8 @@ pub enum Cli {
     Server(NodeOptions<pagestore_server::ServerConfig>),
     /// Run a controller, which also serves the HTTP API
     Controller(NodeOptions<controller::ControllerArguments>),
+    /// Run a log server, which makes commits durable sooner than object storage can
+    LogServer(NodeOptions<pagestore_log_server::LogServerConfig>),
     /// Serve a local directory over the S3 API
     ObjectServer(NodeOptions<pagestore_object_server::ObjectServerConfig>),
     /// Create, inspect, move and delete databases
@@ -109,6 +111,10 @@ impl Cli {
                 pagestore_server::run(options.start_logging()?)?;
             }
             Self::Controller(options) => controller::run_controller(options.start_logging()?)?,
+            Self::LogServer(options) => {
+                umask(Mode::RWXG | Mode::RWXO);
+                pagestore_log_server::run(options.start_logging()?)?;
+            }
             Self::ObjectServer(options) => pagestore_object_server::run(options.start_logging()?)?,
             Self::Db(ClientCommand { command, output, connection }) => {
                 let runtime = command.create_runtime()?;

@@ -56,6 +56,7 @@ pub(crate) struct ActionRunner<'a> {
     slots: RefCell<Vec<SlotState>>,
     /// Each lock is held for the length of an action on that node.
     server_locks: Vec<Mutex<()>>,
+    log_server_locks: Vec<Mutex<()>>,
     object_store_lock: Mutex<()>,
     is_server_running: Vec<Cell<bool>>,
 }
@@ -74,6 +75,7 @@ impl<'a> ActionRunner<'a> {
             client,
             slots: vec![SlotState::Absent; context.plan.slots.len()].into(),
             server_locks: cluster.servers.iter().map(|_| Mutex::new(())).collect(),
+            log_server_locks: cluster.log_servers.iter().map(|_| Mutex::new(())).collect(),
             object_store_lock: Mutex::new(()),
             is_server_running: vec![Cell::new(true); cluster.servers.len()],
         }
@@ -170,7 +172,10 @@ impl<'a> ActionRunner<'a> {
                 self.interrupt_object_store(event, index, &mut sample).await
             }
             Action::Restart | Action::Kill | Action::Destroy | Action::Suspend => {
-                self.interrupt_server(event, index, &mut sample).await
+                match event.log_server_index {
+                    Some(_) => self.interrupt_log_server(event, index, &mut sample).await,
+                    None => self.interrupt_server(event, index, &mut sample).await,
+                }
             }
         };
         sample.end_s = clock.get_time();

@@ -12,6 +12,23 @@ use crate::{
     workload::{Action, Event},
 };
 
+/// Returns the index of the server or log server that action `index` of `event` interrupts.
+fn select_target_index(event: &Event, index: usize, target_count: usize) -> usize {
+    let first_index = event.server_index.or(event.log_server_index);
+    (first_index.expect("a server action has a target") + index * event.server_step.unwrap_or(1))
+        % target_count
+}
+
+/// Returns the operations that start a server action, and the one that ends it.
+fn list_operations(action: Action) -> (&'static [NodeOperation], NodeOperation) {
+    match action {
+        Action::Restart => (&[NodeOperation::Stop], NodeOperation::Start),
+        Action::Kill => (&[NodeOperation::Kill], NodeOperation::Start),
+        Action::Destroy => (&[NodeOperation::Kill, NodeOperation::Erase], NodeOperation::Start),
+        _ => (&[NodeOperation::Suspend], NodeOperation::Resume),
+    }
+}
+
 impl ActionRunner<'_> {
     pub(super) async fn interrupt_server(
         &self,
@@ -19,9 +36,7 @@ impl ActionRunner<'_> {
         index: usize,
         sample: &mut ActionSample,
     ) -> Result<ActionOutcome, BenchError> {
-        let first_index = event.server_index.expect("a server action has a server_index");
-        let server_index =
-            (first_index + index * event.server_step.unwrap_or(1)) % self.cluster.servers.len();
+        let server_index = select_target_index(event, index, self.cluster.servers.len());
         let _lock = self.server_locks[server_index].lock().await;
         let id = self.cluster.get_server_id(server_index);
         let databases = self.client.list_all_databases(false).await;
@@ -29,12 +44,7 @@ impl ActionRunner<'_> {
         let ids = databases.iter().filter(|info| info.server.id == *id).map(|info| info.id);
         sample.affected = AffectedDatabases::Listed(ids.collect());
 
-        let (stop_operations, start_operation): (&[_], _) = match event.action {
-            Action::Restart => (&[NodeOperation::Stop], NodeOperation::Start),
-            Action::Kill => (&[NodeOperation::Kill], NodeOperation::Start),
-            Action::Destroy => (&[NodeOperation::Kill, NodeOperation::Erase], NodeOperation::Start),
-            _ => (&[NodeOperation::Suspend], NodeOperation::Resume),
-        };
+        let (stop_operations, start_operation) = list_operations(event.action);
         self.context.clock.sleep_until(event.get_start(index)).await;
         self.is_server_running[server_index].set(false);
         let target = NodeTarget::Server(server_index);
@@ -43,6 +53,22 @@ impl ActionRunner<'_> {
         if event.action == Action::Restart {
             self.context.check_shutdown_time(id, sample.action_ms);
         }
+        Ok(ActionOutcome::Completed)
+    }
+
+    pub(super) async fn interrupt_log_server(
+        &self,
+        event: &Event,
+        index: usize,
+        sample: &mut ActionSample,
+    ) -> Result<ActionOutcome, BenchError> {
+        let target_index = select_target_index(event, index, self.cluster.log_servers.len());
+        let _lock = self.log_server_locks[target_index].lock().await;
+        self.context.clock.sleep_until(event.get_start(index)).await;
+        sample.affected = AffectedDatabases::All;
+        let (stop_operations, start_operation) = list_operations(event.action);
+        let target = NodeTarget::LogServer(target_index);
+        self.interrupt_node(event, target, stop_operations, start_operation, sample).await?;
         Ok(ActionOutcome::Completed)
     }
 

@@ -12,6 +12,9 @@ const MIN_DIVISIBLE_CPU_COUNT: usize = 4;
 pub struct CpuLayout {
     /// The CPUs of each server. They overlap if the machine has too few.
     pub servers: Vec<Vec<usize>>,
+    /// The CPUs of each log server: one of its own, or those of `support`.
+    #[serde(default)]
+    pub log_servers: Vec<Vec<usize>>,
     pub generator: Vec<usize>,
     /// The CPUs of the object server, the controller and the runner's monitor.
     pub support: Vec<usize>,
@@ -37,16 +40,39 @@ impl CpuLayout {
         let (generator, support) = other_cpus.split_at(other_cpus.len() - support_count);
         Self {
             servers: distribute(server_cpus),
+            log_servers: Vec::new(),
             generator: generator.to_vec(),
             support: support.to_vec(),
             is_generator_exclusive: true,
         }
     }
 
+    /// Gives each log server one of the generator's CPUs, if that leaves it at least half.
+    #[must_use]
+    pub fn with_log_servers(mut self, log_server_count: usize) -> Self {
+        let generator_count = self.generator.len();
+        self.log_servers = if self.is_generator_exclusive && generator_count >= 2 * log_server_count
+        {
+            self.generator
+                .drain(generator_count - log_server_count..)
+                .map(|cpu| vec![cpu])
+                .collect()
+        } else {
+            vec![self.support.clone(); log_server_count]
+        };
+        self
+    }
+
     /// Reserves nothing: the layout for a cluster that this run did not start.
     pub fn share(cpus: &[usize]) -> Self {
         let (generator, support) = (cpus.to_vec(), cpus.to_vec());
-        Self { servers: Vec::new(), generator, support, is_generator_exclusive: false }
+        Self {
+            servers: Vec::new(),
+            log_servers: Vec::new(),
+            generator,
+            support,
+            is_generator_exclusive: false,
+        }
     }
 
     pub fn get_generator_thread_count(&self) -> usize {
@@ -92,6 +118,15 @@ mod tests {
             let other_cpus = [layout.generator, layout.support].concat();
             assert!(layout.servers.concat().iter().all(|cpu| !other_cpus.contains(cpu)));
         }
+    }
+
+    #[test]
+    fn log_servers_get_their_own_cpus_only_on_a_large_machine() {
+        let large = CpuLayout::divide(&Vec::from_iter(0..32), 2, 8).with_log_servers(3);
+        assert_eq!(large.log_servers, [[24], [25], [26]]);
+        assert_eq!(large.generator, Vec::from_iter(16..24));
+        let small = CpuLayout::divide(&Vec::from_iter(0..8), 2, 8).with_log_servers(3);
+        assert_eq!(small.log_servers, vec![small.support; 3]);
     }
 
     #[test]

@@ -67,6 +67,10 @@ impl LaunchedCluster {
                 ..NodeConfig::default()
             });
         }
+        config.log_servers.extend(layout.log_servers.iter().map(|cpus| NodeConfig {
+            wrapper_command: create_wrapper_command(cpus, None),
+            ..NodeConfig::default()
+        }));
         for node in config.controllers.iter_mut().chain(&mut config.object_servers) {
             node.wrapper_command = create_wrapper_command(&layout.support, None);
         }

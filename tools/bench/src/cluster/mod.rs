@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::future::try_join_all;
-use pagestore_client::{ApiError, Client, ClientConfig, ServerInfo, ServerState};
+use pagestore_client::{ApiError, Client, ClientConfig, ClusterInfo, ServerState};
 use pagestore_local_cluster::{Role, create_http_client};
 use pagestore_types::ServerId;
 use serde::Serialize;
@@ -22,7 +22,7 @@ use self::cpu_layout::CpuLayout;
 pub(crate) use self::launched::LaunchedCluster;
 use crate::{
     BenchError, BenchOptions, ExistingClusterOptions,
-    workload::{Action, InitialState, Workload, format_variant},
+    workload::{Action, ClusterSettings, InitialState, Workload, format_variant},
 };
 
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -46,6 +46,7 @@ pub(crate) enum NodeOperation {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum NodeTarget {
     Server(usize),
+    LogServer(usize),
     ObjectStore,
 }
 
@@ -53,6 +54,8 @@ pub(crate) struct Cluster {
     pub client_config: ClientConfig,
     /// The id and the URL of each server, by `server_index`.
     pub servers: Vec<(ServerId, String)>,
+    /// The same for the log servers, by `log_server_index`.
+    pub log_servers: Vec<(ServerId, String)>,
     pub object_server_urls: Vec<String>,
     pub launched: Option<LaunchedCluster>,
     pub http_client: reqwest::Client,
@@ -73,15 +76,19 @@ impl Cluster {
         }
         let launched = LaunchedCluster::start(&workload.cluster, &options.launch, layout).await?;
         let nodes = &launched.nodes;
+        let list_servers = |role| {
+            (nodes.list_nodes(role))
+                .map(|node| (node.get_id().parse().expect("a node id is valid"), node.get_url()))
+                .collect()
+        };
         Ok(Self {
             client_config: create_client_config(
                 &nodes.get_controller_url(),
                 nodes.get_admin_token(),
                 nodes.get_ca_file(),
             )?,
-            servers: (nodes.list_nodes(Role::Server))
-                .map(|node| (node.get_id().parse().expect("a node id is valid"), node.get_url()))
-                .collect(),
+            servers: list_servers(Role::Server),
+            log_servers: list_servers(Role::LogServer),
             object_server_urls: nodes.list_urls(Role::ObjectServer),
             http_client: create_http_client(nodes.get_ca_file())?,
             launched: Some(launched),
@@ -108,20 +115,28 @@ impl Cluster {
         let ca_file = options.tls_ca_file.as_deref();
         let scheme = if ca_file.is_some() { "https" } else { "http" };
         let client_config = create_client_config(controller_url, admin_token, ca_file)?;
-        let listing = async { Client::connect(client_config.clone()).await?.list_servers().await };
-        let mut servers: Vec<ServerInfo> =
+        let listing = async { Client::connect(client_config.clone()).await?.get_cluster().await };
+        let ClusterInfo { mut servers, replication, .. } =
             listing.await.map_err(BenchError::for_request("list the servers"))?;
-        let server_count = workload.cluster.server_count;
-        if servers.len() < server_count {
-            let actual_count = servers.len();
-            return Err(refuse(&format!(
-                "server_count is {server_count}; the cluster has {actual_count}"
-            )));
+        let mut log_servers =
+            Vec::from_iter(replication.log_servers.into_iter().map(|info| info.member));
+        let ClusterSettings { server_count, log_server_count, .. } = workload.cluster;
+        for (key, count, actual_count) in [
+            ("server_count", server_count, servers.len()),
+            ("log_server_count", log_server_count, log_servers.len()),
+        ] {
+            if actual_count < count {
+                return Err(refuse(&format!("{key} is {count}; the cluster has {actual_count}")));
+            }
         }
+        log_servers.sort_by_key(|server| (server.id.as_str().len(), server.id.clone()));
         servers.sort_by_key(|server| (server.id.as_str().len(), server.id.clone()));
         Ok(Self {
             client_config,
             servers: (servers.into_iter().take(server_count))
+                .map(|server| (server.id, format!("{scheme}://{}", server.address)))
+                .collect(),
+            log_servers: (log_servers.into_iter().take(log_server_count))
                 .map(|server| (server.id, format!("{scheme}://{}", server.address)))
                 .collect(),
             object_server_urls: options.object_servers.clone(),
@@ -139,6 +154,7 @@ impl Cluster {
     pub fn get_target_url(&self, target: NodeTarget) -> &str {
         match target {
             NodeTarget::Server(index) => &self.servers[index].1,
+            NodeTarget::LogServer(index) => &self.log_servers[index].1,
             NodeTarget::ObjectStore => &self.object_server_urls[0],
         }
     }
@@ -146,6 +162,7 @@ impl Cluster {
     pub fn get_target_name(&self, target: NodeTarget) -> &str {
         match target {
             NodeTarget::Server(index) => self.get_server_id(index).as_str(),
+            NodeTarget::LogServer(index) => self.log_servers[index].0.as_str(),
             NodeTarget::ObjectStore => "object-store",
         }
     }
@@ -158,6 +175,7 @@ impl Cluster {
         if let Some(launched) = &self.launched {
             let node = match target {
                 NodeTarget::Server(index) => launched.nodes.get_server(index),
+                NodeTarget::LogServer(index) => launched.nodes.get_node(Role::LogServer, index),
                 NodeTarget::ObjectStore => launched.nodes.get_node(Role::ObjectServer, 0),
             };
             return launched.control_node(node, operation).await;

@@ -92,6 +92,8 @@ pub struct ClusterSettings {
     pub object_store_latency_ms: f64,
     #[serde(default)]
     pub rebalance: bool,
+    #[serde(default)]
+    pub log_server_count: usize,
 }
 
 /// The `[resources]` table, which enables the sampling of all nodes and the listing of all objects.
@@ -232,6 +234,8 @@ pub struct Event {
     pub group: Option<String>,
     pub selection: Option<Selection>,
     pub server_index: Option<usize>,
+    /// Directs a server action at a log server.
+    pub log_server_index: Option<usize>,
     pub server_step: Option<usize>,
     pub downtime_s: Option<f64>,
 }

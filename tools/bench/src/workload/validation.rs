@@ -56,6 +56,8 @@ fn check_top_level(workload: &Workload) -> Check {
 
 fn check_cluster(cluster: &ClusterSettings) -> Check {
     check_value("server_count", Some(cluster.server_count), 1..=1000)?;
+    let log_server_count = Some(cluster.log_server_count).filter(|&count| count > 0);
+    check_value("log_server_count", log_server_count, 3..=100)?;
     check_value("cpu_count", Some(cluster.cpu_count), 1..=1024)?;
     check_value("memory_mib", Some(cluster.memory_mib), 1..=1 << 40)?;
     check_value("local_disk_mib", Some(cluster.local_disk_mib), 1..=1 << 40)?;
@@ -118,7 +120,11 @@ fn check_event(workload: &Workload, event: &Event) -> Check {
     check_value("start_s", Some(event.start_s), TIMES)?;
     check_value("count", Some(event.count), 0..=MAX_COUNT as usize)?;
     check_value("interval_s", Some(event.interval_s), TIMES)?;
-    check_value("server_step", event.server_step, 0..=workload.cluster.server_count)?;
+    let targets_log_server = event.log_server_index.is_some();
+    let ClusterSettings { server_count, log_server_count, .. } = workload.cluster;
+    let target_count = if targets_log_server { log_server_count } else { server_count };
+    check_condition(target_count > 0, || "log_server_index needs log_server_count".to_owned())?;
+    check_value("server_step", event.server_step, 0..=target_count)?;
     check_value("downtime_s", event.downtime_s, TIMES)?;
 
     let action = event.action;
@@ -130,9 +136,10 @@ fn check_event(workload: &Workload, event: &Event) -> Check {
         (
             "server_index",
             event.server_index.is_some(),
-            action.is_server_action(),
+            action.is_server_action() && !targets_log_server,
             action == Action::Move,
         ),
+        ("log_server_index", targets_log_server, false, action.is_server_action()),
         ("server_step", event.server_step.is_some(), false, action.is_server_action()),
         (
             "selection",
