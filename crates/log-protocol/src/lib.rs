@@ -1,9 +1,9 @@
 //! The protocol between a log server and the owner or a sealer of a commit log.
 //! `docs/log-servers.md` describes it.
 
-mod addresses;
 mod connection;
 mod messages;
+mod server_record;
 
 use std::time::Duration;
 
@@ -16,12 +16,12 @@ use pagestore_protocol::{
 use pagestore_types::{ApiError, EnsembleMembers};
 
 pub use self::{
-    addresses::{find_current_address, publish_address},
     connection::MemberConnection,
     messages::{
         MAX_SEGMENT_BYTES, MemberError, MemberRequest, MemberResponse, MemberResult,
         ReplicaSummary, Standing, push_member_result,
     },
+    server_record::{LogServerRecord, find_current_address},
 };
 
 /// The timeout of a request to one controller.

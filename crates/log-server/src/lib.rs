@@ -8,7 +8,8 @@
 //! |---|---|
 //! | The state, without I/O | `replicas`, `file_table` |
 //! | The disk | `format`, `disk`, `recovery`, `journal`, `maintenance` |
-//! | The network | `connection`, `headers`, `heartbeats`, `metrics` |
+//! | The network | `connection`, `heartbeats`, `metrics` |
+//! | Object storage | `headers`, `publication` |
 //! | Start and stop | `node`, `server`, `process` |
 
 mod connection;
@@ -23,6 +24,7 @@ mod maintenance;
 mod metrics;
 mod node;
 mod process;
+mod publication;
 mod recovery;
 mod replicas;
 mod server;

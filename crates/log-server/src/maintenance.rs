@@ -113,6 +113,7 @@ impl StateWriter {
                 let message = format!("cannot write or sync {name}: {error}");
                 return node.replicas.lock().set_failure(FailureKind::StateWrite, message);
             }
+            node.state_version.store(self.state.version, Relaxed);
             self.state = state.clone();
             self.outdated_file_count = self.outdated_file_count.saturating_sub(1);
         }

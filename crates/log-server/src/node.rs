@@ -1,7 +1,11 @@
 //! What the tasks of one log server share.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64},
+};
 
+use pagestore_bucket::Bucket;
 use pagestore_commit_log::LogRecovery;
 use pagestore_log_protocol::{MemberError, Standing};
 use pagestore_platform::Environment;
@@ -48,14 +52,17 @@ impl LogServerSettings {
 pub(crate) struct Node {
     pub settings: LogServerSettings,
     pub member: LogMember,
-    /// The processes that the data directory remembers.
+    /// The processes whose data the directory is believed to have.
     pub known_incarnations: Vec<Incarnation>,
     pub environment: Environment,
+    pub bucket: Bucket,
     pub headers: LogRecovery,
     pub disk: Arc<dyn JournalDisk>,
     pub replicas: Mutex<Replicas>,
     pub metrics: Metrics,
     pub is_draining: AtomicBool,
+    /// A version that both state files have reached.
+    pub state_version: AtomicU64,
     /// Signaled when a record is queued or a spare file may have appeared.
     pub journal_wakeup: Notify,
     /// Signaled when a spare file has been taken or a log has been trimmed.
@@ -79,7 +86,10 @@ impl Node {
         } else if named.disk_id != *disk_id {
             format!("its disk id is {disk_id}; expected {}", named.disk_id)
         } else if !self.known_incarnations.contains(&named.incarnation) {
-            format!("its disk is older than incarnation {}", named.incarnation)
+            format!(
+                "its disk is an old copy, without all data of incarnation {}",
+                named.incarnation
+            )
         } else {
             return Ok(Standing::Restarted);
         };

@@ -3,6 +3,7 @@
 
 use std::io;
 
+use pagestore_log_protocol::LogServerRecord;
 use pagestore_types::{
     ClusterId, DiskId, Incarnation, ServerId,
     envelope::{FormatError, StoredFormat},
@@ -22,6 +23,7 @@ const MAX_INCARNATION_COUNT: usize = 256;
 /// `new_disk_id`.
 pub(crate) async fn recover_state(
     disk: &dyn JournalDisk,
+    record: Option<LogServerRecord>,
     cluster_id: ClusterId,
     server_id: &ServerId,
     new_disk_id: DiskId,
@@ -39,6 +41,15 @@ pub(crate) async fn recover_state(
     if state.cluster_id != cluster_id || state.server_id != *server_id {
         let DiskState { server_id: id, cluster_id, .. } = state;
         return Err(LogServerError::ForeignDirectory { id, cluster_id });
+    }
+    if let Some(LogServerRecord { member, state_version }) = record
+        && member.disk_id == state.disk_id
+        && state_version > state.version
+    {
+        tracing::warn!(state.version, expected = state_version, "data_dir is an old copy");
+        state.incarnations.clear();
+        // Versions must not repeat, and the parity still selects the older file.
+        state.version += (state_version + 1 - state.version).next_multiple_of(2);
     }
     state.incarnations.push(incarnation);
     state.incarnations.drain(..state.incarnations.len().saturating_sub(MAX_INCARNATION_COUNT));

@@ -131,6 +131,11 @@ impl Replicas {
                 replica.trim_position
             ))));
         }
+        // A connection that is not read never ends, so on a stuck disk they would accumulate.
+        if replica.unsynced_bytes >= MAX_UNSYNCED_BYTES_PER_LOG {
+            let message = format!("{} bytes are waiting for the disk", replica.unsynced_bytes);
+            return Err(ApiError::throttled(message).into());
+        }
         Ok((replica.next_position, replica.change_sender.subscribe()))
     }
 

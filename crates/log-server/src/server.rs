@@ -4,18 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::{Bucket, wait_for_cluster};
 use pagestore_commit_log::LogRecovery;
-use pagestore_log_protocol::publish_address;
 use pagestore_node::{Acceptor, create_monitoring_router};
 use pagestore_platform::Environment;
 use pagestore_protocol::{Authenticator, ConnectionLimits, ControllerLink};
 use pagestore_types::{DiskId, Incarnation, LogMember};
 use parking_lot::Mutex;
-use tokio::{
-    runtime::Handle,
-    sync::Notify,
-    task::JoinSet,
-    time::{sleep, timeout},
-};
+use tokio::{runtime::Handle, sync::Notify, task::JoinSet, time::timeout};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
@@ -27,6 +21,7 @@ use crate::{
     maintenance::{StateWriter, manage_files, supply_spare_files},
     metrics::Metrics,
     node::Node,
+    publication::{publish_record, publish_records, read_record},
     recovery::{recover_replicas, recover_state},
 };
 
@@ -34,7 +29,6 @@ use crate::{
 const MAX_CONNECTIONS: usize = 1024;
 /// After a crash, damage to segments that are newer than this looks like a torn write.
 const STATE_WRITE_INTERVAL: Duration = Duration::from_millis(250);
-const PUBLISH_RETRY_DELAY: Duration = Duration::from_secs(1);
 const FINAL_STATE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct LogServerServices {
@@ -69,8 +63,7 @@ impl LogServer {
         state_writer.store_state(&node).await;
         supply_spare_files(&node).await;
 
-        let LogServerServices { environment, authenticator, bucket, journal_runtime, .. } =
-            services;
+        let LogServerServices { environment, authenticator, journal_runtime, .. } = services;
         let controller_addresses = node.settings.controller_addresses.clone();
         let token = authenticator.get_admin_token().clone();
         let link = ControllerLink::new(environment.clone(), token, controller_addresses);
@@ -91,7 +84,8 @@ impl LogServer {
         let mut tasks = JoinSet::new();
         tasks.spawn_on(run_journal(node.clone()), &journal_runtime);
         tasks.spawn(manage_files(node.clone()));
-        tasks.spawn(follow_object_store(node.clone(), bucket));
+        tasks.spawn(poll_headers(node.clone()));
+        tasks.spawn(publish_records(node.clone()));
         if !node.settings.controller_addresses.is_empty() {
             tasks.spawn(heartbeats.clone().send_heartbeats());
         }
@@ -124,7 +118,8 @@ impl LogServer {
         let final_write = async {
             self.tasks.shutdown().await;
             self.stop.cancel();
-            self.state_task.await
+            let _ = self.state_task.await;
+            publish_record(&self.node).await
         };
         let _ = timeout(FINAL_STATE_WRITE_TIMEOUT, final_write).await;
     }
@@ -138,30 +133,25 @@ async fn recover_node(
     let cluster_id = wait_for_cluster(bucket, environment).await?;
     let (id, new_disk_id) = (settings.id.clone(), DiskId(environment.generate_u64()));
     let incarnation = Incarnation(environment.generate_u64());
-    let state = recover_state(&**disk, cluster_id, &id, new_disk_id, incarnation).await?;
+    let record = read_record(bucket, &id).await;
+    let state = recover_state(&**disk, record, cluster_id, &id, new_disk_id, incarnation).await?;
     let replicas = recover_replicas(&**disk, &state).await?;
     let node = Node {
         settings,
         member: LogMember { id, address, disk_id: state.disk_id, incarnation },
         known_incarnations: state.incarnations.clone(),
         environment: environment.clone(),
+        bucket: bucket.clone(),
         headers: LogRecovery::new(bucket.clone(), environment.clone()),
         disk: disk.clone(),
         replicas: Mutex::new(replicas),
         metrics: Metrics::new(),
         is_draining: state.is_draining.into(),
+        state_version: state.version.saturating_sub(1).into(),
         journal_wakeup: Notify::new(),
         file_manager_wakeup: Notify::new(),
     };
     Ok((Arc::new(node), StateWriter::new(state)))
-}
-
-async fn follow_object_store(node: Arc<Node>, bucket: Bucket) {
-    while let Err(error) = publish_address(&bucket, &node.member).await {
-        tracing::warn!(%error, "cannot publish the address in object storage");
-        sleep(PUBLISH_RETRY_DELAY).await;
-    }
-    poll_headers(node).await;
 }
 
 /// Stores the state periodically, and a last time after `stop` is cancelled.

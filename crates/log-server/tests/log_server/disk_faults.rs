@@ -42,8 +42,35 @@ async fn disk_from_before_the_named_incarnation_is_reported() {
     fixture.restart_server().await;
     fixture.adopt_incarnation();
     fixture.append_batches(0..3).await;
+    fixture.store.remove_object("log-servers/log-server");
     fixture.restart_on(old_disk).await.unwrap();
-    assert_data_lost(&fixture.fence_log().await, "older than incarnation");
+    assert_data_lost(&fixture.fence_log().await, "old copy");
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_copy_from_the_named_incarnation_is_reported_after_every_restart() {
+    let mut fixture = Fixture::start().await;
+    fixture.append_batches(0..1).await;
+    let old_disk = fixture.disk.create_snapshot();
+    fixture.append_batches(1..300).await;
+    fixture.restart_on(old_disk).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    fixture.restart_server().await;
+    let summary = fixture.fence_log().await;
+    assert_data_lost(&summary, "old copy");
+    assert_eq!(summary.ranges, [0..1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reconnects_to_a_stuck_disk_leave_connections_for_a_sealer() {
+    let fixture = Fixture::start().await;
+    let mut connection = fixture.append_batches(0..1).await;
+    fixture.disk.set_sync_latency(Duration::from_secs(86_400));
+    timeout(SYNC_LATENCY * 50, append_segments(&mut connection, 1..2, MEBIBYTE)).await.unwrap_err();
+    for _ in 0..1100 {
+        drop(fixture.open_log(0).await);
+    }
+    assert_eq!(fixture.fence_log().await.ranges, [0..1]);
 }
 
 #[tokio::test(start_paused = true)]
