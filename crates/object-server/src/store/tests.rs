@@ -175,6 +175,44 @@ fn damaged_file_of_the_last_acknowledged_write_is_reported() {
 }
 
 #[test]
+fn no_damaged_file_makes_an_object_absent_outdated_or_another() {
+    let directory = TempDir::new().unwrap();
+    let read_files = || {
+        let entries = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+        let paths = entries.filter(|path| path.is_file()).chain(list_nonempty_files(&directory));
+        paths.map(|path| (fs::read(&path).unwrap(), path)).collect::<Vec<_>>()
+    };
+    let [older_files, files] = [0, 2].map(|offset| {
+        let store = open_store(&directory);
+        put_object(&store, "first", &create_envelope(offset));
+        put_object(&store, "second", &create_envelope(offset + 1));
+        drop(store);
+        read_files()
+    });
+    for (content, path) in &files {
+        let other_contents = files.iter().chain(&older_files).map(|(other, _)| &other[..]);
+        let replacements = other_contents.chain([&[][..], &content[..content.len() / 2]]);
+        for (index, replacement) in replacements.map(Some).chain([None]).enumerate() {
+            read_files().iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
+            files.iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+            replacement.map_or_else(|| fs::remove_file(path), |new| fs::write(path, new)).unwrap();
+            let Ok(store) = Store::open(directory.path(), 1) else {
+                assert_ne!(replacement, Some(&content[..]));
+                continue;
+            };
+            for (key, expected) in [("first", create_envelope(2)), ("second", create_envelope(3))] {
+                // An empty object fails the checksum of whoever reads it.
+                let is_right_or_empty = |actual: Vec<u8>| actual == expected || actual.is_empty();
+                assert!(
+                    get_object(&store, key).is_some_and(is_right_or_empty),
+                    "{path:?}, {index}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn deletion_by_a_release_without_an_inventory_is_not_damage() {
     let directory = TempDir::new().unwrap();
     put_object(&open_store(&directory), "key", &[1]);
