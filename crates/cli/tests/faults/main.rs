@@ -1,6 +1,8 @@
 //! Faults in real processes. These tests are a binary of their own, so that their load does not
 //! delay the other process tests.
 
+mod blocked_calls;
+mod interceptor;
 mod observer;
 mod outage;
 mod random_faults;

@@ -5,6 +5,7 @@
 //! - Eviction acts on layer handles, never on paths. It only drops a layer's reference to its
 //!   local file, so it cannot affect a file that compaction has put in that layer's place (R4).
 //! - A spare directory belongs to no attachment. Whoever takes it from the map owns it.
+//! - The removal of a directory is repeated until it succeeds after the last call of its attachment.
 
 use std::{
     collections::BTreeMap,
@@ -16,8 +17,9 @@ use std::{
     time::Duration,
 };
 
+use pagestore_lifecycle::Gate;
 use pagestore_manifest::LayerId;
-use pagestore_platform::{DirectoryEntry, Disk, DiskFile};
+use pagestore_platform::{DirectoryEntry, Disk, DiskFile, is_disk_unavailable};
 use pagestore_types::DatabaseId;
 use parking_lot::Mutex;
 use quick_cache::{
@@ -39,6 +41,8 @@ const FILE_BLOCK_BYTES: u64 = 4096;
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the file of an obsolete layer is kept for a new layer to overwrite.
 const REUSE_PERIOD_S: u32 = 15;
+/// How long a shutdown waits for the disk to remove or list its directory.
+const DISPOSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SPARE_AGE: Duration = Duration::from_secs(600);
 /// How often the database of a spare directory is checked for deletion.
 const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -62,6 +66,8 @@ pub(crate) struct DiskCache {
     /// Those of them that were written for a volatile database.
     volatile_layers: Mutex<BTreeMap<u64, Weak<Layer>>>,
     spare_directories: Mutex<BTreeMap<DatabaseId, SpareDirectory>>,
+    /// Each with the gate that the unfinished operations in it hold.
+    deferred_removals: Mutex<Vec<(PathBuf, Gate)>>,
     pub open_files: Cache<u64, Arc<dyn DiskFile>, UnitWeighter, FxBuildHasher>,
     /// Seconds since the start of the engine, as of the last housekeeping tick.
     clock_s: AtomicU32,
@@ -81,6 +87,7 @@ impl DiskCache {
             resident_layers: Mutex::default(),
             volatile_layers: Mutex::default(),
             spare_directories: Mutex::default(),
+            deferred_removals: Mutex::default(),
             open_files: Cache::with(
                 file_count,
                 file_count as u64,
@@ -198,6 +205,11 @@ impl DiskCache {
 
     /// Removes old spare directories, and keeps some space free so that writers need not wait.
     pub async fn free_space(&self) {
+        let is_unused = |(_, gate): &mut (_, Gate)| gate.list_holders().is_empty();
+        let removals: Vec<_> = self.deferred_removals.lock().extract_if(.., is_unused).collect();
+        for (path, _) in removals {
+            self.remove_directory(&path).await;
+        }
         let obsolete_layers =
             self.list_obsolete_layers(self.get_clock_s().saturating_sub(REUSE_PERIOD_S));
         obsolete_layers.into_iter().for_each(Layer::start_eviction);
@@ -234,7 +246,13 @@ impl DiskCache {
 
     /// Keeps the files in `path` for the next attachment. Of two directories, the larger stays.
     pub async fn add_spare_directory(&self, database_id: DatabaseId, path: PathBuf) {
-        let Ok(files) = self.disk.list_directory(&path).await else { return };
+        let files = match self.disk.list_directory(&path).await {
+            Ok(files) => files,
+            Err(error) if is_disk_unavailable(&error) => {
+                return self.defer_removal(path, Gate::new());
+            }
+            Err(_) => return,
+        };
         let sizes = files.iter().map(|file| file.byte_count.next_multiple_of(FILE_BLOCK_BYTES));
         let reservation = self.budget.reserve(sizes.sum());
         let now = Instant::now();
@@ -280,12 +298,31 @@ impl DiskCache {
         }
     }
 
-    /// Removes a directory that no attachment uses.
-    pub async fn remove_directory(&self, path: &Path) {
+    /// Keeps the directory of an attachment that has ended as a spare of `kept_for`, or removes it.
+    pub async fn dispose_of_directory(&self, path: PathBuf, kept_for: Option<DatabaseId>) {
+        let disposal = async {
+            match kept_for {
+                Some(database_id) => self.add_spare_directory(database_id, path.clone()).await,
+                None => self.remove_directory(&path).await,
+            }
+        };
+        if timeout(DISPOSAL_TIMEOUT, disposal).await.is_err() {
+            self.defer_removal(path, Gate::new());
+        }
+    }
+
+    /// Has housekeeping remove `path` once `gate` is empty.
+    pub fn defer_removal(&self, path: PathBuf, gate: Gate) {
+        self.deferred_removals.lock().push((path, gate));
+    }
+
+    /// Removes a directory that no attachment uses, now or when the disk works again.
+    async fn remove_directory(&self, path: &Path) {
         if let Err(error) = self.disk.remove_directory(path, Box::new(())).await
             && error.kind() != std::io::ErrorKind::NotFound
         {
-            tracing::warn!(?path, %error, "cannot remove a cache directory");
+            tracing::debug!(?path, %error, "deferring the removal of a cache directory");
+            self.defer_removal(path.to_owned(), Gate::new());
         }
     }
 }

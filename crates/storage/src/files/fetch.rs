@@ -12,6 +12,7 @@ use bytes::Bytes;
 use pagestore_bucket::BucketError;
 use pagestore_layers::{Block, BlockAddress, BlockKind, LayerHandle};
 use pagestore_manifest::read_existing_manifest;
+use pagestore_platform::is_disk_unavailable;
 use pagestore_types::{ApiError, envelope::FormatError};
 use tokio::time::Instant;
 
@@ -67,6 +68,7 @@ impl Layer {
             Ok(Ok(value)) => return Some(value),
             Ok(Err(error)) => error.to_string(),
             Err(_) if self.store.scope.get_gate().is_closed() => return None,
+            Err(error) if is_disk_unavailable(&error) => return None,
             Err(error) => error.to_string(),
         };
         tracing::warn!(layer = self.get_key(), error, "dropping a bad local layer file");

@@ -19,7 +19,7 @@ use std::{
 use pagestore_bucket::{Bucket, Payload};
 use pagestore_lifecycle::{Gate, GateGuard, RevocableHandle, TaskHandle, TaskScope};
 use pagestore_manifest::{LayerId, ObjectName};
-use pagestore_platform::{Disk, OperationGuard};
+use pagestore_platform::{Disk, DiskCaller, OperationGuard};
 use pagestore_types::{ApiError, DatabaseId, Generation, PageSize, envelope::FormatLevel};
 use parking_lot::Mutex;
 use tokio::{sync::SemaphorePermit, time::timeout};
@@ -38,7 +38,6 @@ pub(crate) const COMPACTION_TASK: &str = "compaction";
 pub(super) const UPLOAD_TASK: &str = "upload";
 
 const GATE_TIMEOUT: Duration = Duration::from_secs(3);
-const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Which objects this attachment may delete (I5).
 pub(crate) struct ObjectTracker {
@@ -53,6 +52,18 @@ pub(crate) struct ObjectTracker {
     pub has_unfinished_update: bool,
 }
 
+/// One disk operation of an attachment. It makes no further system call once the gate is closed.
+struct DiskOperation {
+    gate_guard: GateGuard,
+    _directory_guard: GateGuard,
+}
+
+impl DiskCaller for DiskOperation {
+    fn is_revoked(&self) -> bool {
+        self.gate_guard.is_gate_closed()
+    }
+}
+
 pub(crate) struct LayerStore {
     pub database_id: DatabaseId,
     pub generation: Generation,
@@ -62,6 +73,8 @@ pub(crate) struct LayerStore {
     pub scope: TaskScope,
     pub directory: PathBuf,
     pub has_directory: AtomicBool,
+    /// Held by disk operations alone, each until its last system call has returned.
+    directory_gate: Gate,
     pub objects: Mutex<ObjectTracker>,
     pub(super) slow_read_marker: SlowReadMarker,
     /// Held while a read waits for a permit of the node, so that databases get those in turn.
@@ -86,6 +99,7 @@ impl LayerStore {
             scope: TaskScope::new(gate.clone()),
             directory: DiskCache::get_directory_path(database_id, node.allocate_id()),
             has_directory: AtomicBool::new(false),
+            directory_gate: Gate::new(),
             objects: Mutex::new(ObjectTracker {
                 live_ids: BTreeSet::new(),
                 deletable_keys: Vec::new(),
@@ -178,8 +192,11 @@ impl LayerStore {
         &self,
         operation: &'static str,
     ) -> std::io::Result<(&dyn Disk, OperationGuard)> {
-        let (resources, guard) = self.handle.enter(operation).map_err(std::io::Error::other)?;
-        Ok((&*resources.disk, Box::new(guard)))
+        let _directory_guard =
+            self.directory_gate.enter(operation).map_err(std::io::Error::other)?;
+        let (resources, gate_guard) =
+            self.handle.enter(operation).map_err(std::io::Error::other)?;
+        Ok((&*resources.disk, Box::new(DiskOperation { gate_guard, _directory_guard })))
     }
 
     /// Spawns a task in `scope`, which must be part of this store's cancellation tree.
@@ -243,16 +260,12 @@ impl LayerStore {
         if !self.has_directory.load(Ordering::Acquire) {
             return;
         }
-        let disk_cache = &self.node.disk_cache;
-        let disposal = async {
-            if is_kept {
-                disk_cache.add_spare_directory(self.database_id, self.directory.clone()).await;
-            } else {
-                disk_cache.remove_directory(&self.directory).await;
-            }
-        };
-        if timeout(DIRECTORY_TIMEOUT, disposal).await.is_err() {
-            tracing::warn!(directory = ?self.directory, "the local disk did not respond in time");
+        let (disk_cache, path) = (&self.node.disk_cache, self.directory.clone());
+        if self.directory_gate.list_holders().is_empty() {
+            disk_cache.dispose_of_directory(path, is_kept.then_some(self.database_id)).await;
+        } else {
+            // A call that is blocked in the kernel can still create the directory, or a file in it.
+            disk_cache.defer_removal(path, self.directory_gate.clone());
         }
     }
 }
