@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{TryStreamExt, stream::BoxStream};
+use pagestore_platform::Backoff;
 use pagestore_types::compute_checksum;
 use tokio::time::Instant;
 
@@ -74,7 +75,9 @@ impl RetryPolicy {
         attempt: impl Fn() -> F,
     ) -> Result<T> {
         let deadline = Instant::now() + self.retry_period;
-        let mut backoff = INITIAL_BACKOFF;
+        // The key spreads the retries of concurrent operations.
+        let seed = compute_checksum(key.as_bytes()).into();
+        let mut backoff = Backoff::with_seed(seed, INITIAL_BACKOFF, MAX_BACKOFF);
         loop {
             let error = match attempt().await {
                 Ok(value) => return Ok(value),
@@ -83,14 +86,13 @@ impl RetryPolicy {
                 }
                 Err(error) => error,
             };
-            let retry_time = Instant::now() + apply_jitter(backoff, key);
+            let retry_time = Instant::now() + backoff.generate_delay();
             if retry_time >= deadline {
                 let reason = error.to_string();
                 return Err(BucketError::Unavailable { kind, key: key.to_owned(), reason });
             }
             tracing::debug!(%kind, key, %error, "retrying an object storage request");
             tokio::time::sleep_until(retry_time).await;
-            backoff = (backoff * 2).min(MAX_BACKOFF);
         }
     }
 }
@@ -102,10 +104,4 @@ async fn apply_timeout<T>(
     tokio::time::timeout(timeout, request)
         .await
         .unwrap_or_else(|_| Err(RequestError::Transient(format!("timeout after {timeout:?}"))))
-}
-
-/// Scales `backoff` by a factor between 0.5 and 1 that depends on `key`, which spreads the retries
-/// of concurrent operations without a source of randomness.
-fn apply_jitter(backoff: Duration, key: &str) -> Duration {
-    backoff * (256 + compute_checksum(key.as_bytes()) % 256) / 512
 }
