@@ -58,6 +58,14 @@ pub struct ObjectServerConfig {
     #[arg(long, value_name = "MILLISECONDS", default_value_t = 0.0)]
     pub latency_ms: f64,
 
+    /// For tests: makes the delay log-normal, with this p99 and the median `latency-ms`
+    #[arg(long, value_name = "MILLISECONDS")]
+    pub latency_p99_ms: Option<f64>,
+
+    /// For tests: the most bytes per second on each connection
+    #[arg(long, value_name = "SIZE")]
+    pub connection_bandwidth: Option<ByteSize>,
+
     /// For tests: inject access-denied, conflict, internal-error, slow-down, lost-response, stall
     /// or truncated-body with a probability, such as `slow-down=0.01`
     #[arg(long, value_name = "ACTION=PROBABILITY", value_delimiter = ',')]

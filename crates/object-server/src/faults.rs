@@ -7,12 +7,16 @@ use std::{
 };
 
 use clap::ValueEnum;
+use rand::Rng;
+use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::{OperationKind, s3::Operation};
 
 const MAX_LATENCY_MS: f64 = 60_000.0;
+/// The 99th percentile of the standard normal distribution.
+const STANDARD_NORMAL_P99: f64 = 2.326_347_874;
 
 /// The complete fault configuration. The default injects nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +24,9 @@ const MAX_LATENCY_MS: f64 = 60_000.0;
 pub struct Faults {
     /// A delay between the execution of every request and its response.
     pub latency_ms: f64,
+    /// Makes that delay log-normal, with this p99 and the median `latency_ms`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub latency_p99_ms: Option<f64>,
     /// New requests wait until the outage ends or their connection reaches the idle timeout.
     pub outage: bool,
     /// The duration of [`FaultAction::Stall`].
@@ -30,7 +37,21 @@ pub struct Faults {
 
 impl Default for Faults {
     fn default() -> Self {
-        Self { latency_ms: 0.0, outage: false, stall_ms: 10_000, rules: Vec::new() }
+        Self {
+            latency_ms: 0.0,
+            latency_p99_ms: None,
+            outage: false,
+            stall_ms: 10_000,
+            rules: Vec::new(),
+        }
+    }
+}
+
+impl Faults {
+    fn draw_latency_ms(&self, random: &mut impl Rng) -> f64 {
+        let Some(p99_ms) = self.latency_p99_ms else { return self.latency_ms };
+        let exponent = random.sample::<f64, _>(StandardNormal) / STANDARD_NORMAL_P99;
+        (self.latency_ms * (p99_ms / self.latency_ms).powf(exponent)).min(MAX_LATENCY_MS)
     }
 }
 
@@ -124,6 +145,15 @@ impl FaultInjector {
         if !(0.0..=MAX_LATENCY_MS).contains(&faults.latency_ms) {
             return Err(format!("latency {} ms must be 0 to {MAX_LATENCY_MS}", faults.latency_ms));
         }
+        if let Some(p99_ms) = faults.latency_p99_ms
+            && !(faults.latency_ms > 0.0 && (faults.latency_ms..=MAX_LATENCY_MS).contains(&p99_ms))
+        {
+            return Err(format!(
+                "latency p99 {p99_ms} ms must be at most {MAX_LATENCY_MS} and at least the median, \
+                 {} ms, which must be positive",
+                faults.latency_ms
+            ));
+        }
         if let Some(rule) = faults.rules.iter().find(|it| !(0.0..=1.0).contains(&it.probability)) {
             return Err(format!("fault probability {} must be 0 to 1", rule.probability));
         }
@@ -142,8 +172,25 @@ impl FaultInjector {
             .find(|rule| rule.matches_operation(operation) && rand::random_bool(rule.probability));
         FaultPlan {
             action: rule.map(|rule| rule.action),
-            latency: Duration::from_secs_f64(faults.latency_ms / 1000.0),
+            latency: Duration::from_secs_f64(faults.draw_latency_ms(&mut rand::rng()) / 1000.0),
             stall: Duration::from_millis(faults.stall_ms),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    #[test]
+    fn log_normal_latency_has_the_configured_median_and_p99() {
+        let faults = Faults { latency_ms: 30.0, latency_p99_ms: Some(150.0), ..Faults::default() };
+        let mut random = SmallRng::seed_from_u64(1);
+        let mut values = Vec::from_iter((0..100_000).map(|_| faults.draw_latency_ms(&mut random)));
+        values.sort_by(f64::total_cmp);
+        assert!((29.5..30.5).contains(&values[50_000]), "{}", values[50_000]);
+        assert!((145.0..155.0).contains(&values[99_000]), "{}", values[99_000]);
     }
 }

@@ -5,6 +5,7 @@
 //! make blocking system calls. See `docs/object-storage.md`.
 
 mod admin_client;
+mod bandwidth;
 mod body;
 mod config;
 mod continuity;

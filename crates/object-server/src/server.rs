@@ -19,7 +19,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::{sync::Semaphore, task::JoinHandle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{ObjectServerConfig, body::IdleTimer, service::Service};
+use crate::{ObjectServerConfig, bandwidth::RateLimitedStream, body::IdleTimer, service::Service};
 
 /// How long a shutdown waits for requests in progress.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -72,6 +72,7 @@ impl ObjectServer {
             max_connections,
             service,
             idle_timeout: config.idle_timeout,
+            bytes_per_s: config.connection_bandwidth.map(|size| size.as_u64()),
             shutdown: shutdown.clone(),
         };
         let accept_task = tokio::spawn(accept_connections(listener, context));
@@ -109,6 +110,7 @@ struct ConnectionContext {
     max_connections: u32,
     service: Arc<Service>,
     idle_timeout: Duration,
+    bytes_per_s: Option<u64>,
     shutdown: CancellationToken,
 }
 
@@ -168,7 +170,11 @@ async fn serve_connection(
     context: &ConnectionContext,
     idle_timer: &IdleTimer,
 ) -> io::Result<()> {
-    let stream = TokioIo::new(connection.into_stream().await?);
+    let mut stream = connection.into_stream().await?;
+    if let Some(bytes_per_s) = context.bytes_per_s {
+        stream = Box::new(RateLimitedStream::new(stream, bytes_per_s));
+    }
+    let stream = TokioIo::new(stream);
     let service = service_fn(|request| async {
         let mut response = context.service.handle_request(request, idle_timer).await?;
         // Otherwise the idle connections that a burst leaves in pools would exclude other clients.

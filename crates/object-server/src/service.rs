@@ -53,8 +53,13 @@ impl Service {
         }
         let faults = FaultInjector::default();
         let (latency_ms, rules) = (config.latency_ms, config.faults.clone());
-        (faults.set_faults(Faults { latency_ms, rules, ..Faults::default() }))
-            .map_err(StartError::InvalidConfig)?;
+        (faults.set_faults(Faults {
+            latency_ms,
+            latency_p99_ms: config.latency_p99_ms,
+            rules,
+            ..Faults::default()
+        }))
+        .map_err(StartError::InvalidConfig)?;
         let store = Store::open(&config.data_dir, config.bulk_io_depth.into())
             .map_err(|source| StartError::Open { path: config.data_dir.clone(), source })?;
         let request_log = config.request_log.as_ref().map(|path| {

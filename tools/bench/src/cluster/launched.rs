@@ -74,6 +74,14 @@ impl LaunchedCluster {
         for node in config.controllers.iter_mut().chain(&mut config.object_servers) {
             node.wrapper_command = create_wrapper_command(&layout.support, None);
         }
+        for node in &mut config.object_servers {
+            if let Some(p99_ms) = settings.object_store_latency_p99_ms {
+                node.extra_arguments.push(format!("--latency-p99-ms={p99_ms}"));
+            }
+            if let Some(mib_per_s) = settings.object_store_connection_mib_per_s {
+                node.extra_arguments.push(format!("--connection-bandwidth={mib_per_s}MiB"));
+            }
+        }
         Ok(Self {
             nodes: LocalCluster::start(config).await?,
             cgroups,

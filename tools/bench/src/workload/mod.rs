@@ -90,6 +90,8 @@ pub struct ClusterSettings {
     pub local_disk_mib: u64,
     pub history_retention_s: f64,
     pub object_store_latency_ms: f64,
+    pub object_store_latency_p99_ms: Option<f64>,
+    pub object_store_connection_mib_per_s: Option<f64>,
     #[serde(default)]
     pub rebalance: bool,
     #[serde(default)]

@@ -62,7 +62,13 @@ fn check_cluster(cluster: &ClusterSettings) -> Check {
     check_value("memory_mib", Some(cluster.memory_mib), 1..=1 << 40)?;
     check_value("local_disk_mib", Some(cluster.local_disk_mib), 1..=1 << 40)?;
     check_value("history_retention_s", Some(cluster.history_retention_s), NUMBERS)?;
-    check_value("object_store_latency_ms", Some(cluster.object_store_latency_ms), TIMES)
+    let (median_ms, p99_ms) =
+        (cluster.object_store_latency_ms, cluster.object_store_latency_p99_ms);
+    let median_limits = if p99_ms.is_some() { INTERVALS } else { TIMES };
+    check_value("object_store_latency_ms", Some(median_ms), median_limits)?;
+    check_value("object_store_latency_p99_ms", p99_ms, median_ms..=MAX_TIME_S)?;
+    let bandwidth = cluster.object_store_connection_mib_per_s;
+    check_value("object_store_connection_mib_per_s", bandwidth, 0.01..=1e6)
 }
 
 fn check_resources(settings: &ResourceSettings) -> Check {
