@@ -16,6 +16,7 @@ mod process;
 mod runtimes;
 mod simulated;
 mod thread_priority;
+mod write_fault;
 
 pub use backoff::Backoff;
 pub use cluster_clock::{ClockReading, ClockSource, TimeBounds};
@@ -33,3 +34,4 @@ pub use process::replace_process_image;
 pub use runtimes::{RuntimeConfig, Runtimes};
 pub use simulated::SimulatedNetwork;
 pub use thread_priority::set_idle_thread_priority;
+pub use write_fault::WriteFault;

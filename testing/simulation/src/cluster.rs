@@ -21,7 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{context::Context, monitor::SHUTDOWN_TIMEOUT};
+use crate::{context::Context, damage::accept_damage_report, monitor::SHUTDOWN_TIMEOUT};
 
 pub(crate) const ADMIN_TOKEN: &str = "the-admin-token-of-the-simulated-cluster";
 const PORT: u16 = 6400;
@@ -180,9 +180,11 @@ async fn supervise_host(context: Rc<Context>, host: Rc<Host>) {
         process.record_engine_counters(&context);
         match result {
             Ok(kind) => context.recorder.record_event(kind, format_args!("{}", process.name)),
-            Err(error) => context
-                .recorder
-                .record_event("process failed", format_args!("{}: {error}", process.name)),
+            Err(error) => {
+                accept_damage_report(&context, None, &error.to_string());
+                let details = format_args!("{}: {error}", process.name);
+                context.recorder.record_event("process failed", details);
+            }
         }
 
         let request = *process.stop_request.borrow();

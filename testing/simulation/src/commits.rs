@@ -3,9 +3,10 @@
 use pagestore_reference as reference;
 use pagestore_types::{RecordBatch, RecordBatchBuilder};
 
-use crate::context::Context;
+use crate::{context::Context, random::Random};
 
 const LARGE_COMMIT_BYTES: usize = 5 * RecordBatchBuilder::TARGET_BATCH_BYTES / 2;
+const HOT_PAGE_COUNT: u64 = 64;
 
 /// Returns a commit that follows `previous_lsn`, at which the database has `page_count` pages.
 pub(crate) fn generate_commit(
@@ -17,7 +18,7 @@ pub(crate) fn generate_commit(
     let page_count = match random.generate_in_range(0..20) {
         0 => random.generate_in_range(0..=page_count),
         1..=3 => random.generate_in_range(page_count..=scenario.max_page_count),
-        _ => page_count.max(1),
+        _ => page_count.max(scenario.max_page_count.div_ceil(100)),
     };
     let record_count = if page_count == 0 {
         0
@@ -25,14 +26,19 @@ pub(crate) fn generate_commit(
         // A record averages about a seventh of a page.
         LARGE_COMMIT_BYTES * 7 / scenario.page_size.as_usize()
     } else {
-        random.choose_one(&[0, 1, 1, 2, 3, 5, 20])
+        random.choose_one(&[0, 1, 1, 2, 3, 5, scenario.max_record_count])
     };
     let records = (0..record_count).map(|_| reference::Record {
-        page: random.generate_in_range(0..page_count),
+        page: choose_page(random, page_count),
         operation: generate_operation(context),
     });
     let records = records.collect();
     reference::Commit { lsn: previous_lsn + random.generate_in_range(1..=3), page_count, records }
+}
+
+/// Half of the records go to the first pages, so that pages of a large database have a history too.
+fn choose_page(random: &Random, page_count: u64) -> u64 {
+    random.generate_in_range(0..random.choose_one(&[page_count, page_count.min(HOT_PAGE_COUNT)]))
 }
 
 /// Favors `Add` and `Copy`: they are not idempotent, so a doubled or missing record shows.

@@ -1,11 +1,17 @@
 //! What all tasks of one simulation share.
 
-use std::rc::Rc;
+use std::{collections::BTreeSet, rc::Rc};
 
 use pagestore_bucket::MemoryStore;
 use pagestore_platform::SimulatedNetwork;
+use pagestore_types::DatabaseId;
+use tokio::sync::watch;
 
-use crate::{random::Random, report::Recorder, scenario::Scenario};
+use crate::{
+    random::Random,
+    report::Recorder,
+    scenario::{Profile, Scenario},
+};
 
 pub(crate) struct Context {
     pub random: Random,
@@ -13,18 +19,27 @@ pub(crate) struct Context {
     pub recorder: Recorder,
     pub network: SimulatedNetwork,
     pub store: MemoryStore,
+    /// The databases to which damage has been reported, and `None` if it has stopped a process.
+    pub damage_reports: watch::Sender<BTreeSet<Option<DatabaseId>>>,
 }
 
 impl Context {
-    pub fn new(seed: u64) -> Rc<Self> {
+    pub fn new(profile: Profile, seed: u64) -> Rc<Self> {
         let random = Random::new(seed);
-        let scenario = Scenario::generate(&random);
+        let scenario = Scenario::generate(profile, &random);
         tracing::debug!(target: "simulation", "{scenario:#?}");
         let network = SimulatedNetwork::new(random.generate_u64());
         network.set_latency_ms(0..=scenario.max_network_latency_ms);
         network.set_buffer_bytes(scenario.stream_buffer_bytes);
         let store = MemoryStore::with_seed(random.generate_u64());
         store.set_faults(scenario.store_faults.clone());
-        Rc::new(Self { random, scenario, recorder: Recorder::new(), network, store })
+        Rc::new(Self {
+            random,
+            scenario,
+            recorder: Recorder::new(),
+            network,
+            store,
+            damage_reports: watch::Sender::default(),
+        })
     }
 }

@@ -4,7 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use futures::future::select_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
-use pagestore_platform::{FailpointAction, FailpointHandle};
+use pagestore_platform::{FailpointAction, FailpointHandle, WriteFault};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
@@ -13,12 +13,13 @@ use tokio::{
 use crate::{
     cluster::{Cluster, DiskOutcome, Host, StopMode, StopRequest},
     context::Context,
+    damage::corrupt_store_writes,
     scenario::create_store_faults,
     workload::CLIENT_HOSTS,
 };
 
-/// Below the delay of the controller's last search for the objects of a deleted database.
 const MAX_DURATION_MS: u32 = 20_000;
+pub(crate) const MAX_UPLOAD_DELAY_MS: u32 = 100_000;
 const FAILPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 
 const CONTROLLER_FAILPOINTS: &[&str] = &[
@@ -82,9 +83,15 @@ pub(crate) enum Fault {
     StoreErrors,
     /// Stalls or fails one process's requests for one kind of object.
     StoreInterception,
+    /// Uploads of layers that land long after their database has moved or been deleted.
+    LateUploads,
+    /// Lost, misdirected or stale writes. They destroy data, so this is not in [`Self::ALL`].
+    StoreWriteFaults,
     DiskFull,
     DiskErrors,
     DiskBitFlips,
+    /// Lost, misdirected or stale writes to the cache. No request may fail because of them.
+    DiskWriteFaults,
     /// Suspends the tasks that reach some failpoints.
     StuckTasks,
     /// Fails the tasks that reach some failpoints.
@@ -109,9 +116,11 @@ impl Fault {
         Self::StoreDisconnection,
         Self::StoreErrors,
         Self::StoreInterception,
+        Self::LateUploads,
         Self::DiskFull,
         Self::DiskErrors,
         Self::DiskBitFlips,
+        Self::DiskWriteFaults,
         Self::StuckTasks,
         Self::FailingTasks,
         Self::KillAtFailpoint,
@@ -135,7 +144,7 @@ pub(crate) async fn inject_faults(context: &Rc<Context>, cluster: &Rc<Cluster>, 
 }
 
 async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
-    let Context { random, network, store, recorder, scenario } = context;
+    let Context { random, network, store, recorder, scenario, .. } = context;
     let host = random.choose_one(if random.generate_bool(0.75) {
         &cluster.servers
     } else {
@@ -147,6 +156,7 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
         Fault::SplitBrain => 3000..=MAX_DURATION_MS,
         // Longer than a shutdown may take.
         Fault::StuckTasks if random.generate_bool(0.15) => 35_000..=40_000,
+        Fault::LateUploads => MAX_DURATION_MS..=MAX_UPLOAD_DELAY_MS,
         _ => 20..=MAX_DURATION_MS,
     });
     recorder.record_event("fault", format_args!("{fault:?} of {} for {duration:?}", process.name));
@@ -228,6 +238,17 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
             store.set_faults(scenario.store_faults.clone());
         }
         Fault::StoreInterception => intercept_requests(context, &process.name, duration).await,
+        Fault::LateUploads => {
+            let filter = RequestFilter::new(RequestKind::Put, "/layers/").with_max_match_count(2);
+            let _stall = store.intercept_requests(filter, Interception::StallThenApply);
+            sleep(duration).await;
+        }
+        Fault::StoreWriteFaults => corrupt_store_writes(context, duration).await,
+        Fault::DiskWriteFaults => {
+            process.disk.set_write_fault(Some(random.choose_one(WriteFault::ALL)));
+            sleep(duration).await;
+            process.disk.set_write_fault(None);
+        }
         Fault::DiskFull => {
             process.disk.set_capacity(Some(process.disk.get_used_bytes()));
             sleep(duration).await;

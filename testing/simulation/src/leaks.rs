@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     cluster::Cluster,
     context::Context,
+    faults::{Fault, MAX_UPLOAD_DELAY_MS},
     model::Existence,
     report::{Violation, ensure},
     workload::{Workload, create_client},
@@ -23,7 +24,11 @@ pub(crate) async fn wait_for_cleanup(
     cluster: &Cluster,
     workload: &Workload,
 ) -> Result<(), Violation> {
-    let (client, deadline) = (create_client(context), Instant::now() + CLEANUP_TIMEOUT);
+    // Sweeps become rarer with the time since an upload has failed.
+    let has_late_uploads = context.scenario.faults.contains(&Fault::LateUploads);
+    let sweep_interval_ms = if has_late_uploads { 4 * MAX_UPLOAD_DELAY_MS } else { 0 };
+    let timeout = CLEANUP_TIMEOUT + Duration::from_millis(sweep_interval_ms.into());
+    let (client, deadline) = (create_client(context), Instant::now() + timeout);
     loop {
         match find_leak(context, cluster, workload, &client).await {
             Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
@@ -70,6 +75,11 @@ async fn find_leak(
         let (id, is_live) =
             (database.info.id, database.get_knowledge().existence == Existence::Live);
         ensure!(is_live || !attached_ids.contains(&id), "the deleted {database} is attached");
+        for host in cluster.servers.iter().filter(|_| !is_live) {
+            let mut files = host.get_process().disk.list_files();
+            files.retain(|(path, _)| path.to_string_lossy().contains(&id.to_string()));
+            ensure!(files.is_empty(), "{} caches {files:?} of the deleted {database}", host.name);
+        }
         let listed_names =
             list_referenced_objects(context, id).await.map_err(|error| error.to_string())?;
         for key in context.store.list_keys(&get_layer_prefix(id)) {

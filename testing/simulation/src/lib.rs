@@ -8,6 +8,7 @@
 mod cluster;
 mod commits;
 mod context;
+mod damage;
 mod faults;
 mod leaks;
 mod model;
@@ -21,3 +22,4 @@ mod workload;
 
 pub use report::Report;
 pub use runner::run_seed;
+pub use scenario::Profile;

@@ -15,7 +15,7 @@ use std::{
 };
 
 use clap::Parser;
-use pagestore_simulation::{Report, run_seed};
+use pagestore_simulation::{Profile, Report, run_seed};
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
 #[global_allocator]
@@ -26,6 +26,9 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// Simulates a pagestore cluster under faults, once per seed, and checks its promises.
 #[derive(Parser)]
 struct Arguments {
+    /// The kind of scenario that a seed generates
+    #[arg(long, default_value = "small")]
+    profile: Profile,
     /// The first seed
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -85,7 +88,7 @@ fn run_seeds(arguments: &Arguments) -> Summary {
             scope.spawn(move || {
                 indexes.take_while(|index| *index < arguments.count).try_for_each(|index| {
                     let seed = arguments.seed.wrapping_add(index);
-                    sender.send((seed, check_seed(seed, arguments.check_determinism))).ok()
+                    sender.send((seed, check_seed(seed, arguments))).ok()
                 })
             });
         }
@@ -93,9 +96,9 @@ fn run_seeds(arguments: &Arguments) -> Summary {
     })
 }
 
-fn check_seed(seed: u64, checks_determinism: bool) -> Report {
-    let mut report = run_seed(seed);
-    if checks_determinism && report != run_seed(seed) {
+fn check_seed(seed: u64, arguments: &Arguments) -> Report {
+    let mut report = run_seed(arguments.profile, seed);
+    if arguments.check_determinism && report != run_seed(arguments.profile, seed) {
         report.violation = Some("two runs of this seed differ".to_owned());
     }
     report

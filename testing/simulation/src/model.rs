@@ -4,7 +4,10 @@
 //! everything that epoch has submitted. Only a writer that knows its epoch can submit, so the true
 //! durable log is always a prefix of `history`, and a reply can be checked when it arrives.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use pagestore_reference::{Commit, History};
 use pagestore_types::{ApiError, DatabaseStatus, ErrorCode, WriterEpoch};
@@ -56,6 +59,13 @@ impl DatabaseModel {
     /// reported to a writer and so have no commits.
     fn get_end_lsn(&self, epoch: WriterEpoch) -> Option<u64> {
         self.start_lsns.range(epoch.next()..).next().map(|(_, start_lsn)| *start_lsn)
+    }
+
+    /// Returns the pages below `page_count` that any commit has written. All others are zeros.
+    pub fn list_written_pages(&self, page_count: u64) -> Vec<u64> {
+        let records = self.history.get_commits().iter().flat_map(|commit| &commit.records);
+        let pages = records.map(|record| record.page).filter(|page| *page < page_count);
+        BTreeSet::from_iter(pages).into_iter().collect()
     }
 
     fn check_commit_lsn(&self, lsn: u64) -> Result<(), Violation> {

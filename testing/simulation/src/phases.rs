@@ -12,12 +12,12 @@ use tokio::{
 use crate::{
     cluster::{Cluster, DiskOutcome, StopMode, StopRequest},
     context::Context,
+    damage::run_until_damage_report,
     faults::inject_faults,
     leaks::wait_for_cleanup,
     model::Existence,
     monitor::monitor_cluster,
     report::{Violation, ensure},
-    scenario::MAX_WRITE_DELAY,
     workload::{TrackedDatabase, Workload, commit_once, create_client, verify_history},
 };
 
@@ -53,10 +53,9 @@ pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
         async |database: &TrackedDatabase| verify_history(database, VERIFIED_VERSION_COUNT).await;
     run_check(context, "history is readable", check_each(&databases, verify)).await?;
 
-    // Cleanup is promised only for writes that land before the sweep. It waits for long timers,
-    // which would dominate the running time if every run did it.
-    let sweep_delay = context.scenario.server_settings.storage.orphan_sweep_delay;
-    if sweep_delay >= MAX_WRITE_DELAY && context.random.generate_bool(0.5) {
+    // Cleanup waits for long timers, which would dominate the running time if every run did it.
+    // After damage, objects are kept for its recovery.
+    if context.random.generate_bool(0.5) && context.store.list_damaged_keys().is_empty() {
         let includes_live = context.random.generate_bool(0.3);
         run_check(context, "deletions finish", workload.delete_databases(includes_live)).await?;
         run_check(context, "nothing leaks", wait_for_cleanup(context, &cluster, &workload)).await?;
@@ -71,7 +70,7 @@ async fn run_check(
     check: impl Future<Output = Result<(), Violation>>,
 ) -> Result<(), Violation> {
     context.recorder.record_event("final check", format_args!("{name}"));
-    let result = timeout(RECOVERY_TIMEOUT, check).await;
+    let result = timeout(RECOVERY_TIMEOUT, run_until_damage_report(context, None, check)).await;
     let result = result.unwrap_or_else(|_| Err(format!("timeout after {RECOVERY_TIMEOUT:?}")));
     result.map_err(|violation| format!("{name}: {violation}"))
 }
@@ -81,7 +80,9 @@ async fn check_each(
     check: impl AsyncFn(&TrackedDatabase) -> Result<(), Violation>,
 ) -> Result<(), Violation> {
     let checks = databases.iter().map(async |database| {
-        check(database).await.map_err(|violation| format!("{database}: {violation}"))
+        run_until_damage_report(&database.context, Some(database.info.id), check(database))
+            .await
+            .map_err(|violation| format!("{database}: {violation}"))
     });
     try_join_all(checks).await.map(drop)
 }
@@ -121,8 +122,10 @@ async fn check_catalog(context: &Context, workload: &Workload) -> Result<(), Vio
     for database in workload.list_databases() {
         let is_listed = listed.iter().any(|info| info.id == database.info.id);
         let existence = database.get_knowledge().existence;
+        // Only reported damage can have left a deletion unfinished.
         ensure!(
-            is_listed == (existence == Existence::Live),
+            existence == Existence::DeletionRequested
+                || is_listed == (existence == Existence::Live),
             "{database} is {existence:?}, but is_listed is {is_listed}"
         );
     }

@@ -6,6 +6,7 @@ use rand::{
     Rng, RngCore, SeedableRng,
     distr::uniform::{SampleRange, SampleUniform},
     rngs::SmallRng,
+    seq::IndexedRandom,
 };
 
 pub(crate) struct Random(RefCell<SmallRng>);
@@ -42,6 +43,10 @@ impl Random {
     /// Returns a copy of one of `options`, which must not be empty.
     pub fn choose_one<T: Clone>(&self, options: &[T]) -> T {
         options[self.generate_in_range(0..options.len())].clone()
+    }
+
+    pub fn choose_element<'a, T>(&self, elements: &'a [T]) -> Option<&'a T> {
+        elements.choose(&mut *self.0.borrow_mut())
     }
 
     pub async fn sleep_for(&self, range_ms: RangeInclusive<u32>) {

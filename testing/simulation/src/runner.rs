@@ -8,7 +8,7 @@ use std::{
 
 use tokio::{runtime::Builder, task::LocalSet};
 
-use crate::{Report, context::Context, phases::run_phases};
+use crate::{Profile, Report, context::Context, phases::run_phases};
 
 thread_local! {
     /// `Some` while this thread simulates. tokio catches the panics of tasks, so a hook lists them.
@@ -16,17 +16,18 @@ thread_local! {
 }
 
 /// Runs the simulation of `seed` on the calling thread, which must not be inside a runtime.
-pub fn run_seed(seed: u64) -> Report {
+pub fn run_seed(profile: Profile, seed: u64) -> Report {
     install_panic_hook();
     PANIC_MESSAGES.set(Some(Vec::new()));
-    let mut report = panic::catch_unwind(AssertUnwindSafe(|| simulate(seed))).unwrap_or_default();
+    let mut report =
+        panic::catch_unwind(AssertUnwindSafe(|| simulate(profile, seed))).unwrap_or_default();
     if let Some(message) = PANIC_MESSAGES.take().into_iter().flatten().next() {
         report.violation = Some(message);
     }
     report
 }
 
-fn simulate(seed: u64) -> Report {
+fn simulate(profile: Profile, seed: u64) -> Report {
     let mut builder = Builder::new_current_thread();
     // `watch` channels wake their receivers in an order drawn from tokio's own generator.
     builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
@@ -34,7 +35,7 @@ fn simulate(seed: u64) -> Report {
     // Tasks are dropped inside the runtime, where their destructors may spawn.
     let _runtime_context = runtime.enter();
     LocalSet::new().block_on(&runtime, async {
-        let context = Context::new(seed);
+        let context = Context::new(profile, seed);
         tokio::select! {
             biased;
             () = context.recorder.wait_for_violation() => {}

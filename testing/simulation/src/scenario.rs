@@ -12,8 +12,18 @@ use pagestore_types::PageSize;
 use crate::{faults::Fault, random::Random, workload::Operation};
 
 const KIB: u64 = 1024;
-/// No write lands later than this after it was sent, even if faults overlap.
-pub(crate) const MAX_WRITE_DELAY: Duration = Duration::from_secs(45);
+const MIB: u64 = KIB * KIB;
+
+/// A family of scenarios.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Profile {
+    /// Tiny databases and limits, so that a short run reaches every maintenance path
+    Small,
+    /// The product's default settings, and many databases with real page sizes and counts
+    Realistic,
+    /// Like `small`, and the object store silently loses and misplaces writes
+    Damage,
+}
 
 #[derive(Debug)]
 pub(crate) struct Scenario {
@@ -23,6 +33,8 @@ pub(crate) struct Scenario {
     pub writer_count: usize,
     pub page_size: PageSize,
     pub max_page_count: u64,
+    /// The largest number of records in an ordinary commit.
+    pub max_record_count: usize,
     /// The share of commits that are large enough to be sent in parts.
     pub large_commit_probability: f64,
     /// How long the workload and the faults run.
@@ -44,7 +56,33 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub fn generate(random: &Random) -> Self {
+    pub fn generate(profile: Profile, random: &Random) -> Self {
+        let small = Self::generate_small(random);
+        match profile {
+            Profile::Small => small,
+            Profile::Realistic => Self {
+                database_count: random.choose_one(&[2, 8, 30]),
+                page_size: PageSize::try_from(random.choose_one(&[4096, 8192, 8192, 65_536]))
+                    .expect("the options are valid page sizes"),
+                max_page_count: random.choose_one(&[1000, 100_000, 10_000_000]),
+                max_record_count: random.choose_one(&[20, 300]),
+                large_commit_probability: random.choose_one(&[0.0, 0.02]),
+                stream_buffer_bytes: 256 * 1024,
+                server_settings: ServerSettings::new(
+                    small.server_settings.id.clone(),
+                    random.choose_one(&[256, 2048]) * MIB,
+                    random.choose_one(&[64, 100_000]) * MIB,
+                ),
+                ..small
+            },
+            Profile::Damage => {
+                let write_faults = vec![Fault::StoreWriteFaults; small.faults.len() / 2 + 1];
+                Self { faults: [&small.faults[..], &write_faults].concat(), ..small }
+            }
+        }
+    }
+
+    fn generate_small(random: &Random) -> Self {
         let max_store_latency = Duration::from_millis(random.choose_one(&[1, 5, 5, 40]));
         let error_probability = random.choose_one(&[0.0, 0.0, 0.002, 0.02]);
         Self {
@@ -55,6 +93,7 @@ impl Scenario {
             page_size: PageSize::try_from(random.choose_one(&[512, 512, 512, 2048]))
                 .expect("the options are valid page sizes"),
             max_page_count: random.choose_one(&[2, 8, 40]),
+            max_record_count: 20,
             large_commit_probability: if random.generate_bool(0.04) { 0.03 } else { 0.0 },
             duration: random.generate_duration(3000..=30_000),
             request_timeout: random.generate_duration(1000..=30_000),
@@ -109,7 +148,8 @@ fn generate_server_settings(random: &Random) -> ServerSettings {
     storage.is_page_cache_enabled = random.generate_bool(0.5);
     storage.layer_list_length = random.choose_one(&[3, 16, 256]);
     let short_sweep_delay = random.generate_duration(100..=15_000);
-    storage.orphan_sweep_delay = random.choose_one(&[short_sweep_delay, MAX_WRITE_DELAY]);
+    storage.orphan_sweep_delay =
+        random.choose_one(&[short_sweep_delay, storage.orphan_sweep_delay]);
 
     let log = &mut settings.log;
     log.segment_policy.target_bytes = random.choose_one(&[512, 1 << 20]);

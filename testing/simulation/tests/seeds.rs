@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pagestore_simulation::run_seed;
+use pagestore_simulation::{Profile, run_seed};
 
 /// Without these, a passing run would show little.
 const REQUIRED_EVENTS: &[&str] = &[
@@ -20,27 +20,36 @@ const REQUIRED_EVENTS: &[&str] = &[
     "server fenced",
 ];
 
-#[test]
-fn promises_hold_under_faults() {
+fn check_seeds(profile: Profile, seed_count: u64, required_events: &[&str]) {
     let mut events = BTreeSet::new();
-    for seed in 0..48 {
-        let report = run_seed(seed);
-        assert_eq!(report.violation, None, "seed {seed}");
+    for seed in 0..seed_count {
+        let report = run_seed(profile, seed);
+        assert_eq!(report.violation, None, "{profile:?} seed {seed}");
         events.extend(
             report.event_counts.iter().filter(|(_, count)| **count > 0).map(|(kind, _)| *kind),
         );
     }
-    for kind in REQUIRED_EVENTS {
+    for kind in required_events {
         assert!(events.contains(kind), "no seed had the event {kind:?}");
     }
+}
+
+#[test]
+fn promises_hold_under_faults() {
+    check_seeds(Profile::Small, 48, REQUIRED_EVENTS);
+}
+
+#[test]
+fn promises_hold_with_default_settings_and_realistic_databases() {
+    check_seeds(Profile::Realistic, 8, &["database deleted", "flushes", "move", "read verified"]);
 }
 
 #[test]
 fn seed_reproduces_its_run() {
     let mut digests = BTreeSet::new();
     for seed in 100..116 {
-        let report = run_seed(seed);
-        let repetition = std::thread::spawn(move || run_seed(seed)).join().unwrap();
+        let report = run_seed(Profile::Small, seed);
+        let repetition = std::thread::spawn(move || run_seed(Profile::Small, seed)).join().unwrap();
         assert_eq!(report, repetition, "seed {seed}");
         assert!(digests.insert(report.digest), "seed {seed} repeats the run of another seed");
     }

@@ -95,6 +95,14 @@ impl MemoryClient {
                 drop(apply_operation());
                 create_error("lost response")
             }
+            Some((Interception::CorruptWrite(fault), _)) => {
+                let previous = self.store.get_object(keys[0]);
+                let result = apply_operation();
+                if kind == RequestKind::Put && result.is_ok() {
+                    self.store.state.lock().apply_write_fault(fault, keys[0], previous);
+                }
+                result
+            }
             Some((Interception::Stall, rule)) => {
                 rule.wait_until_released().await;
                 apply_operation()

@@ -2,6 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
+use pagestore_platform::WriteFault;
 use tokio::sync::watch;
 
 use crate::RequestKind;
@@ -55,6 +56,8 @@ pub enum Interception {
     Fail,
     /// Takes effect, then fails.
     LoseResponse,
+    /// A PUT succeeds, but does not store its content at its key.
+    CorruptWrite(WriteFault),
 }
 
 /// Selects requests. The default matches all.

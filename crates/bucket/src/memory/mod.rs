@@ -3,6 +3,7 @@
 //! It is deterministic: time comes from tokio's clock and randomness from a seed.
 
 mod client;
+mod damage;
 mod faults;
 mod objects;
 mod overlay;
@@ -40,6 +41,7 @@ pub struct MemoryStore {
 
 struct StoreState {
     objects: ObjectMap,
+    damaged_keys: BTreeSet<String>,
     random: StdRng,
     faults: MemoryFaults,
     has_outage: bool,
@@ -63,6 +65,7 @@ impl MemoryStore {
     pub fn with_seed(seed: u64) -> Self {
         let state = StoreState {
             objects: ObjectMap::default(),
+            damaged_keys: BTreeSet::new(),
             random: StdRng::seed_from_u64(seed),
             faults: MemoryFaults::default(),
             has_outage: false,
@@ -126,6 +129,11 @@ impl MemoryStore {
     /// Returns the sorted keys that start with `prefix`, without a request.
     pub fn list_keys(&self, prefix: &str) -> Vec<String> {
         self.state.lock().objects.scan_prefix(prefix, None).map(|(key, _)| key.clone()).collect()
+    }
+
+    /// Returns the keys that [`Interception::CorruptWrite`] has ever left in a wrong state.
+    pub fn list_damaged_keys(&self) -> Vec<String> {
+        self.state.lock().damaged_keys.iter().cloned().collect()
     }
 
     /// Returns the total size of the objects whose keys start with `prefix`, without a request.

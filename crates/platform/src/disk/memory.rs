@@ -10,7 +10,7 @@ use std::{
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -21,6 +21,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{DirectoryEntry, Disk, DiskFile, OperationGuard, validate_path, validate_range};
+use crate::WriteFault;
 
 /// An in-memory [`Disk`]. Clones share one directory tree.
 #[derive(Clone, Default)]
@@ -54,6 +55,9 @@ struct DiskState {
     capacity_bytes: Option<u64>,
     latency: Duration,
     is_failing: bool,
+    write_fault: Option<WriteFault>,
+    /// The other target of a misdirected or stale write.
+    last_written_file: Weak<Inode>,
     operation_log: Option<Vec<DiskOperation>>,
 }
 
@@ -66,6 +70,14 @@ enum Entry {
 struct Inode {
     content: Mutex<Bytes>,
     used_bytes: Arc<AtomicU64>,
+}
+
+impl Inode {
+    fn replace_content(&self, content: Bytes) {
+        self.used_bytes.fetch_add(content.len() as u64, Ordering::Relaxed);
+        let previous = std::mem::replace(&mut *self.content.lock(), content);
+        self.used_bytes.fetch_sub(previous.len() as u64, Ordering::Relaxed);
+    }
 }
 
 impl Drop for Inode {
@@ -93,6 +105,11 @@ impl MemoryDisk {
     /// Makes every operation fail with `EIO` while `is_failing` is set.
     pub fn set_failing(&self, is_failing: bool) {
         self.state.lock().is_failing = is_failing;
+    }
+
+    /// Applies `write_fault` to every later write. A new file whose write is lost has zeros.
+    pub fn set_write_fault(&self, write_fault: Option<WriteFault>) {
+        self.state.lock().write_fault = write_fault;
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -190,6 +207,29 @@ impl DiskState {
         Entry::File(Arc::new(Inode { content: Mutex::new(content), used_bytes }))
     }
 
+    /// Each file ends with the length that it would have without a fault, so only its bytes differ.
+    fn write_content(&mut self, file: &Arc<Inode>, content: Bytes) {
+        let other_file = std::mem::replace(&mut self.last_written_file, Arc::downgrade(file));
+        let read_content = |file: &Inode| file.content.lock().clone();
+        let write_resized = |target: &Inode, source: Bytes, length| {
+            let mut resized = Vec::from(source);
+            resized.resize(length, 0);
+            target.replace_content(resized.into());
+        };
+        match (self.write_fault, other_file.upgrade()) {
+            (None, _) => file.replace_content(content),
+            (Some(WriteFault::Stale), Some(other_file)) => {
+                write_resized(file, read_content(&other_file), content.len());
+            }
+            (Some(fault), other_file) => {
+                write_resized(file, read_content(file), content.len());
+                if let Some(other_file) = other_file.filter(|_| fault == WriteFault::Misdirected) {
+                    write_resized(&other_file, content, read_content(&other_file).len());
+                }
+            }
+        }
+    }
+
     fn get_inode(&self, path: &Path) -> io::Result<Arc<Inode>> {
         match self.entries.get(path) {
             Some(Entry::File(inode)) => Ok(Arc::clone(inode)),
@@ -269,8 +309,9 @@ impl Disk for MemoryDisk {
         self.run_operation(DiskOperationKind::WriteFile, path, |state| {
             state.require_unused_name(path)?;
             state.require_free_space(content.len())?;
-            let file = state.allocate_file(content);
+            let file = state.allocate_file(Bytes::new());
             state.entries.insert(path.to_owned(), file);
+            state.write_content(&state.get_inode(path)?, content);
             Ok(())
         })
         .await
@@ -286,9 +327,7 @@ impl Disk for MemoryDisk {
         self.run_operation(DiskOperationKind::WriteFile, path, |state| {
             let inode = state.get_inode(path)?;
             state.require_free_space(content.len().saturating_sub(inode.content.lock().len()))?;
-            inode.used_bytes.fetch_add(content.len() as u64, Ordering::Relaxed);
-            let previous = std::mem::replace(&mut *inode.content.lock(), content);
-            inode.used_bytes.fetch_sub(previous.len() as u64, Ordering::Relaxed);
+            state.write_content(&inode, content);
             Ok(())
         })
         .await

@@ -14,13 +14,14 @@ use std::{
 use pagestore_client::{Client, ClientConfig, Database};
 use pagestore_platform::Environment;
 use pagestore_protocol::control::{CreateOptions, DatabaseInfo};
-use pagestore_types::{ApiError, DatabaseName};
+use pagestore_types::{ApiError, DatabaseName, ErrorCode};
 use tokio::task::JoinSet;
 
 pub(crate) use self::{operator::Operation, reader::verify_history, writer::commit_once};
 use crate::{
     cluster::{ADMIN_TOKEN, list_controller_addresses},
     context::Context,
+    damage::{accept_damage_report, run_until_damage_report},
     model::{DatabaseModel, Existence, Knowledge},
     report::{Violation, ensure},
 };
@@ -53,9 +54,17 @@ impl TrackedDatabase {
         self.context.recorder.record_event(kind, format_args!("{self} {details}"));
     }
 
+    fn accept_damage_report(&self, error: &ApiError) -> bool {
+        (error.code == ErrorCode::DataCorrupt || error.is_retryable())
+            && accept_damage_report(&self.context, Some(self.info.id), &error.message)
+    }
+
     /// Checks an error that has no explanation particular to `request`.
     fn check_error(&self, request: &str, error: &ApiError) -> Result<(), Violation> {
         self.record_event("request refused", format_args!("{request}: {error}"));
+        if self.accept_damage_report(error) {
+            return Ok(());
+        }
         self.get_model().check_error(error).map_err(|violation| format!("{request}: {violation}"))
     }
 }
@@ -141,7 +150,8 @@ impl Workload {
             if existence == Existence::DeletionRequested
                 || (existence == Existence::Live && includes_live)
             {
-                operator::delete_database(&database, &client).await?;
+                let deletion = operator::delete_database(&database, &client);
+                run_until_damage_report(&self.context, Some(database.info.id), deletion).await?;
             }
         }
         Ok(())

@@ -122,6 +122,10 @@ pub(crate) async fn delete_database(
         match client.delete_database(database.info.id).await {
             Ok(()) => break,
             Err(error) if error.code == ErrorCode::DatabaseNotFound && is_retry => break,
+            Err(error) if database.accept_damage_report(&error) => {
+                is_retry = true;
+                database.context.random.sleep_for(500..=1000).await;
+            }
             Err(error) if error.is_retryable() => is_retry = true,
             Err(error) => return Err(format!("P4: delete failed: {error}")),
         }

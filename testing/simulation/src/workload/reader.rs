@@ -13,6 +13,7 @@ use crate::{
 
 /// The client's default. The scenario's can be too short to read every page without a cache.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_VERIFIED_PAGE_COUNT: usize = 40;
 
 /// Reads until a request that started after the deletion of the database has ended.
 pub(crate) async fn run_reader(database: &TrackedDatabase) -> Result<(), Violation> {
@@ -37,7 +38,8 @@ pub(crate) async fn run_reader(database: &TrackedDatabase) -> Result<(), Violati
     Ok(())
 }
 
-/// Reads every page at the durable LSN and at up to `max_version_count` others, with retries.
+/// Reads every page, or a sample of a large database, at the durable LSN and at up to
+/// `max_version_count` others, with retries.
 pub(crate) async fn verify_history(
     database: &TrackedDatabase,
     max_version_count: usize,
@@ -49,7 +51,11 @@ pub(crate) async fn verify_history(
     let retained_lsns = knowledge.oldest_lsn..=knowledge.durable_lsn;
     let step = retained_lsns.clone().count().div_ceil(max_version_count).max(1);
     for lsn in retained_lsns.rev().step_by(step).chain([knowledge.oldest_lsn]) {
-        let pages = Vec::from_iter(0..database.get_model().history.get_page_count(lsn).max(1));
+        let page_count = database.get_model().history.get_page_count(lsn).max(1);
+        let pages = match page_count <= MAX_VERIFIED_PAGE_COUNT as u64 {
+            true => Vec::from_iter(0..page_count),
+            false => reader.choose_pages(page_count, MAX_VERIFIED_PAGE_COUNT),
+        };
         while !reader.read_pages(&pages, lsn).await? {}
     }
     Ok(())
@@ -81,9 +87,21 @@ impl<'a> Reader<'a> {
         let random = &self.database.context.random;
         let page_count = self.database.get_model().history.get_page_count(lsn);
         let page_limit = if random.generate_bool(0.1) { page_count + 2 } else { page_count.max(1) };
-        let generate_page = |_| random.generate_in_range(0..page_limit);
-        let pages: Vec<_> = (0..random.choose_one(&[1, 1, 4])).map(generate_page).collect();
-        self.read_pages(&pages, lsn).await
+        self.read_pages(&self.choose_pages(page_limit, random.choose_one(&[1, 1, 4])), lsn).await
+    }
+
+    /// Returns `count` pages below `page_limit`. Most are written ones, however sparse those are.
+    fn choose_pages(&self, page_limit: u64, count: usize) -> Vec<u64> {
+        let (random, model) = (&self.database.context.random, self.database.get_model());
+        let choose_written_page = || {
+            let commit = random.choose_element(model.history.get_commits())?;
+            Some(random.choose_element(&commit.records)?.page).filter(|page| *page < page_limit)
+        };
+        let choose_page = |_| {
+            let written_page = choose_written_page().filter(|_| random.generate_bool(0.7));
+            written_page.unwrap_or_else(|| random.generate_in_range(0..page_limit))
+        };
+        (0..count).map(choose_page).collect()
     }
 
     async fn read_pages(&self, pages: &[u64], lsn: u64) -> Result<bool, Violation> {
@@ -168,7 +186,8 @@ impl<'a> Reader<'a> {
         let model = database.get_model();
         model.check_page_count(changes.lsn.0, changes.page_count)?;
         let Some(pages) = &changes.pages else { return Ok(true) };
-        for page in (0..changes.min_page_count).filter(|page| !pages.contains(page)) {
+        let written_pages = model.list_written_pages(changes.min_page_count);
+        for page in written_pages.into_iter().filter(|page| !pages.contains(page)) {
             let [old, new] =
                 [start_lsn, changes.lsn.0].map(|lsn| model.history.read_page(page, lsn));
             let is_new_zero_page = old.is_none() && new.iter().flatten().all(|byte| *byte == 0);

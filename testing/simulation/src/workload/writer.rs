@@ -1,7 +1,7 @@
 //! A log sender. With two per database, each keeps fencing the other.
 
 use pagestore_client::{Database, Writer};
-use pagestore_types::{ErrorCode, Lsn};
+use pagestore_types::{ApiError, ErrorCode, Lsn};
 
 use super::TrackedDatabase;
 use crate::{
@@ -64,6 +64,13 @@ impl<'a> Session<'a> {
         Ok(Some(Self { database, writer, page_count: model.history.get_page_count(start_lsn) }))
     }
 
+    fn check_error(&self, lsn: u64, error: &ApiError) -> Result<(), Violation> {
+        if self.database.accept_damage_report(error) {
+            return Ok(());
+        }
+        self.database.get_model().check_commit_error(self.writer.get_epoch(), lsn, error)
+    }
+
     /// Submits `commit_count` commits at once and waits for them. Returns whether all succeeded.
     async fn commit_pipeline(&mut self, commit_count: usize) -> Result<bool, Violation> {
         let (database, epoch) = (self.database, self.writer.get_epoch());
@@ -76,10 +83,7 @@ impl<'a> Session<'a> {
             self.page_count = commit.page_count;
             match self.writer.submit(Lsn(commit.lsn), commit.page_count, batches) {
                 Ok(acknowledgement) => acknowledgements.push((commit.lsn, acknowledgement)),
-                Err(error) => {
-                    let result = database.get_model().check_commit_error(epoch, commit.lsn, &error);
-                    return result.map(|()| false);
-                }
+                Err(error) => return self.check_error(commit.lsn, &error).map(|()| false),
             }
             database.get_model().record_submission(epoch, commit);
         }
@@ -87,7 +91,7 @@ impl<'a> Session<'a> {
             if let Err(error) = acknowledgement.await {
                 database
                     .record_event("commit refused", format_args!("epoch {epoch} {lsn}: {error}"));
-                database.get_model().check_commit_error(epoch, lsn, &error)?;
+                self.check_error(lsn, &error)?;
                 return Ok(false);
             }
             database.record_event("commit acknowledged", format_args!("epoch {epoch} {lsn}"));
