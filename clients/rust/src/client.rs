@@ -40,7 +40,11 @@ impl Client {
     pub fn new(config: ClientConfig) -> Result<Self, ApiError> {
         let addresses = config.parse_controller_addresses()?;
         let token = Mutex::new(config.token.clone());
-        let connector = Connector { environment: config.environment.clone(), token };
+        let connector = Connector {
+            environment: config.environment.clone(),
+            token,
+            controller_id: Mutex::new(None),
+        };
         Ok(Self(Arc::new(Shared {
             config: Arc::new(config),
             controller: Arc::new(ControllerLink::new(connector, addresses)),

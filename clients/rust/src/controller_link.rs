@@ -1,28 +1,83 @@
 //! Finds the active controller among the configured ones.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use pagestore_protocol::{ControllerSearch, Request, Response, control::ControllerRequest};
+use pagestore_protocol::{
+    Connection, ControllerSearch, Request, Response, control::ControllerRequest,
+};
 use pagestore_types::{ApiError, ErrorCode};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep, timeout, timeout_at},
+};
 
 use crate::{
     endpoint::{Connector, Endpoint},
     retry::{Retry, generate_retry_delay},
 };
 
+/// How long a call waits for a new connection to a controller that was unreachable, if there are
+/// others to try. The attempt continues in the background.
+const RECONNECT_WAIT: Duration = Duration::from_millis(20);
+
+struct ControllerEndpoint {
+    endpoint: Endpoint,
+    was_unreachable: AtomicBool,
+    /// Held by the attempt that runs in the background.
+    reconnect_lock: Arc<Mutex<()>>,
+}
+
+impl ControllerEndpoint {
+    async fn open_connection(&self, connector: &Connector) -> Result<Connection, ApiError> {
+        let start_time = Instant::now();
+        let result = self.endpoint.open_connection(connector, None).await;
+        // A prompt failure delays no call, so each call reports it.
+        let is_unavailable =
+            result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable);
+        self.was_unreachable
+            .store(is_unavailable && start_time.elapsed() > RECONNECT_WAIT, Relaxed);
+        result
+    }
+
+    async fn reconnect_in_background(
+        self: &Arc<Self>,
+        connector: &Arc<Connector>,
+    ) -> Option<Result<Connection, ApiError>> {
+        let guard = self.reconnect_lock.clone().try_lock_owned().ok()?;
+        let (controller, connector) = (self.clone(), connector.clone());
+        let attempt = tokio::spawn(async move {
+            let _guard = guard;
+            controller.open_connection(&connector).await
+        });
+        timeout(RECONNECT_WAIT, attempt).await.ok()?.ok()
+    }
+}
+
 pub(crate) struct ControllerLink {
-    pub connector: Connector,
+    pub connector: Arc<Connector>,
     /// Never empty.
-    endpoints: Vec<Endpoint>,
+    endpoints: Vec<Arc<ControllerEndpoint>>,
     preferred_index: AtomicUsize,
 }
 
 impl ControllerLink {
     pub fn new(connector: Connector, addresses: Vec<String>) -> Self {
-        let endpoints = addresses.into_iter().map(Endpoint::new).collect();
-        Self { connector, endpoints, preferred_index: AtomicUsize::new(0) }
+        let create_endpoint = |address| {
+            Arc::new(ControllerEndpoint {
+                endpoint: Endpoint::new(address),
+                was_unreachable: AtomicBool::new(false),
+                reconnect_lock: Arc::default(),
+            })
+        };
+        let endpoints = addresses.into_iter().map(create_endpoint).collect();
+        Self { connector: Arc::new(connector), endpoints, preferred_index: AtomicUsize::new(0) }
     }
 
     /// Calls the active controller, with retries.
@@ -85,14 +140,25 @@ impl ControllerLink {
 
     async fn try_controller(
         &self,
-        endpoint: &Endpoint,
+        controller: &Arc<ControllerEndpoint>,
         request: &Request,
         deadline: Instant,
     ) -> Result<Response, ApiError> {
-        let connection =
-            timeout_at(deadline, endpoint.connect(&self.connector)).await.map_err(|_| {
-                ApiError::unavailable(format!("{} did not accept a connection", endpoint.address))
-            })??;
-        connection.send(request, deadline).await
+        let attempt = if self.endpoints.len() > 1 && controller.was_unreachable.load(Relaxed) {
+            controller.reconnect_in_background(&self.connector).await
+        } else {
+            timeout_at(deadline, controller.open_connection(&self.connector)).await.ok()
+        };
+        let connection = attempt.ok_or_else(|| {
+            ApiError::unavailable(format!(
+                "{} did not accept a connection",
+                controller.endpoint.address
+            ))
+        })??;
+        let result = connection.send(request, deadline).await;
+        if matches!(result, Ok(_) | Err(ApiError { owner: Some(_), .. })) {
+            *self.connector.controller_id.lock() = connection.get_peer_id();
+        }
+        result
     }
 }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use pagestore_platform::Environment;
 use pagestore_protocol::Connection;
-use pagestore_types::{ApiError, Secret};
+use pagestore_types::{ApiError, ErrorCode, ProcessId, Secret};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -17,6 +17,8 @@ use tokio::time::Instant;
 pub(crate) struct Connector {
     pub environment: Environment,
     pub token: Mutex<Secret>,
+    /// The controller that answered last. A server of another store refuses its id.
+    pub controller_id: Mutex<Option<ProcessId>>,
 }
 
 impl Connector {
@@ -42,9 +44,23 @@ impl Endpoint {
         Self { address, last_attempt: LastAttempt::None.into() }
     }
 
+    /// Connects to a page server. If it uses another store than the controller, the route is wrong
+    /// or outdated, so the refusal is retryable.
+    pub async fn connect(&self, connector: &Connector) -> Result<Connection, ApiError> {
+        let controller_id = *connector.controller_id.lock();
+        self.open_connection(connector, controller_id).await.map_err(|error| match error.code {
+            ErrorCode::PermissionDenied => ApiError::unavailable(error.message),
+            _ => error,
+        })
+    }
+
     /// Returns an open connection that has the current token. Concurrent callers share one attempt
     /// and its failure.
-    pub async fn connect(&self, connector: &Connector) -> Result<Connection, ApiError> {
+    pub async fn open_connection(
+        &self,
+        connector: &Connector,
+        process_id: Option<ProcessId>,
+    ) -> Result<Connection, ApiError> {
         let start_time = Instant::now();
         let mut last_attempt = self.last_attempt.lock().await;
         let token = connector.get_token();
@@ -59,7 +75,10 @@ impl Endpoint {
             }
             _ => {}
         }
-        let result = Connection::connect(&connector.environment, &self.address, &token).await;
+        let environment = &connector.environment;
+        let result =
+            Connection::connect_with_process_id(environment, &self.address, &token, process_id)
+                .await;
         *last_attempt = match &result {
             Ok(connection) => LastAttempt::Connected(connection.clone()),
             Err(error) => LastAttempt::Failed { error: error.clone(), end_time: Instant::now() },

@@ -8,15 +8,16 @@ use std::{error::Error, time::Duration};
 
 use clap::Parser;
 use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_bucket::{Bucket, BucketConfig};
+use pagestore_commit_log::{CommitLog, LogConfig};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
     Connection,
     control::{
         ControllerRequest, CreateOptions, DatabaseInfo, Heartbeat, HeartbeatReply, LoadRates,
-        ServerLoad,
     },
 };
-use pagestore_types::{ApiError, DatabaseId, DatabaseName, LogId, Secret, ServerAddress};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, Secret, ServerAddress};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, sleep_until},
@@ -41,6 +42,9 @@ struct Options {
     rate_per_s: u32,
     #[arg(long, default_value_t = 60)]
     duration_s: u32,
+    /// The controller's bucket, in which each server must have a commit log
+    #[command(flatten)]
+    bucket: BucketConfig,
 }
 
 #[tokio::main]
@@ -48,13 +52,25 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let options = Options::parse();
     let environment = Environment::system();
     let connect = || Connection::connect(&environment, &options.controller, &options.token);
+    let bucket = Bucket::connect(&options.bucket)?;
     for server_index in 0..options.server_count {
+        let server = ServerAddress {
+            id: format!("server-{server_index}").parse()?,
+            address: "127.0.0.1:0".into(),
+        };
+        let log = CommitLog::create(
+            bucket.clone(),
+            environment.clone(),
+            server.id.clone(),
+            LogConfig::default(),
+        );
+        let heartbeat = Heartbeat::new(server, log.await?.get_id());
         let connection = connect().await?;
-        send_heartbeat(&connection, server_index, true).await?;
+        send_heartbeat(&connection, &heartbeat, true).await?;
         tokio::spawn(async move {
             for sequence in 1.. {
                 sleep(HEARTBEAT_INTERVAL).await;
-                _ = send_heartbeat(&connection, server_index, sequence % 4 == 0).await;
+                _ = send_heartbeat(&connection, &heartbeat, sequence % 4 == 0).await;
             }
         });
     }
@@ -109,18 +125,12 @@ async fn delete_database(connection: Connection, index: u32) -> Result<(), ApiEr
 
 async fn send_heartbeat(
     connection: &Connection,
-    server_index: u64,
+    heartbeat: &Heartbeat,
     includes_databases: bool,
 ) -> Result<HeartbeatReply, ApiError> {
     let databases = (0..Heartbeat::MAX_DATABASE_COUNT as u128)
         .map(|index| (DatabaseId(index), LoadRates::default()));
-    let id = format!("server-{server_index}").parse()?;
-    let heartbeat = Heartbeat {
-        server: ServerAddress { id, address: "127.0.0.1:0".into() },
-        log_id: LogId(server_index),
-        storage_stall_ms: 0,
-        load: ServerLoad::default(),
-        busiest_databases: includes_databases.then(|| databases.collect()),
-    };
+    let busiest_databases = includes_databases.then(|| databases.collect());
+    let heartbeat = Heartbeat { busiest_databases, ..heartbeat.clone() };
     connection.call_controller(ControllerRequest::Heartbeat(heartbeat), CALL_TIMEOUT).await
 }

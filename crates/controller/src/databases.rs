@@ -15,7 +15,9 @@ use pagestore_types::{ApiError, DatabaseId, DatabaseName, ServerId, Timestamp};
 use crate::{
     catalog::{CatalogState, Change, DatabaseRecord, MoveReason, Operation, Transaction},
     leader::Leader,
-    placement::check_requested_server,
+    operations::{run_move, wait_until_idle},
+    placement::{Placement, check_requested_server},
+    routes::LookupPermits,
 };
 
 const DEFAULT_LIST_LIMIT: usize = 1000;
@@ -52,6 +54,9 @@ impl Leader {
             if let Some(record) = state.databases.get(&id) {
                 if !is_new {
                     self.check_same_settings(record, options).await?;
+                    // The caller may use the route to an existing database, as after a lookup.
+                    let selector = DatabaseSelector { name: Some(name.clone()), id: Some(id) };
+                    return self.get_database(&selector, None).await;
                 }
                 return Ok(describe_database(&state, record));
             }
@@ -66,7 +71,8 @@ impl Leader {
     ) -> Result<DatabaseId, ApiError> {
         let server = match &options.server {
             Some(server) => check_requested_server(transaction, server).map(|()| server.clone())?,
-            None => self.place_new_database(transaction)?,
+            None => Placement { state: transaction, view: &self.fleet.get_view() }
+                .place_new_database()?,
         };
         let id = DatabaseId(self.environment.generate_u128());
         transaction.push(Change::PutDatabase(Arc::new(DatabaseRecord {
@@ -116,6 +122,20 @@ impl Leader {
             }
         }
         Ok(())
+    }
+
+    /// Without `permits`, it does not wait for the recovery of a database whose server is down.
+    pub async fn get_database(
+        &self,
+        selector: &DatabaseSelector,
+        permits: Option<&LookupPermits>,
+    ) -> Result<DatabaseInfo, ApiError> {
+        if self.catalog.get_state().select_database(selector).is_err() {
+            // `database_not_found` is final, so only a confirmed leader may answer it.
+            self.resolve_database(selector).await?;
+        }
+        let state = self.routes.wait_for_route(selector, permits).await?;
+        Ok(describe_database(&state, state.select_database(selector)?))
     }
 
     pub fn list_databases(
@@ -173,11 +193,10 @@ impl Leader {
         server: &ServerId,
     ) -> Result<DatabaseInfo, ApiError> {
         let id = self.resolve_database(selector).await?;
-        let state = self
-            .run_move(id, MoveReason::Request, |state, _| {
-                check_requested_server(state, server).map(|()| Some(server.clone()))
-            })
-            .await?;
+        let state = run_move(&self.catalog, id, MoveReason::Request, |state, _| {
+            check_requested_server(state, server).map(|()| Some(server.clone()))
+        })
+        .await?;
         let record = state.select_database(&id.into())?;
         if record.server != *server {
             return Err(ApiError::unavailable(format!(
@@ -208,7 +227,7 @@ impl Leader {
             transaction.edit_database(id, |record| record.operation = Some(Operation::Delete));
             Ok(id)
         });
-        self.wait_until_idle(begin_delete.await?).await;
+        wait_until_idle(&self.catalog, begin_delete.await?).await;
         Ok(())
     }
 

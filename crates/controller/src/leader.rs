@@ -1,4 +1,4 @@
-//! The active controller during one term.
+//! The active controller during one term: it creates the parts and runs their tasks.
 //!
 //! Invariants:
 //! - Requests only record intent in the catalog and wait. Tasks derived from the committed catalog
@@ -6,74 +6,68 @@
 //! - A task may be dropped at any await, and a request that it sent may arrive arbitrarily late.
 //!   Every step therefore starts from the manifest, and only CAS and seals provide safety.
 
-use std::{collections::BTreeMap, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use futures::FutureExt;
 use pagestore_bucket::Bucket;
-use pagestore_commit_log::LogRecovery;
-use pagestore_platform::{Backoff, Environment};
-use pagestore_types::{ApiError, DatabaseId};
-use parking_lot::Mutex;
-use tokio::{
-    sync::Semaphore,
-    time::{sleep, timeout},
-};
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use pagestore_node::ProcessMarker;
+use pagestore_platform::Environment;
+use pagestore_protocol::Authenticator;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    catalog::{Catalog, CatalogError, CatalogState, CatalogStore},
-    failover::FailoverPlans,
-    health::HealthMonitor,
-    links::ServerLinks,
+    ControllerConfig,
+    budget::StoreBudget,
+    catalog::{Catalog, CatalogError, CatalogStore},
+    cleanup::{LogCleaner, OrphanScanner, Purger, RetentionScanner},
+    fleet::Fleet,
     log_servers::LogServers,
-    metrics::Metrics,
-    node::Node,
-    operations::OperationProgress,
-    routes::RouteCheckQueue,
+    rebalance::Rebalancer,
+    reconciler::Reconciler,
+    routes::Routes,
+    servers::ServerAdministration,
+    term::{Term, spawn_task},
 };
-
-const LEASE_TIMEOUT: Duration = Duration::from_millis(250);
-const TASK_RESTART_DELAY: Duration = Duration::from_secs(1);
-/// Each needs a connection, and a slow store must not get one for every pending create.
-const MAX_CONCURRENT_CREATES: usize = 256;
 
 pub(crate) struct Leader {
     pub environment: Environment,
     pub bucket: Bucket,
-    pub recovery: LogRecovery,
-    pub metrics: Arc<Metrics>,
-    pub is_rebalance_enabled: bool,
-    pub catalog: Catalog,
-    pub links: ServerLinks,
-    pub log_servers: LogServers,
-    pub health: Mutex<HealthMonitor>,
-    pub failover_plans: FailoverPlans,
-    pub progress: Mutex<BTreeMap<DatabaseId, OperationProgress>>,
-    pub create_permits: Semaphore,
-    pub route_checks: RouteCheckQueue,
+    pub catalog: Arc<Catalog>,
+    pub term: Term,
+    pub fleet: Arc<Fleet>,
+    pub log_servers: Arc<LogServers>,
+    pub routes: Arc<Routes>,
+    pub servers: ServerAdministration,
     pub term_ended: CancellationToken,
+    budget: Arc<StoreBudget>,
+    reconciler: Arc<Reconciler>,
+    rebalancer: Option<Arc<Rebalancer>>,
 }
 
 impl Leader {
-    pub fn new(node: &Node, catalog: Catalog) -> Arc<Self> {
+    pub fn new(term: Term, config: &ControllerConfig, authenticator: Authenticator) -> Arc<Self> {
+        let fleet = Fleet::new(term.clone(), authenticator, config.failure_timeout);
+        let budget = StoreBudget::new(term.clone());
+        let reconciler = Reconciler::new(term.clone(), fleet.clone(), budget.clone());
+        let log_servers = Arc::<LogServers>::default();
         Arc::new(Self {
-            environment: node.environment.clone(),
-            bucket: node.bucket.clone(),
-            recovery: LogRecovery::new(node.bucket.clone(), node.environment.clone()),
-            metrics: node.metrics.clone(),
-            is_rebalance_enabled: node.config.rebalance,
-            catalog,
-            links: ServerLinks::new(
-                node.environment.clone(),
-                node.authenticator.get_admin_token().clone(),
-            ),
-            log_servers: LogServers::default(),
-            health: Mutex::new(HealthMonitor::new(node.config.failure_timeout)),
-            failover_plans: FailoverPlans::default(),
-            progress: Mutex::default(),
-            create_permits: Semaphore::new(MAX_CONCURRENT_CREATES),
-            route_checks: RouteCheckQueue::default(),
+            environment: term.environment.clone(),
+            bucket: term.bucket.clone(),
+            catalog: term.catalog.clone(),
+            routes: Routes::new(term.clone(), fleet.clone(), reconciler.clone()),
+            servers: ServerAdministration {
+                term: term.clone(),
+                fleet: fleet.clone(),
+                reconciler: reconciler.clone(),
+                log_servers: log_servers.clone(),
+                is_rebalance_enabled: config.rebalance,
+            },
+            rebalancer: config.rebalance.then(|| Rebalancer::new(term.clone(), fleet.clone())),
             term_ended: CancellationToken::new(),
+            term,
+            fleet,
+            log_servers,
+            budget,
+            reconciler,
         })
     }
 
@@ -81,78 +75,33 @@ impl Leader {
     pub async fn run_term(
         self: &Arc<Self>,
         store: CatalogStore,
+        marker: Arc<ProcessMarker>,
         stop: &CancellationToken,
     ) -> Result<(), CatalogError> {
         let _end_term = self.term_ended.drop_guard_ref();
+        let Self { term, fleet, routes, budget, .. } = &**self;
+        let logs = LogCleaner::new(term.clone(), routes.clone(), budget.clone());
+        let orphans = OrphanScanner::new(term.clone(), fleet.clone(), marker);
+        let purger = Purger::new(term.clone(), fleet.clone(), budget.clone());
+        let retention = RetentionScanner::new(term.clone(), routes.clone(), budget.clone());
         let _tasks = [
-            self.spawn_task(Self::supervise_operations),
-            self.spawn_task(Self::supervise_migrations),
-            self.spawn_task(Self::supervise_retired_logs),
-            self.spawn_task(Self::run_failure_detector),
-            self.spawn_task(Self::run_orphan_log_scans),
-            self.spawn_task(Self::run_log_sweeps),
-            self.spawn_task(Self::run_route_checks),
-            self.spawn_task(Self::run_purges),
-            self.spawn_task(Self::run_rebalancer),
+            spawn_task(fleet, Fleet::run_failure_detector),
+            spawn_task(fleet, Fleet::supervise_link_probes),
+            spawn_task(fleet, Fleet::run_store_checks),
+            spawn_task(budget, StoreBudget::run_latency_probes),
+            spawn_task(&self.reconciler, Reconciler::run_loop),
+            spawn_task(routes, Routes::run_route_checks),
+            spawn_task(&logs, LogCleaner::supervise_retired_logs),
+            spawn_task(&logs, LogCleaner::run_log_sweeps),
+            spawn_task(&orphans, OrphanScanner::run_scans),
+            spawn_task(&purger, Purger::run_purges),
+            spawn_task(&purger, Purger::run_audits),
+            spawn_task(&retention, RetentionScanner::supervise_scans),
         ];
+        let _rebalancer = self
+            .rebalancer
+            .as_ref()
+            .map(|rebalancer| spawn_task(rebalancer, Rebalancer::run_rounds));
         self.catalog.run_commits(store, stop).await
-    }
-
-    /// Runs the task that `create_task` returns, and starts it again after a panic.
-    fn spawn_task<F: Future<Output = ()> + Send>(
-        self: &Arc<Self>,
-        create_task: impl Fn(Arc<Self>) -> F + Send + 'static,
-    ) -> AbortOnDropHandle<()> {
-        let leader = self.clone();
-        AbortOnDropHandle::new(tokio::spawn(async move {
-            while AssertUnwindSafe(create_task(leader.clone())).catch_unwind().await.is_err() {
-                tracing::error!("starting a task again after a panic");
-                sleep(TASK_RESTART_DELAY).await;
-            }
-        }))
-    }
-
-    /// Keeps one task running for each key that `list_keys` derives from the committed catalog.
-    /// The task is aborted when its key disappears.
-    pub async fn supervise_tasks<K: Ord + Clone + Send + 'static, F: Future<Output = ()> + Send>(
-        self: Arc<Self>,
-        list_keys: impl Fn(&CatalogState) -> Vec<K>,
-        run_task: impl Fn(Arc<Self>, K) -> F + Copy + Send + 'static,
-    ) {
-        let mut receiver = self.catalog.subscribe();
-        let mut tasks = BTreeMap::new();
-        loop {
-            let state = receiver.borrow_and_update().clone();
-            let mut previous_tasks = std::mem::take(&mut tasks);
-            for key in list_keys(&state) {
-                let task = previous_tasks.remove(&key).unwrap_or_else(|| {
-                    let key = key.clone();
-                    self.spawn_task(move |leader| run_task(leader, key.clone()))
-                });
-                tasks.insert(key, task);
-            }
-            drop((previous_tasks, state));
-            receiver.changed().await.expect("self holds the sender");
-        }
-    }
-
-    /// Fails unless the lease is valid or is renewed shortly, as it is after a pause.
-    pub async fn check_lease(&self) -> Result<(), ApiError> {
-        timeout(LEASE_TIMEOUT, self.catalog.wait_for_lease()).await.map_err(|_| {
-            ApiError::unavailable("the controller cannot write its catalog to object storage")
-        })
-    }
-
-    pub fn create_backoff(&self) -> Backoff {
-        Backoff::new(&self.environment, Duration::from_millis(10), Duration::from_secs(1))
-    }
-
-    pub async fn reach_failpoint(
-        &self,
-        name: &'static str,
-        id: DatabaseId,
-    ) -> Result<(), ApiError> {
-        let result = self.environment.failpoints.reach(name, Some(id)).await;
-        result.map_err(|error| ApiError::unavailable(error.to_string()))
     }
 }

@@ -1,43 +1,42 @@
 //! The controller: the catalog of databases, and every decision about where they are served.
 //!
-//! It is off the data path, and no promise about data depends on it: a wrong suspicion or two
+//! It is off the data path, and no promise about data depends on it: a needless failover or two
 //! active controllers cost time only. `docs/controller.md` describes the design.
 //!
-//! A `node` is a standby until `catalog` elects it. It then has one `leader`, whose methods are
-//! spread over these modules:
+//! A `node` is a standby until `catalog` elects it. Its `leader` then creates these parts for the
+//! term. Each has its own state, and depends only on parts below it in the table.
 //!
-//! | Role | Modules |
+//! | Job | Modules |
 //! |---|---|
 //! | Answer a message, and record its intent in the catalog | `requests`, `databases`, `servers` |
-//! | Execute one database's intent | `operations`, `moves`, `warm_up`, `deletion` |
-//! | Start moves without a request | `migration`, `routes`, `logs`, `rebalance` |
-//! | Choose servers | `placement`, `failover`, `health` |
-//! | Place the ensembles of commit logs | `log_servers` |
+//! | Reclaim storage; even out load | `cleanup`; `rebalance` |
+//! | Answer lookups and repair routes | `routes` |
+//! | Decide which operations run now, and plan failovers and drains | `reconciler` |
+//! | Make one attempt at a create, move or delete | `operations` |
+//! | Choose a server; pace background work | `placement`; `budget` |
+//! | Register, observe and call servers; place the ensembles of commit logs | `fleet`; `log_servers` |
+//! | Reach the catalog and the store | `term` |
 
+mod budget;
 mod catalog;
+mod cleanup;
 mod config;
 mod databases;
-mod deletion;
-mod failover;
-mod health;
+mod fleet;
 mod leader;
-mod links;
 mod log_servers;
-mod logs;
 mod metrics;
-mod migration;
-mod moves;
 mod node;
 mod operations;
-mod pacer;
 mod placement;
 mod process;
 mod rebalance;
+mod reconciler;
 mod request_record;
 mod requests;
 mod routes;
 mod servers;
-mod warm_up;
+mod term;
 
 pub use catalog::{CatalogError, describe_catalog_object};
 pub use config::{ControllerConfig, ControllerOptions};

@@ -5,14 +5,15 @@ use std::{io, sync::Arc, time::Duration};
 use axum::Router;
 use futures::FutureExt;
 use pagestore_bucket::{Bucket, ConfigError, VerificationError, wait_for_cluster};
-use pagestore_node::{Acceptor, AuthenticatedConnection, create_monitoring_router};
+use pagestore_commit_log::LogRecovery;
+use pagestore_node::{Acceptor, AuthenticatedConnection, ProcessMarker, create_monitoring_router};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
     Authenticator, ConnectionLimits,
     control::{DatabaseInfo, DatabaseSelector},
     serve_requests,
 };
-use pagestore_types::ApiError;
+use pagestore_types::{ApiError, ProcessId};
 use tokio::{runtime::Handle, sync::watch, time::timeout};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -21,6 +22,8 @@ use crate::{
     catalog::{Candidate, Catalog, CatalogError, qualify_listen_address},
     leader::Leader,
     metrics::Metrics,
+    routes::LookupPermits,
+    term::Term,
 };
 
 /// Without a resignation, a standby takes over when the lease has expired.
@@ -70,7 +73,7 @@ impl LocalCatalog {
     pub fn find_database(&self, selector: &DatabaseSelector) -> Option<DatabaseInfo> {
         let leader = self.0.get_leader().ok()?;
         leader.catalog.wait_for_lease().now_or_never()?;
-        leader.get_database(selector).now_or_never()?.ok()
+        leader.get_database(selector, None).now_or_never()?.ok()
     }
 }
 
@@ -80,6 +83,7 @@ pub(crate) struct Node {
     pub bucket: Bucket,
     pub authenticator: Authenticator,
     pub metrics: Arc<Metrics>,
+    marker: Arc<ProcessMarker>,
     runtimes: Vec<Handle>,
     /// `None` on a standby.
     leader: watch::Sender<Option<Arc<Leader>>>,
@@ -109,12 +113,16 @@ pub async fn start(
     let listener = (environment.network.listen(&config.listen).await)
         .map_err(|source| ControllerError::Listen { address: config.listen.clone(), source })?;
     let local_address = listener.get_local_address();
+    let process_id = ProcessId(environment.generate_u64());
+    let marker = ProcessMarker::create(bucket.clone(), &environment, cluster_id, process_id).await;
+    let authenticator = authenticator.with_store_binding(marker.clone());
     let node = Arc::new(Node {
         config,
         environment: environment.clone(),
         bucket,
         authenticator: authenticator.clone(),
         metrics: Arc::new(Metrics::new()),
+        marker,
         runtimes: [&reactors[..], &[Handle::current()]].concat(),
         leader: watch::Sender::new(None),
     });
@@ -194,18 +202,30 @@ impl Node {
     fn encode_metrics(&self) -> String {
         let task_count =
             self.runtimes.iter().map(|runtime| runtime.metrics().num_alive_tasks()).sum();
-        let cluster = self.get_leader().ok().map(|leader| leader.describe_cluster());
+        let cluster = self.get_leader().ok().map(|leader| leader.servers.describe_cluster());
         self.metrics.encode(cluster, task_count)
     }
 
     async fn serve_connection(self: Arc<Self>, connection: AuthenticatedConnection) {
         let AuthenticatedConnection { stream, principal, .. } = connection;
-        let handle_request = |request| self.handle_request(principal, request);
         let limits = ConnectionLimits::default();
+        let lookup_permits = LookupPermits::new(limits);
+        let handle_request = |request| self.handle_request(principal, &lookup_permits, request);
         let result = serve_requests(stream, principal, &self.environment, limits, handle_request);
         if let Err(error) = result.await {
             tracing::debug!(%error, "a connection failed");
         }
+    }
+
+    fn create_leader(&self, catalog: Catalog) -> Arc<Leader> {
+        let term = Term {
+            environment: self.environment.clone(),
+            bucket: self.bucket.clone(),
+            recovery: LogRecovery::new(self.bucket.clone(), self.environment.clone()),
+            metrics: self.metrics.clone(),
+            catalog: Arc::new(catalog),
+        };
+        Leader::new(term, &self.config, self.authenticator.clone())
     }
 
     async fn run_terms(
@@ -220,9 +240,9 @@ impl Node {
             let (store, state) = leadership?;
             let (term, database_count) = (store.get_term(), state.databases.len());
             tracing::info!(term, database_count, "this controller is active");
-            let leader = Leader::new(&self, Catalog::new(state, store.get_takeover_start_time()));
+            let leader = self.create_leader(Catalog::new(state, store.get_takeover_start_time()));
             self.leader.send_replace(Some(leader.clone()));
-            let result = leader.run_term(store, &stop).await;
+            let result = leader.run_term(store, self.marker.clone(), &stop).await;
             self.leader.send_replace(None);
             if let Err(error) = result {
                 tracing::warn!(term, %error, "this controller is now a standby");

@@ -2,49 +2,58 @@
 
 use pagestore_types::{ApiError, ServerId};
 
-use crate::{catalog::CatalogState, leader::Leader};
+use crate::{catalog::CatalogState, fleet::FleetView};
 
-impl Leader {
-    /// Returns the schedulable server with the fewest databases.
-    pub fn place_new_database(&self, state: &CatalogState) -> Result<ServerId, ApiError> {
-        self.find_best_server(state, |id| state.count_assigned(id))
-            .ok_or_else(create_no_server_error)
+/// The catalog together with the health of its servers.
+#[derive(Clone, Copy)]
+pub(crate) struct Placement<'a> {
+    pub state: &'a CatalogState,
+    pub view: &'a FleetView,
+}
+
+impl<'a> Placement<'a> {
+    /// Returns whether the server may be given databases, and has shown that it can serve them.
+    pub fn is_destination(self, id: &ServerId) -> bool {
+        self.view.get_condition(id).is_ready && self.state.is_schedulable(id)
     }
 
-    /// Returns the first schedulable server of `preferred`; or else another schedulable one; or
-    /// else the first of `preferred` that is at least alive.
-    ///
-    /// Among the others, the one with the fewest incoming moves wins, so that a failover uses the
-    /// attach capacity of all survivors.
-    pub fn choose_server(
-        &self,
-        state: &CatalogState,
-        preferred: &[&ServerId],
-    ) -> Result<ServerId, ApiError> {
-        let find_preferred = |is_usable: &dyn Fn(&ServerId) -> bool| {
-            preferred.iter().copied().find(|id| is_usable(id)).cloned()
-        };
-        let get_cost = |id: &ServerId| (state.incoming.count(id), state.hosted.count(id));
-        find_preferred(&|id| state.is_schedulable(id))
-            .or_else(|| self.find_best_server(state, get_cost))
-            .or_else(|| find_preferred(&|id| state.get_live_server(id).is_some()))
-            .ok_or_else(create_no_server_error)
+    /// Returns whether the server is a destination, or will be one once it has been observed.
+    pub fn is_possible_destination(self, id: &ServerId) -> bool {
+        !self.view.get_condition(id).has_fault && self.state.is_schedulable(id)
     }
 
-    /// A server whose heartbeats are overdue is chosen only if there is no other.
-    fn find_best_server<C: Ord>(
-        &self,
-        state: &CatalogState,
-        get_cost: impl Fn(&ServerId) -> C,
-    ) -> Option<ServerId> {
-        let health = self.health.lock();
-        let servers = state.servers.values().filter(|server| server.is_schedulable());
-        let ids = servers.map(|server| &server.id);
-        ids.min_by_key(|id| (health.is_suspect(id), get_cost(id))).cloned()
+    /// Returns the stable destinations, or all destinations if none is stable.
+    pub fn list_destinations(self) -> Vec<&'a ServerId> {
+        let destinations = self.state.servers.keys().filter(|id| self.is_destination(id));
+        let (unstable, stable): (Vec<_>, Vec<_>) =
+            destinations.partition(|id| self.view.get_condition(id).is_unstable);
+        if stable.is_empty() { unstable } else { stable }
+    }
+
+    /// Returns the number of databases that are on the server, moving to it or due to return.
+    pub fn count_expected(self, id: &ServerId) -> usize {
+        self.state.count_assigned(id) + self.state.displaced.count(id)
+    }
+
+    /// Returns the destination with the fewest databases, other than `excluded_id`.
+    pub fn find_other_destination(self, excluded_id: &ServerId) -> Option<&'a ServerId> {
+        let others = self.list_destinations().into_iter().filter(|id| *id != excluded_id);
+        others.min_by_key(|id| self.count_expected(id))
+    }
+
+    /// Returns the schedulable server with the fewest databases. One with a fault is chosen only if
+    /// there is no other, since a new database has no service to lose.
+    pub fn place_new_database(self) -> Result<ServerId, ApiError> {
+        let servers = self.state.servers.values().filter(|server| server.is_schedulable());
+        let best_id = servers.map(|server| &server.id).min_by_key(|id| {
+            let condition = self.view.get_condition(id);
+            (condition.has_fault, condition.is_unstable, self.count_expected(id))
+        });
+        best_id.cloned().ok_or_else(create_no_server_error)
     }
 }
 
-fn create_no_server_error() -> ApiError {
+pub(crate) fn create_no_server_error() -> ApiError {
     ApiError::unavailable("no server is active")
 }
 

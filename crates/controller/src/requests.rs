@@ -10,7 +10,7 @@ use pagestore_types::ApiError;
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::{leader::Leader, node::Node, request_record::RequestRecord};
+use crate::{leader::Leader, node::Node, request_record::RequestRecord, routes::LookupPermits};
 
 /// An operation that has been recorded continues after this, and a repeated request joins it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -19,6 +19,7 @@ impl Node {
     pub async fn handle_request(
         &self,
         principal: Principal,
+        lookup_permits: &LookupPermits,
         request: Request,
     ) -> Result<Response, ApiError> {
         let Request::Controller(request) = request else {
@@ -26,8 +27,10 @@ impl Node {
         };
         let leader = self.get_leader()?;
         let mut record = RequestRecord::new(&self.metrics, principal, &request);
-        let dispatch =
-            timeout(REQUEST_TIMEOUT, self.dispatch_request(&leader, principal, *request));
+        let dispatch = timeout(
+            REQUEST_TIMEOUT,
+            self.dispatch_request(&leader, principal, lookup_permits, *request),
+        );
         let result = match leader.term_ended.run_until_cancelled(Box::pin(dispatch)).await {
             Some(Ok(result)) => result,
             Some(Err(_)) => Err(ApiError::unavailable(format!(
@@ -43,6 +46,7 @@ impl Node {
         &self,
         leader: &Leader,
         principal: Principal,
+        lookup_permits: &LookupPermits,
         request: ControllerRequest,
     ) -> Result<Response, ApiError> {
         fn encode_result(result: Result<impl Serialize, ApiError>) -> Result<Response, ApiError> {
@@ -52,8 +56,8 @@ impl Node {
         // The catalog is read after this check, so it has every change that was acknowledged before
         // the request arrived, even if the process is paused in between.
         if !matches!(request, Heartbeat(_) | LogServer(_)) {
-            leader.check_lease().await.map_err(|refusal| match &request {
-                GetDatabase { database } => leader.add_route_hint(refusal, database),
+            leader.term.check_lease().await.map_err(|refusal| match &request {
+                GetDatabase { database } => leader.routes.add_route_hint(refusal, database),
                 _ => refusal,
             })?;
         }
@@ -65,9 +69,8 @@ impl Node {
                 // A lookup can start a recovery, and its errors describe the database, so it is
                 // authorized first. The id keeps the name from being rebound in between.
                 let id = leader.authorize_lookup(principal, &database).await?;
-                encode_result(
-                    leader.get_database(&DatabaseSelector { id: Some(id), ..database }).await,
-                )
+                let selector = DatabaseSelector { id: Some(id), ..database };
+                encode_result(leader.get_database(&selector, Some(lookup_permits)).await)
             }
             ListDatabases { cursor, limit, include_importing } => {
                 encode_result(leader.list_databases(cursor, limit, include_importing))
@@ -82,18 +85,20 @@ impl Node {
             IssueToken { database, access, ttl_s } => encode_result(
                 leader.issue_token(&self.authenticator, &database, access, ttl_s).await,
             ),
-            ListServers => encode_result(Ok(leader.list_servers())),
-            DrainServer { server } => encode_result(leader.drain_server(&server).await),
-            ActivateServer { server } => encode_result(leader.activate_server(&server).await),
-            RemoveServer { server } => encode_result(leader.remove_server(&server).await),
-            GetCluster => encode_result(Ok(leader.describe_cluster())),
-            SetRebalancePaused { is_paused } => {
-                encode_result(leader.set_rebalance_paused(is_paused).await)
+            ListServers => encode_result(Ok(leader.servers.list_servers())),
+            DrainServer { server } => encode_result(leader.servers.drain_server(&server).await),
+            ActivateServer { server } => {
+                encode_result(leader.servers.activate_server(&server).await)
             }
-            Heartbeat(heartbeat) => encode_result(leader.handle_heartbeat(heartbeat).await),
+            RemoveServer { server } => encode_result(leader.servers.remove_server(&server).await),
+            GetCluster => encode_result(Ok(leader.servers.describe_cluster())),
+            SetRebalancePaused { is_paused } => {
+                encode_result(leader.servers.set_rebalance_paused(is_paused).await)
+            }
+            Heartbeat(heartbeat) => encode_result(leader.fleet.handle_heartbeat(heartbeat).await),
             LogServer(request) => leader.log_servers.handle_request(request).await,
             PrepareShutdown { server, log_id } => {
-                encode_result(leader.prepare_shutdown(&server, log_id).await)
+                encode_result(leader.servers.prepare_shutdown(&server, log_id).await)
             }
         }
     }

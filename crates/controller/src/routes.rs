@@ -6,53 +6,117 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use pagestore_manifest::Ownership;
-use pagestore_protocol::control::{DatabaseInfo, DatabaseSelector};
-use pagestore_types::{ApiError, DatabaseId, ServerId};
+use pagestore_manifest::{Manifest, Ownership};
+use pagestore_protocol::{
+    ConnectionLimits,
+    control::{DatabaseSelector, ServerRequest},
+};
+use pagestore_types::{ApiError, DatabaseId};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use serde::de::IgnoredAny;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout_at},
+};
 
-use crate::{catalog::MoveReason, databases::describe_database, leader::Leader};
+use crate::{
+    catalog::{CatalogState, DatabaseRecord, MoveReason},
+    fleet::Fleet,
+    operations::{begin_delete_of_tombstone, begin_move, wait_until_idle},
+    reconciler::Reconciler,
+    term::Term,
+};
 
 const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const ROUTE_CHECK_CONCURRENCY: usize = 32;
-const MAX_QUEUED_ROUTE_CHECK_COUNT: usize = 1024;
-/// How long a caller waits for one recovery. The recovery itself continues.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
-
 /// A check that does not fit is dropped: its client asks again.
-#[derive(Default)]
-pub(crate) struct RouteCheckQueue(Mutex<BTreeSet<DatabaseId>>);
+const MAX_QUEUED_ROUTE_CHECK_COUNT: usize = 1024;
+/// How long a lookup waits for a recovery, or for a server's first proof after a takeover.
+const ROUTE_TIMEOUT: Duration = Duration::from_secs(3);
+const ROUTE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-impl RouteCheckQueue {
-    fn push(&self, id: DatabaseId) {
-        let mut ids = self.0.lock();
-        if ids.len() < MAX_QUEUED_ROUTE_CHECK_COUNT {
-            ids.insert(id);
-        }
+/// Bounds the lookups of one connection that wait for a recovery, so that they leave credits for
+/// its other requests. Further lookups start the recovery too, but are refused at once.
+pub(crate) struct LookupPermits(Semaphore);
+
+impl LookupPermits {
+    pub fn new(limits: ConnectionLimits) -> Self {
+        Self(Semaphore::new(limits.max_requests_in_flight / 2))
     }
 }
 
-impl Leader {
-    /// If the database's server is down, recovers the database ahead of those without a client.
-    pub async fn get_database(
+pub(crate) struct Routes {
+    term: Term,
+    fleet: Arc<Fleet>,
+    reconciler: Arc<Reconciler>,
+    queued_ids: Mutex<BTreeSet<DatabaseId>>,
+}
+
+impl Routes {
+    pub fn new(term: Term, fleet: Arc<Fleet>, reconciler: Arc<Reconciler>) -> Arc<Self> {
+        Arc::new(Self { term, fleet, reconciler, queued_ids: Mutex::default() })
+    }
+
+    /// Returns a state whose route to the database may be given to a client. If the database's
+    /// server is down, it recovers the database ahead of those without a client.
+    pub async fn wait_for_route(
         &self,
         selector: &DatabaseSelector,
-    ) -> Result<DatabaseInfo, ApiError> {
-        if self.catalog.get_state().select_database(selector).is_err() {
-            // `database_not_found` is final, so only a confirmed leader may answer it.
-            self.resolve_database(selector).await?;
-        }
-        let mut state = self.catalog.get_state();
+        permits: Option<&LookupPermits>,
+    ) -> Result<Arc<CatalogState>, ApiError> {
+        let state = self.term.catalog.get_state();
         let record = state.select_database(selector)?;
-        let (id, server) = (record.id, record.server.clone());
-        if state.get_live_server(&server).is_none() {
-            self.repair_route(id, None).await?;
-            state = self.catalog.get_state();
-        } else if selector.name.is_none() && !self.health.lock().is_suspect(&server) {
-            self.route_checks.push(id);
+        self.record_lookup(&state, record, selector.name.is_none());
+        let (id, Err(refusal)) = (record.id, self.check_route(&state, record)) else {
+            return Ok(state);
+        };
+        let mut is_recovery_requested = state.get_live_server(&record.server).is_none();
+        drop(state);
+        let _permit = permits.and_then(|permits| permits.0.try_acquire().ok()).ok_or(refusal)?;
+
+        let (catalog, deadline) = (&self.term.catalog, Instant::now() + ROUTE_TIMEOUT);
+        loop {
+            sleep(ROUTE_POLL_INTERVAL).await;
+            if is_recovery_requested {
+                _ = timeout_at(deadline, wait_until_idle(catalog, id)).await;
+            }
+            let state = catalog.get_state();
+            let record = state.select_database(&id.into())?;
+            match self.check_route(&state, record) {
+                Err(_) if Instant::now() < deadline => {}
+                result => return result.map(|()| state.clone()),
+            }
+            if !is_recovery_requested && state.get_live_server(&record.server).is_none() {
+                self.reconciler.request_recovery(id);
+                is_recovery_requested = true;
+            }
         }
-        Ok(describe_database(&state, state.select_database(selector)?))
+    }
+
+    /// Fails unless the route to a database may be given to a client.
+    fn check_route(&self, state: &CatalogState, record: &DatabaseRecord) -> Result<(), ApiError> {
+        match state.get_live_server(&record.server) {
+            Some(server) => self.fleet.check_verified(server),
+            None => {
+                Err(ApiError::unavailable(format!("database id {} is being recovered", record.id)))
+            }
+        }
+    }
+
+    /// A client refreshes a route after a failed request, so `is_refresh` is a sign of a fault.
+    fn record_lookup(&self, state: &CatalogState, record: &DatabaseRecord, is_refresh: bool) {
+        let server = state.get_live_server(&record.server);
+        if server.is_none() || self.fleet.get_view().get_condition(&record.server).has_fault {
+            self.reconciler.request_recovery(record.id);
+        } else if is_refresh {
+            let mut queued_ids = self.queued_ids.lock();
+            if queued_ids.len() < MAX_QUEUED_ROUTE_CHECK_COUNT {
+                queued_ids.insert(record.id);
+            }
+        }
+        if let Some(server) = server.filter(|_| is_refresh) {
+            self.fleet.record_lookup(server);
+        }
     }
 
     /// Adds the last known route to the refusal of a lookup, so that clients reach a database
@@ -61,75 +125,88 @@ impl Leader {
     /// A name alone gets none, because it may have been reused. Nor does any lookup once all servers
     /// have left this controller, because another one then leads.
     pub fn add_route_hint(&self, refusal: ApiError, selector: &DatabaseSelector) -> ApiError {
-        if selector.id.is_none() || !self.health.lock().is_any_server_in_contact() {
+        if selector.id.is_none() || !self.fleet.is_any_server_in_contact() {
             return refusal;
         }
-        let state = self.catalog.get_state();
-        let Ok(record) = state.select_database(selector) else { return refusal };
-        let info = describe_database(&state, record);
-        ApiError { page_size: Some(info.page_size), ..refusal.with_owner(Some(info.server)) }
+        let state = self.term.catalog.get_state();
+        match state.select_database(selector) {
+            Ok(record) if self.fleet.check_verified(&state.servers[&record.server]).is_ok() => {
+                let refusal = refusal.with_owner(Some(state.get_route(record)));
+                ApiError { page_size: Some(record.page_size), ..refusal }
+            }
+            _ => refusal,
+        }
     }
 
     pub async fn run_route_checks(self: Arc<Self>) {
         loop {
             sleep(ROUTE_CHECK_INTERVAL).await;
-            let ids = std::mem::take(&mut *self.route_checks.0.lock());
-            self.repair_routes(ids, None, ROUTE_CHECK_CONCURRENCY).await;
+            let ids = std::mem::take(&mut *self.queued_ids.lock());
+            let check_route = async |id| {
+                if let Err(error) = self.repair_route(id).await {
+                    tracing::debug!(%id, %error, "cannot check a route");
+                }
+            };
+            stream::iter(ids).for_each_concurrent(ROUTE_CHECK_CONCURRENCY, check_route).await;
         }
     }
 
-    pub async fn repair_routes(
-        &self,
-        ids: impl IntoIterator<Item = DatabaseId>,
-        expected_server: Option<&ServerId>,
-        concurrency: usize,
-    ) {
-        let repair = |id| async move {
-            if let Err(error) = self.repair_route(id, expected_server).await {
-                tracing::debug!(%id, %error, "cannot repair a route");
-            }
+    async fn repair_route(&self, id: DatabaseId) -> Result<(), ApiError> {
+        let contradicts_route = |manifest: &Manifest| {
+            let state = self.term.catalog.get_state();
+            manifest.ownership.get_server().map(|owner| &owner.id)
+                != state.databases.get(&id).map(|record| &record.server)
         };
-        stream::iter(ids).for_each_concurrent(concurrency, repair).await;
+        self.check_database(id, contradicts_route).await
     }
 
-    /// Attaches the database somewhere unless its route and its manifest name the same live server.
-    /// With `expected_server`, a database that is routed elsewhere is skipped without a request.
-    async fn repair_route(
+    /// Reads the manifest of a database, and gets the database attached if `needs_attach` says so.
+    /// If the manifest contradicts the route, that takes a recovery.
+    ///
+    /// It sends no request for a database whose server is down, since the reconciler will move it,
+    /// and fails without one while the database has an operation or its server is not ready.
+    pub async fn check_database(
         &self,
         id: DatabaseId,
-        expected_server: Option<&ServerId>,
+        needs_attach: impl FnOnce(&Manifest) -> bool,
     ) -> Result<(), ApiError> {
-        let repair = async {
-            let state = self.wait_until_idle(id).await;
-            let Some(record) = state.databases.get(&id).cloned() else { return Ok(()) };
-            if expected_server.is_some_and(|server| *server != record.server) {
-                return Ok(());
+        let state = self.term.catalog.get_state();
+        let Some(record) = state.databases.get(&id).cloned() else { return Ok(()) };
+        let Some(server) = state.get_live_server(&record.server).cloned() else { return Ok(()) };
+        drop(state);
+        if record.operation.is_some() || !self.fleet.get_view().get_condition(&server.id).is_ready {
+            let message = format!("database id {id} has an operation, or its server is not ready");
+            return Err(ApiError::unavailable(message));
+        }
+        let manifest = self.term.read_manifest(id).await?;
+        if manifest.ownership == Ownership::Deleted {
+            begin_delete_of_tombstone(&self.term.catalog, id).await
+        } else if !needs_attach(&manifest) {
+            Ok(())
+        } else if manifest.ownership.get_server().is_none_or(|owner| owner.id != server.id) {
+            self.begin_repair(&record, &manifest.ownership).await
+        } else {
+            // Unlike `Attach`, this cannot take the database from the destination of a later move.
+            let request = ServerRequest::Describe { may_lag: true };
+            self.fleet.call_server::<IgnoredAny>(&server, id, request).await.map(drop)
+        }
+    }
+
+    async fn begin_repair(
+        &self,
+        record: &Arc<DatabaseRecord>,
+        ownership: &Ownership,
+    ) -> Result<(), ApiError> {
+        let transaction = self.term.catalog.transact(|transaction| {
+            // Otherwise another operation has begun since the manifest was read.
+            if transaction.databases.get(&record.id).is_some_and(|it| Arc::ptr_eq(it, record)) {
+                let owner = ownership.get_server().map(|owner| &owner.id);
+                let owner = owner.filter(|id| transaction.get_live_server(id).is_some());
+                let destination = owner.unwrap_or(&record.server).clone();
+                begin_move(transaction, record.id, destination, MoveReason::Recovery);
             }
-            let mut owner = None;
-            // If the server is down, the move is needed whatever the manifest says.
-            if state.get_live_server(&record.server).is_some() {
-                let ownership = self.read_ownership(id).await?;
-                let has_ended_log = match ownership {
-                    Ownership::Deleted => return self.begin_delete_of_tombstone(id).await,
-                    Ownership::Owned { log_id, .. } => state.has_log_ended(log_id),
-                    Ownership::Released { .. } => false,
-                };
-                owner = ownership.get_server().map(|server| server.id.clone());
-                if !has_ended_log && owner.as_ref() == Some(&record.server) {
-                    return Ok(());
-                }
-            }
-            let owner = owner.or_else(|| self.find_failover_destination(&state, &record));
-            let preferred: Vec<_> = owner.iter().chain([&record.server]).collect();
-            let recovery = self.run_move(id, MoveReason::Recovery, |state, current| {
-                // Another move has run since `record` was read.
-                let is_outdated = current.server != record.server;
-                if is_outdated { Ok(None) } else { self.choose_server(state, &preferred).map(Some) }
-            });
-            recovery.await.map(drop)
-        };
-        timeout(RECOVERY_TIMEOUT, repair).await.unwrap_or_else(|_| {
-            Err(ApiError::unavailable(format!("database id {id} is being recovered")))
-        })
+            Ok(())
+        });
+        transaction.await
     }
 }

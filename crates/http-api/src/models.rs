@@ -7,7 +7,7 @@ use pagestore_protocol::control::{
     DatabaseInfo, DatabaseList, DatabaseState, IssuedToken, ServerInfo, ServerLoad, ServerState,
 };
 use pagestore_types::{
-    ApiError, CommitInfo, DatabaseId, DatabaseName, Secret, ServerId, Timestamp,
+    ApiError, CommitInfo, DatabaseId, DatabaseName, Secret, ServerId, Timestamp, Zone,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -142,6 +142,9 @@ pub struct Server {
     pub state: ServerState,
     pub database_count: usize,
     pub address: String,
+    /// The failure domain, if the server was started with one.
+    #[schema(value_type = Option<String>)]
+    pub zone: Option<Zone>,
     /// Rates, resource use and latency from the latest heartbeat.
     #[schema(value_type = Object)]
     pub load: ServerLoad,
@@ -149,8 +152,8 @@ pub struct Server {
 
 impl From<ServerInfo> for Server {
     fn from(info: ServerInfo) -> Self {
-        let ServerInfo { id, state, database_count, address, load, .. } = info;
-        Self { id, state, database_count, address, load }
+        let ServerInfo { id, state, database_count, address, zone, load, .. } = info;
+        Self { id, state, database_count, address, zone, load }
     }
 }
 

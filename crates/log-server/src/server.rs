@@ -65,8 +65,8 @@ impl LogServer {
 
         let LogServerServices { environment, authenticator, journal_runtime, .. } = services;
         let controller_addresses = node.settings.controller_addresses.clone();
-        let token = authenticator.get_admin_token().clone();
-        let link = ControllerLink::new(environment.clone(), token, controller_addresses);
+        let link =
+            ControllerLink::new(environment.clone(), authenticator.clone(), controller_addresses);
         let heartbeats = Arc::new(Heartbeats::new(node.clone(), link));
         let (health, metrics_node) = (heartbeats.clone(), node.clone());
         let acceptor = Acceptor {

@@ -6,6 +6,7 @@ mod data_directory;
 mod http;
 mod log_queue;
 mod process;
+mod process_marker;
 mod security;
 
 pub use acceptor::{Acceptor, AuthenticatedConnection, close_with_error};
@@ -13,4 +14,5 @@ pub use data_directory::{claim_directory, list_directory_entries};
 pub use http::create_monitoring_router;
 pub use log_queue::LogQueue;
 pub use process::ProcessSignals;
+pub use process_marker::{PROCESS_MARKER_PREFIX, ProcessMarker};
 pub use security::SecurityConfig;

@@ -1,9 +1,9 @@
-//! The first exchange on a connection: version, token and limits.
+//! The first exchange on a connection: version, token, process ids and limits.
 
 use std::time::Duration;
 
 use pagestore_platform::{Environment, Stream};
-use pagestore_types::{ApiError, Secret};
+use pagestore_types::{ApiError, ProcessId, Secret};
 use serde::{Deserialize, Serialize};
 use tokio::{io::AsyncReadExt, time::timeout};
 
@@ -51,14 +51,19 @@ struct Hello {
     version: u32,
     #[serde(default)]
     token: Secret,
+    /// The id of the connecting node, or of the controller from which a client has its routes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    process_id: Option<ProcessId>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Welcome {
+pub(crate) struct Welcome {
     /// The version of this connection.
     version: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub process_id: Option<ProcessId>,
     #[serde(flatten)]
-    limits: ConnectionLimits,
+    pub limits: ConnectionLimits,
 }
 
 /// Runs the node's side of the handshake, after [`detect_protocol`](crate::detect_protocol).
@@ -70,13 +75,17 @@ pub async fn accept_handshake(
     environment: &Environment,
     limits: ConnectionLimits,
 ) -> Result<Principal, ApiError> {
-    let result = apply_handshake_timeout(read_hello(stream))
-        .await
-        .and_then(|hello| authenticator.authenticate(hello.token.expose(), environment));
+    let verify_hello = async {
+        let hello = read_hello(stream).await?;
+        let principal = authenticator.authenticate(hello.token.expose(), environment)?;
+        authenticator.verify_peer(hello.process_id).await.map(|()| principal)
+    };
+    let result = apply_handshake_timeout(verify_hello).await;
     let mut output = FrameWriter::new();
     match &result {
         Ok(_) => {
-            let welcome = encode_json(&Welcome { version: PROTOCOL_VERSION, limits });
+            let process_id = authenticator.get_process_id();
+            let welcome = encode_json(&Welcome { version: PROTOCOL_VERSION, process_id, limits });
             output.push_frame(kind::WELCOME, RequestId::CONNECTION, &[], &[welcome]);
         }
         Err(error) => output.push_error(RequestId::CONNECTION, error),
@@ -108,7 +117,15 @@ pub async fn initiate_handshake(
     stream: &mut dyn Stream,
     token: &Secret,
 ) -> Result<ConnectionLimits, ApiError> {
-    let hello = encode_json(&Hello { version: PROTOCOL_VERSION, token: token.clone() });
+    exchange_hello(stream, token, None).await.map(|welcome| welcome.limits)
+}
+
+pub(crate) async fn exchange_hello(
+    stream: &mut dyn Stream,
+    token: &Secret,
+    process_id: Option<ProcessId>,
+) -> Result<Welcome, ApiError> {
+    let hello = encode_json(&Hello { version: PROTOCOL_VERSION, token: token.clone(), process_id });
     let mut output = FrameWriter::new();
     output.push_inline(&MAGIC);
     output.push_frame(kind::HELLO, RequestId::CONNECTION, &[], &[hello]);
@@ -123,7 +140,7 @@ pub async fn initiate_handshake(
         read_handshake_frame(stream).await.map_err(|error| create_peer_error(&error.message))?;
     match frame.kind {
         kind::WELCOME => match decode_json(&frame.payload)? {
-            Welcome { version: PROTOCOL_VERSION, limits } => Ok(limits),
+            welcome @ Welcome { version: PROTOCOL_VERSION, .. } => Ok(welcome),
             Welcome { version, .. } => Err(create_version_error(version)),
         },
         kind::ERROR => Err(decode_json(&frame.payload)?),

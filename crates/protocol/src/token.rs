@@ -8,9 +8,9 @@ use std::{fmt, path::Path, sync::Arc};
 
 use blake3::Hash;
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, Secret, Timestamp};
+use pagestore_types::{ApiError, ProcessId, Secret, Timestamp};
 
-use crate::{Access, DatabaseGrant, Permission, Principal};
+use crate::{Access, DatabaseGrant, Permission, Principal, StoreBinding};
 
 const DATABASE_TOKEN_PREFIX: &str = "psdb1";
 const SIGNING_KEY_CONTEXT: &str = "pagestore database token signing key, version 1";
@@ -48,11 +48,12 @@ impl Key {
     }
 }
 
-/// Verifies and issues tokens. Clones share their keys.
+/// Verifies and issues tokens, and verifies that a peer uses the same store. Clones share their keys.
 #[derive(Clone)]
 pub struct Authenticator {
     /// Never empty.
     keys: Arc<[Key]>,
+    store_binding: Option<Arc<dyn StoreBinding>>,
 }
 
 impl Authenticator {
@@ -64,7 +65,7 @@ impl Authenticator {
         if keys.is_empty() {
             return Err(ApiError::invalid_argument("at least one admin token is required"));
         }
-        Ok(Self { keys })
+        Ok(Self { keys, store_binding: None })
     }
 
     /// Reads a file in the format of [`Self::parse`].
@@ -73,6 +74,23 @@ impl Authenticator {
         text.and_then(|text| Self::parse(&text).map_err(|error| error.message)).map_err(|cause| {
             ApiError::invalid_argument(format!("admin token file {}: {cause}", path.display()))
         })
+    }
+
+    #[must_use]
+    pub fn with_store_binding(self, store_binding: Arc<dyn StoreBinding>) -> Self {
+        Self { store_binding: Some(store_binding), ..self }
+    }
+
+    pub(crate) fn get_process_id(&self) -> Option<ProcessId> {
+        self.store_binding.as_ref().map(|binding| binding.get_process_id())
+    }
+
+    /// Fails if `peer_id` is not in this node's store. Release 0.1.0 presents no id.
+    pub(crate) async fn verify_peer(&self, peer_id: Option<ProcessId>) -> Result<(), ApiError> {
+        match self.store_binding.as_ref().zip(peer_id) {
+            Some((binding, peer_id)) => binding.verify_peer(peer_id).await,
+            None => Ok(()),
+        }
     }
 
     /// Returns the token that this node presents to other nodes.

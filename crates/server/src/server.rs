@@ -3,10 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::wait_for_cluster;
-use pagestore_commit_log::{BackgroundServices, CommitLog, LogRecovery};
-use pagestore_node::{Acceptor, create_monitoring_router};
-use pagestore_platform::Environment;
-use pagestore_protocol::ConnectionLimits;
+use pagestore_commit_log::{BackgroundServices, CommitLog, LogError, LogRecovery};
+use pagestore_node::{
+    Acceptor, AuthenticatedConnection, ProcessMarker, close_with_error, create_monitoring_router,
+};
+use pagestore_platform::{Backoff, Environment};
+use pagestore_protocol::{ConnectionLimits, ControllerLink, FrameWriter};
 use pagestore_storage::{StorageEngine, StorageServices};
 use pagestore_types::{LogId, ServerAddress};
 use tokio::{
@@ -22,7 +24,7 @@ use crate::{
     connection::serve_connection,
     control::MAX_CONTROL_OPERATIONS,
     failpoint_control::FailpointControl,
-    membership::{ControllerLink, LoadReport, Membership, sample_load},
+    membership::{LoadReport, Membership, sample_load},
     metrics::{MetricSources, RequestMetrics, encode_metrics},
     reactor::start_reactors,
     settings::MAX_DRAIN_TIMEOUT,
@@ -73,17 +75,18 @@ impl Server {
             ("foreground", storage.bucket.clone()),
             ("background", storage.background_bucket.clone()),
         ];
-        let foreground = storage.foreground.clone();
+        let (foreground, log_bucket) = (storage.foreground.clone(), storage.log_bucket.clone());
         let runtimes = [&reactors[..], &[foreground.clone(), storage.background.clone()]].concat();
         let start = start_storage(settings.clone(), address.clone(), environment.clone(), storage);
-        let (log, engine) = AbortOnDropHandle::new(foreground.spawn(start))
+        let (log, marker, engine) = AbortOnDropHandle::new(foreground.spawn(start))
             .await
             .map_err(|error| ServerError::wrap_system("start storage")(error.into()))??;
 
-        let token = authenticator.get_admin_token().clone();
-        let link =
-            ControllerLink::new(environment.clone(), token, settings.controller_addresses.clone());
-        let membership = Arc::new(Membership::new(address.clone(), log.clone(), link));
+        let authenticator = authenticator.with_store_binding(marker.clone());
+        let (controllers, zone) = (settings.controller_addresses.clone(), settings.zone.clone());
+        let link = ControllerLink::new(environment.clone(), authenticator.clone(), controllers);
+        let membership =
+            Arc::new(Membership::new(address.clone(), zone, log.clone(), log_bucket, link));
         let mut tasks = JoinSet::new();
         let failpoints = settings.enable_failpoints.then(|| environment.failpoints.clone());
         let state = Arc::new(ServerState {
@@ -105,7 +108,9 @@ impl Server {
         if membership.has_controllers() {
             let (report_sender, reports) = watch::channel(LoadReport::default());
             tasks.spawn_on(sample_load(state.clone(), report_sender), &state.foreground);
-            tasks.spawn(membership.clone().send_heartbeats(reports));
+            let monitor_store = membership.clone().monitor_store(marker, reports.clone());
+            tasks.spawn_on(monitor_store, &state.foreground);
+            tasks.spawn(membership.clone().send_heartbeats(state.environment.clone(), reports));
         }
         let (health, sources) = (
             membership.clone(),
@@ -122,8 +127,17 @@ impl Server {
                 move || encode_metrics(&sources),
             ),
         };
-        let server = state.clone();
-        tasks.spawn(acceptor.run(listener, |connection| serve_connection(server, connection)));
+        let (server, admission) = (state.clone(), membership.clone());
+        let admit_connection = |connection: AuthenticatedConnection| async move {
+            // The boxes keep the state of these steps out of the task of an established connection.
+            match Box::pin(admission.admit_connection()).await {
+                Ok(()) => serve_connection(server, connection).await,
+                Err(error) => {
+                    Box::pin(close_with_error(connection.stream, FrameWriter::new(), &error)).await
+                }
+            }
+        };
+        tasks.spawn(acceptor.run(listener, admit_connection));
         tracing::info!(id = %address.id, address = address.address, log_id = %log.get_id(), "serving");
         Ok(Self { address, state, log, membership, _tasks: tasks })
     }
@@ -187,18 +201,28 @@ async fn start_storage(
     server: ServerAddress,
     environment: Environment,
     resources: StorageResources,
-) -> Result<(CommitLog, Arc<StorageEngine>), ServerError> {
+) -> Result<(CommitLog, Arc<ProcessMarker>, Arc<StorageEngine>), ServerError> {
     let StorageResources { log_bucket, bucket, background_bucket, disk, foreground, background } =
         resources;
-    wait_for_cluster(&bucket, &environment).await?;
-    let log = CommitLog::create_with_background(
-        log_bucket,
-        environment.clone(),
-        settings.id,
-        settings.log,
-        BackgroundServices { runtime: background.clone(), bucket: background_bucket.clone() },
-    )
-    .await?;
+    let cluster_id = wait_for_cluster(&bucket, &environment).await?;
+    let mut backoff =
+        Backoff::new(&environment, Duration::from_millis(100), Duration::from_secs(1));
+    let log = loop {
+        let create_log = CommitLog::create_with_background(
+            log_bucket.clone(),
+            environment.clone(),
+            settings.id.clone(),
+            settings.log.clone(),
+            BackgroundServices { runtime: background.clone(), bucket: background_bucket.clone() },
+        );
+        match create_log.await {
+            Err(LogError::Bucket(error)) => tracing::warn!(%error, "cannot create the commit log"),
+            result => break result?,
+        }
+        backoff.sleep().await;
+    };
+    let marker =
+        ProcessMarker::create(bucket.clone(), &environment, cluster_id, log.get_id().into()).await;
     let services = StorageServices {
         recovery: LogRecovery::new(bucket.clone(), environment.clone()),
         log: log.clone(),
@@ -211,5 +235,5 @@ async fn start_storage(
         background,
     };
     let engine = StorageEngine::start(settings.storage, services).await;
-    Ok((log, engine.map_err(ServerError::Engine)?))
+    Ok((log, marker, engine.map_err(ServerError::Engine)?))
 }

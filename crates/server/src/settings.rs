@@ -7,7 +7,7 @@ use pagestore_commit_log::LogConfig;
 use pagestore_platform::{Disk, Environment, Listener};
 use pagestore_protocol::Authenticator;
 use pagestore_storage::StorageConfig;
-use pagestore_types::ServerId;
+use pagestore_types::{ServerId, Zone};
 use tokio::runtime::Handle;
 
 pub(crate) const DEFAULT_MAX_CONNECTIONS: usize = 32_768;
@@ -22,6 +22,7 @@ const BUFFER_MEMORY_DIVISOR: u64 = 16;
 #[derive(Clone, Debug)]
 pub struct ServerSettings {
     pub id: ServerId,
+    pub zone: Option<Zone>,
     /// The `host:port` that clients are told. The default is the address of the listener.
     pub advertise_address: Option<String>,
     /// The `host:port` of each controller. Without any, the server does not register.
@@ -53,6 +54,7 @@ impl ServerSettings {
     pub fn new(id: ServerId, memory_bytes: u64, local_disk_bytes: u64) -> Self {
         Self {
             id,
+            zone: None,
             advertise_address: None,
             controller_addresses: Vec::new(),
             max_connections: DEFAULT_MAX_CONNECTIONS,

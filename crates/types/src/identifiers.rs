@@ -80,6 +80,18 @@ define_identifier! {
 }
 
 define_identifier! {
+    /// Identifies one node process, and the marker by which it proves which store it uses.
+    ProcessId(u64), "process id"
+}
+
+/// A page server process has one commit log, and the same id.
+impl From<LogId> for ProcessId {
+    fn from(log_id: LogId) -> Self {
+        Self(log_id.0)
+    }
+}
+
+define_identifier! {
     /// Identifies the cluster that owns a bucket.
     ClusterId(u128), "cluster id"
 }

@@ -15,7 +15,7 @@ pub mod varint;
 pub use commit::{Commit, CommitInfo, RecordBatch, RecordBatchBuilder, WriterEpochStart};
 pub use ensemble::{ENSEMBLE_SIZE, Ensemble, EnsembleMembers, LogMember, QUORUM_SIZE};
 pub use error::{ApiError, ErrorCode, ServerAddress};
-pub use identifiers::{ClusterId, DatabaseId, DiskId, Incarnation, LogId, WriterToken};
+pub use identifiers::{ClusterId, DatabaseId, DiskId, Incarnation, LogId, ProcessId, WriterToken};
 pub use names::{DatabaseName, ServerId, Zone};
 pub use record::{Operation, Record, RecordError};
 pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};

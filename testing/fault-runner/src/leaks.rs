@@ -117,13 +117,16 @@ async fn list_server_leaks(server: &Node) -> Result<Vec<String>> {
     Ok(leaks)
 }
 
-/// Tombstones, log headers and final seals are fences, and stay.
+/// Tombstones, log headers and final seals are fences, and stay. So do controllers' markers.
 async fn list_object_leaks(bucket: &Bucket) -> Result<Vec<String>> {
     let mut leaks = Vec::new();
     let mut keys_by_log = BTreeMap::<String, Vec<String>>::new();
     for object in bucket.list("").await? {
         let is_expected = match object.key.split('/').collect::<Vec<_>>()[..] {
-            ["cluster"] | ["catalog", ..] | ["logs", _, "header"] => true,
+            ["cluster"]
+            | ["processes", _]
+            | ["catalog" | "catalog-backup", ..]
+            | ["logs", _, "header"] => true,
             ["logs", log_id, ..] => {
                 keys_by_log.entry(log_id.to_owned()).or_default().push(object.key.clone());
                 true

@@ -58,7 +58,8 @@ fn format_server_state(server: &Server) -> String {
 }
 
 fn format_servers(listing: &ServerListing) -> String {
-    let header = ["ID", "STATE", "ADDRESS", "DATABASES", "READS/S", "INGEST/S", "MEMORY", "DISK"];
+    let header =
+        ["ID", "STATE", "ADDRESS", "DATABASES", "READS/S", "INGEST/S", "MEMORY", "DISK", "ZONE"];
     let rows = listing.servers.iter().map(|server| {
         [
             server.id.to_string(),
@@ -69,6 +70,7 @@ fn format_servers(listing: &ServerListing) -> String {
             format_bytes(server.load.total.ingested_bytes_per_s),
             format_bytes(server.load.memory_bytes),
             format_bytes(server.load.local_disk_bytes),
+            server.zone.as_ref().map_or("-".into(), ToString::to_string),
         ]
     });
     format_table([header.map(String::from)].into_iter().chain(rows))

@@ -1,6 +1,9 @@
 //! One version of the catalog in memory. Its maps are persistent, so a clone costs O(1).
 
-use std::{ops::Bound, sync::Arc};
+use std::{
+    ops::{Bound, RangeInclusive},
+    sync::Arc,
+};
 
 use imbl::{OrdMap, OrdSet, Vector};
 use pagestore_protocol::control::DatabaseSelector;
@@ -151,10 +154,6 @@ impl CatalogState {
         self.servers.get(id).is_some_and(ServerRecord::is_schedulable)
     }
 
-    pub fn has_schedulable_server(&self) -> bool {
-        self.servers.values().any(ServerRecord::is_schedulable)
-    }
-
     /// Returns the server unless it is down or has been removed.
     pub fn get_live_server(&self, id: &ServerId) -> Option<&ServerRecord> {
         self.servers.get(id).filter(|server| !server.is_down())
@@ -193,6 +192,14 @@ impl ServerIndex {
     /// Yields the ids in ascending order.
     pub fn iter(&self, server: &ServerId) -> impl Iterator<Item = DatabaseId> {
         self.0.get(server).into_iter().flatten().copied()
+    }
+
+    pub fn iter_range(
+        &self,
+        server: &ServerId,
+        range: RangeInclusive<DatabaseId>,
+    ) -> impl Iterator<Item = DatabaseId> {
+        self.0.get(server).map(|ids| ids.range(range)).into_iter().flatten().copied()
     }
 
     pub fn list(&self, server: &ServerId) -> Vec<DatabaseId> {

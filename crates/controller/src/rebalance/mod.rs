@@ -11,7 +11,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     catalog::{CatalogState, DatabaseRecord, MoveReason},
-    leader::Leader,
+    fleet::Fleet,
+    operations::run_move,
+    term::Term,
 };
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -22,15 +24,21 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A database that was rebalanced stays for at least this long.
 const COOLDOWN: Duration = Duration::from_secs(600);
 
-impl Leader {
-    pub async fn run_rebalancer(self: Arc<Self>) {
-        if !self.is_rebalance_enabled {
-            return;
-        }
+pub(crate) struct Rebalancer {
+    term: Term,
+    fleet: Arc<Fleet>,
+}
+
+impl Rebalancer {
+    pub fn new(term: Term, fleet: Arc<Fleet>) -> Arc<Self> {
+        Arc::new(Self { term, fleet })
+    }
+
+    pub async fn run_rounds(self: Arc<Self>) {
         let mut move_times = BTreeMap::<DatabaseId, Instant>::new();
         loop {
             let mut servers = self.measure_load().await;
-            let state = self.catalog.get_state();
+            let state = self.term.catalog.get_state();
             if state.is_rebalance_paused || !self.is_cluster_stable(&state) {
                 continue;
             }
@@ -55,14 +63,15 @@ impl Leader {
         let weight = 1.0 / f64::from(SAMPLES_PER_ROUND);
         for _ in 0..SAMPLES_PER_ROUND {
             sleep(SAMPLE_INTERVAL).await;
-            let state = self.catalog.get_state();
-            let health = self.health.lock();
+            let state = self.term.catalog.get_state();
+            let view = self.fleet.get_view();
             for id in state.servers.keys() {
-                let load = health.get_load(id);
+                let condition = view.get_condition(id);
+                let load = condition.load;
                 let server = servers.entry(id.clone()).or_default();
                 server.local_disk_limit_bytes = load.local_disk_limit_bytes;
                 server.load.add_scaled(Load::from(load.total), weight);
-                for &(database_id, rates) in health.get_busiest_databases(id) {
+                for &(database_id, rates) in condition.busiest_databases.iter() {
                     let database = server.databases.entry(database_id).or_default();
                     database.add_scaled(Load::from(rates), weight);
                 }
@@ -73,9 +82,11 @@ impl Leader {
 
     /// Loads measured during a drain, failover or refill are about to change anyway.
     fn is_cluster_stable(&self, state: &CatalogState) -> bool {
-        let health = self.health.lock();
+        let view = self.fleet.get_view();
         state.servers.values().all(|server| match server.is_schedulable() {
-            true => !health.is_suspect(&server.id) && state.displaced.count(&server.id) == 0,
+            true => {
+                view.get_condition(&server.id).may_refill && state.displaced.count(&server.id) == 0
+            }
             false => state.hosted.count(&server.id) == 0,
         })
     }
@@ -83,12 +94,13 @@ impl Leader {
     async fn execute_planned_move(&self, planned: &PlannedMove) {
         let PlannedMove { database_id, source, destination } = planned;
         tracing::info!(%database_id, %source, %destination, "rebalancing");
-        let execution = self.run_move(*database_id, MoveReason::Rebalance, |state, record| {
-            let is_allowed = is_movable(record, source)
-                && state.is_schedulable(destination)
-                && !state.is_rebalance_paused;
-            Ok(is_allowed.then(|| destination.clone()))
-        });
+        let execution =
+            run_move(&self.term.catalog, *database_id, MoveReason::Rebalance, |state, record| {
+                let is_allowed = is_movable(record, source)
+                    && state.is_schedulable(destination)
+                    && !state.is_rebalance_paused;
+                Ok(is_allowed.then(|| destination.clone()))
+            });
         if let Err(error) = execution.await {
             tracing::debug!(%database_id, %error, "a planned move was not made");
         }

@@ -7,7 +7,7 @@ use pagestore_commit_log::LogRecovery;
 use pagestore_manifest::Ownership;
 use pagestore_platform::Environment;
 use pagestore_protocol::control::{
-    ControllerRequest, CreateOptions, Heartbeat, HeartbeatReply, ServerLoad, ServerState,
+    ControllerRequest, CreateOptions, Heartbeat, HeartbeatReply, ServerState,
 };
 use pagestore_types::{ErrorCode, LogId, ServerAddress};
 use tokio::time::{Instant, sleep};
@@ -93,6 +93,9 @@ async fn takeover_from_a_busy_owner_finishes_on_a_slow_store() {
     cluster.store.set_faults(MemoryFaults { latency, ..MemoryFaults::default() });
     cluster.network.partition_hosts("server-0", CONTROLLER);
     let start_time = Instant::now();
+    // The partition alone is no reason to fence a server that serves its clients.
+    let (client, id) = (cluster.client.clone(), counter.id);
+    tokio::spawn(async move { client.move_database(id, get_server_id(1)).await });
     while counter.database.get_server().id == get_server_id(0) {
         assert!(start_time.elapsed() < Duration::from_secs(30));
         counter.verify().await;
@@ -210,13 +213,8 @@ async fn the_failure_of_a_majority_is_believed_after_a_delay() {
 async fn a_second_process_with_a_used_id_is_refused() {
     let cluster = Cluster::start(1).await;
     let processes = cluster.list_processes().await;
-    let request = ControllerRequest::Heartbeat(Heartbeat {
-        server: ServerAddress { id: get_server_id(0), address: "elsewhere:1".into() },
-        log_id: LogId(1),
-        storage_stall_ms: 0,
-        load: ServerLoad::default(),
-        busiest_databases: None,
-    });
+    let server = ServerAddress { id: get_server_id(0), address: "elsewhere:1".into() };
+    let request = ControllerRequest::Heartbeat(Heartbeat::new(server, LogId(1)));
     let result = cluster.call_controller::<HeartbeatReply>(CONTROLLER, request).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
     assert_eq!(cluster.list_processes().await, processes);

@@ -36,11 +36,15 @@ use tower::ServiceExt;
 pub const CONTROLLER: &str = "controller-0";
 pub const STANDBY: &str = "controller-1";
 pub const STORE_LATENCY: Duration = Duration::from_millis(5);
-const ADMIN_TOKEN: &str = "admin-token-for-tests";
+pub const ADMIN_TOKEN: &str = "admin-token-for-tests";
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn get_server_id(index: usize) -> ServerId {
     format!("server-{index}").parse().unwrap()
+}
+
+pub fn parse_server_index(id: &ServerId) -> usize {
+    id.as_str().trim_start_matches("server-").parse().unwrap()
 }
 
 pub fn parse_name(name: &str) -> DatabaseName {
@@ -72,6 +76,13 @@ struct ServerProcess {
     task: AbortOnDropHandle<()>,
 }
 
+/// The parts of a server's configuration that tests vary.
+pub struct ServerOptions {
+    pub host: String,
+    pub store: MemoryStore,
+    pub settings: ServerSettings,
+}
+
 pub struct Cluster {
     pub network: SimulatedNetwork,
     pub store: MemoryStore,
@@ -85,8 +96,10 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new() -> Self {
-        let network = SimulatedNetwork::new(1);
-        let store = MemoryStore::new();
+        Self::with_parts(SimulatedNetwork::new(1), MemoryStore::new())
+    }
+
+    pub fn with_parts(network: SimulatedNetwork, store: MemoryStore) -> Self {
         store.set_faults(MemoryFaults::with_latency(STORE_LATENCY));
         Self {
             client: create_client(&network, ADMIN_TOKEN),
@@ -170,10 +183,20 @@ impl Cluster {
 
     /// Starts a server with an empty disk. Like a real one, it restarts itself when it is fenced.
     pub fn start_server(&mut self, index: usize) {
+        self.start_server_with(index, |_| {});
+    }
+
+    pub fn start_server_with(&mut self, index: usize, edit: impl FnOnce(&mut ServerOptions)) {
+        let settings = ServerSettings {
+            controller_addresses: vec![format!("{CONTROLLER}:1"), format!("{STANDBY}:1")],
+            ..ServerSettings::new(get_server_id(index), 256 << 20, 1 << 30)
+        };
+        let mut options =
+            ServerOptions { host: settings.id.to_string(), store: self.store.clone(), settings };
+        edit(&mut options);
         let terminate = CancellationToken::new();
         let (sender, store_client) = watch::channel(String::new());
-        let process =
-            run_server(self.network.clone(), self.store.clone(), index, terminate.clone(), sender);
+        let process = run_server(self.network.clone(), options, terminate.clone(), sender);
         let task = AbortOnDropHandle::new(tokio::spawn(process));
         self.servers.insert(index, ServerProcess { terminate, store_client, task });
     }
@@ -262,7 +285,8 @@ impl Cluster {
     }
 
     pub async fn list_database_counts(&self) -> Vec<usize> {
-        let servers = self.client.list_servers().await.unwrap();
+        let mut servers = self.client.list_servers().await.unwrap();
+        servers.sort_by_key(|server| parse_server_index(&server.id));
         servers.iter().map(|server| server.database_count).collect()
     }
 
@@ -306,17 +330,7 @@ impl Cluster {
 
     /// Creates a database on a server, with one commit that is only in the commit log.
     pub async fn create_counter(&self, name: &str, server_index: usize) -> Counter {
-        let options = CreateOptions {
-            page_size: Some(PageSize::MIN),
-            server: Some(get_server_id(server_index)),
-            ..CreateOptions::default()
-        };
-        let id = self.client.create_database(parse_name(name), options).await.unwrap().id;
-        let database = self.client.open_database(id).await.unwrap();
-        let epoch = database.open_epoch(WriterToken(1)).await.unwrap().epoch;
-        let mut counter = Counter { id, database, epoch, value: 0 };
-        counter.increment().await.unwrap();
-        counter
+        Counter::create(&self.client, name, server_index).await
     }
 
     pub async fn create_counters(&self, count: usize, server_index: usize) -> Vec<Counter> {
@@ -354,23 +368,18 @@ impl Drop for ProcessGuard<'_> {
 
 async fn run_server(
     network: SimulatedNetwork,
-    store: MemoryStore,
-    index: usize,
+    options: ServerOptions,
     terminate: CancellationToken,
     store_client_sender: watch::Sender<String>,
 ) {
-    let id = get_server_id(index);
-    let host = id.as_str();
+    let ServerOptions { host, store, settings } = options;
+    let host = host.as_str();
     while !terminate.is_cancelled() {
         let environment = Environment::simulated(&network, host);
         let store_client = format!("{host}/{}", environment.generate_u64());
         store_client_sender.send_replace(store_client.clone());
         let bucket = store.connect_as(&store_client);
         let _guard = ProcessGuard { network: &network, store: &store, host, store_client };
-        let settings = ServerSettings {
-            controller_addresses: vec![format!("{CONTROLLER}:1"), format!("{STANDBY}:1")],
-            ..ServerSettings::new(id.clone(), 256 << 20, 1 << 30)
-        };
         let services = ServerServices {
             listener: environment.network.listen(&format!("{host}:1")).await.unwrap(),
             environment,
@@ -385,7 +394,7 @@ async fn run_server(
                 background: Handle::current(),
             },
         };
-        let server = Server::start(settings, services).await.unwrap();
+        let server = Server::start(settings.clone(), services).await.unwrap();
         if terminate.run_until_cancelled(server.wait_until_fenced()).await.is_none() {
             server.shut_down().await;
         }
@@ -401,6 +410,20 @@ pub struct Counter {
 }
 
 impl Counter {
+    pub async fn create(client: &Client, name: &str, server_index: usize) -> Self {
+        let options = CreateOptions {
+            page_size: Some(PageSize::MIN),
+            server: Some(get_server_id(server_index)),
+            ..CreateOptions::default()
+        };
+        let id = client.create_database(parse_name(name), options).await.unwrap().id;
+        let database = client.open_database(id).await.unwrap();
+        let epoch = database.open_epoch(WriterToken(1)).await.unwrap().epoch;
+        let mut counter = Counter { id, database, epoch, value: 0 };
+        counter.increment().await.unwrap();
+        counter
+    }
+
     pub async fn increment(&mut self) -> Result<(), ApiError> {
         let mut records = RecordBatchBuilder::default();
         records.push(0, Operation::Add { offset: 0, value: 1 });
@@ -414,8 +437,13 @@ impl Counter {
     /// Checks that the database accepts a commit and holds every earlier one.
     pub async fn verify(&mut self) {
         self.increment().await.unwrap();
-        let page = self.database.read_page(0, Lsn(self.value)).await.unwrap();
+        self.check_value().await.unwrap();
+    }
+
+    pub async fn check_value(&self) -> Result<(), ApiError> {
+        let page = self.database.read_page(0, Lsn(self.value)).await?;
         assert_eq!(page[..8], self.value.to_le_bytes());
+        Ok(())
     }
 
     /// Commits and verifies until `stop` is cancelled. Returns the longest time that one took.

@@ -1,8 +1,12 @@
 //! The controller with real servers and clients, on a simulated network and a paused clock.
 
+mod binding;
+mod cleanup;
 mod databases;
 mod drain;
+mod evidence;
 mod failover;
+mod fleet;
 mod harness;
 mod overlap;
 mod rebalance;

@@ -20,17 +20,17 @@ use std::{
 };
 
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, DatabaseId, Secret};
+use pagestore_types::{ApiError, DatabaseId, ProcessId, Secret};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
 
 use self::{request_table::RequestTable, task::ConnectionTask};
 use crate::{
-    ConnectionLimits, Request, Response,
+    Authenticator, ConnectionLimits, Request, Response,
     control::{ControllerRequest, ServerRequest},
     frame::create_transport_error,
-    handshake::initiate_handshake,
+    handshake::{Welcome, exchange_hello},
 };
 
 /// Bounds the TCP, TLS and protocol handshakes together. It outlasts one SYN retransmission.
@@ -45,6 +45,7 @@ struct Shared {
     address: String,
     token: Secret,
     limits: ConnectionLimits,
+    peer_id: Option<ProcessId>,
     failure: OnceLock<ApiError>,
     state: Mutex<State>,
 }
@@ -79,23 +80,49 @@ impl Connection {
         address: &str,
         token: &Secret,
     ) -> Result<Self, ApiError> {
+        Self::connect_with_process_id(environment, address, token, None).await
+    }
+
+    /// Connects one node to another. Fails with `permission_denied` if their stores differ.
+    pub async fn connect_as_node(
+        environment: &Environment,
+        address: &str,
+        authenticator: &Authenticator,
+    ) -> Result<Self, ApiError> {
+        let (token, process_id) = (authenticator.get_admin_token(), authenticator.get_process_id());
+        let connection =
+            Self::connect_with_process_id(environment, address, token, process_id).await?;
+        let result = authenticator.verify_peer(connection.get_peer_id()).await;
+        result.map(|()| connection).map_err(|error| prefix_address(address, error))
+    }
+
+    /// Like [`Self::connect`], but fails with `permission_denied` if the store of the node lacks
+    /// `process_id`.
+    pub async fn connect_with_process_id(
+        environment: &Environment,
+        address: &str,
+        token: &Secret,
+        process_id: Option<ProcessId>,
+    ) -> Result<Self, ApiError> {
         let handshake = async {
             let connect_result = environment.network.connect(address).await;
             let mut stream = connect_result.map_err(create_transport_error)?;
-            let limits = initiate_handshake(&mut *stream, token).await?;
-            Ok((stream, limits))
+            let welcome = exchange_hello(&mut *stream, token, process_id).await?;
+            Ok((stream, welcome))
         };
-        let (stream, limits) = timeout(CONNECT_TIMEOUT, handshake)
-            .await
-            .unwrap_or_else(|_| {
-                Err(create_transport_error(format!("no handshake within {CONNECT_TIMEOUT:?}")))
-            })
-            .map_err(|error| prefix_address(address, error))?;
+        let (stream, Welcome { limits, process_id: peer_id, .. }) =
+            timeout(CONNECT_TIMEOUT, handshake)
+                .await
+                .unwrap_or_else(|_| {
+                    Err(create_transport_error(format!("no handshake within {CONNECT_TIMEOUT:?}")))
+                })
+                .map_err(|error| prefix_address(address, error))?;
         let state = Mutex::new(State { requests: RequestTable::new(limits), task_waker: None });
         let shared = Arc::new(Shared {
             address: address.into(),
             token: token.clone(),
             limits,
+            peer_id,
             failure: OnceLock::new(),
             state,
         });
@@ -109,6 +136,11 @@ impl Connection {
 
     pub fn get_address(&self) -> &str {
         &self.get_shared().address
+    }
+
+    /// Returns the process id of the node, unless it is of release 0.1.0.
+    pub fn get_peer_id(&self) -> Option<ProcessId> {
+        self.get_shared().peer_id
     }
 
     pub fn get_limits(&self) -> ConnectionLimits {

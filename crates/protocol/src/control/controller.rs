@@ -2,6 +2,7 @@
 
 use pagestore_types::{
     ApiError, DatabaseId, DatabaseName, LogId, PageSize, Secret, ServerAddress, ServerId,
+    Timestamp, Zone, envelope::FormatLevel,
 };
 use serde::{Deserialize, Serialize};
 
@@ -158,6 +159,8 @@ pub struct DatabaseList {
 pub struct ServerInfo {
     pub id: ServerId,
     pub address: String,
+    #[serde(default)]
+    pub zone: Option<Zone>,
     pub state: ServerState,
     pub database_count: usize,
     pub log_id: LogId,
@@ -173,7 +176,8 @@ pub enum ServerState {
     Drained,
     /// The process is shutting down.
     Stopping,
-    /// Heartbeats are overdue, but the server has not been failed over.
+    /// Its heartbeats are overdue, its address does not answer or its commit log is stalled, but it
+    /// has not been failed over.
     Unreachable,
     /// Its log is sealed or about to be.
     Down,
@@ -222,6 +226,20 @@ pub struct Heartbeat {
     pub log_id: LogId,
     /// How long the commit log has had pending work without any successful object store request.
     pub storage_stall_ms: u64,
+    /// The time since the last successful write to the storage of the commit log.
+    #[serde(default)]
+    pub log_write_age_ms: u64,
+    /// The sequence of the latest [`StoredHeartbeat`](super::StoredHeartbeat) whose write has begun.
+    #[serde(default)]
+    pub stored_heartbeat_sequence: u64,
+    #[serde(default)]
+    pub zone: Option<Zone>,
+    /// The highest level whose formats the server reads.
+    #[serde(default)]
+    pub supported_format_level: FormatLevel,
+    /// The level whose formats the server writes.
+    #[serde(default)]
+    pub format_level: FormatLevel,
     pub load: ServerLoad,
     /// The busiest databases by reads, by ingest and by stored bytes, at most
     /// [`Self::MAX_DATABASE_COUNT`]. `None` keeps the previous list.
@@ -230,6 +248,22 @@ pub struct Heartbeat {
 
 impl Heartbeat {
     pub const MAX_DATABASE_COUNT: usize = 96;
+
+    /// Returns the heartbeat of an idle, healthy server of this release.
+    pub fn new(server: ServerAddress, log_id: LogId) -> Self {
+        Self {
+            server,
+            log_id,
+            storage_stall_ms: 0,
+            log_write_age_ms: 0,
+            stored_heartbeat_sequence: 0,
+            zone: None,
+            supported_format_level: FormatLevel::LATEST,
+            format_level: FormatLevel::V1,
+            load: ServerLoad::default(),
+            busiest_databases: None,
+        }
+    }
 }
 
 /// Rates over about the last second.
@@ -258,6 +292,15 @@ pub struct ServerLoad {
 pub struct HeartbeatReply {
     /// The delay until the next heartbeat, and a suitable timeout for it is four times that.
     pub interval_ms: u64,
-    /// The log is sealed or about to be. An idle server would not notice that by itself.
+    /// The log is sealed or about to be.
     pub is_fenced: bool,
+    /// Another server's log is stalled, so this one must show whether it can write.
+    #[serde(default)]
+    pub needs_write_probe: bool,
+    /// The controller's wall clock.
+    #[serde(default)]
+    pub time: Option<Timestamp>,
+    /// The level that the cluster marker has at least.
+    #[serde(default)]
+    pub format_level: FormatLevel,
 }

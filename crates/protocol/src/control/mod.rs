@@ -6,7 +6,9 @@
 mod controller;
 mod log_servers;
 mod server;
+mod stored_heartbeat;
 
 pub use controller::*;
 pub use log_servers::*;
 pub use server::*;
+pub use stored_heartbeat::StoredHeartbeat;

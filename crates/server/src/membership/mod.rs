@@ -1,9 +1,15 @@
 //! The server's side of cluster membership: heartbeats, load reports and the shutdown notice.
 //!
-//! Serving never depends on a controller. A heartbeat needs no object storage and takes no lock of
-//! any database, so neither an outage nor a stuck database makes a live server look dead.
+//! Invariants:
+//! - Serving never depends on reaching a controller, but a process that a controller has refused
+//!   serves no connection until one accepts it.
+//! - Once accepted, a process ends only if its log is sealed or a controller of its own store says
+//!   so. A refusal by any other controller changes nothing.
+//! - A heartbeat needs no object storage and takes no lock of any database, so neither an outage
+//!   nor a stuck database makes a live server look dead.
 
 mod load;
+mod store_monitor;
 
 use std::{
     sync::{
@@ -13,39 +19,77 @@ use std::{
     time::Duration,
 };
 
-use pagestore_commit_log::{CommitLog, LogStatistics};
-pub(crate) use pagestore_protocol::ControllerLink;
-use pagestore_protocol::control::{ControllerRequest, Heartbeat, HeartbeatReply};
-use pagestore_types::{ApiError, ServerAddress};
+use pagestore_bucket::Bucket;
+use pagestore_commit_log::CommitLog;
+use pagestore_node::ProcessMarker;
+use pagestore_platform::{ClockReading, ClockSource, Environment};
+use pagestore_protocol::{
+    CallFailure, ControllerLink,
+    control::{ControllerRequest, Heartbeat, HeartbeatReply},
+};
+use pagestore_types::{ApiError, ServerAddress, Zone, envelope::FormatLevel};
 use tokio::{
-    sync::watch,
-    time::{Instant, sleep_until, timeout},
+    sync::{Notify, watch},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::load::{LoadReport, sample_load};
+use self::store_monitor::StoreMonitor;
 
 /// Applies until a controller states its own interval.
 const INITIAL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Heartbeats are also written to the store while a reply is this much overdue.
+const MAX_REPLY_DELAY: Duration = Duration::from_millis(150);
+const MIN_MARKER_WRITE_INTERVAL: Duration = Duration::from_secs(5);
+
+enum Registration {
+    /// The first heartbeat is in flight.
+    Pending,
+    /// No controller has answered, and the server serves without one.
+    Unanswered,
+    Accepted,
+    /// The server uses another store than the controller, or another process has its id.
+    Refused(ApiError),
+}
 
 pub(crate) struct Membership {
     address: ServerAddress,
+    zone: Option<Zone>,
     log: CommitLog,
+    bucket: Bucket,
     link: ControllerLink,
-    is_registered: AtomicBool,
+    store_monitor: StoreMonitor,
+    registration: watch::Sender<Registration>,
+    refusal_signal: Notify,
     is_stopping: AtomicBool,
-    /// Cancelled when a controller reports that the log is sealed.
+    /// Cancelled when a controller's answer requires a new process.
     fenced: CancellationToken,
 }
 
 impl Membership {
-    pub fn new(address: ServerAddress, log: CommitLog, link: ControllerLink) -> Self {
+    pub fn new(
+        address: ServerAddress,
+        zone: Option<Zone>,
+        log: CommitLog,
+        bucket: Bucket,
+        link: ControllerLink,
+    ) -> Self {
+        let registration = match link.count_controllers() {
+            0 => Registration::Accepted,
+            _ => Registration::Pending,
+        };
+        let write_start_time = Instant::now() + MIN_HEARTBEAT_TIMEOUT;
         Self {
             address,
+            zone,
+            store_monitor: StoreMonitor::new(log.clone(), bucket.clone(), write_start_time),
             log,
+            bucket,
             link,
-            is_registered: AtomicBool::new(false),
+            registration: watch::Sender::new(registration),
+            refusal_signal: Notify::new(),
             is_stopping: AtomicBool::new(false),
             fenced: CancellationToken::new(),
         }
@@ -58,15 +102,28 @@ impl Membership {
     /// Succeeds from the first accepted heartbeat until the shutdown starts.
     pub fn check_health(&self) -> Result<(), ApiError> {
         if self.is_stopping.load(Relaxed) {
-            Err(ApiError::unavailable("the server is shutting down"))
-        } else if self.has_controllers() && !self.is_registered.load(Relaxed) {
-            Err(ApiError::unavailable("the server has not registered with a controller yet"))
-        } else {
-            Ok(())
+            return Err(ApiError::unavailable("the server is shutting down"));
+        }
+        match &*self.registration.borrow() {
+            Registration::Accepted => Ok(()),
+            Registration::Refused(refusal) => Err(refusal.clone()),
+            Registration::Pending | Registration::Unanswered => {
+                Err(ApiError::unavailable("the server has not registered with a controller yet"))
+            }
         }
     }
 
-    /// Waits until the log or a controller reports that another process has sealed the log.
+    /// Waits for the outcome of the first heartbeat, and fails while the server is refused.
+    pub async fn admit_connection(&self) -> Result<(), ApiError> {
+        let mut receiver = self.registration.subscribe();
+        let outcome = receiver.wait_for(|state| !matches!(state, Registration::Pending)).await;
+        match &*outcome.expect("self holds the sender") {
+            Registration::Refused(refusal) => Err(refusal.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Waits until the log or a controller reports that this process must be replaced.
     pub async fn wait_until_fenced(&self) {
         tokio::select! {
             biased;
@@ -75,46 +132,104 @@ impl Membership {
         }
     }
 
+    /// Sends all of the membership's requests to object storage. It never returns.
+    pub async fn monitor_store(
+        self: Arc<Self>,
+        marker: Arc<ProcessMarker>,
+        reports: watch::Receiver<LoadReport>,
+    ) {
+        // The cause of a refusal can be that the marker was lost.
+        let restore_marker = async {
+            loop {
+                self.refusal_signal.notified().await;
+                _ = marker.store_marker().await;
+                sleep(MIN_MARKER_WRITE_INTERVAL).await;
+            }
+        };
+        let monitor = &self.store_monitor;
+        let store_heartbeats = monitor.store_heartbeats(reports);
+        tokio::join!(biased; monitor.run_ownership_checks(), store_heartbeats, restore_marker);
+    }
+
     /// Sends heartbeats until the server is fenced.
-    pub async fn send_heartbeats(self: Arc<Self>, mut reports: watch::Receiver<LoadReport>) {
+    pub async fn send_heartbeats(
+        self: Arc<Self>,
+        environment: Environment,
+        mut reports: watch::Receiver<LoadReport>,
+    ) {
         let mut interval = INITIAL_HEARTBEAT_INTERVAL;
-        let mut stall_detector = StallDetector::default();
         let mut was_accepted = None;
-        loop {
+        while !self.fenced.is_cancelled() {
             let start_time = Instant::now();
-            let storage_stall = stall_detector.measure_stall(self.log.get_statistics());
-            let heartbeat = self.create_heartbeat(&mut reports, storage_stall);
+            let request = ControllerRequest::Heartbeat(self.create_heartbeat(&mut reports));
             let attempt_timeout = (interval * 4).max(MIN_HEARTBEAT_TIMEOUT);
             let result =
-                self.link.call(ControllerRequest::Heartbeat(heartbeat), attempt_timeout).await;
-            match &result {
-                Ok(HeartbeatReply { is_fenced: true, .. }) => return self.fenced.cancel(),
-                Ok(HeartbeatReply { interval_ms, .. }) => {
-                    interval = Duration::from_millis(*interval_ms);
-                    self.is_registered.store(true, Relaxed);
+                self.link.call_and_detect_refusal::<HeartbeatReply>(request, attempt_timeout).await;
+            let has_changed = was_accepted.replace(result.is_ok()) != Some(result.is_ok());
+            let mut write_start_time = Instant::now();
+            match result {
+                Ok(reply) if reply.is_fenced => return self.fenced.cancel(),
+                Ok(reply) => {
+                    interval = Duration::from_millis(reply.interval_ms);
+                    self.bucket.raise_format_level(reply.format_level);
+                    if let Some(time) = reply.time {
+                        let (arrival_time, uncertainty) = (Instant::now(), start_time.elapsed());
+                        environment.record_clock_reading(
+                            ClockSource::Controller,
+                            ClockReading { time, arrival_time, uncertainty },
+                        );
+                    }
+                    if !reply.needs_write_probe {
+                        write_start_time += interval + MAX_REPLY_DELAY;
+                    }
+                    if has_changed {
+                        tracing::info!("a controller accepts heartbeats");
+                        self.registration.send_replace(Registration::Accepted);
+                    }
                 }
-                Err(_) => {}
-            }
-            if was_accepted.replace(result.is_ok()) != Some(result.is_ok()) {
-                match result {
-                    Ok(_) => tracing::info!("a controller accepts heartbeats"),
-                    Err(error) => tracing::warn!(%error, "no controller accepts heartbeats"),
+                Err(CallFailure { error, refusal }) => {
+                    if has_changed {
+                        tracing::warn!(%error, "no controller accepts heartbeats");
+                    }
+                    self.record_failed_heartbeat(refusal);
                 }
             }
+            self.store_monitor.set_write_start_time(write_start_time);
             sleep_until(start_time + interval).await;
         }
     }
 
-    fn create_heartbeat(
-        &self,
-        reports: &mut watch::Receiver<LoadReport>,
-        storage_stall: Duration,
-    ) -> Heartbeat {
+    fn record_failed_heartbeat(&self, refusal: Option<String>) {
+        if refusal.is_some() {
+            self.refusal_signal.notify_one();
+        }
+        self.registration.send_modify(|registration| match (&*registration, refusal) {
+            (Registration::Pending, None) => *registration = Registration::Unanswered,
+            (Registration::Pending | Registration::Unanswered, Some(cause)) => {
+                tracing::error!(cause, "a controller refuses this server, so it serves nothing");
+                // Only a restart ends the connections and attachments that it already has.
+                if matches!(registration, Registration::Unanswered) {
+                    self.fenced.cancel();
+                }
+                let message = format!("a controller refuses server {}: {cause}", self.address.id);
+                *registration = Registration::Refused(ApiError::unavailable(message));
+            }
+            _ => {}
+        });
+    }
+
+    fn create_heartbeat(&self, reports: &mut watch::Receiver<LoadReport>) -> Heartbeat {
+        let log_health = self.store_monitor.measure_health();
         let report = reports.borrow_and_update();
         Heartbeat {
             server: self.address.clone(),
+            zone: self.zone.clone(),
             log_id: self.log.get_id(),
-            storage_stall_ms: storage_stall.as_millis() as u64,
+            storage_stall_ms: log_health.stall.as_millis() as u64,
+            log_write_age_ms: log_health.write_age.as_millis() as u64,
+            stored_heartbeat_sequence: self.store_monitor.get_sequence(),
+            supported_format_level: FormatLevel::LATEST,
+            format_level: self.bucket.get_format_level(),
             load: report.load,
             busiest_databases: report.has_changed().then(|| report.busiest_databases.clone()),
         }
@@ -130,42 +245,10 @@ impl Membership {
         let request = ControllerRequest::PrepareShutdown { server, log_id };
         match timeout(drain_timeout, self.link.call::<()>(request, drain_timeout)).await {
             Ok(Ok(())) => {}
-            Ok(Err(error)) => tracing::warn!(%error, "cannot drain before the shutdown"),
+            Ok(Err(error)) => {
+                tracing::warn!(%error, "cannot drain before the shutdown")
+            }
             Err(_) => tracing::warn!(?drain_timeout, "the drain did not finish"),
         }
-    }
-}
-
-/// Measures how long the commit log has had a backlog without storing an object.
-#[derive(Default)]
-struct StallDetector {
-    /// When the backlog was first seen, and the number of objects stored by then.
-    stall_start: Option<(Instant, u64)>,
-}
-
-impl StallDetector {
-    fn measure_stall(&mut self, statistics: LogStatistics) -> Duration {
-        let object_count = statistics.segment_count + statistics.bulk_pack_count;
-        let ongoing_stall = self.stall_start.filter(|&(_, count)| count == object_count);
-        self.stall_start = (statistics.backlog_bytes > 0)
-            .then(|| ongoing_stall.unwrap_or((Instant::now(), object_count)));
-        self.stall_start.map_or(Duration::ZERO, |(start_time, _)| start_time.elapsed())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn stall_lasts_while_a_backlog_makes_no_progress() {
-        let mut detector = StallDetector::default();
-        let mut stall_seconds = Vec::new();
-        for (backlog_bytes, segment_count) in [(0, 0), (9, 0), (9, 0), (9, 0), (9, 1), (0, 1)] {
-            let statistics = LogStatistics { backlog_bytes, segment_count, ..Default::default() };
-            stall_seconds.push(detector.measure_stall(statistics).as_secs());
-            tokio::time::advance(Duration::from_secs(1)).await;
-        }
-        assert_eq!(stall_seconds, [0, 0, 1, 2, 0, 0]);
     }
 }

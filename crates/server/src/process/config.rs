@@ -7,7 +7,7 @@ use pagestore_bucket::BucketConfig;
 use pagestore_node::SecurityConfig;
 use pagestore_platform::{DiskOptions, Network, RuntimeConfig};
 use pagestore_protocol::parse_node_url;
-use pagestore_types::ServerId;
+use pagestore_types::{ServerId, Zone};
 
 use super::{
     resources::{get_available_disk_bytes, get_available_memory, get_default_memory_limit},
@@ -28,6 +28,10 @@ pub struct ServerConfig {
     /// The name of this server. It must be unique in the cluster and the same after a restart.
     #[arg(long)]
     pub id: ServerId,
+
+    /// The failure domain of this server, such as its availability zone or rack.
+    #[arg(long)]
+    pub zone: Option<Zone>,
 
     /// The address for clients, /health and /metrics.
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6410")]
@@ -150,6 +154,7 @@ impl ServerConfig {
             controller_addresses: (self.controller.iter())
                 .map(|url| parse_url("controller", url))
                 .collect::<Result<_, _>>()?,
+            zone: self.zone.clone(),
             idle_timeout,
             drain_timeout,
             busy_poll: *self.busy_poll,

@@ -6,7 +6,7 @@ use pagestore_controller::{Controller, ControllerConfig, ControllerServices};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::{
     CommitRequest, Request, Response,
-    control::{ControllerRequest, CreateOptions, DatabaseInfo, ServerInfo},
+    control::{ControllerRequest, CreateOptions, DatabaseInfo, ServerInfo, ServerState},
 };
 use pagestore_types::DatabaseId;
 use serde::de::DeserializeOwned;
@@ -117,7 +117,7 @@ async fn shutdown_moves_databases_to_another_server() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn idle_server_learns_from_a_heartbeat_that_it_is_fenced() {
+async fn idle_server_learns_from_the_store_that_it_is_fenced() {
     let cluster = Cluster::new();
     let _controller = cluster.start_controller().await;
     let mut nodes = Vec::new();
@@ -128,7 +128,13 @@ async fn idle_server_learns_from_a_heartbeat_that_it_is_fenced() {
     cluster.create_database(&nodes[0]).await;
     sleep(Duration::from_secs(30)).await;
     cluster.network.partition_hosts("server-0", "controller");
-    assert!(timeout(Duration::from_secs(30), nodes[0].server.wait_until_fenced()).await.is_err());
-    cluster.network.heal_all();
+    let wait_for_failover = async {
+        let list_servers =
+            || cluster.call_controller::<Vec<ServerInfo>>(ControllerRequest::ListServers);
+        while list_servers().await[0].state != ServerState::Down {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), wait_for_failover).await.unwrap();
     timeout(Duration::from_secs(10), nodes[0].server.wait_until_fenced()).await.unwrap();
 }

@@ -1,0 +1,144 @@
+//! Finds what processes have left in the store without the catalog knowing: the logs of those that
+//! never registered, and the markers and stored heartbeats of those that have ended.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use pagestore_node::{PROCESS_MARKER_PREFIX, ProcessMarker};
+use pagestore_protocol::{StoreBinding, control::StoredHeartbeat};
+use pagestore_types::{ApiError, LogId, ProcessId};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::{
+    catalog::{CatalogState, Change, EndedLogState},
+    fleet::Fleet,
+    term::Term,
+};
+
+/// A log is an orphan if two scans find it unregistered.
+const SCAN_INTERVAL: Duration = Duration::from_secs(15);
+const SCAN_CONCURRENCY: usize = 16;
+
+/// Unregistered logs, each with its stored heartbeat.
+type Candidates = BTreeMap<LogId, Option<StoredHeartbeat>>;
+
+enum UnlistedLog {
+    Trimmed,
+    Untrimmed(Option<StoredHeartbeat>),
+}
+
+pub(crate) struct OrphanScanner {
+    term: Term,
+    fleet: Arc<Fleet>,
+    marker: Arc<ProcessMarker>,
+    /// The fully trimmed logs that the catalog does not list, or no longer does.
+    unlisted_trimmed_ids: Mutex<BTreeSet<LogId>>,
+}
+
+fn is_registered(state: &CatalogState, log_id: LogId) -> bool {
+    state.has_log_ended(log_id) || state.servers.values().any(|server| server.log_id == log_id)
+}
+
+impl OrphanScanner {
+    pub fn new(term: Term, fleet: Arc<Fleet>, marker: Arc<ProcessMarker>) -> Arc<Self> {
+        Arc::new(Self { term, fleet, marker, unlisted_trimmed_ids: Mutex::default() })
+    }
+
+    pub async fn run_scans(self: Arc<Self>) {
+        let mut candidates = Candidates::new();
+        loop {
+            candidates = self.scan_logs(candidates).await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot scan for orphan logs");
+                Candidates::new()
+            });
+            if let Err(error) = self.sweep_process_objects().await {
+                tracing::warn!(%error, "cannot remove the objects of ended processes");
+            }
+            sleep(SCAN_INTERVAL).await;
+        }
+    }
+
+    /// Retires the `previous` candidates that are still unregistered. Returns the next candidates.
+    async fn scan_logs(&self, mut previous: Candidates) -> Result<Candidates, ApiError> {
+        let Term { catalog, recovery, .. } = &self.term;
+        let mut log_ids = recovery.list_logs().await?;
+        log_ids.retain(|id| {
+            !self.unlisted_trimmed_ids.lock().contains(id)
+                && !is_registered(&catalog.get_state(), *id)
+        });
+        let inspect_log = async |log_id| (log_id, self.inspect_log(log_id).await);
+        let mut results = stream::iter(log_ids).map(inspect_log).buffer_unordered(SCAN_CONCURRENCY);
+        let mut candidates = Candidates::new();
+        while let Some((log_id, result)) = results.next().await {
+            match result {
+                Ok(UnlistedLog::Trimmed) => _ = self.unlisted_trimmed_ids.lock().insert(log_id),
+                Ok(UnlistedLog::Untrimmed(stored)) => _ = candidates.insert(log_id, stored),
+                Err(error) => tracing::warn!(%log_id, %error, "cannot inspect an unregistered log"),
+            }
+        }
+        // A running process without databases is waiting to be accepted. A seal would restart it.
+        previous.retain(|log_id, previous| match candidates.get(log_id) {
+            Some(Some(stored)) => {
+                *previous == Some(*stored) || stored.load.attached_database_count > 0
+            }
+            Some(None) => true,
+            None => false,
+        });
+        if !previous.is_empty() && self.fleet.is_view_reliable() {
+            let retire_logs = catalog.transact(|transaction| {
+                for log_id in previous.into_keys() {
+                    if !is_registered(transaction, log_id) {
+                        tracing::warn!(%log_id, "retiring an orphan log");
+                        transaction.push(Change::PutEndedLog(log_id, EndedLogState::Retired));
+                    }
+                }
+                Ok(())
+            });
+            retire_logs.await?;
+        }
+        Ok(candidates)
+    }
+
+    async fn inspect_log(&self, log_id: LogId) -> Result<UnlistedLog, ApiError> {
+        let Term { recovery, bucket, .. } = &self.term;
+        if recovery.get_header(log_id).await?.is_fully_trimmed() {
+            recovery.trim_sealed_log(log_id).await?;
+            return Ok(UnlistedLog::Trimmed);
+        }
+        let object = bucket.get(&StoredHeartbeat::get_key(log_id)).await?;
+        Ok(UnlistedLog::Untrimmed(
+            object.and_then(|it| StoredHeartbeat::decode(log_id, &it.content)),
+        ))
+    }
+
+    /// The markers of controllers stay, because clients present their ids long afterwards.
+    async fn sweep_process_objects(&self) -> Result<(), ApiError> {
+        let markers = self.list_process_objects(PROCESS_MARKER_PREFIX).await?;
+        if !markers.keys().any(|&id| ProcessId::from(id) == self.marker.get_process_id()) {
+            tracing::warn!("storing this controller's process marker again, because it is missing");
+            self.marker.store_marker().await?;
+        }
+        let heartbeats = self.list_process_objects(StoredHeartbeat::KEY_PREFIX).await?;
+        let state = self.term.catalog.get_state();
+        let has_ended =
+            |id| state.has_log_ended(id) || self.unlisted_trimmed_ids.lock().contains(&id);
+        let ended_keys: Vec<_> = (markers.into_iter().chain(heartbeats))
+            .filter_map(|(log_id, key)| has_ended(log_id).then_some(key))
+            .collect();
+        Ok(self.term.bucket.delete(&ended_keys).await?)
+    }
+
+    /// Returns the keys below `prefix` by the id with which they end.
+    async fn list_process_objects(
+        &self,
+        prefix: &str,
+    ) -> Result<BTreeMap<LogId, String>, ApiError> {
+        let keys = self.term.bucket.list(prefix).await?.into_iter().map(|object| object.key);
+        Ok(keys.filter_map(|key| Some((key.strip_prefix(prefix)?.parse().ok()?, key))).collect())
+    }
+}

@@ -1,0 +1,273 @@
+//! Collects the observations of all servers, and derives failures and the fleet view from them.
+//!
+//! Time is counted in ticks of the detector's own loop. A controller that was paused or starved
+//! has counted no ticks meanwhile, so its own pause does not count as silence of the servers.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+
+use pagestore_protocol::control::{Heartbeat, LoadRates, StoredHeartbeat};
+use pagestore_types::{DatabaseId, LogId, ServerId, Zone};
+
+use super::{
+    detector::{FailureDetector, ObservedServer},
+    links::LinkFailure,
+    observation::{LinkState, Observation},
+    view::{FleetView, ServerCondition},
+};
+use crate::catalog::{CatalogState, ServerRecord};
+
+pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// A server must be ready for this long before its databases return. The delay grows with each
+/// further failure.
+const MIN_REFILL_DELAY: Duration = Duration::from_secs(2);
+const REFILL_DELAY_FACTOR: u32 = 4;
+const MAX_REFILL_DELAY: Duration = Duration::from_secs(32);
+/// The failure count of a server is reset after this long without a failure.
+const FAILURE_HISTORY_DURATION: Duration = Duration::from_secs(300);
+
+pub(super) struct HealthMonitor {
+    failure_timeout: Duration,
+    now: Duration,
+    detector: FailureDetector,
+    observations: BTreeMap<LogId, Observation>,
+    histories: BTreeMap<ServerId, ServerHistory>,
+    cached_view: Option<Arc<FleetView>>,
+    has_stalled_server: bool,
+}
+
+/// What is known of a server beyond the lifetime of one process.
+#[derive(Default)]
+struct ServerHistory {
+    zone: Option<Zone>,
+    busiest_databases: Arc<[(DatabaseId, LoadRates)]>,
+    failure_count: u32,
+    failure_time: Duration,
+}
+
+impl ServerHistory {
+    fn get_refill_delay(&self) -> Duration {
+        let factor = REFILL_DELAY_FACTOR.saturating_pow(self.failure_count.saturating_sub(1));
+        MIN_REFILL_DELAY.saturating_mul(factor).min(MAX_REFILL_DELAY)
+    }
+}
+
+impl HealthMonitor {
+    pub fn new(failure_timeout: Duration) -> Self {
+        Self {
+            failure_timeout,
+            now: Duration::ZERO,
+            detector: FailureDetector::new(failure_timeout),
+            observations: BTreeMap::new(),
+            histories: BTreeMap::new(),
+            cached_view: None,
+            has_stalled_server: false,
+        }
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.now
+    }
+
+    pub fn get_observation(&self, log_id: LogId) -> Option<&Observation> {
+        self.observations.get(&log_id)
+    }
+
+    fn observe_process(&mut self, log_id: LogId) -> &mut Observation {
+        self.observations.entry(log_id).or_insert_with(|| Observation::new(log_id, self.now))
+    }
+
+    pub fn record_heartbeat(&mut self, heartbeat: Heartbeat) {
+        let now = self.now;
+        let observation = self.observe_process(heartbeat.log_id);
+        let is_first = !observation.has_sent_heartbeat();
+        observation.record_heartbeat(&heartbeat, now);
+        self.cached_view.take_if(|_| is_first);
+        let history = self.histories.entry(heartbeat.server.id).or_default();
+        history.zone = heartbeat.zone;
+        if let Some(mut databases) = heartbeat.busiest_databases {
+            databases.truncate(Heartbeat::MAX_DATABASE_COUNT);
+            databases.sort_by_key(|(_, rates)| Reverse(rates.ingested_bytes_per_s));
+            history.busiest_databases = databases.into();
+        }
+    }
+
+    /// `is_verified` tells whether the handshake has proved that the process uses this store.
+    pub fn record_link_success(&mut self, log_id: LogId, is_verified: bool) {
+        let observation = self.observe_process(log_id);
+        observation.is_verified |= is_verified;
+        if !observation.is_reachable() {
+            observation.link = LinkState::Reachable;
+            self.cached_view = None;
+        }
+    }
+
+    pub fn record_link_failure(
+        &mut self,
+        log_id: LogId,
+        failure: LinkFailure,
+        probe_time: Duration,
+    ) {
+        let now = self.now;
+        let observation = self.observe_process(log_id);
+        let previous_duration = observation.measure_link_failure(now);
+        observation.link = LinkState::Failed {
+            start_time: previous_duration.map_or(probe_time, |duration| now - duration),
+            refusal_time: failure.is_refused.then_some(now),
+            cause: failure.cause,
+        };
+        self.cached_view.take_if(|_| previous_duration.is_none());
+    }
+
+    pub fn record_lookup(&mut self, log_id: LogId) {
+        let now = self.now;
+        self.observe_process(log_id).record_lookup(now);
+    }
+
+    pub fn record_blocked_request(&mut self, log_id: LogId) {
+        self.observe_process(log_id).blocked_request_time = Some(self.now);
+    }
+
+    pub fn record_failure(&mut self, id: &ServerId) {
+        let history = self.histories.entry(id.clone()).or_default();
+        (history.failure_count, history.failure_time) = (history.failure_count + 1, self.now);
+    }
+
+    /// Returns the processes whose stored heartbeats are needed, or `None` if no server has a fault.
+    pub fn plan_store_check(&self) -> Option<Vec<LogId>> {
+        let observations = || self.observations.values();
+        let overdue = observations().filter(|observation| observation.is_overdue(self.now));
+        let log_ids: Vec<_> = overdue.map(|observation| observation.log_id).collect();
+        let has_fault = observations().any(|it| it.has_fault(self.now, self.failure_timeout));
+        (has_fault || !log_ids.is_empty()).then_some(log_ids)
+    }
+
+    pub fn record_log_store_check(&mut self, is_success: bool) {
+        self.detector.record_log_store_check(is_success, self.now);
+    }
+
+    pub fn record_stored_heartbeat(
+        &mut self,
+        log_id: LogId,
+        stored: Option<StoredHeartbeat>,
+        start_time: Duration,
+    ) {
+        let now = self.now;
+        self.observe_process(log_id).record_store_check(stored, start_time, now);
+    }
+
+    /// Returns the processes to declare down. `has_lease` tells whether object storage responds.
+    pub fn advance_tick(
+        &mut self,
+        state: &CatalogState,
+        has_lease: bool,
+    ) -> Vec<(ServerRecord, &'static str)> {
+        let live_servers = || state.servers.values().filter(|server| !server.is_down());
+        live_servers().for_each(|server| _ = self.observe_process(server.log_id));
+        self.now += TICK_INTERVAL;
+        self.cached_view = None;
+        let (now, failure_timeout) = (self.now, self.failure_timeout);
+
+        // A process is observed from the transaction that registers it, before that is committed.
+        let live_log_ids: Vec<_> = live_servers().map(|server| server.log_id).collect();
+        self.observations.retain(|&log_id, observation| {
+            live_log_ids.contains(&log_id)
+                || !(state.has_log_ended(log_id) || observation.is_silent(now, failure_timeout))
+        });
+        for observation in self.observations.values_mut() {
+            if observation.has_fault(now, failure_timeout) {
+                observation.stable_start_time = now;
+            }
+        }
+        self.has_stalled_server = self.observations.values().any(Observation::is_stalled);
+        self.histories.retain(|id, history| {
+            if now - history.failure_time > FAILURE_HISTORY_DURATION {
+                history.failure_count = 0;
+            }
+            state.servers.contains_key(id)
+        });
+
+        let servers: Vec<_> = live_servers()
+            .map(|record| ObservedServer {
+                record,
+                observation: &self.observations[&record.log_id],
+                zone: self.histories.get(&record.id).and_then(|history| history.zone.as_ref()),
+            })
+            .collect();
+        let failures = self.detector.find_failures(&servers, has_lease, now);
+        failures.into_iter().map(|(record, evidence)| (record.clone(), evidence)).collect()
+    }
+
+    pub fn is_view_reliable(&self) -> bool {
+        self.detector.is_view_reliable(self.now)
+    }
+
+    /// An idle log never stalls, so only a probe shows whether a stall is shared.
+    pub fn needs_write_probes(&self) -> bool {
+        self.has_stalled_server
+    }
+
+    pub fn is_presumed_dead(&self, log_id: LogId) -> bool {
+        let observation = self.observations.get(&log_id);
+        observation.is_some_and(|it| it.is_presumed_dead(self.now, self.failure_timeout))
+    }
+
+    pub fn is_any_server_in_contact(&self) -> bool {
+        self.observations.values().any(|it| self.now - it.heartbeat_time < self.failure_timeout)
+    }
+
+    pub fn invalidate_view(&mut self) {
+        self.cached_view = None;
+    }
+
+    pub fn get_view(&mut self, state: &CatalogState) -> Arc<FleetView> {
+        let view = self.cached_view.take().unwrap_or_else(|| Arc::new(self.build_view(state)));
+        self.cached_view.insert(view).clone()
+    }
+
+    fn build_view(&self, state: &CatalogState) -> FleetView {
+        let mut conditions = BTreeMap::new();
+        // For each zone, the number of its servers that have failed, and the number of the others.
+        let mut zone_counts = BTreeMap::<Zone, (usize, usize)>::new();
+        for server in state.servers.values() {
+            let condition = self.describe_condition(server);
+            if let Some(zone) = &condition.zone {
+                let (failed_count, other_count) = zone_counts.entry(zone.clone()).or_default();
+                match server.is_down() {
+                    true => *failed_count += usize::from(state.hosted.count(&server.id) > 0),
+                    false if condition.has_fault => *failed_count += 1,
+                    false => *other_count += 1,
+                }
+            }
+            conditions.insert(server.id.clone(), condition);
+        }
+        for condition in conditions.values_mut() {
+            let counts = condition.zone.as_ref().map(|zone| zone_counts[zone]);
+            condition.is_unstable |=
+                counts.is_some_and(|(failed_count, other_count)| failed_count > other_count);
+        }
+        FleetView::new(conditions)
+    }
+
+    fn describe_condition(&self, server: &ServerRecord) -> ServerCondition {
+        let no_history = ServerHistory::default();
+        let history = self.histories.get(&server.id).unwrap_or(&no_history);
+        let mut condition = ServerCondition {
+            zone: history.zone.clone(),
+            busiest_databases: history.busiest_databases.clone(),
+            ..ServerCondition::default()
+        };
+        if let Some(observation) = self.observations.get(&server.log_id)
+            && !server.is_down()
+        {
+            let is_stable = self.now - observation.stable_start_time >= history.get_refill_delay();
+            condition.has_fault = observation.has_fault(self.now, self.failure_timeout);
+            condition.is_ready = !condition.has_fault
+                && observation.has_sent_heartbeat()
+                && observation.is_reachable();
+            condition.is_unstable = !is_stable && history.failure_count > 1;
+            condition.may_refill = condition.is_ready && is_stable;
+            condition.load = observation.load;
+        }
+        condition
+    }
+}

@@ -1,0 +1,89 @@
+//! The controller's connections to page servers, one per server process.
+//!
+//! Invariant: a connection is keyed by log id, and is never to a process that has identified itself
+//! as another one.
+
+use std::{collections::BTreeMap, io::ErrorKind, time::Duration};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use pagestore_platform::Environment;
+use pagestore_protocol::{Authenticator, Connection, Request};
+use pagestore_types::{ApiError, LogId, ProcessId};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::catalog::{CatalogState, ServerRecord};
+
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+/// A refusal takes one round trip.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Concurrent callers share one attempt to connect.
+type ConnectAttempt = Shared<BoxFuture<'static, Result<Connection, ApiError>>>;
+
+pub(super) struct LinkFailure {
+    pub cause: String,
+    /// No process listens at the address, or a firewall rejects the connection.
+    pub is_refused: bool,
+}
+
+pub(super) struct ServerLinks {
+    environment: Environment,
+    authenticator: Authenticator,
+    attempts: Mutex<BTreeMap<LogId, ConnectAttempt>>,
+}
+
+impl ServerLinks {
+    pub fn new(environment: Environment, authenticator: Authenticator) -> Self {
+        Self { environment, authenticator, attempts: Mutex::default() }
+    }
+
+    pub fn connect(&self, server: &ServerRecord) -> ConnectAttempt {
+        let mut attempts = self.attempts.lock();
+        let is_usable = |attempt: &&ConnectAttempt| {
+            attempt.peek().is_none_or(|result| result.as_ref().is_ok_and(|link| !link.is_closed()))
+        };
+        if let Some(attempt) = attempts.get(&server.log_id).filter(is_usable) {
+            return attempt.clone();
+        }
+        let (environment, authenticator) = (self.environment.clone(), self.authenticator.clone());
+        let (address, expected_id) = (server.address.clone(), ProcessId::from(server.log_id));
+        let attempt = async move {
+            let link = Connection::connect_as_node(&environment, &address, &authenticator).await?;
+            match link.get_peer_id() {
+                Some(peer_id) if peer_id != expected_id => Err(ApiError::unavailable(format!(
+                    "the process at {address} is {peer_id}; expected {expected_id}"
+                ))),
+                _ => Ok(link),
+            }
+        };
+        let attempt = attempt.boxed().shared();
+        attempts.insert(server.log_id, attempt.clone());
+        attempt
+    }
+
+    /// Returns the connection once the process has answered at its advertised address.
+    pub async fn ping_server(&self, server: &ServerRecord) -> Result<Connection, LinkFailure> {
+        let ping = async {
+            let connection = self.connect(server).await?;
+            connection.send(&Request::Ping, Instant::now() + PING_TIMEOUT).await?;
+            Ok(connection)
+        };
+        let error: ApiError = match ping.await {
+            Ok(connection) => return Ok(connection),
+            Err(error) => error,
+        };
+        let result = timeout(REFUSAL_TIMEOUT, self.environment.network.connect(&server.address));
+        let is_refused =
+            matches!(result.await, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused);
+        Err(LinkFailure { cause: error.message, is_refused })
+    }
+
+    /// Closes the connections to processes that have ended.
+    pub fn retain_live(&self, state: &CatalogState) {
+        self.attempts.lock().retain(|&log_id, _| !state.has_log_ended(log_id));
+    }
+}

@@ -1,0 +1,181 @@
+//! What the controller has observed of one server process.
+//!
+//! Every time here is a reading of the failure detector's clock, which starts with the term.
+
+use std::time::Duration;
+
+use pagestore_protocol::control::{Heartbeat, ServerLoad, StoredHeartbeat};
+use pagestore_types::{LogId, envelope::FormatLevel};
+
+/// From this silence on, the controller looks for other evidence. It exceeds a heartbeat interval.
+const OVERDUE_SILENCE: Duration = Duration::from_millis(400);
+/// A refused connection counts as evidence for this long.
+const REFUSAL_VALIDITY: Duration = Duration::from_millis(300);
+/// A process whose address refuses connections fails after this fraction of the failure timeout.
+/// One that is only partitioned has stored a heartbeat by then.
+const REFUSED_TIMEOUT_FRACTION: f64 = 0.4;
+const MIN_STALL: Duration = Duration::from_secs(1);
+/// Lookups that are at most this far apart come from clients that keep retrying.
+const MAX_LOOKUP_GAP: Duration = Duration::from_secs(1);
+
+/// The outcome of the controller's latest attempt to reach the advertised address.
+pub(super) enum LinkState {
+    Unknown,
+    Reachable,
+    Failed { start_time: Duration, refusal_time: Option<Duration>, cause: String },
+}
+
+pub(super) struct Observation {
+    pub log_id: LogId,
+    /// The supported and the current level. `None` until a heartbeat has arrived in this term.
+    pub format_levels: Option<(FormatLevel, FormatLevel)>,
+    /// Whether the process is known to use the controller's object store.
+    pub is_verified: bool,
+    pub heartbeat_time: Duration,
+    /// The time of the latest heartbeat, sent or stored.
+    liveness_time: Duration,
+    /// The start of the latest successful read of the stored heartbeat.
+    store_check_time: Duration,
+    stored_sequence: Option<u64>,
+    pub link: LinkState,
+    pub stall: Duration,
+    pub log_write_time: Duration,
+    pub load: ServerLoad,
+    /// The time of the latest report with a read or a commit.
+    pub traffic_time: Duration,
+    /// The first and the last time of the current series of route refreshes.
+    lookup_times: Option<(Duration, Duration)>,
+    /// When an operator's request last failed to reach the process.
+    pub blocked_request_time: Option<Duration>,
+    /// The registration or the latest fault, whichever is later.
+    pub stable_start_time: Duration,
+}
+
+impl Observation {
+    pub fn new(log_id: LogId, now: Duration) -> Self {
+        Self {
+            log_id,
+            format_levels: None,
+            is_verified: false,
+            heartbeat_time: now,
+            liveness_time: now,
+            store_check_time: now,
+            stored_sequence: None,
+            link: LinkState::Unknown,
+            stall: Duration::ZERO,
+            log_write_time: Duration::ZERO,
+            load: ServerLoad::default(),
+            traffic_time: now,
+            lookup_times: None,
+            blocked_request_time: None,
+            stable_start_time: now,
+        }
+    }
+
+    pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat, now: Duration) {
+        self.format_levels = Some((heartbeat.supported_format_level, heartbeat.format_level));
+        self.heartbeat_time = now;
+        self.stored_sequence = Some(heartbeat.stored_heartbeat_sequence);
+        self.stall = Duration::from_millis(heartbeat.storage_stall_ms);
+        self.log_write_time = now.saturating_sub(Duration::from_millis(heartbeat.log_write_age_ms));
+        self.record_liveness(heartbeat.load, now);
+    }
+
+    /// The first sequence that is seen proves nothing, because its age is unknown.
+    pub fn record_store_check(
+        &mut self,
+        stored: Option<StoredHeartbeat>,
+        start_time: Duration,
+        now: Duration,
+    ) {
+        self.store_check_time = start_time;
+        let known_sequence = self.stored_sequence;
+        self.stored_sequence = known_sequence.max(Some(stored.map_or(0, |stored| stored.sequence)));
+        if let Some(stored) = stored
+            && known_sequence.is_some_and(|sequence| stored.sequence > sequence)
+        {
+            self.stall = Duration::ZERO;
+            self.record_liveness(stored.load, now);
+        }
+    }
+
+    fn record_liveness(&mut self, load: ServerLoad, now: Duration) {
+        (self.is_verified, self.liveness_time, self.load) = (true, now, load);
+        if self.has_traffic() {
+            self.traffic_time = now;
+        }
+    }
+
+    pub fn record_lookup(&mut self, now: Duration) {
+        self.lookup_times = Some((now - self.measure_lookup_series(now), now));
+    }
+
+    /// Returns how long clients have been refreshing routes to the process without a break.
+    pub fn measure_lookup_series(&self, now: Duration) -> Duration {
+        let series = self.lookup_times.filter(|&(_, last_time)| now - last_time <= MAX_LOOKUP_GAP);
+        series.map_or(Duration::ZERO, |(first_time, _)| now - first_time)
+    }
+
+    pub fn measure_link_failure(&self, now: Duration) -> Option<Duration> {
+        match self.link {
+            LinkState::Failed { start_time, .. } => Some(now - start_time),
+            LinkState::Unknown | LinkState::Reachable => None,
+        }
+    }
+
+    pub fn has_traffic(&self) -> bool {
+        self.load.total.reads_per_s > 0 || self.load.total.ingested_bytes_per_s > 0
+    }
+
+    pub fn has_sent_heartbeat(&self) -> bool {
+        self.format_levels.is_some()
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        matches!(self.link, LinkState::Reachable)
+    }
+
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        now - self.heartbeat_time >= OVERDUE_SILENCE
+    }
+
+    pub fn is_silent(&self, now: Duration, failure_timeout: Duration) -> bool {
+        now - self.heartbeat_time >= failure_timeout / 2
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stall >= MIN_STALL
+    }
+
+    pub fn has_fault(&self, now: Duration, failure_timeout: Duration) -> bool {
+        self.is_silent(now, failure_timeout)
+            || self.is_stalled()
+            || self.measure_link_failure(now).is_some()
+    }
+
+    /// Returns how long the process may go without any heartbeat, sent or stored.
+    pub fn get_liveness_timeout(&self, now: Duration, failure_timeout: Duration) -> Duration {
+        let is_refused = matches!(
+            self.link,
+            LinkState::Failed { refusal_time: Some(time), .. } if now - time <= REFUSAL_VALIDITY
+        );
+        match is_refused && self.has_sent_heartbeat() && self.liveness_time == self.heartbeat_time {
+            true => failure_timeout.mul_f64(REFUSED_TIMEOUT_FRACTION),
+            false => failure_timeout,
+        }
+    }
+
+    /// It takes half of the timeout, so that servers that were lost together are all counted by the
+    /// time the first of them would fail.
+    pub fn is_presumed_dead(&self, now: Duration, failure_timeout: Duration) -> bool {
+        self.is_overdue(now)
+            && now - self.liveness_time >= self.get_liveness_timeout(now, failure_timeout) / 2
+    }
+
+    /// Returns whether the timeout has passed, and the store had no heartbeat near its end.
+    pub fn is_dead(&self, now: Duration, failure_timeout: Duration) -> bool {
+        let timeout = self.get_liveness_timeout(now, failure_timeout);
+        now - self.liveness_time >= timeout
+            && self.store_check_time >= self.liveness_time + timeout * 3 / 4
+    }
+}

@@ -1,0 +1,54 @@
+//! The conclusions about each server on which placement decisions rest.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use pagestore_protocol::control::{LoadRates, ServerLoad};
+use pagestore_types::{DatabaseId, ServerId, Zone};
+
+/// A snapshot that is at most one tick of the failure detector old.
+pub(crate) struct FleetView {
+    servers: BTreeMap<ServerId, ServerCondition>,
+    unknown_server: ServerCondition,
+}
+
+/// A server that is neither ready nor has a fault has not been observed for long enough, or is down.
+#[derive(Default)]
+pub(crate) struct ServerCondition {
+    /// It sends heartbeats, answers at its advertised address and reaches its commit log.
+    pub is_ready: bool,
+    pub has_fault: bool,
+    /// It keeps failing, or most of its zone has failed. It is a destination of last resort.
+    pub is_unstable: bool,
+    /// It has been ready for long enough that its databases may return.
+    pub may_refill: bool,
+    pub zone: Option<Zone>,
+    pub load: ServerLoad,
+    /// In descending order of ingest. The list outlasts the process.
+    pub busiest_databases: Arc<[(DatabaseId, LoadRates)]>,
+}
+
+impl FleetView {
+    pub fn new(servers: BTreeMap<ServerId, ServerCondition>) -> Self {
+        Self { servers, unknown_server: ServerCondition::default() }
+    }
+
+    pub fn get_condition(&self, id: &ServerId) -> &ServerCondition {
+        self.servers.get(id).unwrap_or(&self.unknown_server)
+    }
+}
+
+impl ServerCondition {
+    pub fn iter_busiest_ids(&self) -> impl Iterator<Item = DatabaseId> {
+        self.busiest_databases.iter().map(|&(id, _)| id)
+    }
+
+    /// Yields those of the busiest databases that have reads or commits.
+    pub fn iter_active_ids(&self) -> impl Iterator<Item = DatabaseId> {
+        let has_traffic =
+            |rates: &LoadRates| rates.reads_per_s > 0 || rates.ingested_bytes_per_s > 0;
+        self.busiest_databases
+            .iter()
+            .filter(move |(_, rates)| has_traffic(rates))
+            .map(|&(id, _)| id)
+    }
+}

@@ -1,0 +1,71 @@
+//! Records operations in the catalog. The reconciler finds them there and runs them.
+
+use std::sync::Arc;
+
+use pagestore_types::{ApiError, DatabaseId, ServerId};
+
+use crate::catalog::{Catalog, CatalogState, DatabaseRecord, MoveReason, Operation, Transaction};
+
+/// Waits until the database is idle, moves it to the server that `plan` returns, if any, and
+/// waits until it is idle again. It may then be elsewhere, if that server failed, or deleted.
+pub(crate) async fn run_move(
+    catalog: &Catalog,
+    id: DatabaseId,
+    reason: MoveReason,
+    plan: impl Fn(&CatalogState, &DatabaseRecord) -> Result<Option<ServerId>, ApiError>,
+) -> Result<Arc<CatalogState>, ApiError> {
+    loop {
+        let is_planned = catalog.transact(|transaction| {
+            let record = transaction.select_database(&id.into())?;
+            if record.operation.is_some() {
+                return Ok(false);
+            }
+            if let Some(destination) = plan(transaction, record)? {
+                begin_move(transaction, id, destination, reason);
+            }
+            Ok(true)
+        });
+        let is_planned = is_planned.await?;
+        let state = wait_until_idle(catalog, id).await;
+        if is_planned {
+            return Ok(state);
+        }
+    }
+}
+
+/// Returns a state in which the database has no operation or does not exist.
+pub(crate) async fn wait_until_idle(catalog: &Catalog, id: DatabaseId) -> Arc<CatalogState> {
+    catalog.wait_for_operation(id, |_| true).await
+}
+
+pub(crate) fn begin_move(
+    transaction: &mut Transaction,
+    id: DatabaseId,
+    destination: ServerId,
+    reason: MoveReason,
+) {
+    let is_displaced = !transaction.is_schedulable(&transaction.databases[&id].server);
+    transaction.edit_database(id, |record| {
+        if matches!(reason, MoveReason::Request | MoveReason::Rebalance) {
+            record.home_server = None;
+        } else if is_displaced {
+            record.home_server.get_or_insert_with(|| record.server.clone());
+        }
+        record.operation = Some(Operation::Move { destination, reason });
+    });
+}
+
+/// Makes the catalog follow a manifest that is a tombstone.
+pub(crate) async fn begin_delete_of_tombstone(
+    catalog: &Catalog,
+    id: DatabaseId,
+) -> Result<(), ApiError> {
+    catalog
+        .transact(|transaction| {
+            if transaction.databases.contains_key(&id) {
+                transaction.edit_database(id, |record| record.operation = Some(Operation::Delete));
+            }
+            Ok(())
+        })
+        .await
+}

@@ -1,0 +1,83 @@
+//! One attempt at the pending create, move or delete of a database.
+//!
+//! A database has at most one operation. A delete replaces a move; a move waits for the operation
+//! before it. An attempt that succeeds has finished the operation or replaced it by another.
+
+mod deletion;
+mod intent;
+mod moves;
+mod warm_up;
+
+use std::sync::{Arc, atomic::AtomicBool};
+
+use pagestore_manifest::{Manifest, create_manifest};
+use pagestore_types::ApiError;
+
+pub(crate) use self::intent::{begin_delete_of_tombstone, begin_move, run_move, wait_until_idle};
+use crate::{
+    catalog::{DatabaseRecord, Operation, Transaction},
+    fleet::Fleet,
+    term::Term,
+};
+
+pub(crate) struct Attempt {
+    pub term: Arc<Term>,
+    pub fleet: Arc<Fleet>,
+    pub record: Arc<DatabaseRecord>,
+    /// The number of earlier attempts at the same operation, all of which have failed.
+    pub failure_count: u32,
+    /// Set once a move needs nothing more from its source.
+    pub is_released: Arc<AtomicBool>,
+}
+
+impl Attempt {
+    pub async fn run_operation(self) -> Result<(), ApiError> {
+        match &self.record.operation {
+            Some(Operation::Create { retention_s }) => self.create_database(*retention_s).await,
+            Some(Operation::Move { destination, reason }) => {
+                self.move_database(destination, *reason).await
+            }
+            Some(Operation::Delete) => self.delete_database().await,
+            None => Ok(()),
+        }
+    }
+
+    async fn create_database(&self, retention_s: Option<u64>) -> Result<(), ApiError> {
+        let Self { term, record, .. } = self;
+        term.reach_failpoint("create.before_manifest", record.id).await?;
+        let successor = term.catalog.get_state().get_route(record);
+        let manifest = Manifest::new(record.id, record.page_size, retention_s, Some(successor));
+        // The id is random, so a conflict means that an earlier attempt succeeded.
+        create_manifest(&term.bucket, manifest).await?;
+        term.reach_failpoint("create.before_catalog", record.id).await?;
+        self.finish_operation(|_| {}).await
+    }
+
+    /// Clears the operation and applies `edit`, unless another operation has replaced it.
+    async fn finish_operation(
+        &self,
+        edit: impl FnOnce(&mut DatabaseRecord),
+    ) -> Result<(), ApiError> {
+        self.transact_if_pending(|transaction| {
+            transaction.edit_database(self.record.id, |record| {
+                record.operation = None;
+                edit(record);
+            });
+        })
+        .await
+    }
+
+    async fn transact_if_pending(
+        &self,
+        body: impl FnOnce(&mut Transaction),
+    ) -> Result<(), ApiError> {
+        let transaction = self.term.catalog.transact(|transaction| {
+            let current = transaction.databases.get(&self.record.id);
+            if current.is_some_and(|current| current.operation == self.record.operation) {
+                body(transaction);
+            }
+            Ok(())
+        });
+        transaction.await
+    }
+}

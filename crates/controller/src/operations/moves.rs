@@ -1,0 +1,186 @@
+//! Moves a database to another server. Drain, failover, refill and rebalancing are all moves.
+//!
+//! Every attempt first decides whether the move is still needed and its destination still fit, so
+//! an obsolete move costs one read of the manifest.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use pagestore_manifest::Ownership;
+use pagestore_protocol::control::ServerRequest;
+use pagestore_types::{ApiError, ErrorCode, ServerAddress, ServerId};
+
+use super::{Attempt, begin_delete_of_tombstone, begin_move};
+use crate::{
+    catalog::{MoveReason, ServerRecord},
+    placement::{Placement, create_no_server_error},
+};
+
+/// A database that no server serves goes to another destination after this many failed attempts.
+const MAX_FAILURE_COUNT_PER_DESTINATION: u32 = 6;
+
+enum Decision {
+    Proceed,
+    /// Ends the move, with a route to this server, which has the database already.
+    Cancel(ServerId),
+    Redirect(ServerId),
+}
+
+impl Attempt {
+    /// Takes the database from whatever state its manifest is in to being served.
+    pub(super) async fn move_database(
+        &self,
+        destination_id: &ServerId,
+        reason: MoveReason,
+    ) -> Result<(), ApiError> {
+        let (term, id) = (&self.term, self.record.id);
+        let ownership = self.find_ownership().await?;
+        if ownership == Ownership::Deleted {
+            return begin_delete_of_tombstone(&term.catalog, id).await;
+        }
+        let (state, view) = (term.catalog.get_state(), self.fleet.get_view());
+        let placement = Placement { state: &state, view: &view };
+        match self.decide_move(placement, &ownership, destination_id, reason)? {
+            Decision::Proceed => {}
+            Decision::Cancel(server) => return self.finish_move(server).await,
+            Decision::Redirect(server) => {
+                let redirect = self.transact_if_pending(|transaction| {
+                    begin_move(transaction, id, server, MoveReason::Recovery);
+                });
+                return redirect.await;
+            }
+        }
+
+        let destination = state.get_server(destination_id)?.clone();
+        let owner = match ownership {
+            Ownership::Owned { server, log_id } => {
+                Some((state.get_live_process(&server.id, log_id).cloned(), log_id))
+            }
+            _ => None,
+        };
+        drop(state);
+        let transfer = async {
+            match owner {
+                Some((Some(source), _)) if source.id != destination.id => {
+                    self.hand_over(&source, &destination, reason).await?;
+                }
+                Some((None, log_id)) => term.ensure_log_sealed(log_id).await?,
+                _ => {}
+            }
+            self.is_released.store(true, Relaxed);
+            term.reach_failpoint("move.before_attach", id).await?;
+            self.fleet.call_server::<()>(&destination, id, ServerRequest::Attach).await
+        };
+        match transfer.await {
+            // No server could do better. With a route, clients get the error instead of a timeout.
+            Err(error)
+                if error.code == ErrorCode::DataCorrupt && reason == MoveReason::Recovery =>
+            {
+                tracing::error!(%id, %error, "a damaged database cannot be attached");
+            }
+            result => result?,
+        }
+        term.reach_failpoint("move.before_catalog", id).await?;
+        self.finish_move(destination.id).await
+    }
+
+    async fn find_ownership(&self) -> Result<Ownership, ApiError> {
+        let state = self.term.catalog.get_state();
+        let source = state.get_server(&self.record.server)?;
+        let assumed_ownership = source.is_down().then(|| Ownership::Owned {
+            server: state.get_route(&self.record),
+            log_id: source.log_id,
+        });
+        // This saves a failover one request per database. If it is wrong, the attach fails.
+        if let Some(ownership) = assumed_ownership.clone().filter(|_| self.failure_count == 0) {
+            return Ok(ownership);
+        }
+        match self.term.read_manifest(self.record.id).await {
+            Ok(manifest) => Ok(manifest.ownership),
+            Err(error) if error.code == ErrorCode::DataCorrupt => assumed_ownership.ok_or(error),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn decide_move(
+        &self,
+        placement: Placement,
+        ownership: &Ownership,
+        destination: &ServerId,
+        reason: MoveReason,
+    ) -> Result<Decision, ApiError> {
+        let (Placement { state, view }, source) = (placement, &self.record.server);
+        let is_live = |id: &ServerId| state.get_live_server(id).is_some();
+        // The server that serves the database now, or will on its next request.
+        let holder = match ownership {
+            Ownership::Owned { server, .. } => Some(&server.id),
+            _ => ownership.get_server().map(|server| &server.id).filter(|id| *id == source),
+        };
+        let holder = holder.filter(|id| is_live(id));
+
+        if let Some(holder) = holder {
+            let is_obsolete = match reason {
+                MoveReason::Request => false,
+                MoveReason::Refill | MoveReason::Rebalance => view.get_condition(holder).has_fault,
+                MoveReason::Drain | MoveReason::Shutdown | MoveReason::Recovery => {
+                    holder != destination && state.is_schedulable(holder)
+                }
+            };
+            if is_obsolete || !placement.is_possible_destination(destination) {
+                return Ok(Decision::Cancel(holder.clone()));
+            }
+        } else if !placement.is_possible_destination(destination)
+            || self.failure_count >= MAX_FAILURE_COUNT_PER_DESTINATION
+        {
+            let source_if_fit =
+                Some(source).filter(|id| *id != destination && placement.is_destination(id));
+            return match source_if_fit.or_else(|| placement.find_other_destination(destination)) {
+                Some(server) => Ok(Decision::Redirect(server.clone())),
+                // Nothing serves the database, so even a drained server is an improvement.
+                None if is_live(destination) && !view.get_condition(destination).has_fault => {
+                    Ok(Decision::Proceed)
+                }
+                None if source != destination && is_live(source) => {
+                    Ok(Decision::Redirect(source.clone()))
+                }
+                None => Err(create_no_server_error()),
+            };
+        }
+        if !placement.is_destination(destination) {
+            return Err(ApiError::unavailable(format!("server {destination} is not ready yet")));
+        }
+        Ok(Decision::Proceed)
+    }
+
+    /// Warms up the destination while the source still serves, and then releases the database.
+    async fn hand_over(
+        &self,
+        source: &ServerRecord,
+        destination: &ServerRecord,
+        reason: MoveReason,
+    ) -> Result<(), ApiError> {
+        let (Self { term, fleet, .. }, id) = (self, self.record.id);
+        term.reach_failpoint("move.before_prefetch", id).await?;
+        self.warm_up_destination(source, destination, reason).await;
+        term.reach_failpoint("move.before_release", id).await?;
+        fleet.probe_link(destination).await?;
+        if !fleet.get_view().get_condition(&destination.id).is_ready {
+            return Err(ApiError::unavailable(format!("server {} has a fault", destination.id)));
+        }
+        let successor =
+            ServerAddress { id: destination.id.clone(), address: destination.address.clone() };
+        let release = ServerRequest::Release { successor: Some(successor) };
+        let result = fleet.call_server(source, id, release).await;
+        if result.is_err() && matches!(reason, MoveReason::Request | MoveReason::Drain) {
+            fleet.record_blocked_request(source);
+        }
+        result
+    }
+
+    async fn finish_move(&self, server: ServerId) -> Result<(), ApiError> {
+        self.finish_operation(|record| {
+            record.home_server.take_if(|home_server| *home_server == server);
+            record.server = server;
+        })
+        .await
+    }
+}

@@ -1,0 +1,98 @@
+//! The classes of operations. Each has its own limits, so that none waits behind another.
+
+use pagestore_types::ServerId;
+
+use crate::{
+    budget::{StoreBudget, WorkKind},
+    catalog::{DatabaseRecord, MoveReason, Operation},
+};
+
+/// Classes that share a rate take its permits in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Class {
+    /// The recovery of a database that has traffic or that a client waits for.
+    UrgentRecovery,
+    Create,
+    Delete,
+    RequestedMove,
+    Shutdown,
+    Drain,
+    IdleRecovery,
+    Refill,
+}
+
+/// The most attempts that run at once. The planner also keeps no more operations than this pending.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    pub fleet_count: usize,
+    pub server_count: usize,
+}
+
+impl Class {
+    pub const ALL: [Self; 8] = [
+        Self::UrgentRecovery,
+        Self::Create,
+        Self::Delete,
+        Self::RequestedMove,
+        Self::Shutdown,
+        Self::Drain,
+        Self::IdleRecovery,
+        Self::Refill,
+    ];
+
+    pub fn get_limits(self) -> Limits {
+        let (fleet_count, server_count) = match self {
+            Self::UrgentRecovery => (4096, 512),
+            Self::Create => (256, 256),
+            Self::Delete | Self::RequestedMove => (512, 256),
+            Self::Shutdown | Self::IdleRecovery => (1024, 128),
+            Self::Drain | Self::Refill => (1024, 64),
+        };
+        Limits { fleet_count, server_count }
+    }
+
+    /// Returns whether `budget` lets an attempt start now.
+    pub fn try_acquire_permit(self, budget: &StoreBudget) -> bool {
+        match self {
+            Self::Create => true,
+            Self::Delete => budget.try_acquire_permit(WorkKind::Delete),
+            Self::Drain | Self::IdleRecovery | Self::Refill => {
+                budget.try_acquire_permit(WorkKind::Move)
+            }
+            Self::UrgentRecovery | Self::RequestedMove | Self::Shutdown => {
+                budget.charge_permit(WorkKind::Move);
+                true
+            }
+        }
+    }
+}
+
+/// Identifies the queue of one class at the server that does most of the work. A server that is
+/// stuck fills only its own queues.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct QueueId {
+    pub class: Class,
+    pub server: ServerId,
+}
+
+impl QueueId {
+    pub fn new(record: &DatabaseRecord, operation: &Operation, is_urgent: bool) -> Self {
+        let (class, server) = match operation {
+            Operation::Create { .. } => (Class::Create, &record.server),
+            Operation::Delete => (Class::Delete, &record.server),
+            Operation::Move { destination, .. } if is_urgent => {
+                (Class::UrgentRecovery, destination)
+            }
+            Operation::Move { destination, reason } => match reason {
+                MoveReason::Request | MoveReason::Rebalance => {
+                    (Class::RequestedMove, &record.server)
+                }
+                MoveReason::Shutdown => (Class::Shutdown, &record.server),
+                MoveReason::Drain => (Class::Drain, &record.server),
+                MoveReason::Recovery => (Class::IdleRecovery, destination),
+                MoveReason::Refill => (Class::Refill, destination),
+            },
+        };
+        Self { class, server: server.clone() }
+    }
+}

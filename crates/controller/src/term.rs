@@ -1,0 +1,108 @@
+//! What every part of the active controller uses during one term, and how its tasks are run.
+
+use std::{collections::BTreeMap, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use pagestore_bucket::Bucket;
+use pagestore_commit_log::{LogRecovery, LogState};
+use pagestore_manifest::{Manifest, read_existing_manifest};
+use pagestore_platform::Environment;
+use pagestore_types::{ApiError, DatabaseId, LogId};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    catalog::{Catalog, CatalogState},
+    metrics::Metrics,
+};
+
+const LEASE_TIMEOUT: Duration = Duration::from_millis(250);
+const TASK_RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// Handles to the catalog and to object storage. It has no state of its own.
+#[derive(Clone)]
+pub(crate) struct Term {
+    pub environment: Environment,
+    pub bucket: Bucket,
+    pub recovery: LogRecovery,
+    pub metrics: Arc<Metrics>,
+    pub catalog: Arc<Catalog>,
+}
+
+impl Term {
+    /// Fails unless the lease is valid or is renewed shortly, as it is after a pause.
+    pub async fn check_lease(&self) -> Result<(), ApiError> {
+        timeout(LEASE_TIMEOUT, self.catalog.wait_for_lease()).await.map_err(|_| {
+            ApiError::unavailable("the controller cannot write its catalog to object storage")
+        })
+    }
+
+    /// Reads the manifest of a database that has been created. A missing one is damage.
+    pub async fn read_manifest(&self, id: DatabaseId) -> Result<Manifest, ApiError> {
+        Ok(read_existing_manifest(&self.bucket, id).await?.manifest)
+    }
+
+    /// Seals a log that the catalog lists as ended. Any other open log may belong to a process
+    /// that has just started, so it is left to registration or to the orphan scan.
+    pub async fn ensure_log_sealed(&self, log_id: LogId) -> Result<(), ApiError> {
+        if !self.catalog.get_state().has_log_ended(log_id)
+            && self.recovery.get_header(log_id).await?.state == LogState::Open
+        {
+            let message = format!("log {log_id} is open, but its server has not registered");
+            return Err(ApiError::unavailable(message));
+        }
+        Ok(self.recovery.seal(log_id).await?)
+    }
+
+    pub async fn reach_failpoint(
+        &self,
+        name: &'static str,
+        id: DatabaseId,
+    ) -> Result<(), ApiError> {
+        let result = self.environment.failpoints.reach(name, Some(id)).await;
+        result.map_err(|error| ApiError::unavailable(error.to_string()))
+    }
+
+    /// Keeps one task of `part` running for each key that `list_keys` derives from the committed
+    /// catalog. The task is aborted when its key disappears.
+    pub async fn supervise_tasks<P, K, F>(
+        &self,
+        part: &Arc<P>,
+        list_keys: impl Fn(&CatalogState) -> Vec<K>,
+        run_task: impl Fn(Arc<P>, K) -> F + Copy + Send + 'static,
+    ) where
+        P: Send + Sync + 'static,
+        K: Ord + Clone + Send + 'static,
+        F: Future<Output = ()> + Send,
+    {
+        let mut receiver = self.catalog.subscribe();
+        let mut tasks = BTreeMap::new();
+        loop {
+            let state = receiver.borrow_and_update().clone();
+            let mut previous_tasks = std::mem::take(&mut tasks);
+            for key in list_keys(&state) {
+                let task = previous_tasks.remove(&key).unwrap_or_else(|| {
+                    let key = key.clone();
+                    spawn_task(part, move |part| run_task(part, key.clone()))
+                });
+                tasks.insert(key, task);
+            }
+            drop((previous_tasks, state));
+            receiver.changed().await.expect("self holds the sender");
+        }
+    }
+}
+
+/// Runs the task that `create_task` returns for `part`, and starts it again after a panic.
+pub(crate) fn spawn_task<P: Send + Sync + 'static, F: Future<Output = ()> + Send>(
+    part: &Arc<P>,
+    create_task: impl Fn(Arc<P>) -> F + Send + 'static,
+) -> AbortOnDropHandle<()> {
+    let part = part.clone();
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        while AssertUnwindSafe(create_task(part.clone())).catch_unwind().await.is_err() {
+            tracing::error!("starting a task again after a panic");
+            sleep(TASK_RESTART_DELAY).await;
+        }
+    }))
+}

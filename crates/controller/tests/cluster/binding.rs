@@ -1,0 +1,180 @@
+//! Nodes and clients that use another store, a copy of the store, or another process's server id.
+
+use std::time::Duration;
+
+use pagestore_bucket::MemoryStore;
+use pagestore_client::{Client, ClientConfig};
+use pagestore_platform::Environment;
+use pagestore_protocol::{
+    Connection,
+    control::{
+        ControllerRequest, DatabaseInfo, Heartbeat, HeartbeatReply, ServerRequest, ServerState,
+    },
+};
+use pagestore_types::{ApiError, ErrorCode, LogId, Lsn, ServerAddress};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+const COPY_CONTROLLER: &str = "copy-controller";
+
+fn copy_store(store: &MemoryStore) -> MemoryStore {
+    let copy = MemoryStore::new();
+    for key in store.list_keys("") {
+        copy.set_object(&key, store.get_object(&key).unwrap());
+    }
+    copy
+}
+
+/// Returns a cluster without servers, on a copy of the store and on the same network.
+async fn start_copy(cluster: &Cluster, host: &'static str) -> Cluster {
+    let mut copy = Cluster::with_parts(cluster.network.clone(), copy_store(&cluster.store));
+    let environment = Environment::simulated(&cluster.network, "client");
+    let config =
+        ClientConfig { environment, ..ClientConfig::new(&format!("{host}:1"), ADMIN_TOKEN) };
+    copy.client = Client::new(config).unwrap();
+    copy.start_controller(host).await;
+    copy.get_controller(host).wait_until_active().await;
+    copy
+}
+
+#[track_caller]
+fn assert_names_store_mismatch<T>(result: Result<T, ApiError>) {
+    let message = result.err().expect("the request must be refused").message;
+    assert!(message.contains("use different object stores"), "{message}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_on_a_copy_of_the_store_leaves_the_original_untouched() {
+    let cluster = Cluster::start(2).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let processes = cluster.list_processes().await;
+    let copy = start_copy(&cluster, COPY_CONTROLLER).await;
+
+    let lookup = ControllerRequest::GetDatabase { database: counter.id.into() };
+    let route = copy.call_controller::<DatabaseInfo>(COPY_CONTROLLER, lookup).await;
+    let created = copy.client.create_database(parse_name("orders"), Default::default()).await;
+    let moved = copy.client.move_database(counter.id, get_server_id(1)).await;
+    let deleted = copy.client.delete_database(counter.id).await;
+    counter.verify().await;
+    cluster.assert_served_by(&counter, 0).await;
+    assert_eq!(cluster.list_processes().await, processes);
+    assert_names_store_mismatch(route);
+    assert_names_store_mismatch(created);
+    assert!(moved.is_err() && deleted.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_refuses_a_client_whose_route_is_from_a_copy() {
+    let cluster = Cluster::start(1).await;
+    let _copy = start_copy(&cluster, COPY_CONTROLLER).await;
+    let (environment, token) =
+        (Environment::simulated(&cluster.network, "client"), ADMIN_TOKEN.into());
+    let connect_with_route_from = async |host| {
+        let controller_id = cluster.connect(host).await.unwrap().get_peer_id();
+        Connection::connect_with_process_id(&environment, "server-0:1", &token, controller_id).await
+    };
+    connect_with_route_from(CONTROLLER).await.unwrap();
+    assert_names_store_mismatch(connect_with_route_from(COPY_CONTROLLER).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_with_servers_of_its_own_is_an_independent_cluster() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let mut copy = start_copy(&cluster, COPY_CONTROLLER).await;
+    counter.verify().await;
+    copy.start_server_with(1, |options| {
+        options.settings.controller_addresses = vec![format!("{COPY_CONTROLLER}:1")];
+    });
+    let database = copy.client.open_database(counter.id).await.unwrap();
+    assert_eq!(database.get_status().await.unwrap().durable_lsn, Lsn(1));
+
+    // The manifest of the copy now names the original's server, and so does the refusal of its own.
+    let successor = Some(counter.database.get_server());
+    copy.call_server(1, counter.id, ServerRequest::Release { successor }).await.unwrap();
+    assert_eq!(database.get_status().await.unwrap().durable_lsn, Lsn(1));
+    copy.client.delete_database(counter.id).await.unwrap();
+    counter.verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_on_a_copy_fences_no_server_that_reaches_it() {
+    let mut cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let processes = cluster.list_processes().await;
+    let mut copy = start_copy(&cluster, STANDBY).await;
+    copy.start_server(1);
+    copy.wait_for_state(0, ServerState::Down).await;
+    cluster.crash_controller(CONTROLLER);
+    sleep(Duration::from_secs(10)).await;
+    counter.verify().await;
+    cluster.start_controller(CONTROLLER).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(cluster.list_processes().await, processes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_on_another_store_is_refused_and_serves_nothing() {
+    for is_copy in [false, true] {
+        let mut cluster = Cluster::start(2).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        let store = if is_copy { copy_store(&cluster.store) } else { MemoryStore::new() };
+        // One server is new. The other replaces the owner, at the address that the client has.
+        cluster.kill_server(0).await;
+        for index in [0, 2] {
+            cluster.start_server_with(index, |options| options.store = store.clone());
+        }
+        counter.verify().await;
+        cluster.assert_served_by(&counter, 1).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.list_database_counts().await, [0, 1]);
+        assert_names_store_mismatch(cluster.call_server(2, counter.id, ServerRequest::Flush).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_without_a_process_id_is_refused_unless_its_log_is_in_the_store() {
+    let cluster = Cluster::start(1).await;
+    let server = ServerAddress { id: get_server_id(1), address: "server-1:1".into() };
+    let request = ControllerRequest::Heartbeat(Heartbeat::new(server, LogId(1)));
+    assert_names_store_mismatch(
+        cluster.call_controller::<HeartbeatReply>(CONTROLLER, request).await,
+    );
+    assert_eq!(cluster.list_database_counts().await, [0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_process_markers_are_stored_again() {
+    let mut cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    cluster.store.list_keys("processes/").iter().for_each(|key| cluster.store.remove_object(key));
+    cluster.start_server(1);
+    wait_until(async || cluster.list_database_counts().await == [1, 0]).await;
+    cluster.restart_controller().await;
+    cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
+    counter.verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_process_with_the_id_of_its_replacement_gets_no_database() {
+    let mut cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    cluster.network.set_paused("server-0", true);
+    cluster.set_store_disconnected(0, true);
+    cluster.start_server_with(1, |options| options.settings.id = get_server_id(0));
+    counter.verify().await;
+    let processes = cluster.list_processes().await;
+    cluster.network.set_paused("server-0", false);
+    cluster.set_store_disconnected(0, false);
+
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(
+        cluster.store.list_keys("logs/").iter().filter(|key| key.ends_with("/header")).count(),
+        3
+    );
+    let result = cluster.call_server(0, counter.id, ServerRequest::Flush).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+    counter.verify().await;
+    assert_eq!(cluster.list_processes().await, processes);
+}

@@ -1,0 +1,77 @@
+//! Storage that must be reclaimed although no client or server acts.
+
+use std::time::Duration;
+
+use pagestore_manifest::{get_layer_prefix, get_manifest_key};
+use pagestore_protocol::control::{ServerRequest, ServerState};
+use pagestore_types::Lsn;
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn history_expires_after_a_restart_of_the_cluster_without_any_request() {
+    let mut cluster = Cluster::start(1).await;
+    let mut counters = cluster.create_counters(2, 0).await;
+    verify_all(&mut counters).await;
+    let [expiring_id, other_id] = [counters[0].id, counters[1].id];
+    let set_retention = ServerRequest::SetRetention { retention_s: Some(30) };
+    cluster.call_server(0, expiring_id, set_retention).await.unwrap();
+    cluster.terminate_server(0).await;
+    cluster.restart_controller().await;
+    cluster.start_server(0);
+
+    let other_manifest = cluster.get_manifest(other_id).await;
+    assert_eq!(cluster.get_manifest(expiring_id).await.oldest_lsn, Lsn::ZERO);
+    wait_until(async || cluster.get_manifest(expiring_id).await.oldest_lsn == Lsn(2)).await;
+    assert_eq!(cluster.get_manifest(other_id).await, other_manifest);
+    verify_all(&mut counters).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_lands_long_after_a_deletion_is_removed() {
+    let mut cluster = Cluster::start(2).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    cluster.kill_server(0).await;
+    cluster.client.delete_database(id).await.unwrap();
+    for delay_s in [60, 600] {
+        sleep(Duration::from_secs(delay_s)).await;
+        cluster.restart_controller().await;
+        cluster.store.set_object(&format!("{}late.delta", get_layer_prefix(id)), "content");
+        sleep(Duration::from_secs(40)).await;
+        cluster.assert_deleted(id).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_without_a_tombstone_are_never_purged() {
+    let cluster = Cluster::start(1).await;
+    let mut keys = Vec::new();
+    for (counter, has_manifest) in cluster.create_counters(2, 0).await.iter().zip([false, true]) {
+        let manifest_key = get_manifest_key(counter.id);
+        let live_manifest = cluster.store.get_object(&manifest_key).unwrap();
+        cluster.client.delete_database(counter.id).await.unwrap();
+        cluster.wait_until_settled().await;
+        match has_manifest {
+            true => cluster.store.set_object(&manifest_key, live_manifest),
+            false => cluster.store.remove_object(&manifest_key),
+        }
+        keys.push(format!("{}layer.delta", get_layer_prefix(counter.id)));
+    }
+    keys.iter().for_each(|key| cluster.store.set_object(key, "content"));
+    sleep(Duration::from_secs(120)).await;
+    assert!(keys.iter().all(|key| cluster.store.get_object(key).is_some()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_marker_and_the_stored_heartbeat_of_an_ended_process_are_removed() {
+    let mut cluster = Cluster::start(2).await;
+    let log_id = cluster.get_server(0).await.log_id;
+    let keys = [format!("processes/{log_id}"), format!("logs/heartbeats/{log_id}")];
+    cluster.network.partition_hosts("server-0", CONTROLLER);
+    wait_until(async || keys.iter().all(|key| cluster.store.get_object(key).is_some())).await;
+    cluster.kill_server(0).await;
+    cluster.wait_for_state(0, ServerState::Down).await;
+    wait_until(async || keys.iter().all(|key| cluster.store.get_object(key).is_none())).await;
+    assert_eq!(cluster.store.list_keys("processes/").len(), 2);
+}

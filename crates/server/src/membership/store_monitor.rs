@@ -1,0 +1,178 @@
+//! Watches the server's access to its commit log, also while no client uses it.
+//!
+//! - The log's ownership is confirmed at an interval, so an idle server learns that it is fenced.
+//! - While no controller accepts heartbeats, they are written to the store. The controller can then
+//!   tell a partition from a failure. The same write is the probe that a controller can request.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use pagestore_bucket::Bucket;
+use pagestore_commit_log::{CommitLog, LogStatistics};
+use pagestore_protocol::control::StoredHeartbeat;
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until, timeout},
+};
+
+use super::LoadReport;
+
+const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const STORED_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+/// A slower request is repeated, so that one slow request does not count as a stall.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(750);
+
+pub(super) struct StoreMonitor {
+    log: CommitLog,
+    bucket: Bucket,
+    progress: Mutex<LogProgress>,
+    sequence: AtomicU64,
+    /// From this time on, heartbeats are written to the store.
+    write_start_time: watch::Sender<Instant>,
+}
+
+/// The values that a heartbeat reports about the commit log.
+#[derive(Debug, PartialEq)]
+pub(super) struct LogHealth {
+    pub stall: Duration,
+    pub write_age: Duration,
+}
+
+impl StoreMonitor {
+    pub fn new(log: CommitLog, bucket: Bucket, write_start_time: Instant) -> Self {
+        let progress = Mutex::new(LogProgress::new());
+        let write_start_time = watch::Sender::new(write_start_time);
+        Self { log, bucket, progress, sequence: AtomicU64::new(0), write_start_time }
+    }
+
+    /// Returns the sequence of the latest stored heartbeat whose write has begun.
+    pub fn get_sequence(&self) -> u64 {
+        self.sequence.load(Relaxed)
+    }
+
+    pub fn set_write_start_time(&self, time: Instant) {
+        self.write_start_time.send_replace(time);
+    }
+
+    pub fn measure_health(&self) -> LogHealth {
+        self.progress.lock().measure_health(self.log.get_statistics())
+    }
+
+    /// Never returns. A confirmation that finds a seal fences the log.
+    pub async fn run_ownership_checks(&self) {
+        let mut start_time = Instant::now();
+        loop {
+            sleep_until(start_time + OWNERSHIP_CHECK_INTERVAL).await;
+            start_time = Instant::now();
+            self.progress.lock().read_stall_start.get_or_insert(start_time);
+            if let Ok(Ok(())) =
+                timeout(OWNERSHIP_CHECK_INTERVAL, self.log.confirm_ownership()).await
+            {
+                self.progress.lock().read_stall_start = None;
+            }
+        }
+    }
+
+    /// Never returns.
+    pub async fn store_heartbeats(&self, reports: watch::Receiver<LoadReport>) {
+        let log_id = self.log.get_id();
+        let key = StoredHeartbeat::get_key(log_id);
+        loop {
+            // A failed write is repeated until one succeeds, which ends the stall.
+            if self.progress.lock().probe_stall_start.is_none() {
+                self.wait_for_write_start().await;
+            }
+            let start_time = Instant::now();
+            self.progress.lock().probe_stall_start.get_or_insert(start_time);
+            let sequence = self.sequence.fetch_add(1, Relaxed) + 1;
+            let heartbeat = StoredHeartbeat { log_id, sequence, load: reports.borrow().load };
+            let write = self.bucket.put(&key, heartbeat.encode());
+            if let Ok(Ok(())) = timeout(REQUEST_TIMEOUT, write).await {
+                self.progress.lock().record_write();
+            }
+            sleep_until(start_time + STORED_HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    async fn wait_for_write_start(&self) {
+        let mut receiver = self.write_start_time.subscribe();
+        loop {
+            let start_time = *receiver.borrow_and_update();
+            tokio::select! {
+                biased;
+                _ = receiver.changed() => {}
+                () = sleep_until(start_time) => return,
+            }
+        }
+    }
+}
+
+/// Measures how long requests to the commit log's storage have been pending without a success.
+struct LogProgress {
+    object_count: u64,
+    last_write_time: Instant,
+    backlog_stall_start: Option<Instant>,
+    probe_stall_start: Option<Instant>,
+    read_stall_start: Option<Instant>,
+}
+
+impl LogProgress {
+    fn new() -> Self {
+        Self {
+            object_count: 0,
+            last_write_time: Instant::now(),
+            backlog_stall_start: None,
+            probe_stall_start: None,
+            read_stall_start: None,
+        }
+    }
+
+    fn record_write(&mut self) {
+        self.last_write_time = Instant::now();
+        (self.probe_stall_start, self.read_stall_start) = (None, None);
+    }
+
+    fn measure_health(&mut self, statistics: LogStatistics) -> LogHealth {
+        let object_count = statistics.segment_count + statistics.bulk_pack_count;
+        if std::mem::replace(&mut self.object_count, object_count) != object_count {
+            self.record_write();
+            self.backlog_stall_start = None;
+        }
+        self.backlog_stall_start = (statistics.backlog_bytes > 0)
+            .then(|| self.backlog_stall_start.unwrap_or_else(Instant::now));
+        let start_times = [self.backlog_stall_start, self.probe_stall_start, self.read_stall_start];
+        let stall = start_times.into_iter().flatten().map(|time| time.elapsed()).max();
+        LogHealth { stall: stall.unwrap_or_default(), write_age: self.last_write_time.elapsed() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stall_lasts_while_a_backlog_makes_no_progress() {
+        let mut progress = LogProgress::new();
+        let mut stall_seconds = Vec::new();
+        for (backlog_bytes, segment_count) in [(0, 0), (9, 0), (9, 0), (9, 0), (9, 1), (0, 1)] {
+            let statistics = LogStatistics { backlog_bytes, segment_count, ..Default::default() };
+            stall_seconds.push(progress.measure_health(statistics).stall.as_secs());
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        assert_eq!(stall_seconds, [0, 0, 1, 2, 0, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_successful_probe_does_not_end_the_stall_of_a_backlog() {
+        let mut progress = LogProgress::new();
+        let statistics = LogStatistics { backlog_bytes: 9, ..Default::default() };
+        progress.measure_health(statistics);
+        tokio::time::advance(Duration::from_secs(1)).await;
+        progress.record_write();
+        let expected = LogHealth { stall: Duration::from_secs(1), write_age: Duration::ZERO };
+        assert_eq!(progress.measure_health(statistics), expected);
+    }
+}
