@@ -10,6 +10,5 @@ run_sql() { # URI_PARAMETERS SQL
 lsn=$(run_sql '' "CREATE TABLE IF NOT EXISTS notes(text);
                   INSERT INTO notes VALUES ('hello');
                   PRAGMA pagestore_lsn")
-: "${lsn:?the database is not open}" # After a failed .open, the shell continues in memory.
 run_sql '' "DELETE FROM notes; SELECT 'now: ' || count(*) || ' notes' FROM notes"
 run_sql "&lsn=$lsn" "SELECT 'at LSN $lsn: ' || text FROM notes"

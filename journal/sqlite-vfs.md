@@ -7,6 +7,9 @@ once its pages are cached. The VFS interface assumes a file with POSIX locks, an
 
 ## Decisions
 
+[SQLite connections](sqlite-connections.md) and [the write lock](sqlite-write-lock.md) revise the commit point, super-journals and the
+reservation.
+
 The function names are those of SQLite 3.55's source. The tests also run 3.40.
 
 - **Hand-written bindings, about 110 lines.** `sqlite-plugin` needs libclang at build time and does not catch panics. The

@@ -7,7 +7,7 @@ import sqlite3
 from contextlib import closing
 from datetime import datetime
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 EXTENSION_PATH = Path(__file__).with_name("libpagestore_sqlite.so")
@@ -20,6 +20,8 @@ def connect(
     lsn: int | None = None,
     time: datetime | None = None,
     max_lag_ms: int | None = None,
+    mode: Literal["ro", "rw", "rwc"] | None = None,
+    timeout_ms: int | None = None,
     url: str | None = None,
     token: str | None = None,
     ca_file: str | Path | None = None,
@@ -28,7 +30,7 @@ def connect(
     """Open the database `name`. With `lsn` or `time`, open that version read-only.
 
     With `max_lag_ms`, a transaction may miss commits of that age. `url`, `token` and `ca_file` have
-    the defaults of `Client`. `options` are passed to `sqlite3.connect`.
+    the defaults of `Client`, but `url` requires `token`. `options` are passed to `sqlite3.connect`.
     """
     load_extension()
     parameters = {
@@ -36,14 +38,24 @@ def connect(
         "lsn": lsn,
         "time": None if time is None else time.isoformat(),
         "max_lag_ms": max_lag_ms,
+        "mode": mode,
+        "timeout_ms": timeout_ms,
         "url": url,
         "token": token,
         "ca_file": ca_file,
     }
     pairs = [(key, value) for key, value in parameters.items() if value is not None]
     uri = f"file:{quote(name, safe='')}?{urlencode(pairs, quote_via=quote)}"
+    if "%00" in uri:  # SQLite would drop the rest of the value, and could open another database.
+        raise ValueError("the name and the parameters must not contain a NUL character")
     connection: sqlite3.Connection = sqlite3.connect(uri, uri=True, **options)
     return connection
+
+
+def set_token(connection: sqlite3.Connection, token: str) -> None:
+    """Replace the token of an open connection, also within a transaction."""
+    literal = token.replace("'", "''")
+    connection.execute(f"PRAGMA pagestore_token = '{literal}'")
 
 
 @functools.cache

@@ -44,6 +44,20 @@ def test_name_is_not_parsed_as_uri_parameters(tmp_path, monkeypatch):
     assert list(tmp_path.iterdir()) == []
 
 
+@pytest.mark.parametrize("invalid_name", ["", ":memory:", "other\0name"])
+def test_name_cannot_select_another_database(client, invalid_name):
+    with pytest.raises((sqlite3.OperationalError, ValueError)):
+        pagestore.sqlite.connect(invalid_name)
+
+
+def test_invalid_token_does_not_replace_the_current_one(client, name):
+    connection = pagestore.sqlite.connect(name)
+    connection.execute("CREATE TABLE items AS SELECT 1 AS value")
+    with pytest.raises(sqlite3.OperationalError, match="unauthenticated"):
+        pagestore.sqlite.set_token(connection, "it's invalid")
+    assert list_rows(connection) == [(1,)]
+
+
 @pytest.mark.parametrize("journal_mode", ["DELETE", "WAL"])
 def test_imported_file_is_changed_and_exported(executable, name, tmp_path, journal_mode):
     with closing(sqlite3.connect(tmp_path / "input")) as connection:

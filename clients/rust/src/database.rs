@@ -13,7 +13,8 @@ use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_protocol::{
     CommitRequest, MAX_PAGES_PER_READ, PageNumbers, Pages, ReadRequest, Request, Response,
-    WriterState, control::ServerRequest,
+    WriterState,
+    control::{ReservationReply, ReservationRequest, ServerRequest},
 };
 use pagestore_types::{
     ApiError, ChangeSet, Commit, CommitInfo, DatabaseDiagnostics, DatabaseId, DatabaseStatus,
@@ -46,6 +47,26 @@ pub struct ReadOptions {
     pub lsn_timeout: Option<Duration>,
 }
 
+/// The parameters of [`Database::query_changes`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ChangeQuery {
+    pub after_lsn: Lsn,
+    /// The `writer_epoch` that was reported with `after_lsn`. A cache needs it to notice that a
+    /// restore of the bucket has reused that LSN.
+    pub after_epoch: Option<WriterEpoch>,
+    /// How long to wait for a later commit, or for another epoch than `after_epoch`.
+    pub timeout: Duration,
+    /// See [`Database::read_lagging_changes`].
+    pub may_lag: bool,
+}
+
+/// The state in which a new writer may fence the current one. `None` accepts any value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WriterCondition {
+    pub expected_epoch: Option<WriterEpoch>,
+    pub expected_lsn: Option<Lsn>,
+}
+
 struct Shared {
     page_size: PageSize,
     route: Arc<Route>,
@@ -75,6 +96,11 @@ impl Database {
     /// Returns the server to which the next request will go.
     pub fn get_server(&self) -> ServerAddress {
         self.0.route.get_server()
+    }
+
+    /// Returns a number that rises whenever requests start to use another network connection.
+    pub fn get_connection_count(&self) -> u64 {
+        self.0.route.get_connection_count()
     }
 
     /// Returns the highest LSN that this handle has seen reported as durable. It never decreases.
@@ -218,7 +244,7 @@ impl Database {
         after_lsn: Lsn,
         timeout: Duration,
     ) -> Result<ChangeSet, ApiError> {
-        self.request_changes(after_lsn, timeout, false).await
+        self.query_changes(ChangeQuery { after_lsn, timeout, ..ChangeQuery::default() }).await
     }
 
     /// Like [`Self::read_changes`], but it costs the server no object store request. A former
@@ -228,21 +254,19 @@ impl Database {
         after_lsn: Lsn,
         timeout: Duration,
     ) -> Result<ChangeSet, ApiError> {
-        self.request_changes(after_lsn, timeout, true).await
+        self.query_changes(ChangeQuery { after_lsn, after_epoch: None, timeout, may_lag: true })
+            .await
     }
 
-    async fn request_changes(
-        &self,
-        after_lsn: Lsn,
-        timeout: Duration,
-        may_lag: bool,
-    ) -> Result<ChangeSet, ApiError> {
+    /// The general form of [`Self::read_changes`].
+    pub async fn query_changes(&self, query: ChangeQuery) -> Result<ChangeSet, ApiError> {
+        let ChangeQuery { after_lsn, after_epoch, timeout, may_lag } = query;
         let timeout = timeout.min(MAX_TIMEOUT);
         let request_timeout = self.0.config.request_timeout;
         let create_request = |retry: &Retry| {
             let timeout_ms = get_remaining_ms(retry, timeout);
             self.create_server_request(ServerRequest::ReadChanges {
-                after_epoch: None,
+                after_epoch,
                 after_lsn,
                 timeout_ms,
                 may_lag,
@@ -273,7 +297,7 @@ impl Database {
 
     /// Takes or renews an advisory lock on the commit after `previous_lsn`, so that writers can
     /// take turns instead of fencing each other. The lock ends with that commit or after
-    /// `duration`, so a zero `duration` releases it. A move or a restart drops it.
+    /// `duration`, so a zero `duration` releases it. A move keeps it, and a failover drops it.
     pub async fn reserve_commit(
         &self,
         holder_id: u64,
@@ -281,8 +305,29 @@ impl Database {
         duration: Duration,
     ) -> Result<ReservationOutcome, ApiError> {
         let duration_ms = u32::try_from(duration.as_millis()).unwrap_or(u32::MAX);
-        let request = ServerRequest::ReserveCommit { holder_id, previous_lsn, duration_ms };
-        self.call_server(request, self.0.config.request_timeout).await
+        let request =
+            ReservationRequest { holder_id, previous_lsn, duration_ms, transaction: None };
+        Ok(self.request_reservation(request).await?.outcome)
+    }
+
+    /// The general form of [`Self::reserve_commit`], which can also wait in the server's queue,
+    /// report changes and open an epoch.
+    pub async fn request_reservation(
+        &self,
+        request: ReservationRequest,
+    ) -> Result<ReservationReply, ApiError> {
+        let wait_ms = request.transaction.map_or(0, |transaction| transaction.wait_ms);
+        let (max_wait, timeout) =
+            (Duration::from_millis(wait_ms.into()), self.0.config.request_timeout);
+        let create_request = |retry: &Retry| {
+            let mut request = request;
+            if let Some(transaction) = &mut request.transaction {
+                transaction.wait_ms = get_remaining_ms(retry, max_wait);
+            }
+            self.create_server_request(ServerRequest::ReserveCommit(request))
+        };
+        let mut retry = Retry::new(max_wait.saturating_add(timeout), timeout);
+        self.0.route.call(&mut retry, Duration::ZERO, create_request).await?.decode_json()
     }
 
     /// Starts a new writer epoch, which fences every earlier writer.
@@ -300,6 +345,20 @@ impl Database {
             }
             _ => Err(Response::create_kind_error("WriterOpened")),
         }
+    }
+
+    /// Like [`Self::open_epoch`], but it fences nobody unless `condition` holds. Another epoch gives
+    /// `writer_fenced`, and another LSN `lsn_conflict`.
+    pub async fn open_epoch_if(
+        &self,
+        token: WriterToken,
+        condition: WriterCondition,
+    ) -> Result<WriterState, ApiError> {
+        let WriterCondition { expected_epoch, expected_lsn } = condition;
+        let request = ServerRequest::OpenWriter { token, expected_epoch, expected_lsn };
+        let state: WriterState = self.call_server(request, self.0.config.request_timeout).await?;
+        self.record_durable_lsn(state.durable_lsn);
+        Ok(state)
     }
 
     /// Sends one commit without a [`Writer`], and returns the durable LSN once it is durable.

@@ -23,12 +23,13 @@ mod writer;
 pub use client::Client;
 pub use commit_queue::CommitAcknowledgement;
 pub use config::ClientConfig;
-pub use database::{Database, ReadOptions};
+pub use database::{ChangeQuery, Database, ReadOptions, WriterCondition};
 pub use pagestore_protocol::{
     Access, DatabaseGrant, MAX_PAGES_PER_READ, Pages, WriterState,
     control::{
         ClusterInfo, CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState,
-        DatabaseUpdate, IssuedToken, ServerInfo, ServerState,
+        DatabaseUpdate, IssuedToken, ReservationReply, ReservationRequest, ServerInfo, ServerState,
+        TransactionStart,
     },
 };
 pub use pagestore_types::{

@@ -54,6 +54,8 @@ struct State {
     /// Stays connected, because a request can be sent back during a move.
     previous_endpoint: Option<Arc<Endpoint>>,
     connection: Option<Connection>,
+    /// How often `connection` has been replaced.
+    connection_count: u64,
     round: Round,
     /// Valid while `Route::is_failing` is set.
     failure_start: Instant,
@@ -87,6 +89,7 @@ impl Route {
             server,
             previous_endpoint: None,
             connection: None,
+            connection_count: 0,
             round: Round(0),
             failure_start: Instant::now(),
             is_lookup_running: false,
@@ -102,6 +105,10 @@ impl Route {
             round_leader: tokio::sync::Mutex::new(()),
             change_signal: Notify::new(),
         }
+    }
+
+    pub fn get_connection_count(&self) -> u64 {
+        self.state.lock().connection_count
     }
 
     pub fn get_server(&self) -> ServerAddress {
@@ -192,6 +199,7 @@ impl Route {
             let mut state = self.state.lock();
             if Arc::ptr_eq(&state.endpoint, &endpoint) {
                 state.connection = result.as_ref().ok().cloned();
+                state.connection_count += 1;
                 return (round, result);
             }
         }

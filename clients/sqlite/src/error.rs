@@ -4,7 +4,7 @@ use std::{ffi::c_int, io};
 
 use pagestore_client::{ApiError, ErrorCode, Lsn};
 
-use crate::ffi;
+use crate::interface::ffi;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -16,15 +16,41 @@ pub enum Error {
     StaleSnapshot,
     #[error("the transaction is not stored: another writer has taken over since its LSN {0}")]
     Fenced(Lsn),
+    /// [`Self::Fenced`], at a point where SQLite must discard the transaction.
+    #[error("{}", Self::Fenced(*.0))]
+    FencedWithRollback(Lsn),
+    #[error("the version at LSN {0} has been discarded by a restore of the cluster")]
+    DiscardedSnapshot(Lsn),
+    #[error("interrupted")]
+    Interrupted,
     #[error("the transaction may or may not be stored as LSN {lsn}: {cause}")]
     UnknownCommitOutcome { lsn: Lsn, cause: ApiError },
     #[error("the transaction is not stored: its changes exceed max_commit_bytes {0}")]
     CommitTooLarge(u64),
     #[error(
-        "the transaction is not stored: it writes or locks several attached databases, \
-         which cannot commit atomically"
+        "the transaction is not stored: it changes several attached databases, which cannot \
+         commit atomically"
     )]
     SeveralDatabases,
+    #[error(
+        "locking_mode EXCLUSIVE is not supported by the pagestore VFS; for a local main database, \
+         use PRAGMA main.locking_mode"
+    )]
+    ExclusiveLocking,
+    #[error(
+        "a URI was opened as a file name; turn on URIs in the driver, for example with uri=true \
+         or SQLITE_USE_URI=1"
+    )]
+    UnparsedUri,
+    #[error("vfs=pagestore requires a database name, and excludes :memory: and mode=memory")]
+    UnnamedDatabase,
+    #[error(
+        "attached database {name:?} {cause}; write 'file:{name}?vfs=unix' for a local file, or \
+         add vfs=pagestore"
+    )]
+    AmbiguousName { name: String, cause: &'static str },
+    #[error(transparent)]
+    Open(Box<Error>),
     #[error("{0}")]
     Unsupported(&'static str),
     #[error("{0}")]
@@ -40,14 +66,22 @@ pub enum Error {
 }
 
 impl Error {
+    pub fn wrap_open(self) -> Self {
+        if matches!(self, Self::Interrupted) { self } else { Self::Open(Box::new(self)) }
+    }
+
+    pub fn has_code(&self, code: ErrorCode) -> bool {
+        matches!(self, Self::Api(error) if error.code == code)
+    }
+
     /// Returns the specific result code, or else `default_code`.
     pub fn get_result_code(&self, default_code: c_int) -> c_int {
         match self {
-            Self::Locked => ffi::SQLITE_BUSY,
+            Self::Locked | Self::Fenced(_) => ffi::SQLITE_BUSY,
             Self::StaleSnapshot => ffi::SQLITE_BUSY_SNAPSHOT,
-            // Not BUSY: SQLite has marked its pages clean by now, so a second COMMIT would succeed
-            // without writing them. Only IOERR and FULL make it discard the transaction.
-            Self::Fenced(_) => ffi::SQLITE_IOERR_LOCK,
+            Self::FencedWithRollback(_) => ffi::SQLITE_IOERR_LOCK,
+            Self::Interrupted => ffi::SQLITE_INTERRUPT,
+            Self::Open(_) => ffi::SQLITE_CANTOPEN,
             Self::UnknownCommitOutcome { .. } => ffi::SQLITE_IOERR_FSYNC,
             Self::CommitTooLarge(_) => ffi::SQLITE_FULL,
             Self::SeveralDatabases => ffi::SQLITE_IOERR_COMMIT_ATOMIC,
@@ -62,8 +96,8 @@ impl Error {
         }
     }
 
-    /// Returns whether the error is lock contention, which is routine and is not logged.
-    pub fn is_busy(&self) -> bool {
-        matches!(self, Self::Locked | Self::StaleSnapshot)
+    /// Returns whether the error is lock contention or an interrupt, which are not logged.
+    pub fn is_routine(&self) -> bool {
+        matches!(self, Self::Locked | Self::StaleSnapshot | Self::Interrupted)
     }
 }

@@ -2,23 +2,30 @@
 //!
 //! | Layer | Modules |
 //! |---|---|
-//! | C interface, with all `unsafe` calls into SQLite | `ffi`, `host`, `vfs`, `io_methods` |
-//! | One connection | `database_file`, `transaction`, `write_lock`, `prefetch`, `temporary_file` |
-//! | Shared by a process | `process`, `shared_database`, `page_cache`, `runtime` |
+//! | C interface, with all `unsafe` calls into SQLite | `interface`, `virtual_file` |
+//! | One connection | `open_request`, `connection_state` |
+//! | One file | `database_file`, `transaction`, `write_lock`, `write_prediction`, `prefetch`, `header` |
+//! | Local files | `journal`, `temporary_file`, `vacuum_output` |
+//! | Shared by a process | `process`, `database_handle`, `snapshot_holds`, `page_cache`, `runtime` |
 
+mod connection_state;
 mod database_file;
+mod database_handle;
 mod error;
-mod ffi;
-mod host;
-mod io_methods;
+mod header;
+mod interface;
+mod journal;
+mod open_request;
 mod options;
 mod page_cache;
 mod page_difference;
 mod prefetch;
 mod process;
 mod runtime;
-mod shared_database;
+mod snapshot_holds;
 mod temporary_file;
 mod transaction;
-mod vfs;
+mod vacuum_output;
+mod virtual_file;
 mod write_lock;
+mod write_prediction;

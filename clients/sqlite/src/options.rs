@@ -1,4 +1,4 @@
-//! The settings of one connection, from its URI and the environment.
+//! The settings of one file, from its URI, its connection and the environment.
 
 use std::{env, fmt::Display, str::FromStr, time::Duration, time::SystemTime};
 
@@ -7,72 +7,129 @@ use pagestore_client::{ClientConfig, DatabaseName, Lsn, VersionQuery};
 
 use crate::error::{Error, Result};
 
-/// Connections with equal values share a client, its cached pages and its writer epochs.
-#[derive(Clone, PartialEq, Eq)]
+/// Files with equal values share the cached pages and the writer epoch of a database.
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct ClusterOptions {
     url: String,
-    token: String,
     ca_file: Option<String>,
     timeout: Option<Duration>,
 }
 
-impl ClusterOptions {
+/// Files with equal values also share a client.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Credentials {
+    pub cluster: ClusterOptions,
+    pub token: String,
+}
+
+impl Credentials {
     pub fn create_client_config(&self) -> Result<ClientConfig> {
-        let mut config = ClientConfig::new(&self.url, self.token.clone());
-        config.request_timeout = self.timeout.unwrap_or(config.request_timeout);
-        Ok(config.with_optional_ca_file(self.ca_file.as_ref())?)
+        let mut config = ClientConfig::new(&self.cluster.url, self.token.clone());
+        config.request_timeout = self.cluster.timeout.unwrap_or(config.request_timeout);
+        Ok(config.with_optional_ca_file(self.cluster.ca_file.as_ref())?)
+    }
+}
+
+/// The parts of [`Credentials`] that a URI has.
+#[derive(Default)]
+pub struct CredentialParameters {
+    url: Option<String>,
+    pub token: Option<String>,
+    ca_file: Option<String>,
+    timeout: Option<Duration>,
+}
+
+impl CredentialParameters {
+    /// Takes the other parts from `inherited`, and from the environment only if that is `None`.
+    pub fn resolve_credentials(&self, inherited: Option<Credentials>) -> Result<Credentials> {
+        let (url, token, ca_file, timeout) = match inherited {
+            Some(Credentials { cluster, token }) => {
+                (Ok(cluster.url), Ok(token), cluster.ca_file, cluster.timeout)
+            }
+            None => (
+                get_variable("PAGESTORE_URL"),
+                get_variable("PAGESTORE_TOKEN"),
+                env::var("PAGESTORE_CA_FILE").ok(),
+                None,
+            ),
+        };
+        let cluster = ClusterOptions {
+            url: self.url.clone().map_or(url, Ok)?,
+            ca_file: self.ca_file.clone().or(ca_file),
+            timeout: self.timeout.or(timeout),
+        };
+        Ok(Credentials { cluster, token: self.token.clone().map_or(token, Ok)? })
     }
 }
 
 pub struct OpenOptions {
     pub name: DatabaseName,
-    pub cluster: ClusterOptions,
+    pub credentials: CredentialParameters,
     /// The past version to open read-only.
     pub version: Option<VersionQuery>,
     /// A transaction sees every commit that was acknowledged at least this long before it began.
-    /// Above zero, a transaction starts without a request, in about 1 µs instead of 800. The
-    /// default is zero because a lag allows stale reads. Set it for read replicas. See
+    /// Above zero, a transaction starts without a request, in about 1 µs instead of a round trip.
+    /// The default is zero because a lag allows stale reads. Set it for read replicas. See
     /// `journal/sqlite-vfs.md`.
     pub max_lag: Duration,
+    /// SQLite takes no locks, so the file stays at the version with which it was opened.
+    pub is_immutable: bool,
+    pub is_read_only: bool,
+    pub may_create: bool,
 }
 
 impl OpenOptions {
-    pub fn parse(name: &str, parameters: Vec<(String, String)>) -> Result<Self> {
-        let (mut url, mut token, mut ca_file, mut timeout) = (None, None, None, None);
+    /// Returns whether a URI with the parameter `key` can only mean a pagestore database.
+    pub fn is_own_parameter(key: &str) -> bool {
+        ["vfs", "lsn", "time", "max_lag_ms", "timeout_ms", "url", "token", "ca_file"].contains(&key)
+    }
+
+    pub fn parse(name: &str, parameters: &[(String, String)]) -> Result<Self> {
+        let mut credentials = CredentialParameters::default();
         let (mut versions, mut max_lag) = (Vec::new(), Duration::ZERO);
-        for (key, value) in parameters {
+        for (index, (key, value)) in parameters.iter().enumerate() {
             let parse_duration =
-                || parse_value::<u32>(&key, &value).map(|ms| Duration::from_millis(ms.into()));
+                || parse_value::<u32>(key, value).map(|ms| Duration::from_millis(ms.into()));
             match key.as_str() {
-                "lsn" => versions.push(VersionQuery::Lsn(Lsn(parse_value(&key, &value)?))),
+                // SQLite applies these itself, or they concern only local files.
+                "vfs" | "mode" | "cache" | "immutable" | "nolock" | "psow" | "modeof"
+                | "readonly_shm" | "reserve" | "8_3_names" => {}
+                _ if parameters[..index].iter().any(|(earlier_key, _)| earlier_key == key) => {
+                    return Err(Error::InvalidOption(format!("URI parameter {key:?} is repeated")));
+                }
+                "lsn" => versions.push(VersionQuery::Lsn(Lsn(parse_value(key, value)?))),
                 "time" => {
-                    let time: DateTime<FixedOffset> = parse_value("time (RFC 3339)", &value)?;
+                    let time: DateTime<FixedOffset> = parse_value("time (RFC 3339)", value)?;
                     versions.push(VersionQuery::Time(SystemTime::from(time).into()));
                 }
                 "max_lag_ms" => max_lag = parse_duration()?,
-                "timeout_ms" => timeout = Some(parse_duration()?),
-                "url" => url = Some(value),
-                "token" => token = Some(value),
-                "ca_file" => ca_file = Some(value),
-                "vfs" | "mode" | "cache" => {}
-                // This includes `nolock` and `immutable`: snapshots and commits depend on locks.
+                "timeout_ms" => credentials.timeout = Some(parse_duration()?),
+                "url" => credentials.url = Some(value.clone()),
+                "token" => credentials.token = Some(value.clone()),
+                "ca_file" => credentials.ca_file = Some(value.clone()),
                 _ => return Err(Error::InvalidOption(format!("unknown URI parameter {key:?}"))),
             }
         }
         if versions.len() > 1 {
             return Err(Error::InvalidOption("a URI takes at most one of lsn and time".into()));
         }
-        // Otherwise an `ATTACH` statement could send `PAGESTORE_TOKEN` to any host.
-        if url.is_some() && token.is_none() {
+        // Otherwise an `ATTACH` statement could send the inherited token to any host.
+        if credentials.url.is_some() && credentials.token.is_none() {
             return Err(Error::InvalidOption("the URI parameter url requires token".into()));
         }
-        let cluster = ClusterOptions {
-            url: url.map_or_else(|| get_variable("PAGESTORE_URL"), Ok)?,
-            token: token.map_or_else(|| get_variable("PAGESTORE_TOKEN"), Ok)?,
-            ca_file: ca_file.or_else(|| env::var("PAGESTORE_CA_FILE").ok()),
-            timeout,
-        };
-        Ok(Self { name: name.parse()?, cluster, version: versions.pop(), max_lag })
+        Ok(Self {
+            name: name.parse()?,
+            credentials,
+            version: versions.pop(),
+            max_lag,
+            is_immutable: false,
+            is_read_only: false,
+            may_create: false,
+        })
+    }
+
+    pub fn has_fixed_version(&self) -> bool {
+        self.version.is_some() || self.is_immutable
     }
 }
 

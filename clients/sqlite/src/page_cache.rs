@@ -7,18 +7,21 @@
 //! - [`CacheState`] removes changed pages before it publishes a later snapshot.
 //! - A page that was read at an older snapshot is inserted only if it is known not to have changed
 //!   since. `&mut CacheState` serializes that check with removals.
+//! - A restore of the cluster reuses LSNs, so they are compared only within one [`History`].
 
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use pagestore_client::{ChangeSet, Lsn};
+use pagestore_client::{ChangeSet, Lsn, WriterEpoch};
 use quick_cache::{Weighter, sync::Cache};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// Bounds both the remembered changes and the pages that one shrink removes individually.
 const MAX_TRACKED_PAGE_COUNT: usize = 16_384;
+/// After other processes' commits, this many of the removed pages are fetched in one request.
+const MAX_REFETCHED_PAGE_COUNT: usize = 16;
 const ENTRY_OVERHEAD_BYTES: u64 = 96;
 
 pub type Page = Arc<[u8]>;
@@ -27,12 +30,26 @@ pub type Page = Arc<[u8]>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Generation(u64);
 
+/// Counts the restores of the cluster that have discarded a known version of the database.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct History(u64);
+
 /// One version of a database. The default is an empty database.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Snapshot {
     pub lsn: Lsn,
     pub page_count: u64,
+    pub history: History,
     generation: Generation,
+    /// Whether the generation has only this version.
+    is_isolated: bool,
+}
+
+impl Snapshot {
+    /// Returns an earlier version in the same history, with a generation of its own.
+    pub fn create_past_version(self, store: &PageStore, lsn: Lsn, page_count: u64) -> Self {
+        Self { lsn, page_count, generation: store.allocate_generation(), is_isolated: true, ..self }
+    }
 }
 
 #[derive(Clone)]
@@ -89,16 +106,30 @@ impl PageStore {
 /// The latest known version of one database, and the recent changes that led to it.
 pub struct CacheState {
     latest: Snapshot,
+    /// With the latest LSN, it names that version to a server.
+    epoch: WriterEpoch,
+    /// Some of the cached pages that the last change has removed.
+    removed_pages: Vec<u64>,
     /// `change_lsns` covers every change above this LSN.
-    history_start: Lsn,
+    tracking_start: Lsn,
     /// For each page, an LSN at or above its last change.
     change_lsns: FxHashMap<u64, Lsn>,
 }
 
 impl CacheState {
-    pub fn new(store: &PageStore, lsn: Lsn, page_count: u64) -> Self {
-        let latest = Snapshot { lsn, page_count, generation: store.allocate_generation() };
-        Self { latest, history_start: lsn, change_lsns: FxHashMap::default() }
+    pub fn new(store: &PageStore, lsn: Lsn, page_count: u64, epoch: WriterEpoch) -> Self {
+        let generation = store.allocate_generation();
+        let latest = Snapshot { lsn, page_count, generation, ..Snapshot::default() };
+        let (removed_pages, change_lsns) = Default::default();
+        Self { latest, epoch, removed_pages, tracking_start: lsn, change_lsns }
+    }
+
+    pub fn get_epoch(&self) -> WriterEpoch {
+        self.epoch
+    }
+
+    pub fn take_removed_pages(&mut self) -> Vec<u64> {
+        std::mem::take(&mut self.removed_pages)
     }
 
     pub fn get_latest_snapshot(&self) -> Snapshot {
@@ -110,35 +141,51 @@ impl CacheState {
         Snapshot { lsn, page_count, ..self.latest }
     }
 
-    /// Applies `changes`, whose range must start at or below the latest LSN.
-    pub fn apply_changes(&mut self, store: &PageStore, changes: &ChangeSet) {
-        let ChangeSet { lsn, page_count, min_page_count, .. } = *changes;
-        if lsn <= self.latest.lsn {
+    /// Applies `changes`, which follow `base`, the latest snapshot or an earlier one.
+    pub fn apply_changes(&mut self, store: &PageStore, base: Snapshot, changes: &ChangeSet) {
+        let ChangeSet { lsn, page_count, min_page_count, writer_epoch, is_diverged, .. } = *changes;
+        if base.history != self.latest.history || (lsn < self.latest.lsn && !is_diverged) {
             return;
         }
         let dropped_pages = min_page_count..self.latest.page_count;
         let dropped_page_count = self.latest.page_count.saturating_sub(min_page_count);
+        if lsn == self.latest.lsn && !is_diverged && (base.lsn < lsn || changes.pages.is_some()) {
+            self.epoch = self.epoch.max(writer_epoch);
+            return;
+        }
         let Some(pages) = (changes.pages.as_ref())
-            .filter(|_| dropped_page_count <= MAX_TRACKED_PAGE_COUNT as u64)
+            .filter(|_| !is_diverged && dropped_page_count <= MAX_TRACKED_PAGE_COUNT as u64)
         else {
-            *self = Self::new(store, lsn, page_count);
+            *self = Self::new(store, lsn, page_count, writer_epoch);
+            self.latest.history = History(base.history.0 + u64::from(is_diverged));
             return;
         };
+        self.epoch = writer_epoch;
+        self.removed_pages.clear();
         for page in pages.iter().copied().chain(dropped_pages) {
-            store.entries.remove(&(self.latest.generation, page));
+            if store.entries.remove(&(self.latest.generation, page)).is_some()
+                && self.removed_pages.len() < MAX_REFETCHED_PAGE_COUNT
+            {
+                self.removed_pages.push(page);
+            }
             self.change_lsns.insert(page, lsn);
         }
         if self.change_lsns.len() > MAX_TRACKED_PAGE_COUNT {
             self.change_lsns = FxHashMap::default();
-            self.history_start = lsn;
+            self.tracking_start = lsn;
         }
         self.latest = Snapshot { lsn, page_count, ..self.latest };
     }
 
-    /// Caches the content that `page` has at `lsn`, unless it may have changed since.
-    pub fn insert_page(&mut self, store: &PageStore, lsn: Lsn, page: u64, content: Page) {
-        let change_lsn = self.change_lsns.get(&page).copied().unwrap_or(self.history_start);
-        if (change_lsn..=self.latest.lsn).contains(&lsn) {
+    /// Caches the content that `page` has in `snapshot`, unless it may have changed since.
+    pub fn insert_page(&mut self, store: &PageStore, snapshot: Snapshot, page: u64, content: Page) {
+        let change_lsn = self.change_lsns.get(&page).copied().unwrap_or(self.tracking_start);
+        if snapshot.is_isolated {
+            let entry = Entry { valid_from: snapshot.lsn, content };
+            store.entries.insert((snapshot.generation, page), entry);
+        } else if snapshot.generation == self.latest.generation
+            && (change_lsn..=self.latest.lsn).contains(&snapshot.lsn)
+        {
             let entry = Entry { valid_from: change_lsn, content };
             store.entries.insert((self.latest.generation, page), entry);
         }
@@ -156,7 +203,7 @@ mod tests {
     fn cached_pages_equal_the_content_at_the_snapshot() {
         let mut random = StdRng::seed_from_u64(1);
         let store = PageStore::new(1 << 20);
-        let mut state = CacheState::new(&store, Lsn(0), 0);
+        let mut state = CacheState::new(&store, Lsn(0), 0, WriterEpoch::ZERO);
         // Per LSN: the pages, each as the LSN of its last write, and the page that was written.
         let mut versions: Vec<(Vec<u64>, u64)> = vec![(Vec::new(), 0)];
         let (mut snapshots, mut hit_count) = (vec![state.get_latest_snapshot()], 0);
@@ -172,16 +219,20 @@ mod tests {
                 let range = &versions[after_lsn as usize + 1..];
                 let min_page_count = range.iter().map(|(pages, _)| pages.len() as u64).min();
                 let changes = ChangeSet {
-                    is_diverged: false,
-                    writer_epoch: Default::default(),
                     lsn: Lsn(lsn),
                     page_count,
                     min_page_count: min_page_count.unwrap(),
+                    writer_epoch: WriterEpoch::ZERO,
+                    is_diverged: false,
                     pages: random
                         .random_bool(0.98)
                         .then(|| range.iter().map(|version| version.1).collect()),
                 };
-                state.apply_changes(&store, &changes);
+                state.apply_changes(
+                    &store,
+                    Snapshot { lsn: Lsn(after_lsn), ..state.latest },
+                    &changes,
+                );
                 snapshots.push(state.get_latest_snapshot());
             }
             for _ in 0..10 {
@@ -197,7 +248,7 @@ mod tests {
                         assert_eq!(*content, expected, "page {page} at {snapshot:?}");
                         hit_count += 1;
                     }
-                    None => state.insert_page(&store, snapshot.lsn, page, expected.into()),
+                    None => state.insert_page(&store, snapshot, page, expected.into()),
                 }
             }
         }

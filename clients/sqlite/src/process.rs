@@ -1,38 +1,81 @@
 //! The state that all connections of a process share. A forked child starts with none.
 //!
 //! Invariants:
-//! - Equal `ClusterOptions` share one `Cluster`, and a database id has one `SharedDatabase` in it.
-//! - `databases` is locked before `retained_databases`. No lock is held during a request.
+//! - A handle is registered only after the cluster has accepted its token for its database.
+//! - The registry is a cache: a name may have been deleted or reused since, which the first
+//!   transaction of a connection detects.
+//! - No lock is held during a request.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, VecDeque},
     env,
+    hash::Hash,
     sync::{Arc, Weak},
 };
 
 use bytesize::ByteSize;
-use pagestore_client::{Client, CreateOptions, DatabaseInfo, DatabaseName, ErrorCode, PageSize};
+use pagestore_client::{
+    Client, CreateOptions, DatabaseId, DatabaseInfo, DatabaseName, ErrorCode, PageSize,
+};
 use parking_lot::Mutex;
 
 use crate::{
-    error::{Error, Result},
-    options::{ClusterOptions, parse_value},
+    database_handle::{DatabaseHandle, LastCommit, SharedDatabase},
+    error::Result,
+    options::{ClusterOptions, Credentials, parse_value},
     page_cache::PageStore,
     runtime::Runtime,
-    shared_database::SharedDatabase,
 };
 
 const CACHE_SIZE_VARIABLE: &str = "PAGESTORE_SQLITE_CACHE_SIZE";
 const DEFAULT_CACHE_SIZE: ByteSize = ByteSize::mib(256);
-/// This many recently opened databases keep their cached pages and writer epoch without a
+/// This many recently opened databases keep their route, cached pages and writer epoch without a
 /// connection, for applications that connect once per request.
-const RETAINED_DATABASE_COUNT: usize = 256;
+const RETAINED_HANDLE_COUNT: usize = 256;
+
+/// A map that does not keep its values alive.
+struct WeakMap<K, V>(HashMap<K, Weak<V>>);
+
+impl<K, V> Default for WeakMap<K, V> {
+    fn default() -> Self {
+        Self(HashMap::new())
+    }
+}
+
+impl<K: Eq + Hash, V> WeakMap<K, V> {
+    fn get(&self, key: &K) -> Option<Arc<V>> {
+        self.0.get(key)?.upgrade()
+    }
+
+    fn insert(&mut self, key: K, value: Arc<V>) -> Arc<V> {
+        if self.0.len() == self.0.capacity() {
+            self.0.retain(|_, value| value.strong_count() > 0);
+            self.0.reserve(self.0.len());
+        }
+        self.0.insert(key, Arc::downgrade(&value));
+        value
+    }
+
+    fn get_or_insert_with(&mut self, key: K, create_value: impl FnOnce() -> V) -> Arc<V> {
+        self.get(&key).unwrap_or_else(|| self.insert(key, Arc::new(create_value())))
+    }
+}
+
+#[derive(Default)]
+struct Registry {
+    clients: WeakMap<Credentials, Client>,
+    handles: WeakMap<(Credentials, DatabaseName), DatabaseHandle>,
+    /// The handle that was registered last, with any token.
+    latest_handles: WeakMap<(ClusterOptions, DatabaseName), DatabaseHandle>,
+    databases: WeakMap<(ClusterOptions, DatabaseId), SharedDatabase>,
+    last_commits: WeakMap<DatabaseId, LastCommit>,
+    retained_handles: VecDeque<Arc<DatabaseHandle>>,
+}
 
 pub struct Process {
     pub runtime: Runtime,
-    pub pages: PageStore,
-    clusters: Mutex<Vec<Weak<Cluster>>>,
-    retained_databases: Mutex<VecDeque<Arc<SharedDatabase>>>,
+    pages: PageStore,
+    registry: Mutex<Registry>,
 }
 
 impl Process {
@@ -49,91 +92,120 @@ impl Process {
         Ok(current.insert(Box::leak(Box::new(Self {
             runtime: Runtime::start()?,
             pages: PageStore::new(cache_size.as_u64()),
-            clusters: Mutex::default(),
-            retained_databases: Mutex::default(),
+            registry: Mutex::default(),
         }))))
     }
-
-    pub fn connect_cluster(&'static self, options: ClusterOptions) -> Result<Arc<Cluster>> {
-        let find_cluster = |clusters: &[Weak<Cluster>], options: &ClusterOptions| {
-            clusters.iter().filter_map(Weak::upgrade).find(|cluster| cluster.options == *options)
-        };
-        if let Some(cluster) = find_cluster(&self.clusters.lock(), &options) {
-            return Ok(cluster);
-        }
-        let client = self.runtime.run_task(Client::connect(options.create_client_config()?))?;
-        let mut clusters = self.clusters.lock();
-        clusters.retain(|cluster| cluster.strong_count() > 0);
-        Ok(find_cluster(&clusters, &options).unwrap_or_else(|| {
-            let databases = Mutex::default();
-            let cluster = Arc::new(Cluster { process: self, options, client, databases });
-            clusters.push(Arc::downgrade(&cluster));
-            cluster
-        }))
-    }
-
-    fn retain_database(&self, database: &Arc<SharedDatabase>) {
-        let mut retained_databases = self.retained_databases.lock();
-        retained_databases.retain(|retained| !Arc::ptr_eq(retained, database));
-        retained_databases.push_front(database.clone());
-        retained_databases.truncate(RETAINED_DATABASE_COUNT);
-    }
 }
 
-pub struct Cluster {
+/// A database name, and the credentials with which it is opened.
+#[derive(Clone)]
+pub struct DatabaseLocator {
     pub process: &'static Process,
-    options: ClusterOptions,
-    client: Client,
-    databases: Mutex<Vec<Weak<SharedDatabase>>>,
+    pub credentials: Credentials,
+    pub name: DatabaseName,
 }
 
-impl Cluster {
-    pub fn open_database(self: &Arc<Self>, name: &DatabaseName) -> Result<Arc<SharedDatabase>> {
-        let (client, name) = (self.client.clone(), name.clone());
-        let info = self.process.runtime.run_task(async move { client.get_database(name).await })?;
-        Ok(self.share_database(info))
+impl DatabaseLocator {
+    pub fn find_known_handle(&self) -> Option<Arc<DatabaseHandle>> {
+        let key = (self.credentials.clone(), self.name.clone());
+        let handle = self.process.registry.lock().handles.get(&key)?;
+        Some(self.clone().register_handle(handle))
     }
 
-    /// Returns `None` if no database has this name.
-    pub fn find_database(
-        self: &Arc<Self>,
-        name: &DatabaseName,
-    ) -> Result<Option<Arc<SharedDatabase>>> {
-        match self.open_database(name) {
-            Err(Error::Api(error)) if error.code == ErrorCode::DatabaseNotFound => Ok(None),
-            result => result.map(Some),
+    /// Is called when the database of the known handle has been deleted.
+    pub fn forget_handle(&self) {
+        let mut registry = self.process.registry.lock();
+        registry.handles.0.remove(&(self.credentials.clone(), self.name.clone()));
+        registry.latest_handles.0.remove(&(self.credentials.cluster.clone(), self.name.clone()));
+    }
+
+    /// Needs no controller if the process has opened the database with any token.
+    pub async fn open_database(self) -> Result<Arc<DatabaseHandle>> {
+        let key = (self.credentials.cluster.clone(), self.name.clone());
+        let other_handle = self.process.registry.lock().latest_handles.get(&key);
+        if let Some(other_handle) = other_handle {
+            match self.clone().reopen_database(other_handle).await {
+                // The name may belong to another database by now.
+                Err(error)
+                    if error.has_code(ErrorCode::DatabaseNotFound)
+                        || error.has_code(ErrorCode::PermissionDenied) => {}
+                result => return result,
+            }
         }
+        let client = self.connect_client().await?;
+        let info = client.get_database(self.name.clone()).await?;
+        self.create_handle(client, info).await
+    }
+
+    /// Opens the database of `handle` with this token, at its server.
+    pub async fn reopen_database(self, handle: Arc<DatabaseHandle>) -> Result<Arc<DatabaseHandle>> {
+        let client = match self.find_client() {
+            Some(client) => client,
+            None => self.share_client(Client::new(self.credentials.create_client_config()?)?),
+        };
+        let remote = client.reopen_database(&handle.remote);
+        let handle = DatabaseHandle::new(handle.shared.clone(), client, remote);
+        handle.clone().confirm_snapshot().await?;
+        Ok(self.register_handle(handle))
     }
 
     /// Creates the database, or opens the one that another connection has just created.
-    pub fn create_database(
-        self: &Arc<Self>,
-        name: &DatabaseName,
-        page_size: PageSize,
-    ) -> Result<Arc<SharedDatabase>> {
-        let (client, owned_name) = (self.client.clone(), name.clone());
+    pub async fn create_database(self, page_size: PageSize) -> Result<Arc<DatabaseHandle>> {
+        let client = self.connect_client().await?;
         let options = CreateOptions { page_size: Some(page_size), ..CreateOptions::default() };
-        let creation = async move { client.create_database(owned_name, options).await };
-        match self.process.runtime.run_task(creation) {
-            Err(Error::Api(error)) if error.code == ErrorCode::AlreadyExists => {
-                self.find_database(name)?.ok_or(Error::Api(error))
+        match client.create_database(self.name.clone(), options).await {
+            Err(error) if error.code == ErrorCode::AlreadyExists => {
+                let info = client.get_database(self.name.clone()).await.map_err(|_| error)?;
+                self.create_handle(client, info).await
             }
-            result => Ok(self.share_database(result?)),
+            result => self.create_handle(client, result?).await,
         }
     }
 
-    fn share_database(self: &Arc<Self>, info: DatabaseInfo) -> Arc<SharedDatabase> {
-        let mut databases = self.databases.lock();
-        databases.retain(|database| database.strong_count() > 0);
-        let existing = (databases.iter().filter_map(Weak::upgrade))
-            .find(|database| database.remote.get_id() == info.id);
-        let database = existing.unwrap_or_else(|| {
-            let remote = self.client.open_database_from_info(info);
-            let database = Arc::new(SharedDatabase::new(self.clone(), remote));
-            databases.push(Arc::downgrade(&database));
-            database
-        });
-        self.process.retain_database(&database);
-        database
+    fn find_client(&self) -> Option<Arc<Client>> {
+        self.process.registry.lock().clients.get(&self.credentials)
+    }
+
+    fn share_client(&self, client: Client) -> Arc<Client> {
+        self.process.registry.lock().clients.get_or_insert_with(self.credentials.clone(), || client)
+    }
+
+    /// Fails at once if the URL or the token is wrong.
+    async fn connect_client(&self) -> Result<Arc<Client>> {
+        match self.find_client() {
+            Some(client) => Ok(client),
+            None => {
+                let config = self.credentials.create_client_config()?;
+                Ok(self.share_client(Client::connect(config).await?))
+            }
+        }
+    }
+
+    async fn create_handle(
+        self,
+        client: Arc<Client>,
+        info: DatabaseInfo,
+    ) -> Result<Arc<DatabaseHandle>> {
+        let remote = client.open_database_from_info(info);
+        let status = remote.get_status().await?;
+        let Process { runtime, pages, registry } = self.process;
+        let mut registry = registry.lock();
+        let last_commit = registry.last_commits.get_or_insert_with(status.id, Mutex::default);
+        let shared = (registry.databases)
+            .get_or_insert_with((self.credentials.cluster.clone(), status.id), || {
+                SharedDatabase::new(runtime, pages, &status, last_commit)
+            });
+        drop(registry);
+        Ok(self.register_handle(DatabaseHandle::new(shared, client, remote)))
+    }
+
+    fn register_handle(self, handle: Arc<DatabaseHandle>) -> Arc<DatabaseHandle> {
+        let Self { process, credentials, name } = self;
+        let mut registry = process.registry.lock();
+        registry.retained_handles.retain(|retained| !Arc::ptr_eq(retained, &handle));
+        registry.retained_handles.push_front(handle.clone());
+        registry.retained_handles.truncate(RETAINED_HANDLE_COUNT);
+        registry.latest_handles.insert((credentials.cluster.clone(), name.clone()), handle.clone());
+        registry.handles.insert((credentials, name), handle)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{fs::File, os::unix::fs::FileExt};
 
-use crate::{error::Result, io_methods::VirtualFile};
+use crate::{error::Result, virtual_file::VirtualFile};
 
 const MAX_MEMORY_BYTES: u64 = 8 << 20;
 

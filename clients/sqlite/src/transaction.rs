@@ -1,31 +1,23 @@
 //! The pages that a write transaction has written, and their commit.
 
-use std::{
-    cell::RefCell,
-    collections::BTreeMap,
-    sync::{Arc, Weak},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use pagestore_client::{ChangeSet, Commit, Operation, RecordBatchBuilder};
 
 use crate::{
+    connection_state::WriteRegistration,
+    database_handle::DatabaseHandle,
     error::{Error, Result},
-    io_methods::VirtualFile,
     page_cache::{Page, Snapshot},
     page_difference::compute_operations,
-    shared_database::SharedDatabase,
     temporary_file::TemporaryFile,
+    virtual_file::VirtualFile,
     write_lock::WriteLock,
 };
 
-thread_local! {
-    /// Is alive while a transaction on this thread is between its two commit phases.
-    static PREPARED_TRANSACTION: RefCell<Weak<()>> = const { RefCell::new(Weak::new()) };
-}
-
 /// Dropping it rolls the transaction back.
 pub struct Transaction {
-    database: Arc<SharedDatabase>,
+    database: Arc<DatabaseHandle>,
     snapshot: Snapshot,
     lock: WriteLock,
     /// The offset in `content` of each written page.
@@ -35,22 +27,38 @@ pub struct Transaction {
     size: u64,
     /// The smallest page count so far. Unwritten pages from here on are zeros.
     min_page_count: u64,
-    /// The target of [`PREPARED_TRANSACTION`], after the first commit phase.
-    preparation: Option<Arc<()>>,
+    /// The offset after the last byte that has been written.
+    pub written_size: u64,
+    /// A commit is attempted only once.
+    is_commit_started: bool,
+    pub registration: WriteRegistration,
 }
 
 impl Transaction {
-    pub fn begin(database: &Arc<SharedDatabase>, snapshot: Snapshot) -> Result<Self> {
-        Ok(Self {
-            lock: WriteLock::acquire(database, snapshot.lsn)?,
-            database: database.clone(),
+    pub fn begin(lock: WriteLock, snapshot: Snapshot, registration: WriteRegistration) -> Self {
+        let database = lock.get_database().clone();
+        Self {
+            lock,
             snapshot,
             page_offsets: BTreeMap::new(),
             content: TemporaryFile::default(),
             size: snapshot.page_count * database.get_page_size() as u64,
             min_page_count: snapshot.page_count,
-            preparation: None,
-        })
+            written_size: 0,
+            is_commit_started: false,
+            registration,
+            database,
+        }
+    }
+
+    /// Continues with another token.
+    pub fn set_database(&mut self, database: Arc<DatabaseHandle>) {
+        self.lock.set_database(database.clone());
+        self.database = database;
+    }
+
+    pub fn has_written_page(&self, page: u64) -> bool {
+        self.page_offsets.contains_key(&page)
     }
 
     pub fn get_size(&self) -> u64 {
@@ -73,6 +81,7 @@ impl Transaction {
         self.content.write_at(content, offset)?;
         self.page_offsets.insert(page, offset);
         self.size = self.size.max(min_size);
+        self.written_size = self.written_size.max(min_size);
         Ok(())
     }
 
@@ -87,28 +96,19 @@ impl Transaction {
         self.size.div_ceil(self.database.get_page_size() as u64)
     }
 
-    /// Fails if the same `COMMIT` has changed another database. SQLite runs the first phase for
-    /// all databases before the second. It uses no super-journal if the main database is in
-    /// memory, or with `synchronous=OFF` or `journal_mode=MEMORY`.
-    pub fn prepare_commit(&mut self) -> Result<()> {
-        PREPARED_TRANSACTION.with_borrow_mut(|prepared| {
-            if self.preparation.is_none() && prepared.strong_count() > 0 {
-                return Err(Error::SeveralDatabases);
-            }
-            *prepared = Arc::downgrade(self.preparation.get_or_insert_default());
-            Ok(())
-        })
-    }
-
     /// Returns the snapshot after the transaction, once it is durable.
-    pub fn commit(mut self) -> Result<Snapshot> {
+    pub fn commit(&mut self) -> Result<Snapshot> {
+        // After `SQLITE_BUSY`, an application may repeat `COMMIT`, which can never succeed.
+        if std::mem::replace(&mut self.is_commit_started, true) {
+            return Err(Error::FencedWithRollback(self.snapshot.lsn));
+        }
         let (page_count, lsn) = (self.get_page_count(), self.snapshot.lsn.next());
         let (records, pages) = self.encode_changes()?;
         if pages.is_empty() && page_count == self.snapshot.page_count {
             return Ok(self.snapshot);
         }
         let previous_lsn = self.snapshot.lsn;
-        self.lock.send_commit(Commit {
+        let writer_epoch = self.lock.send_commit(Commit {
             previous_lsn,
             lsn,
             page_count,
@@ -120,15 +120,15 @@ impl Transaction {
             page_count,
             min_page_count: page_count,
             pages: Some(pages),
+            writer_epoch,
             is_diverged: false,
-            writer_epoch: Default::default(),
         };
-        let snapshot = self.database.apply_commit(&changes);
+        let snapshot = self.database.apply_commit(self.snapshot, &changes);
         let mut buffer = vec![0; self.database.get_page_size()];
         for &page in changes.pages.iter().flatten() {
             // The commit is durable, so a failure here must only leave the page uncached.
             if self.read_page(page, 0, &mut buffer).is_ok() {
-                self.database.cache_page(lsn, page, Page::from(&buffer[..]));
+                self.database.cache_page(snapshot, page, Page::from(&buffer[..]));
             }
         }
         Ok(snapshot)

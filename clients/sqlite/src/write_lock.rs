@@ -1,154 +1,286 @@
 //! The right to make a database's next commit: SQLite's `RESERVED` lock.
 //!
-//! Connections of one process exclude each other with a flag. Processes exclude each other with
-//! the server's advisory reservation, which can be lost. Correctness does not depend on either:
+//! It is the server's reservation, for which all connections wait in one queue. A failover can lose
+//! it, so correctness does not depend on it:
 //! - A commit names its snapshot as `previous_lsn`, so it cannot overwrite another commit.
-//! - The server takes a commit with a stored epoch and LSN for a resend, and acknowledges it. An
-//!   epoch is therefore taken out of `SharedDatabase::writer` for each commit, and is put back
-//!   only once that commit is durable. No two transactions are sent with the same epoch and LSN.
+//! - The server takes a commit with a stored epoch and LSN for a resend, and acknowledges it. A
+//!   commit therefore first claims its LSN in `SharedDatabase::owned_epoch`. No two transactions are
+//!   sent with the same epoch and LSN.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use pagestore_client::{
-    ApiError, Commit, Database, ErrorCode, Lsn, ReservationOutcome, WriterState, WriterToken,
+    ApiError, Commit, ErrorCode, Lsn, ReservationRequest, TransactionStart, WriterCondition,
+    WriterEpoch, WriterToken,
 };
 use pagestore_platform::Environment;
 
 use crate::{
+    database_handle::{DatabaseHandle, OwnedEpoch},
     error::{Error, Result},
-    runtime::BackgroundTask,
-    shared_database::SharedDatabase,
+    interface::Connection,
+    page_cache::Snapshot,
+    runtime::{BackgroundTask, Completion, PendingResult},
 };
 
 /// How long a killed or paused process keeps other writers waiting.
 const RESERVATION_DURATION: Duration = Duration::from_secs(3);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
-
-/// Excludes the other connections of this process.
-struct LocalLock(Arc<SharedDatabase>);
-
-impl LocalLock {
-    fn acquire(database: &Arc<SharedDatabase>) -> Result<Self> {
-        match database.is_write_locked.swap(true, Ordering::Acquire) {
-            true => Err(Error::Locked),
-            false => Ok(Self(database.clone())),
-        }
-    }
-}
-
-impl Drop for LocalLock {
-    fn drop(&mut self) {
-        self.0.is_write_locked.store(false, Ordering::Release);
-    }
-}
+/// After this long in the server's queue, a request is repeated.
+const MAX_QUEUE_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
+struct Holder {
+    database: Arc<DatabaseHandle>,
+    id: u64,
+}
+
+impl Holder {
+    fn new(database: &Arc<DatabaseHandle>) -> Self {
+        Self { database: database.clone(), id: Environment::system().generate_u64() }
+    }
+
+    /// Requests the reservation, and confirms the latest snapshot. With `required_snapshot`, the
+    /// reservation is granted only if that is the latest one.
+    async fn request_reservation(
+        self,
+        required_snapshot: Option<Snapshot>,
+        max_wait: Duration,
+    ) -> Result<Option<Reservation>> {
+        let database = &self.database;
+        loop {
+            let base = database.get_base_version();
+            if required_snapshot.is_some_and(|snapshot| snapshot != base.snapshot) {
+                return Err(Error::StaleSnapshot);
+            }
+            let request = ReservationRequest {
+                holder_id: self.id,
+                previous_lsn: base.snapshot.lsn,
+                duration_ms: RESERVATION_DURATION.as_millis() as u32,
+                transaction: Some(TransactionStart {
+                    previous_epoch: base.epoch,
+                    accepts_later_lsn: required_snapshot.is_none(),
+                    wait_ms: max_wait.as_millis() as u32,
+                    owned_epoch: database.shared.owned_epoch.lock().map(|owned| owned.epoch),
+                    writer_token: generate_writer_token(),
+                }),
+            };
+            let reply = database.remote.request_reservation(request).await?;
+            let outcome = reply.outcome;
+            if let Some(epoch) = reply.opened_epoch {
+                record_epoch(database, epoch, outcome.durable_lsn);
+            }
+            let reservation = outcome.is_granted.then(|| Reservation {
+                renewal: Some(self.start_renewal(outcome.durable_lsn)),
+                holder: self.clone(),
+                previous_lsn: outcome.durable_lsn,
+                epoch: outcome.writer_epoch,
+                max_commit_bytes: outcome.max_commit_bytes,
+            });
+            let is_current = match &reply.changes {
+                Some(changes) => database.apply_changes(base, changes, true),
+                // A server of release 0.1.0 ignores `transaction`.
+                None => database.clone().confirm_snapshot().await?.lsn == base.snapshot.lsn,
+            };
+            let latest = database.get_latest_snapshot();
+            if is_current && required_snapshot.is_none_or(|snapshot| snapshot == latest) {
+                return Ok(reservation);
+            }
+        }
+    }
+
+    fn start_renewal(&self, previous_lsn: Lsn) -> BackgroundTask {
+        let (remote, id) = (self.database.remote.clone(), self.id);
+        self.database.get_runtime().spawn_background_task(async move {
+            loop {
+                tokio::time::sleep(RENEWAL_INTERVAL).await;
+                // The commit detects a lost reservation.
+                let _ = remote.reserve_commit(id, previous_lsn, RESERVATION_DURATION).await;
+            }
+        })
+    }
+
+    /// Ends the reservation, or leaves the queue. After a failure, it expires by itself.
+    fn start_release(&self, previous_lsn: Lsn) -> Result<PendingResult<()>> {
+        let (remote, id) = (self.database.remote.clone(), self.id);
+        self.database.get_runtime().spawn_task(async move {
+            let release = remote.reserve_commit(id, previous_lsn, Duration::ZERO);
+            let _ = tokio::time::timeout(RESERVATION_DURATION, release).await;
+        })
+    }
+}
+
+fn generate_writer_token() -> WriterToken {
+    WriterToken(Environment::system().generate_u128())
+}
+
+fn record_epoch(database: &DatabaseHandle, epoch: WriterEpoch, start_lsn: Lsn) {
+    *database.shared.owned_epoch.lock() = Some(OwnedEpoch { epoch, sent_lsn: start_lsn });
+}
+
+/// A granted reservation. Dropping it starts its release, also if nobody waits for it any longer.
 struct Reservation {
-    remote: Database,
-    holder_id: u64,
+    holder: Holder,
     previous_lsn: Lsn,
+    /// The current writer epoch at the time of the grant.
+    epoch: WriterEpoch,
+    max_commit_bytes: u64,
+    /// `None` once the reservation has ended.
+    renewal: Option<BackgroundTask>,
 }
 
 impl Reservation {
-    async fn set_duration(self, duration: Duration) -> Result<ReservationOutcome, ApiError> {
-        self.remote.reserve_commit(self.holder_id, self.previous_lsn, duration).await
-    }
-
-    async fn renew_periodically(self) {
-        loop {
-            tokio::time::sleep(RENEWAL_INTERVAL).await;
-            // A lost reservation matters only if another writer commits, which the commit detects.
-            let _ = self.clone().set_duration(RESERVATION_DURATION).await;
-        }
+    fn start_release(&mut self) -> Option<PendingResult<()>> {
+        drop(self.renewal.take()?);
+        self.holder.start_release(self.previous_lsn).ok()
     }
 }
 
-pub struct WriteLock {
-    reservation: Reservation,
-    outcome: ReservationOutcome,
-    /// `None` once a commit has been sent, which ends the reservation.
-    renewal: Option<BackgroundTask>,
-    local_lock: LocalLock,
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.start_release();
+    }
 }
+
+/// Dropping it waits for the release, so that the next writer needs no busy timeout.
+pub struct WriteLock(Reservation);
 
 impl WriteLock {
-    /// Fails with a busy error unless `snapshot_lsn` is the end of the log and no other connection
-    /// has the lock.
-    pub fn acquire(database: &Arc<SharedDatabase>, snapshot_lsn: Lsn) -> Result<Self> {
-        let local_lock = LocalLock::acquire(database)?;
-        let reservation = Reservation {
-            remote: database.remote.clone(),
-            holder_id: database.holder_id,
-            previous_lsn: snapshot_lsn,
+    /// Locks `snapshot`, which the transaction may have read. Like SQLite, it does not wait: the
+    /// other writer's commit would make the snapshot stale.
+    pub fn lock_snapshot(
+        database: &Arc<DatabaseHandle>,
+        snapshot: Snapshot,
+        connection: Connection,
+    ) -> Result<Self> {
+        let request = Holder::new(database).request_reservation(Some(snapshot), Duration::ZERO);
+        let pending = database.get_runtime().spawn_task(request)?;
+        connection.wait_interruptibly(pending)??.map(Self).ok_or(Error::Locked)
+    }
+
+    /// Locks the latest version, and waits for as long as the connection's busy handler allows. The
+    /// latest snapshot is confirmed even if the result is `None`.
+    pub fn lock_latest_version(
+        database: &Arc<DatabaseHandle>,
+        connection: Connection,
+    ) -> Result<Option<Self>> {
+        let holder = Holder::new(database);
+        let start_request = |max_wait| {
+            database.get_runtime().spawn_task(holder.clone().request_reservation(None, max_wait))
         };
-        let runtime = database.get_runtime();
-        let outcome = runtime.run_task(reservation.clone().set_duration(RESERVATION_DURATION))?;
-        if outcome.durable_lsn > snapshot_lsn {
-            database.require_lsn(outcome.durable_lsn);
-            return Err(Error::StaleSnapshot);
+        let mut reservation = connection.wait_interruptibly(start_request(Duration::ZERO)?)??;
+        // The first call only asks whether to wait. Later ones pace a server without a queue.
+        let mut skipped_sleep = Some(Completion::create_complete());
+        while reservation.is_none() && connection.invoke_busy_handler(skipped_sleep.take()) {
+            let pending = start_request(MAX_QUEUE_WAIT)?;
+            while !pending.is_complete() {
+                let is_interrupted = connection.is_interrupted() == Some(true);
+                if is_interrupted
+                    || !connection.invoke_busy_handler(Some(pending.completion.clone()))
+                {
+                    drop(pending);
+                    holder.start_release(database.get_latest_snapshot().lsn)?.wait_for_result()?;
+                    return if is_interrupted { Err(Error::Interrupted) } else { Ok(None) };
+                }
+            }
+            reservation = pending.wait_for_result()??;
         }
-        if !outcome.is_granted {
-            return Err(Error::Locked);
-        }
-        let renewal = Some(runtime.spawn_background_task(reservation.clone().renew_periodically()));
-        Ok(Self { reservation, outcome, renewal, local_lock })
+        Ok(reservation.map(Self))
+    }
+
+    pub fn get_database(&self) -> &Arc<DatabaseHandle> {
+        &self.0.holder.database
+    }
+
+    /// Continues with another token.
+    pub fn set_database(&mut self, database: Arc<DatabaseHandle>) {
+        let Reservation { holder, renewal, previous_lsn, .. } = &mut self.0;
+        holder.database = database;
+        *renewal = renewal.take().map(|_| holder.start_renewal(*previous_lsn));
     }
 
     pub fn get_max_commit_bytes(&self) -> u64 {
-        self.outcome.max_commit_bytes
+        self.0.max_commit_bytes
     }
 
-    /// Returns once `commit` is durable. The lock must be dropped afterwards.
-    pub fn send_commit(&mut self, commit: Commit) -> Result<()> {
-        let database = &self.local_lock.0;
-        let (remote, runtime) = (database.remote.clone(), database.get_runtime());
+    /// Returns the epoch of `commit` once it is durable. An interrupt does not end the wait, since
+    /// the outcome would be unknown.
+    pub fn send_commit(&mut self, commit: Commit) -> Result<WriterEpoch> {
+        let database = self.get_database().clone();
         let (previous_lsn, lsn) = (commit.previous_lsn, commit.lsn);
-        let current = WriterState { epoch: self.outcome.writer_epoch, durable_lsn: previous_lsn };
-        let own_writer = database.writer.lock().take().filter(|writer| *writer == current);
-        let writer = match own_writer {
-            Some(writer) => writer,
-            None => {
-                let (remote, token) =
-                    (remote.clone(), WriterToken(Environment::system().generate_u128()));
-                runtime.run_task(async move { remote.open_epoch(token).await })?
-            }
-        };
-        if writer.durable_lsn != previous_lsn {
-            database.require_lsn(writer.durable_lsn);
-            return Err(Error::Fenced(previous_lsn));
-        }
-        let task = runtime.spawn_task(async move { remote.commit(writer.epoch, commit).await })?;
+        let (remote, epoch) = (database.remote.clone(), self.claim_lsn(previous_lsn, lsn)?);
+        let task =
+            database.get_runtime().spawn_task(async move { remote.commit(epoch, commit).await })?;
         let result = task.wait_for_result();
-        self.renewal = None;
-        match result.unwrap_or_else(|error| Err(ApiError::unavailable(error.to_string()))) {
-            Ok(_) => *database.writer.lock() = Some(WriterState { durable_lsn: lsn, ..writer }),
-            // An earlier attempt was stored before the fence.
-            Err(ApiError { code: ErrorCode::WriterFenced, final_lsn: Some(final_lsn), .. })
-                if final_lsn >= lsn => {}
-            Err(ApiError { code: ErrorCode::WriterFenced, final_lsn: Some(_), .. }) => {
-                database.require_lsn(lsn);
-                return Err(Error::Fenced(previous_lsn));
-            }
-            Err(cause) => {
-                database.require_lsn(lsn);
-                return Err(Error::UnknownCommitOutcome { lsn, cause });
-            }
+        self.0.renewal = None;
+        let error =
+            match result.unwrap_or_else(|error| Err(ApiError::unavailable(error.to_string()))) {
+                Ok(_) => return Ok(epoch),
+                // An earlier attempt was stored before the fence.
+                Err(ApiError {
+                    code: ErrorCode::WriterFenced, final_lsn: Some(final_lsn), ..
+                }) if final_lsn >= lsn => {
+                    return Ok(epoch);
+                }
+                Err(
+                    ApiError { code: ErrorCode::WriterFenced, final_lsn: Some(_), .. }
+                    | ApiError { code: ErrorCode::LsnConflict, .. },
+                ) => {
+                    self.0.holder.start_release(previous_lsn)?.wait_for_result()?;
+                    Error::Fenced(previous_lsn)
+                }
+                Err(cause) => {
+                    self.0.holder.start_release(previous_lsn)?;
+                    Error::UnknownCommitOutcome { lsn, cause }
+                }
+            };
+        // The next transaction opens an epoch, which settles the outcome before it reads.
+        database.shared.owned_epoch.lock().take_if(|owned| owned.epoch == epoch);
+        database.require_confirmation();
+        Err(error)
+    }
+
+    /// Returns an epoch in which no other commit has been or will be sent with `lsn`.
+    fn claim_lsn(&self, previous_lsn: Lsn, lsn: Lsn) -> Result<WriterEpoch> {
+        let database = self.get_database();
+        if let Some(owned) = &mut *database.shared.owned_epoch.lock()
+            && owned.epoch == self.0.epoch
+            && owned.sent_lsn <= previous_lsn
+        {
+            owned.sent_lsn = lsn;
+            return Ok(owned.epoch);
         }
-        Ok(())
+        let (remote, token) = (database.remote.clone(), generate_writer_token());
+        let condition = WriterCondition {
+            expected_epoch: Some(self.0.epoch),
+            expected_lsn: Some(previous_lsn),
+        };
+        let task = database.get_runtime().spawn_task(async move {
+            match remote.open_epoch_if(token, condition).await {
+                // A server of release 0.1.0 does not know that request.
+                Err(error) if error.code == ErrorCode::InvalidArgument => {
+                    remote.open_epoch(token).await
+                }
+                result => result,
+            }
+        })?;
+        match task.wait_for_result()? {
+            Ok(writer) if writer.durable_lsn == previous_lsn => {
+                record_epoch(database, writer.epoch, lsn);
+                Ok(writer.epoch)
+            }
+            Ok(_)
+            | Err(ApiError { code: ErrorCode::WriterFenced | ErrorCode::LsnConflict, .. }) => {
+                database.require_confirmation();
+                Err(Error::Fenced(previous_lsn))
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 }
 
 impl Drop for WriteLock {
     fn drop(&mut self) {
-        if self.renewal.take().is_some() {
-            let release = self.reservation.clone().set_duration(Duration::ZERO);
-            // After a failure, the reservation expires by itself.
-            let _ = self.local_lock.0.get_runtime().run_task(async {
-                tokio::time::timeout(RESERVATION_DURATION, release).await.map_err(|_| Error::Locked)
-            });
-        }
+        drop(self.0.start_release().map(PendingResult::wait_for_result));
     }
 }

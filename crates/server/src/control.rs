@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::Either};
-use pagestore_protocol::{Permission, Principal, Response, WriterState, control::ServerRequest};
+use pagestore_protocol::{
+    Permission, Principal, Response, WriterState,
+    control::{ReservationRequest, ServerRequest},
+};
 use pagestore_storage::{AttachMode, ChangeQuery, WriterCondition};
 use pagestore_types::{ApiError, DatabaseId};
 use serde::Serialize;
@@ -117,7 +120,12 @@ async fn execute_request(
         ServerRequest::ExpireVersions { lsn } => {
             encode_result(get_attachment().await?.expire_versions(lsn).await)
         }
-        ServerRequest::ReserveCommit { holder_id, previous_lsn, duration_ms } => {
+        ServerRequest::ReserveCommit(ReservationRequest {
+            holder_id,
+            previous_lsn,
+            duration_ms,
+            ..
+        }) => {
             let duration = limit_to_token_lifetime(
                 Duration::from_millis(duration_ms.into()),
                 principal,

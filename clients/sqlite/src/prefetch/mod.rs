@@ -10,15 +10,16 @@ mod tree;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use pagestore_client::{ApiError, MAX_PAGES_PER_READ};
+use pagestore_client::MAX_PAGES_PER_READ;
 use rustc_hash::FxHashMap;
 
 use self::{sequential::SequentialPredictor, tree::TreePredictor};
 use crate::{
+    database_handle::DatabaseHandle,
     error::Result,
+    interface::Connection,
     page_cache::{Page, Snapshot},
     runtime::PendingResult,
-    shared_database::SharedDatabase,
 };
 
 const MAX_BATCH_BYTES: usize = 512 << 10;
@@ -29,14 +30,15 @@ const MAX_RETAINED_BYTES: usize = 3 * MAX_WINDOW_BYTES;
 
 struct Batch {
     pages: Vec<u64>,
-    pending: Option<PendingResult<Result<Vec<Page>, ApiError>>>,
+    pending: Option<PendingResult<Result<Vec<Page>>>>,
     /// Empty while the batch is pending, and after it has failed.
     contents: Vec<Page>,
 }
 
 pub struct SnapshotReader {
-    pub database: Arc<SharedDatabase>,
+    pub database: Arc<DatabaseHandle>,
     pub snapshot: Snapshot,
+    connection: Connection,
     sequential_predictor: SequentialPredictor,
     tree_predictor: TreePredictor,
     batches: VecDeque<Batch>,
@@ -48,8 +50,9 @@ pub struct SnapshotReader {
 }
 
 impl SnapshotReader {
-    pub fn new(database: Arc<SharedDatabase>, snapshot: Snapshot) -> Self {
+    pub fn new(database: Arc<DatabaseHandle>, snapshot: Snapshot, connection: Connection) -> Self {
         Self {
+            connection,
             database,
             snapshot,
             sequential_predictor: SequentialPredictor::default(),
@@ -65,7 +68,10 @@ impl SnapshotReader {
     pub fn reset(&mut self, snapshot: Snapshot) {
         if snapshot != self.snapshot || !self.batches.is_empty() {
             let tree_predictor = std::mem::take(&mut self.tree_predictor);
-            *self = Self { tree_predictor, ..Self::new(self.database.clone(), snapshot) };
+            *self = Self {
+                tree_predictor,
+                ..Self::new(self.database.clone(), snapshot, self.connection)
+            };
         }
     }
 
@@ -84,8 +90,9 @@ impl SnapshotReader {
 
     fn read_uncached_page(&mut self, page: u64, position: Option<(usize, usize)>) -> Result<Page> {
         let runtime = self.database.get_runtime();
-        let (database, lsn) = (self.database.clone(), self.snapshot.lsn);
-        let start_fetch = move || runtime.spawn_task(database.clone().fetch_pages(lsn, vec![page]));
+        let (database, snapshot) = (self.database.clone(), self.snapshot);
+        let start_fetch =
+            move || runtime.spawn_task(database.clone().fetch_pages(snapshot, vec![page]));
         // A page that is needed now goes ahead of the predicted ones.
         let fetch = position.is_none().then(&start_fetch).transpose()?;
         let max_window = MAX_WINDOW_BYTES / self.database.get_page_size();
@@ -95,19 +102,31 @@ impl SnapshotReader {
             self.tree_predictor.predict_pages(page, max_window, get_cached_page);
         self.prefetch_pages(predicted_range)?;
         self.prefetch_pages(predicted_children.into_iter())?;
-        if let Some(content) = position.and_then(|position| self.wait_for_page(position)) {
+        if let Some(position) = position
+            && let Some(content) = self.wait_for_page(position)?
+        {
             return Ok(content);
         }
-        Ok(fetch.map_or_else(start_fetch, Ok)?.wait_for_result()??.swap_remove(0))
+        let fetch = fetch.map_or_else(start_fetch, Ok)?;
+        Ok(self.connection.wait_interruptibly(fetch)??.swap_remove(0))
     }
 
     /// Returns `None` if the batch has failed or has been released.
-    fn wait_for_page(&mut self, (batch_number, index): (usize, usize)) -> Option<Page> {
-        let batch = self.batches.get_mut(batch_number.checked_sub(self.first_batch_number)?)?;
+    fn wait_for_page(&mut self, (batch_number, index): (usize, usize)) -> Result<Option<Page>> {
+        let batch_index = batch_number.checked_sub(self.first_batch_number);
+        let Some(batch) = batch_index.and_then(|index| self.batches.get_mut(index)) else {
+            return Ok(None);
+        };
         if let Some(pending) = batch.pending.take() {
-            batch.contents = pending.wait_for_result().ok()?.ok()?;
+            batch.contents = self.connection.wait_interruptibly(pending)?.unwrap_or_default();
         }
-        batch.contents.get(index).cloned()
+        Ok(batch.contents.get(index).cloned())
+    }
+
+    /// Requests the pages that other processes' commits have just removed from the cache. They
+    /// include the header, which every transaction reads, so the others cost no round trip.
+    pub fn refetch_changed_pages(&mut self) -> Result<()> {
+        self.prefetch_pages(self.database.take_removed_pages().into_iter())
     }
 
     fn prefetch_pages(&mut self, predicted_pages: impl Iterator<Item = u64>) -> Result<()> {
@@ -121,7 +140,7 @@ impl SnapshotReader {
         let page_size = self.database.get_page_size();
         let batch_page_count = (MAX_BATCH_BYTES / page_size).min(MAX_PAGES_PER_READ);
         for pages in pages.chunks(batch_page_count) {
-            let fetch = self.database.clone().fetch_pages(self.snapshot.lsn, pages.to_vec());
+            let fetch = self.database.clone().fetch_pages(self.snapshot, pages.to_vec());
             let pending = Some(self.database.get_runtime().spawn_task(fetch)?);
             let batch_number = self.first_batch_number + self.batches.len();
             let positions = (0..).map(|index| (batch_number, index));
@@ -132,13 +151,13 @@ impl SnapshotReader {
         while self.retained_page_count * page_size > MAX_RETAINED_BYTES
             && let Some(batch) = self.batches.pop_front()
         {
-            // Waiting bounds the requests in flight when predictions are wrong.
-            drop(batch.pending.map(PendingResult::wait_for_result));
             self.first_batch_number += 1;
             self.retained_page_count -= batch.pages.len();
             for page in &batch.pages {
                 self.unread_pages.remove(page);
             }
+            // Waiting bounds the requests in flight when predictions are wrong.
+            batch.pending.map(|pending| self.connection.wait_interruptibly(pending)).transpose()?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::{thread, time::Duration};
 
+use pagestore_client::{Access, Operation, RecordBatchBuilder};
 use pagestore_local_cluster::{Role, Signal};
 use rusqlite::{Connection, ffi::*};
 
@@ -84,6 +85,7 @@ fn a_fenced_commit_fails_and_cannot_be_repeated() {
     let connection = cluster.open_connection("counter", "");
     connection.execute_batch(&format!("{SCHEMA}; BEGIN; {INCREMENT}")).unwrap();
     cluster.runtime.block_on(cluster.open_database("counter").open_writer()).unwrap();
+    assert_failure(&connection, "COMMIT", SQLITE_BUSY);
     assert_failure(&connection, "COMMIT", SQLITE_IOERR_LOCK);
     assert_last_error(&connection, "the transaction is not stored");
     assert!(connection.is_autocommit());
@@ -105,7 +107,8 @@ fn a_writer_that_lost_its_reservation_does_not_overwrite_a_commit() {
         let lsn = writer.get_durable_lsn().next();
         writer.submit(lsn, page_count, Vec::new()).unwrap().await.unwrap();
     });
-    assert_failure(&connection, "COMMIT", SQLITE_IOERR_LOCK);
+    assert_failure(&connection, "COMMIT", SQLITE_BUSY);
+    connection.execute_batch("ROLLBACK").unwrap();
     assert_eq!((get_counter(&connection), get_lsn(&connection)), (0, 3));
 }
 
@@ -151,10 +154,18 @@ fn a_transaction_continues_through_a_move_and_a_server_kill() {
 fn a_lagging_replica_follows_the_feed_and_reads_without_the_cluster() {
     let cluster = TestCluster::start(1);
     let writer = cluster.open_connection("counter", "");
-    writer.execute_batch(SCHEMA).unwrap();
+    writer.execute_batch("CREATE TABLE counter AS SELECT 100 AS value").unwrap();
+    let database = cluster.open_database("counter");
     let replica = cluster.open_isolated_connection("counter", "&mode=ro&max_lag_ms=3600000");
     for expected_value in 1..=5 {
-        writer.execute_batch(INCREMENT).unwrap();
+        // A commit through the VFS would be one of this process, which needs no feed.
+        cluster.runtime.block_on(async {
+            let mut records = RecordBatchBuilder::default();
+            records.push(1, Operation::Write { offset: 4095, data: &[expected_value as u8] });
+            let writer = database.open_writer().await.unwrap();
+            let lsn = writer.get_durable_lsn().next();
+            writer.submit(lsn, 2, records.finish()).unwrap().await.unwrap();
+        });
         let is_current = |_: &u32| {
             thread::sleep(Duration::from_millis(5));
             get_counter(&replica) == expected_value
@@ -163,4 +174,52 @@ fn a_lagging_replica_follows_the_feed_and_reads_without_the_cluster() {
     }
     cluster.runtime.block_on(cluster.processes.get_server(0).kill()).unwrap();
     assert_eq!(get_counter(&replica), 5);
+}
+
+#[test]
+fn a_lagging_reader_sees_each_commit_of_its_process() {
+    let cluster = TestCluster::start(1);
+    let writer = cluster.open_connection("counter", "");
+    writer.execute_batch(SCHEMA).unwrap();
+    let readers = [
+        cluster.open_connection_with_access("counter", Access::Read, "&max_lag_ms=3600000"),
+        cluster.open_isolated_connection("counter", "&max_lag_ms=3600000"),
+    ];
+    for (expected_value, reader) in (1..=200).zip(readers.iter().cycle()) {
+        writer.execute_batch(INCREMENT).unwrap();
+        assert_eq!(get_counter(reader), expected_value);
+    }
+}
+
+#[test]
+fn an_interrupt_ends_a_blocked_read_and_a_wait_for_the_lock() {
+    let cluster = TestCluster::start(1);
+    let [holder, connection] = [(); 2].map(|()| cluster.open_isolated_connection("counter", ""));
+    holder.execute_batch(&format!("{SCHEMA}; BEGIN; {INCREMENT}")).unwrap();
+    connection.busy_timeout(Duration::from_secs(120)).unwrap();
+    let assert_interruptible = |sql: &str| {
+        let (handle, (sender, receiver)) =
+            (connection.get_interrupt_handle(), std::sync::mpsc::channel::<()>());
+        let interrupter = thread::spawn(move || {
+            let timeout = Err(std::sync::mpsc::RecvTimeoutError::Timeout);
+            while receiver.recv_timeout(Duration::from_millis(200)) == timeout {
+                handle.interrupt();
+            }
+        });
+        assert_failure(&connection, sql, SQLITE_INTERRUPT);
+        drop(sender);
+        interrupter.join().unwrap();
+    };
+    assert_interruptible(INCREMENT);
+    holder.execute_batch("COMMIT").unwrap();
+    let server = cluster.processes.get_server(0);
+    for preparation in ["BEGIN; SELECT * FROM sqlite_schema WHERE name = ''", ""] {
+        connection.execute_batch(preparation).unwrap();
+        server.send_signal(Signal::STOP).unwrap();
+        assert_interruptible("SELECT value FROM counter");
+        server.send_signal(Signal::CONT).unwrap();
+        connection.execute_batch(if connection.is_autocommit() { "" } else { "END" }).unwrap();
+    }
+    connection.execute_batch(INCREMENT).unwrap();
+    assert_eq!(get_counter(&connection), 2);
 }

@@ -3,9 +3,12 @@
 //! Most use the SQLite that `rusqlite` bundles. Those in `stock` need the system's `sqlite3` and
 //! `python3`, so they are ignored by default; `scripts/test` runs them.
 
+mod attachments;
 mod concurrency;
+mod parameters;
 mod random_sql;
 mod refusals;
+mod restores;
 mod stock;
 mod support;
 mod versions;

@@ -18,9 +18,12 @@ fn a_failed_open_names_its_cause() {
         (cluster.create_uri("absent", "&lsn=1"), "database_not_found"),
         (cluster.create_uri("a/b", ""), "only ASCII letters"),
         (cluster.create_uri("present", "&lsm=1"), "unknown URI parameter \"lsm\""),
-        (cluster.create_uri("present", "&nolock=1"), "unknown URI parameter \"nolock\""),
+        (cluster.create_uri("present", "&token=other"), "\"token\" is repeated"),
+        (cluster.create_uri("present", "&mode=memory"), "requires a database name"),
+        (cluster.create_uri("", ""), "requires a database name"),
+        (cluster.create_uri("present", "&time=2020-01-01T00:00:00Z"), "before the earliest"),
         (cluster.create_uri("present", "&lsn=-1"), "lsn is \"-1\""),
-        (cluster.create_uri("present", "&lsn=9"), "lsn 9 is above the durable LSN 1"),
+        (cluster.create_uri("present", "&lsn=9"), "lsn 9 is above durable_lsn 1"),
         (cluster.create_uri("present", "&time=yesterday"), "RFC 3339"),
         (cluster.create_uri("present", "&lsn=1&time=2020-01-01T00:00:00Z"), "at most one"),
         (cluster.create_uri_with_token("present", "wrong", ""), "unauthenticated"),
@@ -62,16 +65,6 @@ fn wal_and_exclusive_locking_are_declined() {
     assert_eq!(query_value::<String>(&connection, "PRAGMA journal_mode = WAL"), "delete");
     let error = connection.execute_batch("PRAGMA Locking_Mode = Exclusive").unwrap_err();
     assert!(error.to_string().contains("locking_mode EXCLUSIVE is not supported"), "{error}");
-
-    // Set through another main database, the mode does not reach the VFS as a pragma.
-    let other = Connection::open_in_memory().unwrap();
-    let uri = cluster.create_uri("modes", "");
-    let sql = format!("PRAGMA locking_mode = EXCLUSIVE; ATTACH '{uri}' AS remote");
-    other.execute_batch(&sql).unwrap();
-    other.execute_batch("CREATE TABLE remote.items AS SELECT 1 AS value").unwrap();
-    assert_failure(&other, "DELETE FROM items", SQLITE_IOERR_WRITE);
-    assert_last_error(&connection, "locking_mode EXCLUSIVE");
-    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM items"), 1);
 }
 
 #[test]

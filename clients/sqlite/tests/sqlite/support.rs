@@ -1,17 +1,20 @@
 //! A cluster of real processes, and SQLite connections to it.
 
 use std::{
-    env,
+    env, fs,
     ops::Deref,
-    path::PathBuf,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+    process::Command,
     sync::{
         Once,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
+    thread,
     time::Duration,
 };
 
-use pagestore_client::{Client, ClientConfig, Database, DatabaseName};
+use pagestore_client::{Access, Client, ClientConfig, Database, DatabaseName};
 use pagestore_local_cluster::{ClusterConfig, LocalCluster};
 use rusqlite::{Connection, types::FromSql};
 use tempfile::TempDir;
@@ -120,6 +123,39 @@ impl ClusterAccess {
         self.open_connection(name, &format!("&timeout_ms={timeout_ms}{parameters}"))
     }
 
+    pub fn issue_token(&self, name: &str, access: Access, ttl_s: u64) -> String {
+        let name: DatabaseName = name.parse().unwrap();
+        let issue = self.client.issue_token(name, access, Duration::from_secs(ttl_s));
+        self.runtime.block_on(issue).unwrap().token.expose().to_owned()
+    }
+
+    /// Opens a connection with a new database token.
+    pub fn open_connection_with_access(
+        &self,
+        name: &str,
+        access: Access,
+        parameters: &str,
+    ) -> Connection {
+        let token = self.issue_token(name, access, 3600);
+        Connection::open(self.create_uri_with_token(name, &token, parameters)).unwrap()
+    }
+
+    /// Returns a command for `$PYTHON`, in which `pagestore.sqlite` loads the built library.
+    pub fn create_python_command(&self) -> Command {
+        let package_directory = self.directory.path().join("python/pagestore");
+        if !package_directory.exists() {
+            fs::create_dir_all(&package_directory).unwrap();
+            let module =
+                Path::new(env!("CARGO_MANIFEST_DIR")).join("../python/pagestore/sqlite.py");
+            for path in [module, get_library_path()] {
+                symlink(&path, package_directory.join(path.file_name().unwrap())).unwrap();
+            }
+        }
+        let mut command = create_command(self, env::var("PYTHON").as_deref().unwrap_or("python3"));
+        command.env("PYTHONPATH", package_directory.parent().unwrap());
+        command
+    }
+
     pub fn open_database(&self, name: &str) -> Database {
         let name: DatabaseName = name.parse().unwrap();
         self.runtime.block_on(self.client.open_database(name)).unwrap()
@@ -134,6 +170,25 @@ impl Drop for TestCluster {
             }
         }
     }
+}
+
+pub fn create_command(cluster: &ClusterAccess, program: &str) -> Command {
+    let mut command = Command::new(program);
+    command.env("PAGESTORE_URL", &cluster.url);
+    command.env("PAGESTORE_TOKEN", &cluster.admin_token);
+    command.env("PAGESTORE_SQLITE_LIBRARY", get_library_path());
+    command.env_remove("PAGESTORE_CA_FILE").env_remove("PAGESTORE_SQLITE_QUIET");
+    command.current_dir(cluster.directory.path());
+    command
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let is_met = |_| {
+        thread::sleep(Duration::from_millis(5));
+        condition()
+    };
+    assert!((0..24_000).any(is_met), "timed out waiting until {description}");
 }
 
 #[track_caller]
@@ -163,6 +218,6 @@ pub fn assert_failure(connection: &Connection, sql: &str, expected_code: i32) {
 
 #[track_caller]
 pub fn assert_last_error(connection: &Connection, expected_text: &str) {
-    let message: String = query_value(connection, "PRAGMA pagestore_last_error");
+    let message: String = query_value(connection, "SELECT pagestore_last_error()");
     assert!(message.contains(expected_text), "{message:?} lacks {expected_text:?}");
 }

@@ -1,6 +1,6 @@
 //! Past versions, and databases that were not created by the VFS.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use chrono::{DateTime, SecondsFormat, Utc};
 use pagestore_client::{CreateOptions, Lsn, Operation, PageSize, RecordBatchBuilder};
@@ -74,4 +74,28 @@ fn a_commit_that_keeps_the_change_counter_is_seen() {
         writer.submit(Lsn(2), 2, records.finish()).unwrap().await.unwrap();
     });
     assert_eq!(query_value::<String>(&connection, "SELECT value FROM items"), "new");
+}
+
+#[test]
+fn a_read_transaction_keeps_its_snapshot_past_the_retention() {
+    let cluster = TestCluster::start(1);
+    let [writer, reader] = [(); 2].map(|()| cluster.open_isolated_connection("items", ""));
+    writer.execute_batch("CREATE TABLE items(value); INSERT INTO items VALUES (1)").unwrap();
+    let database = cluster.open_database("items");
+    cluster.runtime.block_on(database.set_retention(Some(2))).unwrap();
+    reader.execute_batch("BEGIN; SELECT * FROM sqlite_schema WHERE name = ''").unwrap();
+    let collect_garbage = || {
+        writer.execute_batch("UPDATE items SET value = value + 1").unwrap();
+        cluster.runtime.block_on(async {
+            database.flush().await.unwrap();
+            database.compact().await.unwrap();
+            database.get_status().await.unwrap().oldest_lsn
+        })
+    };
+    collect_garbage();
+    std::thread::sleep(Duration::from_secs(4));
+    wait_until("earlier versions expire", || collect_garbage() >= Lsn(2));
+    assert_eq!(query_value::<i64>(&reader, "SELECT value FROM items"), 1);
+    reader.execute_batch("COMMIT").unwrap();
+    wait_until("the snapshot expires", || collect_garbage() > Lsn(2));
 }

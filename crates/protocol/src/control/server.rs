@@ -1,7 +1,10 @@
 //! Control messages that a page server handles. The frame carries the database id.
 
 use pagestore_platform::FailpointAction;
-use pagestore_types::{DatabaseId, Lsn, ServerAddress, VersionQuery, WriterEpoch, WriterToken};
+use pagestore_types::{
+    ChangeSet, DatabaseId, Lsn, ReservationOutcome, ServerAddress, VersionQuery, WriterEpoch,
+    WriterToken,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Permission};
@@ -84,15 +87,54 @@ pub enum ServerRequest {
     ExpireVersions {
         lsn: Lsn,
     },
-    /// Takes or renews an advisory lock on the commit after `previous_lsn`. It ends with that
-    /// commit or after `duration_ms`, so 0 releases it. Result: `ReservationOutcome`.
-    ReserveCommit {
-        holder_id: u64,
-        previous_lsn: Lsn,
-        duration_ms: u32,
-    },
+    /// Result: [`ReservationReply`].
+    ReserveCommit(ReservationRequest),
     /// Requires a server with `enable_failpoints`. Result: how often the failpoint was reached.
     Failpoint(FailpointRequest),
+}
+
+/// Takes or renews an advisory lock on the commit after `previous_lsn`. It ends with that commit or
+/// after `duration_ms`, so 0 releases it, and also ends the holder's wait.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReservationRequest {
+    pub holder_id: u64,
+    pub previous_lsn: Lsn,
+    pub duration_ms: u32,
+    /// A server of release 0.1.0 ignores it.
+    #[serde(default)]
+    pub transaction: Option<TransactionStart>,
+}
+
+impl ReservationRequest {
+    pub fn accepts_lsn(&self, durable_lsn: Lsn) -> bool {
+        durable_lsn == self.previous_lsn
+            || self.transaction.is_some_and(|transaction| transaction.accepts_later_lsn)
+    }
+}
+
+/// Asks for all that a write transaction needs before its commit, in the same round trip.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TransactionStart {
+    /// The `after_epoch` of the reported changes.
+    pub previous_epoch: Option<WriterEpoch>,
+    /// Reserves the next commit even if the durable LSN is not `previous_lsn`.
+    pub accepts_later_lsn: bool,
+    /// How long to wait for the holder and for earlier requests.
+    pub wait_ms: u32,
+    /// Unless this is the current epoch, a grant opens one with `writer_token`.
+    pub owned_epoch: Option<WriterEpoch>,
+    pub writer_token: WriterToken,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReservationReply {
+    #[serde(flatten)]
+    pub outcome: ReservationOutcome,
+    /// For a request with `transaction`, what changed after `previous_lsn`.
+    #[serde(default)]
+    pub changes: Option<ChangeSet>,
+    #[serde(default)]
+    pub opened_epoch: Option<WriterEpoch>,
 }
 
 /// Controls the failpoint `name` for the frame's database, or for [`Self::ANY_DATABASE`].

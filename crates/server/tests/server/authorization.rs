@@ -3,7 +3,7 @@ use std::time::Duration;
 use pagestore_platform::FailpointAction;
 use pagestore_protocol::{
     Access, DatabaseGrant, Request,
-    control::{FailpointCommand, FailpointRequest, ServerRequest},
+    control::{FailpointCommand, FailpointRequest, ReservationRequest, ServerRequest},
 };
 use pagestore_types::{DatabaseId, ErrorCode, Lsn, Timestamp, VersionQuery};
 
@@ -112,7 +112,9 @@ async fn waits_holds_and_reservations_end_with_their_token() {
     client.call(create_control(id, hold)).await.unwrap();
     let create_reservation = |holder_id| {
         let (previous_lsn, duration_ms) = (Lsn(1), 5000);
-        create_control(id, ServerRequest::ReserveCommit { holder_id, previous_lsn, duration_ms })
+        let request =
+            ReservationRequest { holder_id, previous_lsn, duration_ms, transaction: None };
+        create_control(id, ServerRequest::ReserveCommit(request))
     };
     let granted_reservation = client.call(create_reservation(1)).await.unwrap();
     let changes = ServerRequest::ReadChanges {

@@ -1,23 +1,17 @@
 //! The system's `sqlite3` shell and Python, configured only by the environment.
 
 mod bank;
+mod recipes;
 
 use std::{
-    env,
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
 use crate::support::*;
 
-fn create_command(cluster: &ClusterAccess, program: &str) -> Command {
-    let mut command = Command::new(program);
-    command.env("PAGESTORE_URL", &cluster.url);
-    command.env("PAGESTORE_TOKEN", &cluster.admin_token);
-    command.env("PAGESTORE_SQLITE_LIBRARY", get_library_path());
-    command.env_remove("PAGESTORE_CA_FILE").env_remove("PAGESTORE_SQLITE_QUIET");
-    command.current_dir(cluster.directory.path());
-    command
+fn get_example_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples").join(name)
 }
 
 #[track_caller]
@@ -30,14 +24,43 @@ fn run_command(command: &mut Command) -> String {
 
 fn run_example(name: &str) -> String {
     let cluster = TestCluster::start(1);
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples").join(name);
-    run_command(create_command(&cluster, "sh").arg(path))
+    run_command(create_command(&cluster, "sh").arg(get_example_path(name)))
 }
 
 #[test]
 #[ignore = "requires sqlite3"]
 fn the_sqlite_example_reads_a_past_version() {
     assert_eq!(run_example("sqlite.sh"), "now: 0 notes\nat LSN 2: hello\n");
+}
+
+#[test]
+#[ignore = "requires sqlite3"]
+fn the_shell_writes_where_it_was_asked_to_or_fails() {
+    let cluster = TestCluster::start(1);
+    let create_shell = |uri: &str, sql: &str| {
+        let mut command = create_command(&cluster, "sqlite3");
+        let load = format!(".load {}", get_library_path().display());
+        command.args(["-bail", ":memory:", &load, &format!(".open {uri}"), sql]);
+        command
+    };
+    let sql = "CREATE TABLE notes(text); VACUUM INTO 'backup.db'";
+    for uri in ["notes?token=wrong&", "notes?mode=rw&", "notes?lsm=1&", "notes?mode=memory&", "?"] {
+        let output = create_shell(&format!("file:{uri}vfs=pagestore"), sql).output().unwrap();
+        assert!(output.status.code().is_some_and(|code| code > 0), "{uri}: {output:?}");
+        assert!(!cluster.directory.path().join("backup.db").exists(), "{uri}");
+    }
+    run_command(&mut create_shell("file:notes?vfs=pagestore", sql));
+    assert_eq!(run_command(&mut create_shell("backup.db", ".tables")), "notes\n");
+}
+
+#[test]
+#[ignore = "requires a Python that can load SQLite extensions, in $PYTHON"]
+fn python_interrupts_a_blocked_read() {
+    let cluster = TestCluster::start(1);
+    let server_pid = cluster.processes.get_server(0).get_pid().unwrap().to_string();
+    let mut command = cluster.create_python_command();
+    let output = run_command(command.args(["-c", include_str!("interrupt.py"), &server_pid]));
+    assert_eq!(output, "interrupted\ninterrupted\n1\n1\n");
 }
 
 #[test]
@@ -50,8 +73,6 @@ fn the_curl_example_reads_a_past_version() {
 #[ignore = "requires a Python that can load SQLite extensions, in $PYTHON"]
 fn python_uses_the_vfs_from_threads_and_forked_processes() {
     let cluster = TestCluster::start(1);
-    let python = env::var("PYTHON").unwrap_or_else(|_| "python3".to_owned());
-    let output =
-        run_command(create_command(&cluster, &python).args(["-c", include_str!("fork.py")]));
+    let output = run_command(cluster.create_python_command().args(["-c", include_str!("fork.py")]));
     assert_eq!(output, "41\n");
 }

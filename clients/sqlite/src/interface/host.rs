@@ -8,10 +8,8 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
 };
 
-use crate::{
-    error::{Error, Result},
-    ffi,
-};
+use super::ffi;
+use crate::error::{Error, Result};
 
 thread_local! {
     static LAST_ERROR: RefCell<String> = const { RefCell::new(String::new()) };
@@ -23,10 +21,17 @@ pub fn get_last_error() -> String {
 }
 
 pub struct Host {
-    pub api: &'static ffi::ApiRoutines,
+    pub api: ffi::ApiRoutines,
+    pub version_number: c_int,
     /// The `unix` VFS, which provides SQLite's own temporary files.
     pub system_vfs: *mut ffi::Vfs,
+    /// Whether the program is the `sqlite3` shell. It replaces a database that fails to open by one
+    /// in memory, so there the open succeeds and every statement fails.
+    pub is_shell: bool,
 }
+
+// SAFETY: the pointers lead to static structures, which SQLite itself shares between threads.
+unsafe impl Sync for Host {}
 
 impl Host {
     /// Runs the body of a callback. Errors and panics become result codes, so nothing unwinds
@@ -40,16 +45,16 @@ impl Host {
 
     /// A VFS can return only a number, so the message takes every other route to the user.
     #[cold]
-    fn report_error(&self, error: &Error, default_code: c_int) -> c_int {
+    pub fn report_error(&self, error: &Error, default_code: c_int) -> c_int {
         let result_code = error.get_result_code(default_code);
-        if !error.is_busy() {
+        if !error.is_routine() {
             let message = error.to_string();
             if env::var_os("PAGESTORE_SQLITE_QUIET").is_none() {
                 let _ = writeln!(io::stderr(), "pagestore: {message}");
             }
             let text = create_c_string(&message);
             // SAFETY: the format consumes exactly one NUL-terminated string.
-            unsafe { (self.api.log)(result_code, c"pagestore: %s".as_ptr(), text.as_ptr()) };
+            unsafe { self.api.log()(result_code, c"pagestore: %s".as_ptr(), text.as_ptr()) };
             let _ = LAST_ERROR.try_with(|last_error| last_error.replace(message));
         }
         result_code
@@ -59,7 +64,7 @@ impl Host {
     pub fn allocate_string(&self, text: &str) -> *mut c_char {
         let text = create_c_string(text);
         // SAFETY: the format consumes exactly one NUL-terminated string.
-        unsafe { (self.api.mprintf)(c"%s".as_ptr(), text.as_ptr()) }
+        unsafe { self.api.mprintf()(c"%s".as_ptr(), text.as_ptr()) }
     }
 
     /// # Safety
@@ -69,15 +74,15 @@ impl Host {
         let get_parameter = |index| {
             // SAFETY: both functions accept such a `path`, and return null or a string inside it.
             unsafe {
-                let key = (self.api.uri_key)(path, index);
-                Some((copy_string(key)?, copy_string((self.api.uri_parameter)(path, key))?))
+                let key = self.api.uri_key()(path, index);
+                Some((copy_string(key)?, copy_string(self.api.uri_parameter()(path, key))?))
             }
         };
         (0..).map_while(get_parameter).collect()
     }
 }
 
-fn create_c_string(text: &str) -> CString {
+pub fn create_c_string(text: &str) -> CString {
     CString::new(text.replace('\0', " ")).unwrap_or_default()
 }
 

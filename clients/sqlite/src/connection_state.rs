@@ -1,0 +1,224 @@
+//! What the pagestore files of one connection share: the credentials that attached databases
+//! inherit, and the rule that a transaction changes at most one durable database.
+//!
+//! Invariant: `STATES` and `ConnectionState::inner` are never held together, or during a call into
+//! SQLite.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
+
+use crate::{
+    error::{Error, Result},
+    interface::{Connection, JournalHandle, LocalFileObserver, OtherDatabase},
+    options::Credentials,
+};
+
+/// By the id of the connection. Only a connection's own files upgrade its entry, so the state ends
+/// before the id can be reused.
+static STATES: Mutex<BTreeMap<usize, Entry>> = Mutex::new(BTreeMap::new());
+
+#[derive(Default)]
+struct Entry {
+    state: Weak<ConnectionState>,
+    /// The main database, if that is a pagestore database, and its path.
+    main_file: Option<(Connection, String)>,
+}
+
+/// The phase of SQLite's commit in which a transaction is sent.
+#[derive(PartialEq, Eq)]
+pub enum CommitPhase {
+    /// SQLite can still roll back, so any error can be reported, `SQLITE_BUSY` included.
+    First,
+    /// Another file's first phase may still fail, and must not do so after the commit.
+    Second,
+}
+
+#[derive(Default)]
+struct Inner {
+    /// Those of the main database, if that is a pagestore database.
+    credentials: Option<Credentials>,
+    /// Whether any database has had `journal_mode=OFF`, with which changes open no journal.
+    may_lack_journal: bool,
+    read_transaction_count: usize,
+    /// The journal of each write transaction, or `None` if SQLite cannot name it.
+    write_journals: Vec<Option<JournalHandle>>,
+    /// Is alive while a transaction is between the two commit phases.
+    prepared_commit: Weak<()>,
+}
+
+pub struct ConnectionState {
+    connection_id: usize,
+    credential_version: AtomicU64,
+    inner: Mutex<Inner>,
+}
+
+/// Registers a read transaction until it is dropped.
+pub struct ReadRegistration(Arc<ConnectionState>);
+
+/// Registers a write transaction until it is dropped.
+pub struct WriteRegistration {
+    state: Arc<ConnectionState>,
+    journal: Option<JournalHandle>,
+    prepared_commit: Option<Arc<()>>,
+}
+
+impl ConnectionState {
+    pub fn get_or_create(connection: Connection, path: &str) -> Arc<Self> {
+        let main_file = connection.is_main_database().then(|| (connection, path.to_owned()));
+        let connection_id = connection.get_id();
+        let mut states = STATES.lock();
+        let entry = states.entry(connection_id).or_default();
+        entry.main_file = main_file.or(entry.main_file.take());
+        entry.state.upgrade().unwrap_or_else(|| {
+            let (credential_version, inner) = Default::default();
+            let state = Arc::new(Self { connection_id, credential_version, inner });
+            entry.state = Arc::downgrade(&state);
+            state
+        })
+    }
+
+    pub fn get_credentials(&self) -> Option<Credentials> {
+        self.inner.lock().credentials.clone()
+    }
+
+    pub fn set_credentials(&self, credentials: Credentials) {
+        self.inner.lock().credentials = Some(credentials);
+        self.credential_version.fetch_add(1, Relaxed);
+    }
+
+    /// Returns a number that changes with the credentials.
+    pub fn get_credential_version(&self) -> u64 {
+        self.credential_version.load(Relaxed)
+    }
+
+    pub fn record_journal_mode(&self, mode: &str) {
+        // SQLite accepts any prefix of a mode.
+        self.inner.lock().may_lack_journal |= mode.starts_with(['o', 'O']);
+    }
+
+    pub fn observe_local_files(self: &Arc<Self>, connection: Connection) {
+        connection.observe_local_files(Arc::<Self>::downgrade(self));
+    }
+
+    pub fn register_read(self: &Arc<Self>) -> ReadRegistration {
+        self.inner.lock().read_transaction_count += 1;
+        ReadRegistration(self.clone())
+    }
+
+    pub fn register_write(self: &Arc<Self>, connection: Connection) -> WriteRegistration {
+        self.observe_local_files(connection);
+        let journal = connection.find_journal();
+        self.inner.lock().write_journals.push(journal);
+        WriteRegistration { state: self.clone(), journal, prepared_commit: None }
+    }
+
+    /// Checks a commit for which SQLite opens the super-journal `path` through this VFS. That
+    /// happens whenever several databases are locked, however few have changed.
+    pub fn prepare_super_journal(path: &str) -> Result<()> {
+        let main_path = path.rsplit_once("-mj").map(|(main_path, _)| main_path);
+        let (connection, state) = (STATES.lock().values())
+            .find_map(|entry| {
+                let (connection, path) = entry.main_file.as_ref()?;
+                (Some(path.as_str()) == main_path).then(|| (*connection, entry.state.clone()))
+            })
+            .ok_or(Error::SeveralDatabases)?;
+        let others = connection.list_write_locked_databases();
+        let changed_count = others.iter().filter(|other| **other == OtherDatabase::Changed).count()
+            + usize::from(connection.find_journal().is_none_or(JournalHandle::is_open));
+        if changed_count > 1
+            || (changed_count > 0 && others.contains(&OtherDatabase::Wal))
+            || others.contains(&OtherDatabase::Unlisted)
+        {
+            return Err(Error::SeveralDatabases);
+        }
+        connection.omit_super_journal_records(state);
+        Ok(())
+    }
+}
+
+impl WriteRegistration {
+    /// Is called in the first commit phase of a changed database. It fails if another durable
+    /// database has changed too.
+    pub fn choose_commit_phase(
+        &mut self,
+        connection: Connection,
+        has_super_journal: bool,
+    ) -> Result<CommitPhase> {
+        self.state.observe_local_files(connection);
+        let others = connection.list_write_locked_databases();
+        let mut inner = self.state.inner.lock();
+        let may_have_changed = |other: &OtherDatabase| match other {
+            OtherDatabase::Temporary => false,
+            OtherDatabase::Unjournaled => inner.may_lack_journal,
+            OtherDatabase::Changed | OtherDatabase::Wal | OtherDatabase::Unlisted => true,
+        };
+        // With a super-journal, SQLite ignores errors in the second phase.
+        if others.contains(&OtherDatabase::Changed)
+            || (self.prepared_commit.is_none() && inner.prepared_commit.strong_count() > 0)
+            || (has_super_journal && others.iter().any(may_have_changed))
+        {
+            return Err(Error::SeveralDatabases);
+        }
+        if self.prepared_commit.is_none() && (has_super_journal || others.is_empty()) {
+            return Ok(CommitPhase::First);
+        }
+        inner.prepared_commit = Arc::downgrade(self.prepared_commit.get_or_insert_default());
+        Ok(CommitPhase::Second)
+    }
+}
+
+impl LocalFileObserver for ConnectionState {
+    fn check_irreversible_write(&self) -> Result<()> {
+        let inner = self.inner.lock();
+        let has_changes = |journal: &Option<JournalHandle>| {
+            inner.may_lack_journal || journal.is_none_or(JournalHandle::is_open)
+        };
+        match inner.write_journals.iter().any(has_changes) {
+            true => Err(Error::SeveralDatabases),
+            false => Ok(()),
+        }
+    }
+
+    /// A pragma without a schema name applies to all databases, but reaches only the main one.
+    fn check_local_pragma(&self, name: &str, argument: &str) -> Result<()> {
+        if name == "journal_mode" {
+            self.record_journal_mode(argument);
+        }
+        // The open transaction would never end. A later one checks the mode when it starts.
+        if name == "locking_mode"
+            && argument.eq_ignore_ascii_case("exclusive")
+            && self.inner.lock().read_transaction_count > 0
+        {
+            return Err(Error::ExclusiveLocking);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for ConnectionState {
+    fn drop(&mut self) {
+        STATES.lock().remove(&self.connection_id);
+    }
+}
+
+impl Drop for ReadRegistration {
+    fn drop(&mut self) {
+        self.0.inner.lock().read_transaction_count -= 1;
+    }
+}
+
+impl Drop for WriteRegistration {
+    fn drop(&mut self) {
+        let journals = &mut self.state.inner.lock().write_journals;
+        if let Some(index) = journals.iter().position(|journal| *journal == self.journal) {
+            journals.swap_remove(index);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The start and the end of transactions.
+
+use pagestore_client::ErrorCode;
+
+use super::{DatabaseFile, WriteState};
+use crate::{
+    connection_state::CommitPhase,
+    error::{Error, Result},
+    header::{self, HEADER_BYTES},
+    page_cache::Snapshot,
+    transaction::Transaction,
+    virtual_file::VirtualFile,
+    write_lock::WriteLock,
+};
+
+impl DatabaseFile {
+    /// In exclusive mode SQLite never unlocks, so it would read one snapshot forever. An attached
+    /// database gets that mode from the connection, without a pragma of its own.
+    pub(super) fn check_locking_mode(&mut self) -> Result<()> {
+        // The check would restart the busy timeout of a refused write.
+        let is_repeated_write = self.write_predictor.was_refused
+            && self.connection.list_running_statements().all(|(_, is_read_only)| !is_read_only);
+        let may_have_changed = !self.is_main || !self.has_checked_locking_mode;
+        if may_have_changed && !is_repeated_write && self.connection.has_exclusive_locking_mode() {
+            return Err(Error::ExclusiveLocking);
+        }
+        self.has_checked_locking_mode = true;
+        Ok(())
+    }
+
+    /// Moves to the snapshot of a new transaction.
+    pub(super) fn select_snapshot(&mut self) -> Result<()> {
+        self.inherit_credentials()?;
+        if self.reader.is_none() {
+            self.look_up_database()?;
+        }
+        let snapshot = match self.request_snapshot() {
+            Err(error)
+                if !self.has_confirmed_snapshot && error.has_code(ErrorCode::DatabaseNotFound) =>
+            {
+                self.replace_deleted_database()?;
+                self.request_snapshot()?
+            }
+            result => result?,
+        };
+        self.has_confirmed_snapshot = true;
+        if let (Some(reader), Some(snapshot)) = (&mut self.reader, snapshot) {
+            reader.reset(snapshot);
+            if !self.header.has_seen_version(snapshot) {
+                self.header.is_page_cache_stale = true;
+                if !self.options.has_fixed_version() {
+                    reader.refetch_changed_pages()?;
+                }
+                if snapshot.page_count > 0 {
+                    self.header.record_version(snapshot, &reader.read_page(0)?);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn request_snapshot(&mut self) -> Result<Option<Snapshot>> {
+        let Some(reader) = &self.reader else { return Ok(None) };
+        let database = reader.database.clone();
+        if self.options.has_fixed_version() && self.has_confirmed_snapshot {
+            return Ok(Some(reader.snapshot));
+        }
+        if let Some(query) = self.options.version {
+            return self.run_request(database.open_version(query)).map(Some);
+        }
+        if !self.write_predictor.was_refused
+            && let Some(snapshot) = database.find_recent_snapshot(self.options.max_lag)
+        {
+            return Ok(Some(snapshot));
+        }
+        if matches!(self.write_state, WriteState::Predictable)
+            && self.write_predictor.predict_write(self.connection)
+        {
+            match WriteLock::lock_latest_version(&database, self.connection) {
+                // The `RESERVED` lock reports this, as `SQLITE_READONLY`.
+                Err(error) if error.has_code(ErrorCode::PermissionDenied) => {}
+                result => {
+                    self.write_state = WriteState::Requested(result?);
+                    return Ok(Some(database.get_latest_snapshot()));
+                }
+            }
+        }
+        self.run_request(database.confirm_snapshot()).map(Some)
+    }
+
+    pub(super) fn register_read_transaction(&mut self) {
+        let is_past_version = self.options.version.is_some() || self.read_transaction.is_some();
+        let hold = self.reader.as_ref().map(|reader| {
+            let runtime = reader.database.get_runtime();
+            reader.database.holds.hold_snapshot(runtime, reader.snapshot.lsn, is_past_version)
+        });
+        self.read_transaction = Some((self.connection_state.register_read(), hold));
+    }
+
+    pub(super) fn start_transaction(&mut self) -> Result<()> {
+        let lock = match std::mem::take(&mut self.write_state) {
+            WriteState::Requested(Some(lock)) => lock,
+            write_state => {
+                let result = match write_state {
+                    WriteState::Requested(_) => Err(Error::Locked),
+                    _ => self.lock_snapshot(),
+                };
+                let is_refused = matches!(result, Err(Error::Locked | Error::StaleSnapshot));
+                self.write_predictor.record_request(self.connection, is_refused);
+                result?
+            }
+        };
+        let registration = self.connection_state.register_write(self.connection);
+        let transaction = Transaction::begin(lock, self.get_reader()?.snapshot, registration);
+        self.write_state = WriteState::Writing(Box::new(transaction));
+        Ok(())
+    }
+
+    fn lock_snapshot(&mut self) -> Result<WriteLock> {
+        self.inherit_credentials()?;
+        if self.reader.is_none() {
+            self.create_database()?;
+        }
+        let connection = self.connection;
+        let reader = self.get_reader()?;
+        WriteLock::lock_snapshot(&reader.database, reader.snapshot, connection)
+    }
+
+    pub(super) fn run_first_commit_phase(&mut self, has_super_journal: bool) -> Result<()> {
+        if !self.get_transaction().is_ok_and(|transaction| transaction.has_written_page(0)) {
+            return Ok(());
+        }
+        let mut new_header = [0; HEADER_BYTES];
+        self.read_page(0, 0, &mut new_header)?;
+        let reader = self.get_reader()?;
+        let old_page = (reader.snapshot.page_count > 0).then(|| reader.read_page(0)).transpose()?;
+        // A commit has incremented the counter, and a rollback has restored it.
+        let change_counter = header::get_change_counter(&new_header);
+        if old_page.as_deref().map(header::get_change_counter) == Some(change_counter) {
+            return Ok(());
+        }
+        let connection = self.connection;
+        let transaction = self.get_transaction()?;
+        let phase = transaction.registration.choose_commit_phase(connection, has_super_journal)?;
+        if phase == CommitPhase::Second {
+            return Ok(());
+        }
+        // SQLite itself shrinks the file only in the second phase.
+        let old_size = old_page.as_deref().map_or(0, header::get_database_size);
+        let new_size = header::get_database_size(&new_header);
+        if (1..old_size.max(transaction.written_size).min(transaction.get_size()))
+            .contains(&new_size)
+        {
+            self.truncate(new_size)?;
+        }
+        self.send_commit()
+    }
+
+    pub(super) fn send_commit(&mut self) -> Result<()> {
+        self.inherit_credentials()?;
+        let mut first_page = vec![0; self.get_reader()?.database.get_page_size()];
+        let transaction = self.get_transaction()?;
+        let has_first_page = transaction.read_page(0, 0, &mut first_page)?;
+        let snapshot = transaction.commit()?;
+        self.write_state = WriteState::Committed;
+        self.get_reader()?.reset(snapshot);
+        if has_first_page {
+            self.header.record_own_version(snapshot, &first_page);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,237 @@
+//! One connection's view of a database, as a file of bytes.
+//!
+//! | SQLite | Here |
+//! |---|---|
+//! | `SHARED` lock | selects a snapshot; for a predicted write, also waits for the write lock |
+//! | `RESERVED` lock | begins a [`Transaction`], or fails with `BUSY` |
+//! | first or second commit phase | sends one commit and waits until it is durable |
+//! | unlock | discards what has not been committed |
+//!
+//! SQLite's page size need not equal that of the stored pages, so `VACUUM` can change it.
+
+mod locking;
+mod opening;
+mod pragmas;
+
+use std::{ops::Range, sync::Arc};
+
+use pagestore_client::PageSize;
+
+use crate::{
+    connection_state::{ConnectionState, ReadRegistration},
+    error::{Error, Result},
+    header::HeaderAdapter,
+    interface::Connection,
+    options::OpenOptions,
+    prefetch::SnapshotReader,
+    process::DatabaseLocator,
+    runtime::BackgroundTask,
+    snapshot_holds::SnapshotHold,
+    transaction::Transaction,
+    virtual_file::{PragmaResult, VirtualFile},
+    write_lock::WriteLock,
+    write_prediction::WritePredictor,
+};
+
+#[derive(Default)]
+enum WriteState {
+    #[default]
+    Unlocked,
+    /// SQLite is taking the `SHARED` lock of a writable file.
+    Predictable,
+    /// The write lock was requested together with the snapshot. `None` means that it was refused.
+    Requested(Option<WriteLock>),
+    Writing(Box<Transaction>),
+    /// The commit is durable, and SQLite is finishing the transaction.
+    Committed,
+}
+
+pub struct DatabaseFile {
+    options: OpenOptions,
+    locator: DatabaseLocator,
+    connection: Connection,
+    connection_state: Arc<ConnectionState>,
+    /// The version of the connection's credentials that `locator` has inherited.
+    credential_version: u64,
+    is_main: bool,
+    /// `None` until the database exists.
+    reader: Option<SnapshotReader>,
+    feed_follower: Option<Arc<BackgroundTask>>,
+    /// The argument of `PRAGMA page_size`, for the creation of the database.
+    requested_page_size: Option<PageSize>,
+    /// Until then, the database and its snapshot are only what the process knew of the name.
+    has_confirmed_snapshot: bool,
+    has_checked_locking_mode: bool,
+    /// Whether the next read transaction only shows SQLite the page size.
+    is_header_read: bool,
+    /// Whether a prepared statement may have the result of a pragma.
+    has_prepared_pragma: bool,
+    header: HeaderAdapter,
+    write_predictor: WritePredictor,
+    read_transaction: Option<(ReadRegistration, Option<SnapshotHold>)>,
+    write_state: WriteState,
+}
+
+impl DatabaseFile {
+    fn get_reader(&mut self) -> Result<&mut SnapshotReader> {
+        self.reader.as_mut().ok_or(Error::Internal("I/O before the database exists"))
+    }
+
+    fn get_transaction(&mut self) -> Result<&mut Transaction> {
+        match &mut self.write_state {
+            WriteState::Writing(transaction) => Ok(transaction),
+            // Only that mode writes without a `RESERVED` lock.
+            _ => Err(Error::ExclusiveLocking),
+        }
+    }
+
+    fn run_request<T: Send + 'static>(
+        &self,
+        request: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.connection.wait_interruptibly(self.locator.process.runtime.spawn_task(request)?)?
+    }
+
+    fn read_page(&mut self, page: u64, offset: usize, buffer: &mut [u8]) -> Result<()> {
+        if let WriteState::Writing(transaction) = &mut self.write_state
+            && transaction.read_page(page, offset, buffer)?
+        {
+            return Ok(());
+        }
+        buffer.copy_from_slice(&self.get_reader()?.read_page(page)?[offset..][..buffer.len()]);
+        Ok(())
+    }
+}
+
+/// Splits `length` bytes at `offset` into a page, the offset in it, and a range of the bytes.
+fn split_at_pages(
+    offset: u64,
+    length: usize,
+    page_size: usize,
+) -> impl Iterator<Item = (u64, usize, Range<usize>)> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let position = offset + start as u64;
+        let page_offset = (position % page_size as u64) as usize;
+        let range = start..length.min(start + page_size - page_offset);
+        start = range.end;
+        (!range.is_empty()).then_some((position / page_size as u64, page_offset, range))
+    })
+}
+
+impl VirtualFile for DatabaseFile {
+    fn get_size(&self) -> u64 {
+        match (&self.write_state, &self.reader) {
+            (WriteState::Writing(transaction), _) => transaction.get_size(),
+            (_, Some(SnapshotReader { database, snapshot, .. })) => {
+                snapshot.page_count.saturating_mul(database.get_page_size() as u64)
+            }
+            (_, None) => 0,
+        }
+    }
+
+    fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        self.inherit_credentials()?;
+        let page_size = self.get_reader()?.database.get_page_size();
+        for (page, page_offset, range) in split_at_pages(offset, buffer.len(), page_size) {
+            self.read_page(page, page_offset, &mut buffer[range])?;
+        }
+        self.header.adjust_read(buffer, offset);
+        Ok(())
+    }
+
+    fn write_at(&mut self, data: &[u8], offset: u64) -> Result<()> {
+        let adjusted_data = self.header.adjust_write(data, offset);
+        let data = adjusted_data.as_deref().unwrap_or(data);
+        let page_size = self.get_reader()?.database.get_page_size();
+        for (page, page_offset, range) in split_at_pages(offset, data.len(), page_size) {
+            let end = offset + range.end as u64;
+            if range.len() == page_size {
+                self.get_transaction()?.write_page(page, &data[range], end)?;
+            } else {
+                let mut content = vec![0; page_size];
+                self.get_transaction()?;
+                self.read_page(page, 0, &mut content)?;
+                content[page_offset..][..range.len()].copy_from_slice(&data[range]);
+                self.get_transaction()?.write_page(page, &content, end)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn truncate(&mut self, size: u64) -> Result<()> {
+        // The first commit phase has done this already.
+        if matches!(self.write_state, WriteState::Committed) {
+            return Ok(());
+        }
+        let page_size = self.get_reader()?.database.get_page_size() as u64;
+        // The rest of a partly dropped page is stored, and must read as zeros.
+        self.write_at(&vec![0; (size.next_multiple_of(page_size) - size) as usize], size)?;
+        self.get_transaction()?.truncate(size);
+        Ok(())
+    }
+
+    fn begin_read(&mut self) -> Result<()> {
+        if self.is_header_read {
+            return Ok(());
+        }
+        self.expire_prepared_pragmas();
+        self.check_locking_mode()?;
+        if !self.options.is_read_only {
+            self.write_state = WriteState::Predictable;
+        }
+        let result = self.select_snapshot();
+        self.write_predictor.was_refused = false;
+        if result.is_err() || matches!(self.write_state, WriteState::Predictable) {
+            self.write_state = WriteState::Unlocked;
+        }
+        result.map(|()| self.register_read_transaction())
+    }
+
+    fn begin_write(&mut self) -> Result<()> {
+        match self.write_state {
+            WriteState::Writing(_) => Ok(()),
+            _ => self.start_transaction(),
+        }
+    }
+
+    fn prepare_commit(&mut self, has_super_journal: bool) -> Result<()> {
+        self.expire_prepared_pragmas();
+        self.run_first_commit_phase(has_super_journal)
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        if !matches!(self.write_state, WriteState::Writing(_)) {
+            return Ok(());
+        }
+        // SQLite has discarded its journal by now. Only `IOERR` and `FULL` make it discard the
+        // changed pages too.
+        self.send_commit().map_err(|error| match error {
+            Error::Fenced(lsn) => Error::FencedWithRollback(lsn),
+            error => error,
+        })
+    }
+
+    fn end_write(&mut self) {
+        self.write_state = WriteState::Unlocked;
+    }
+
+    fn end_read(&mut self) {
+        self.is_header_read = false;
+        if !self.options.is_immutable {
+            self.read_transaction = None;
+        }
+        if let Some(reader) = &mut self.reader {
+            reader.reset(reader.snapshot);
+        }
+    }
+
+    fn execute_pragma(&mut self, name: &str, argument: Option<&str>) -> Result<PragmaResult> {
+        self.answer_pragma(name, argument)
+    }
+
+    fn prepare_header_read(&mut self) -> Result<bool> {
+        self.is_header_read = self.has_other_page_size()?;
+        Ok(self.is_header_read)
+    }
+}

@@ -1,0 +1,157 @@
+//! Binds a file to a database and a token.
+
+use std::sync::Arc;
+
+use pagestore_client::{ErrorCode, PageSize};
+
+use super::DatabaseFile;
+use crate::{
+    connection_state::ConnectionState,
+    database_handle::DatabaseHandle,
+    error::{Error, Result},
+    header::{self, DEFAULT_PAGE_SIZE},
+    interface::Connection,
+    options::{Credentials, OpenOptions},
+    prefetch::SnapshotReader,
+    process::{DatabaseLocator, Process},
+};
+
+impl DatabaseFile {
+    /// Sends no request for a database that the process knows.
+    pub fn open(
+        options: OpenOptions,
+        connection: Connection,
+        connection_state: Arc<ConnectionState>,
+    ) -> Result<Self> {
+        let is_main = connection.is_main_database();
+        let inherited = connection_state.get_credentials().filter(|_| !is_main);
+        let credentials = options.credentials.resolve_credentials(inherited)?;
+        if is_main {
+            connection_state.set_credentials(credentials.clone());
+        }
+        connection_state.observe_local_files(connection);
+        let (process, name) = (Process::get_or_start()?, options.name.clone());
+        let mut file = Self {
+            options,
+            locator: DatabaseLocator { process, credentials, name },
+            connection,
+            credential_version: connection_state.get_credential_version(),
+            connection_state,
+            is_main,
+            reader: None,
+            feed_follower: None,
+            requested_page_size: None,
+            has_confirmed_snapshot: false,
+            has_checked_locking_mode: false,
+            is_header_read: false,
+            has_prepared_pragma: false,
+            header: Default::default(),
+            write_predictor: Default::default(),
+            read_transaction: None,
+            write_state: Default::default(),
+        };
+        match file.locator.find_known_handle() {
+            Some(database) => file.set_database(database),
+            None => file.look_up_database()?,
+        }
+        if file.options.has_fixed_version() {
+            file.select_snapshot()?;
+        }
+        if file.options.is_immutable {
+            file.register_read_transaction();
+        }
+        Ok(file)
+    }
+
+    pub(super) fn look_up_database(&mut self) -> Result<()> {
+        match self.run_request(self.locator.clone().open_database()) {
+            Err(error)
+                if self.options.may_create && error.has_code(ErrorCode::DatabaseNotFound) => {}
+            result => self.set_database(result?),
+        }
+        Ok(())
+    }
+
+    /// Replaces a known database that turns out to have been deleted before the file was opened.
+    pub(super) fn replace_deleted_database(&mut self) -> Result<()> {
+        self.locator.forget_handle();
+        (self.reader, self.feed_follower, self.header) = Default::default();
+        self.header.is_page_cache_stale = true;
+        self.look_up_database().map_err(Error::wrap_open)
+    }
+
+    /// Creates the database for a transaction that has seen none.
+    pub(super) fn create_database(&mut self) -> Result<()> {
+        let page_size = self.requested_page_size.unwrap_or(PageSize::try_from(DEFAULT_PAGE_SIZE)?);
+        let database = self.run_request(self.locator.clone().create_database(page_size))?;
+        if database.get_latest_snapshot().page_count > 0 {
+            return Err(Error::StaleSnapshot);
+        }
+        self.set_database(database);
+        Ok(())
+    }
+
+    /// Starts at the latest known snapshot, or keeps the snapshot if only the token differs.
+    fn set_database(&mut self, database: Arc<DatabaseHandle>) {
+        if !self.options.has_fixed_version() && !self.options.max_lag.is_zero() {
+            self.feed_follower = Some(database.follow_change_feed());
+        }
+        let snapshot = self.reader.as_ref().map(|reader| reader.snapshot);
+        let snapshot = snapshot.unwrap_or_else(|| database.get_latest_snapshot());
+        self.reader = Some(SnapshotReader::new(database, snapshot, self.connection));
+    }
+
+    /// Continues with `credentials`, also within a transaction. A failure changes nothing.
+    pub(super) fn set_credentials(&mut self, credentials: Credentials) -> Result<()> {
+        let locator = DatabaseLocator { credentials, ..self.locator.clone() };
+        if let Some(reader) = &self.reader
+            && locator.credentials != self.locator.credentials
+        {
+            let known_database = (locator.find_known_handle())
+                .filter(|known| Arc::ptr_eq(&known.shared, &reader.database.shared));
+            let database = match known_database {
+                Some(database) => {
+                    self.run_request(database.clone().confirm_snapshot()).map(|_| database)?
+                }
+                None => {
+                    self.run_request(locator.clone().reopen_database(reader.database.clone()))?
+                }
+            };
+            self.set_database(database.clone());
+            if let Ok(transaction) = self.get_transaction() {
+                transaction.set_database(database);
+            }
+            if self.read_transaction.is_some() {
+                self.register_read_transaction();
+            }
+        }
+        self.locator = locator;
+        Ok(())
+    }
+
+    /// Follows a replacement of the main database's token.
+    #[inline]
+    pub(super) fn inherit_credentials(&mut self) -> Result<()> {
+        let version = self.connection_state.get_credential_version();
+        if version != self.credential_version && !self.is_main {
+            let inherited = self.connection_state.get_credentials();
+            self.set_credentials(self.options.credentials.resolve_credentials(inherited)?)?;
+            self.credential_version = version;
+        }
+        Ok(())
+    }
+
+    /// SQLite has read the header before the file was opened, and has assumed its default.
+    pub(super) fn has_other_page_size(&mut self) -> Result<bool> {
+        let Some(reader) = &self.reader else { return Ok(false) };
+        // The known version may have expired.
+        if !reader.database.get_store().contains_page(reader.snapshot, 0) {
+            self.select_snapshot()?;
+            self.has_confirmed_snapshot = self.options.has_fixed_version();
+        }
+        match self.reader.as_mut().filter(|reader| reader.snapshot.page_count > 0) {
+            Some(reader) => Ok(header::get_page_size(&reader.read_page(0)?) != DEFAULT_PAGE_SIZE),
+            None => Ok(false),
+        }
+    }
+}

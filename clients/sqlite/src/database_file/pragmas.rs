@@ -1,0 +1,74 @@
+//! The pragmas that the VFS answers, refuses or takes note of.
+
+use pagestore_client::Lsn;
+
+use super::DatabaseFile;
+use crate::{
+    error::{Error, Result},
+    interface::get_last_error,
+    options::Credentials,
+    virtual_file::PragmaResult,
+    write_prediction::starts_with_keyword,
+};
+
+impl DatabaseFile {
+    pub(super) fn answer_pragma(
+        &mut self,
+        name: &str,
+        argument: Option<&str>,
+    ) -> Result<PragmaResult> {
+        match (name, argument) {
+            ("pagestore_lsn", None) => {
+                if !self.has_confirmed_snapshot {
+                    self.select_snapshot()?;
+                }
+                self.has_prepared_pragma = true;
+                let lsn = self.reader.as_ref().map_or(Lsn::ZERO, |reader| reader.snapshot.lsn);
+                return Ok(PragmaResult::Value(lsn.to_string()));
+            }
+            ("pagestore_last_error", None) => {
+                self.has_prepared_pragma = true;
+                return Ok(PragmaResult::Value(get_last_error()));
+            }
+            ("pagestore_token", Some(token)) => {
+                let credentials =
+                    Credentials { token: token.to_owned(), ..self.locator.credentials.clone() };
+                self.set_credentials(credentials.clone())?;
+                self.options.credentials.token = Some(token.to_owned());
+                if self.is_main {
+                    self.connection_state.set_credentials(credentials);
+                }
+                return Ok(PragmaResult::NoRow);
+            }
+            _ if name.starts_with("pagestore_") => {
+                let usage = if argument.is_some() { "with" } else { "without" };
+                let message = format!("there is no PRAGMA {name} {usage} an argument");
+                return Err(Error::InvalidOption(message));
+            }
+            ("locking_mode", Some(mode)) if mode.eq_ignore_ascii_case("exclusive") => {
+                return Err(Error::ExclusiveLocking);
+            }
+            ("journal_mode", Some(mode)) => self.connection_state.record_journal_mode(mode),
+            ("page_size", Some(size)) => {
+                let size = size.parse::<u64>().ok().and_then(|size| size.try_into().ok());
+                self.requested_page_size = size.or(self.requested_page_size);
+            }
+            _ => {}
+        }
+        Ok(PragmaResult::NotHandled)
+    }
+
+    /// SQLite evaluates a pragma when it is prepared, so this follows each change of the results.
+    pub(super) fn expire_prepared_pragmas(&mut self) {
+        if std::mem::take(&mut self.has_prepared_pragma) {
+            self.connection.expire_unused_pragmas(|sql| {
+                starts_with_keyword(sql, "pragma")
+                    && !sql.contains(&b'(')
+                    && ["pagestore_lsn", "pagestore_last_error"].iter().any(|name| {
+                        sql.windows(name.len())
+                            .any(|text| text.eq_ignore_ascii_case(name.as_bytes()))
+                    })
+            });
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! One database, as the connections of a process that have the same token see it.
+//!
+//! Invariants:
+//! - The latest snapshot has every commit that was acknowledged before `confirmation_time`.
+//! - Handles with different tokens share cached pages, but never a confirmation or a request, so a
+//!   server authorizes each transaction's own token.
+//! - A page from a new network connection is used only once its history is known to be current.
+//! - No lock is held during a request.
+
+use std::{
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use pagestore_client::{
+    ChangeQuery, ChangeSet, Client, Database, DatabaseStatus, Lsn, VersionQuery, WriterEpoch,
+};
+use parking_lot::Mutex;
+
+use crate::{
+    error::{Error, Result},
+    page_cache::{CacheState, Page, PageStore, Snapshot},
+    runtime::{BackgroundTask, Runtime},
+    snapshot_holds::SnapshotHolds,
+};
+
+const FEED_POLL_TIMEOUT: Duration = Duration::from_secs(10);
+const FEED_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The epoch and LSN of a commit of this process, and when it was acknowledged.
+pub type LastCommit = Mutex<Option<((WriterEpoch, Lsn), Instant)>>;
+
+/// A writer epoch that this process has opened.
+#[derive(Clone, Copy)]
+pub struct OwnedEpoch {
+    pub epoch: WriterEpoch,
+    /// No commit above this LSN has been sent with the epoch.
+    pub sent_lsn: Lsn,
+}
+
+/// What the handles of one database share.
+pub struct SharedDatabase {
+    runtime: &'static Runtime,
+    store: &'static PageStore,
+    cache: Mutex<CacheState>,
+    pub owned_epoch: Mutex<Option<OwnedEpoch>>,
+    /// Is also shared with handles that name the cluster differently.
+    last_commit: Arc<LastCommit>,
+}
+
+impl SharedDatabase {
+    pub fn new(
+        runtime: &'static Runtime,
+        store: &'static PageStore,
+        status: &DatabaseStatus,
+        last_commit: Arc<LastCommit>,
+    ) -> Self {
+        let cache =
+            CacheState::new(store, status.durable_lsn, status.page_count, status.writer_epoch);
+        Self {
+            runtime,
+            store,
+            cache: Mutex::new(cache),
+            owned_epoch: Mutex::default(),
+            last_commit,
+        }
+    }
+}
+
+/// The version from which a request asks for changes.
+#[derive(Clone, Copy)]
+pub struct BaseVersion {
+    pub snapshot: Snapshot,
+    /// `None` if no epoch has been opened, or a server of release 0.1.0 has reported none.
+    pub epoch: Option<WriterEpoch>,
+    request_time: Instant,
+}
+
+pub struct DatabaseHandle {
+    pub shared: Arc<SharedDatabase>,
+    pub remote: Database,
+    pub holds: Arc<SnapshotHolds>,
+    /// Keeps the client available for other databases with the same credentials.
+    _client: Arc<Client>,
+    confirmation_time: Mutex<Option<Instant>>,
+    /// The connection count of `remote` when a server last reported changes.
+    verified_connection_count: AtomicU64,
+    feed_follower: Mutex<Weak<BackgroundTask>>,
+}
+
+impl DatabaseHandle {
+    pub fn new(shared: Arc<SharedDatabase>, client: Arc<Client>, remote: Database) -> Arc<Self> {
+        Arc::new(Self {
+            shared,
+            holds: SnapshotHolds::new(remote.clone()),
+            verified_connection_count: AtomicU64::new(remote.get_connection_count()),
+            remote,
+            _client: client,
+            confirmation_time: Mutex::default(),
+            feed_follower: Mutex::default(),
+        })
+    }
+
+    pub fn get_runtime(&self) -> &'static Runtime {
+        self.shared.runtime
+    }
+
+    pub fn get_store(&self) -> &'static PageStore {
+        self.shared.store
+    }
+
+    pub fn get_page_size(&self) -> usize {
+        self.remote.get_page_size().as_usize()
+    }
+
+    pub fn get_latest_snapshot(&self) -> Snapshot {
+        self.shared.cache.lock().get_latest_snapshot()
+    }
+
+    pub fn get_base_version(&self) -> BaseVersion {
+        let cache = self.shared.cache.lock();
+        let epoch = Some(cache.get_epoch()).filter(|epoch| *epoch != WriterEpoch::ZERO);
+        BaseVersion { snapshot: cache.get_latest_snapshot(), epoch, request_time: Instant::now() }
+    }
+
+    /// Returns the latest snapshot if it has this process's commits, and every other commit that
+    /// was acknowledged more than `max_lag` ago.
+    pub fn find_recent_snapshot(&self, max_lag: Duration) -> Option<Snapshot> {
+        let confirmation_time =
+            self.confirmation_time.lock().filter(|time| time.elapsed() < max_lag)?;
+        let last_commit = *self.shared.last_commit.lock();
+        let cache = self.shared.cache.lock();
+        let snapshot = cache.get_latest_snapshot();
+        let has_last_commit = last_commit.is_none_or(|((epoch, lsn), time)| {
+            time < confirmation_time || (epoch <= cache.get_epoch() && lsn <= snapshot.lsn)
+        });
+        has_last_commit.then_some(snapshot)
+    }
+
+    /// Returns a snapshot with every commit that was acknowledged before the call.
+    pub async fn confirm_snapshot(self: Arc<Self>) -> Result<Snapshot> {
+        while !self.read_changes(Duration::ZERO, false).await? {}
+        Ok(self.get_latest_snapshot())
+    }
+
+    pub async fn open_version(self: Arc<Self>, query: VersionQuery) -> Result<Snapshot> {
+        let latest = self.clone().confirm_snapshot().await?;
+        let version = self.remote.select_version(Some(query)).await?;
+        Ok(latest.create_past_version(self.get_store(), version.lsn, version.page_count))
+    }
+
+    async fn read_changes(&self, timeout: Duration, may_lag: bool) -> Result<bool> {
+        let base = self.get_base_version();
+        let query =
+            ChangeQuery { after_lsn: base.snapshot.lsn, after_epoch: base.epoch, timeout, may_lag };
+        Ok(self.apply_changes(base, &self.remote.query_changes(query).await?, !may_lag))
+    }
+
+    /// Returns `false` if `base` belongs to a discarded history, so that nothing was learned.
+    pub fn apply_changes(
+        &self,
+        base: BaseVersion,
+        changes: &ChangeSet,
+        is_confirmed: bool,
+    ) -> bool {
+        let mut cache = self.shared.cache.lock();
+        if cache.get_latest_snapshot().history != base.snapshot.history {
+            return false;
+        }
+        cache.apply_changes(self.get_store(), base.snapshot, changes);
+        drop(cache);
+        self.verified_connection_count.store(self.remote.get_connection_count(), Relaxed);
+        if is_confirmed {
+            let mut confirmation_time = self.confirmation_time.lock();
+            *confirmation_time = confirmation_time.max(Some(base.request_time));
+        }
+        true
+    }
+
+    /// Makes the next snapshot ask the server, whatever its `max_lag`.
+    pub fn require_confirmation(&self) {
+        *self.confirmation_time.lock() = None;
+    }
+
+    /// Applies other processes' commits as they happen, until the last returned handle is dropped.
+    pub fn follow_change_feed(self: &Arc<Self>) -> Arc<BackgroundTask> {
+        let mut feed_follower = self.feed_follower.lock();
+        feed_follower.upgrade().unwrap_or_else(|| {
+            let task = Arc::new(self.get_runtime().spawn_background_task(self.clone().poll_feed()));
+            *feed_follower = Arc::downgrade(&task);
+            task
+        })
+    }
+
+    async fn poll_feed(self: Arc<Self>) {
+        loop {
+            // A transaction reports the failure once its `max_lag` is exceeded.
+            if self.read_changes(FEED_POLL_TIMEOUT, true).await.is_err() {
+                tokio::time::sleep(FEED_RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// Applies a commit of this process, and returns the snapshot at its LSN.
+    pub fn apply_commit(&self, base: Snapshot, changes: &ChangeSet) -> Snapshot {
+        let (store, &ChangeSet { lsn, page_count, writer_epoch, .. }) = (self.get_store(), changes);
+        let mut last_commit = self.shared.last_commit.lock();
+        let version = last_commit.map(|(version, _)| version).max(Some((writer_epoch, lsn)));
+        *last_commit = version.zip(Some(Instant::now()));
+        drop(last_commit);
+        let mut cache = self.shared.cache.lock();
+        cache.apply_changes(store, base, changes);
+        match cache.get_latest_snapshot().history == base.history {
+            true => cache.get_earlier_snapshot(lsn, page_count),
+            false => base.create_past_version(store, lsn, page_count),
+        }
+    }
+
+    pub fn take_removed_pages(&self) -> Vec<u64> {
+        self.shared.cache.lock().take_removed_pages()
+    }
+
+    /// Offers the content that `page` has in `snapshot` to the cache.
+    pub fn cache_page(&self, snapshot: Snapshot, page: u64, content: Page) {
+        self.shared.cache.lock().insert_page(self.get_store(), snapshot, page, content);
+    }
+
+    /// Reads `pages` from the server and caches them.
+    pub async fn fetch_pages(
+        self: Arc<Self>,
+        snapshot: Snapshot,
+        pages: Vec<u64>,
+    ) -> Result<Vec<Page>> {
+        let response = self.remote.read_pages(&pages, snapshot.lsn).await?;
+        // A read names only an LSN, and every restore of the cluster closes the connection.
+        while self.remote.get_connection_count() != self.verified_connection_count.load(Relaxed) {
+            self.read_changes(Duration::ZERO, true).await?;
+        }
+        if self.get_latest_snapshot().history != snapshot.history {
+            return Err(Error::DiscardedSnapshot(snapshot.lsn));
+        }
+        let contents: Vec<Page> = response.iter().map(Page::from).collect();
+        for (page, content) in pages.into_iter().zip(&contents) {
+            self.cache_page(snapshot, page, content.clone());
+        }
+        Ok(contents)
+    }
+}

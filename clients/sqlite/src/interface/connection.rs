@@ -1,0 +1,369 @@
+//! What a file can learn about its connection: the running statement and the other databases.
+//!
+//! These calls are made inside SQLite's callbacks. A statement that runs there must neither read a
+//! database nor need the schema, or its end would also end the caller's transaction.
+
+use std::{
+    ffi::{CStr, c_int},
+    iter, ptr,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicPtr, Ordering::Relaxed},
+    },
+};
+
+use super::{
+    ffi,
+    host::{Host, copy_string, create_c_string},
+    io_methods::OpenFile,
+    local_files::{FileRole, LocalFileObserver, is_wal_database, observe_file},
+    vfs::{LOCK_COMPLETION, VFS_NAME},
+};
+use crate::{
+    error::Result,
+    runtime::{Completion, PendingResult},
+    virtual_file::VirtualFile,
+};
+
+/// A connection, as seen from one of its files. It is valid during that file's callbacks.
+#[derive(Clone, Copy)]
+pub struct Connection {
+    host: &'static Host,
+    pointer: *mut ffi::Sqlite,
+    file: *const ffi::File,
+    busy_handler: Option<ffi::BusyHandler>,
+}
+
+// SAFETY: it is used only in callbacks, which SQLite serializes for each connection.
+unsafe impl Send for Connection {}
+
+/// The rollback journal of a database. SQLite opens it when a transaction first changes a page,
+/// unless `journal_mode` is `OFF`. It is valid until the database is closed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct JournalHandle(*mut ffi::File);
+
+// SAFETY: the only access is the atomic load in `is_open`.
+unsafe impl Send for JournalHandle {}
+
+impl JournalHandle {
+    pub fn is_open(self) -> bool {
+        // SAFETY: the structure is part of the pager, and its first member is an aligned pointer.
+        !unsafe { AtomicPtr::<ffi::IoMethods>::from_ptr(self.0.cast()) }.load(Relaxed).is_null()
+    }
+}
+
+/// The state of another database file that the transaction has locked for writing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OtherDatabase {
+    Temporary,
+    /// It has no journal, so it is unchanged unless its `journal_mode` is `OFF`.
+    Unjournaled,
+    Changed,
+    /// It is in WAL mode, where changes show only once they are written.
+    Wal,
+    /// Stands for the attached databases, which SQLite before 3.39 cannot list.
+    Unlisted,
+}
+
+/// A statement that is finalized when it is dropped.
+struct OwnedStatement {
+    api: ffi::ApiRoutines,
+    pointer: *mut ffi::Statement,
+    result_code: c_int,
+}
+
+impl Drop for OwnedStatement {
+    fn drop(&mut self) {
+        // SAFETY: the pointer is null or a statement that nothing else refers to.
+        unsafe { self.api.finalize()(self.pointer) };
+    }
+}
+
+impl Connection {
+    /// # Safety
+    ///
+    /// `pointer` must belong to `host`. The result may be used only while SQLite is running a
+    /// callback for that connection on the calling thread.
+    pub(super) unsafe fn new(host: &'static Host, pointer: *mut ffi::Sqlite) -> Self {
+        Self { host, pointer, file: ptr::null(), busy_handler: None }
+    }
+
+    /// # Safety
+    ///
+    /// `busy_handler` must be that of `file`, and the result may be used only while `file` is open.
+    pub(super) unsafe fn with_file(
+        self,
+        file: *const ffi::File,
+        busy_handler: Option<ffi::BusyHandler>,
+    ) -> Self {
+        Self { file, busy_handler, ..self }
+    }
+
+    /// Returns a number that no other open connection has.
+    pub fn get_id(self) -> usize {
+        self.pointer.addr()
+    }
+
+    /// Returns null for a database that is not open, such as an unused `temp`.
+    fn get_pointer<T>(self, schema: &CStr, operation: c_int) -> *mut T {
+        let mut result: *mut T = ptr::null_mut();
+        let output = (&raw mut result).cast();
+        // SAFETY: SQLite answers the pointer operations itself, by storing one pointer.
+        unsafe { self.host.api.file_control()(self.pointer, schema.as_ptr(), operation, output) };
+        result
+    }
+
+    fn get_file(self, schema: &CStr) -> *mut ffi::File {
+        self.get_pointer(schema, ffi::SQLITE_FCNTL_FILE_POINTER)
+    }
+
+    fn get_journal_file(self, schema: &CStr) -> *mut ffi::File {
+        self.get_pointer(schema, ffi::SQLITE_FCNTL_JOURNAL_POINTER)
+    }
+
+    pub fn is_main_database(self) -> bool {
+        ptr::eq(self.get_file(c"main"), self.file)
+    }
+
+    /// Fails if the main database is a pagestore database that cannot be opened.
+    pub fn check_main_database(self) -> Result<()> {
+        self.use_file(c"main", |_| Ok(())).unwrap_or(Ok(()))
+    }
+
+    pub(super) fn has_pagestore_vfs(self) -> bool {
+        // SAFETY: the name is NUL-terminated.
+        let vfs = unsafe { self.host.api.vfs_find()(VFS_NAME.as_ptr()) };
+        self.get_pointer(c"main", ffi::SQLITE_FCNTL_VFS_POINTER) == vfs
+    }
+
+    /// Returns `None` unless `schema` names a file of this VFS.
+    pub(super) fn use_file<T>(
+        self,
+        schema: &CStr,
+        body: impl FnOnce(&mut dyn VirtualFile) -> Result<T>,
+    ) -> Option<Result<T>> {
+        let file = Some(self.get_file(schema)).filter(|file| !file.is_null())?;
+        // SAFETY: the file belongs to this connection.
+        unsafe { OpenFile::downcast(file) }.map(|file| file.use_content(body))
+    }
+
+    fn can_list_databases(self) -> bool {
+        self.host.version_number >= ffi::DB_NAME_VERSION_NUMBER
+    }
+
+    /// Returns the schema name and file of each open database that SQLite can list.
+    fn list_databases(&self) -> impl Iterator<Item = (&CStr, *mut ffi::File)> {
+        let get_schema = move |index| {
+            if !self.can_list_databases() {
+                return (index == 0).then_some(c"main");
+            }
+            // SAFETY: the result is null, or a string that lasts until the next `DETACH`.
+            unsafe {
+                let schema = self.host.api.db_name()(self.pointer, index);
+                (!schema.is_null()).then(|| CStr::from_ptr(schema))
+            }
+        };
+        let databases = (0..).map_while(get_schema).map(|schema| (schema, self.get_file(schema)));
+        databases.filter(|(_, file)| !file.is_null())
+    }
+
+    /// Like [`Self::list_databases`], without this file and the databases in memory.
+    fn list_other_files(&self) -> impl Iterator<Item = (&CStr, *mut ffi::File)> {
+        self.list_databases().filter(|&(_, file)| {
+            // SAFETY: the file belongs to this connection.
+            !ptr::eq(file, self.file) && unsafe { !(*file).methods.is_null() }
+        })
+    }
+
+    /// Like [`Self::list_other_files`], with only the durable databases of other VFSs.
+    fn list_local_files(&self) -> impl Iterator<Item = (&CStr, *mut ffi::File)> {
+        self.list_other_files().filter(|&(schema, file)| {
+            // SAFETY: the file belongs to this connection.
+            !self.is_temporary(schema) && unsafe { OpenFile::downcast(file) }.is_none()
+        })
+    }
+
+    fn find_own_schema(&self) -> Option<&CStr> {
+        self.list_databases().find(|&(_, file)| ptr::eq(file, self.file)).map(|(schema, _)| schema)
+    }
+
+    fn is_temporary(self, schema: &CStr) -> bool {
+        // SAFETY: the result is null or NUL-terminated.
+        let path = unsafe { self.host.api.db_filename()(self.pointer, schema.as_ptr()).as_ref() };
+        path.is_none_or(|first_byte| *first_byte == 0)
+    }
+
+    fn may_be_write_locked(self, schema: &CStr) -> bool {
+        self.host.version_number < ffi::TXN_STATE_VERSION_NUMBER
+            // SAFETY: this version has the routine.
+            || unsafe { self.host.api.txn_state()(self.pointer, schema.as_ptr()) }
+                == ffi::SQLITE_TXN_WRITE
+    }
+
+    /// Returns whether the connection is known to have no other database, not even in memory.
+    pub fn is_only_database(self) -> bool {
+        self.can_list_databases() && self.list_databases().count() == 1
+    }
+
+    pub fn find_journal(self) -> Option<JournalHandle> {
+        self.find_own_schema().map(|schema| JournalHandle(self.get_journal_file(schema)))
+    }
+
+    pub fn list_write_locked_databases(self) -> Vec<OtherDatabase> {
+        let classify_file = |(schema, file)| {
+            // SAFETY: the file is an open database of this connection.
+            let is_wal = || unsafe { OpenFile::downcast(file).is_none() && is_wal_database(file) };
+            match JournalHandle(self.get_journal_file(schema)).is_open() {
+                _ if self.is_temporary(schema) => OtherDatabase::Temporary,
+                false => OtherDatabase::Unjournaled,
+                true if is_wal() => OtherDatabase::Wal,
+                true => OtherDatabase::Changed,
+            }
+        };
+        (self.list_other_files().filter(|(schema, _)| self.may_be_write_locked(schema)))
+            .map(classify_file)
+            .chain((!self.can_list_databases()).then_some(OtherDatabase::Unlisted))
+            .collect()
+    }
+
+    /// Reports the pragmas and irreversible writes of the local databases, until they are closed.
+    pub fn observe_local_files(self, observer: Weak<dyn LocalFileObserver>) {
+        for (schema, file) in self.list_local_files() {
+            let journal = JournalHandle(self.get_journal_file(schema));
+            // SAFETY: both files belong to this connection. In WAL mode, `journal` is the WAL.
+            unsafe {
+                let is_wal = journal.is_open() && is_wal_database(file);
+                observe_file(
+                    self.host,
+                    file,
+                    FileRole::Database((!is_wal).then_some(journal)),
+                    &observer,
+                );
+                if is_wal {
+                    observe_file(self.host, journal.0, FileRole::Wal, &observer);
+                }
+            }
+        }
+    }
+
+    /// Keeps the open journals of local databases from naming a super-journal.
+    pub fn omit_super_journal_records(self, observer: Weak<dyn LocalFileObserver>) {
+        for (schema, file) in self.list_local_files() {
+            let journal = JournalHandle(self.get_journal_file(schema));
+            // SAFETY: both files belong to this connection.
+            unsafe {
+                if journal.is_open() && !is_wal_database(file) {
+                    observe_file(self.host, journal.0, FileRole::Journal, &observer);
+                }
+            }
+        }
+    }
+
+    fn list_statements(self) -> impl Iterator<Item = *mut ffi::Statement> {
+        let get_next = move |previous: &*mut ffi::Statement| {
+            // SAFETY: `previous` is null or a statement of this connection.
+            let next = unsafe { self.host.api.next_stmt()(self.pointer, *previous) };
+            (!next.is_null()).then_some(next)
+        };
+        iter::successors(get_next(&ptr::null_mut()), get_next)
+    }
+
+    fn get_sql(&self, statement: *mut ffi::Statement) -> &[u8] {
+        // SAFETY: `statement` comes from `list_statements`, and its text is null or lasts as long.
+        unsafe {
+            let sql = self.host.api.sql()(statement);
+            if sql.is_null() { &[] } else { CStr::from_ptr(sql).to_bytes() }
+        }
+    }
+
+    /// Returns the text of each statement that has started and has not been reset, and whether it
+    /// is read-only.
+    pub fn list_running_statements(&self) -> impl Iterator<Item = (&[u8], bool)> {
+        let api = self.host.api;
+        // SAFETY: each statement belongs to this connection.
+        self.list_statements().filter_map(move |statement| unsafe {
+            (api.stmt_busy()(statement) != 0)
+                .then(|| (self.get_sql(statement), api.stmt_readonly()(statement) != 0))
+        })
+    }
+
+    /// Makes SQLite compile the selected pragmas again when they first run. The result of a VFS
+    /// pragma is a constant in its program, which expires only by being run.
+    pub fn expire_unused_pragmas(self, is_selected: impl Fn(&[u8]) -> bool) {
+        let api = self.host.api;
+        for statement in self.list_statements() {
+            // SAFETY: the statement belongs to this connection, and has never been started.
+            unsafe {
+                if api.stmt_status()(statement, ffi::SQLITE_STMTSTATUS_RUN, 0) == 0
+                    && api.stmt_busy()(statement) == 0
+                    && is_selected(self.get_sql(statement))
+                {
+                    api.step()(statement);
+                    api.reset()(statement);
+                }
+            }
+        }
+    }
+
+    /// Runs `sql` up to its first row.
+    fn start_statement(self, sql: &str) -> OwnedStatement {
+        let (api, sql, mut pointer) = (self.host.api, create_c_string(sql), ptr::null_mut());
+        // SAFETY: `sql` is NUL-terminated, and `pointer` is stepped only if it is a statement.
+        let result_code = unsafe {
+            let result_code =
+                api.prepare_v2()(self.pointer, sql.as_ptr(), -1, &mut pointer, ptr::null_mut());
+            if pointer.is_null() { result_code } else { api.step()(pointer) }
+        };
+        OwnedStatement { api, pointer, result_code }
+    }
+
+    pub(super) fn query_text(self, sql: &str) -> Option<String> {
+        let statement = self.start_statement(sql);
+        // SAFETY: the statement has a row.
+        let copy_text =
+            || unsafe { copy_string(statement.api.column_text()(statement.pointer, 0)) };
+        (statement.result_code == ffi::SQLITE_ROW).then(copy_text)?
+    }
+
+    /// Like every statement, this restarts the count of the busy handler.
+    pub fn has_exclusive_locking_mode(self) -> bool {
+        let query_own_mode = |schema: &CStr| {
+            let schema = schema.to_string_lossy().replace('"', "\"\"");
+            self.query_text(&format!("PRAGMA \"{schema}\".locking_mode"))
+        };
+        // The connection's default decides while a schema is being loaded, which refuses a name.
+        self.query_text("PRAGMA locking_mode").is_some_and(|mode| mode == "exclusive")
+            && self.find_own_schema().and_then(query_own_mode).is_none_or(|mode| mode != "normal")
+    }
+
+    /// Returns `None` if this version of SQLite has no such routine.
+    pub fn is_interrupted(self) -> Option<bool> {
+        (self.host.version_number >= ffi::IS_INTERRUPTED_VERSION_NUMBER)
+            // SAFETY: this version has the routine.
+            .then(|| unsafe { self.host.api.is_interrupted()(self.pointer) } != 0)
+    }
+
+    /// Waits for `pending`, or until the application calls `sqlite3_interrupt`.
+    pub fn wait_interruptibly<T>(self, pending: PendingResult<T>) -> Result<T> {
+        let mut running_statement = None;
+        pending.wait_unless_interrupted(|| {
+            // The parser of older versions reports the flag, which stays set only while some
+            // statement is running. None is while the schema is being loaded.
+            self.is_interrupted().unwrap_or_else(|| {
+                running_statement.get_or_insert_with(|| self.start_statement("SELECT 1"));
+                self.start_statement(" ").result_code == ffi::SQLITE_INTERRUPT
+            })
+        })
+    }
+
+    /// Returns whether the application wants to keep waiting for a lock. SQLite's own handler
+    /// sleeps first, until `completion` at the latest.
+    pub fn invoke_busy_handler(self, completion: Option<Arc<Completion>>) -> bool {
+        let outer_completion = LOCK_COMPLETION.replace(completion);
+        // SAFETY: this is the documented use of `SQLITE_FCNTL_BUSYHANDLER`.
+        let invoke = |handler: ffi::BusyHandler| unsafe { (handler.function)(handler.argument) };
+        let should_wait = self.busy_handler.is_some_and(|handler| invoke(handler) != 0);
+        LOCK_COMPLETION.set(outer_completion);
+        should_wait
+    }
+}

@@ -1,0 +1,132 @@
+//! The entry point of the extension, and the hook that finishes opening each later connection.
+
+use std::{
+    ffi::{CStr, c_char, c_int, c_void},
+    ptr,
+};
+
+use parking_lot::Mutex;
+
+use super::{
+    Connection,
+    default_vfs::guard_default_vfs,
+    ffi,
+    functions::register_functions,
+    host::Host,
+    vfs::{create_vfs, find_host},
+};
+use crate::error::{Error, Result};
+
+/// Registers the VFS. It does not become the default.
+///
+/// # Safety
+///
+/// The arguments must be those that SQLite passes to the entry point of an extension.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sqlite3_extension_init(
+    connection: *mut ffi::Sqlite,
+    error_message: *mut *mut c_char,
+    api: ffi::ApiRoutines,
+) -> c_int {
+    static REGISTRATION_LOCK: Mutex<()> = Mutex::new(());
+    let _registration = REGISTRATION_LOCK.lock();
+    // SAFETY: routines of later versions are called only after the version check.
+    unsafe {
+        let refuse_load = |message: &CStr| {
+            *error_message = api.mprintf()(c"%s".as_ptr(), message.as_ptr());
+            ffi::SQLITE_ERROR
+        };
+        let version_number = api.libversion_number()();
+        if version_number < ffi::MIN_VERSION_NUMBER {
+            return refuse_load(c"the pagestore VFS requires SQLite 3.31.0 or later");
+        }
+        let system_vfs = api.vfs_find()(c"unix".as_ptr());
+        if system_vfs.is_null() {
+            return refuse_load(c"the pagestore VFS requires the unix VFS");
+        }
+        if api.auto_extension()(initialize_connection) != ffi::SQLITE_OK {
+            return refuse_load(c"sqlite3_auto_extension failed");
+        }
+        let host = find_host(api).unwrap_or_else(|| {
+            let is_shell = is_shell_connection(api, connection);
+            let host = Box::leak(Box::new(Host { api, version_number, system_vfs, is_shell }));
+            api.vfs_register()(Box::leak(Box::new(create_vfs(host))), 0);
+            guard_default_vfs(host);
+            host
+        });
+        register_functions(host, connection);
+    }
+    ffi::SQLITE_OK_LOAD_PERMANENTLY
+}
+
+/// Recognizes the `sqlite3` shell by an SQL function that only it defines.
+///
+/// # Safety
+///
+/// The calling thread must be using `connection`.
+unsafe fn is_shell_connection(api: ffi::ApiRoutines, connection: *mut ffi::Sqlite) -> bool {
+    let prepare_statement = |sql: &CStr| {
+        let mut statement = ptr::null_mut();
+        // SAFETY: `sql` is NUL-terminated, and `finalize` accepts null.
+        unsafe {
+            api.prepare_v2()(connection, sql.as_ptr(), -1, &mut statement, ptr::null_mut());
+            api.finalize()(statement);
+        }
+        !statement.is_null()
+    };
+    let is_shell = prepare_statement(c"SELECT shell_add_schema(1, 2, 3)");
+    // This clears the connection's error code.
+    prepare_statement(c"");
+    is_shell
+}
+
+/// SQLite calls this at the end of every `sqlite3_open`, which fails if this does.
+unsafe extern "C" fn initialize_connection(
+    pointer: *mut ffi::Sqlite,
+    error_message: *mut *mut c_char,
+    api: ffi::ApiRoutines,
+) -> c_int {
+    let Some(host) = find_host(api) else { return ffi::SQLITE_OK };
+    // SAFETY: this thread is opening the connection, and `error_message` is writable.
+    host.run_callback(ffi::SQLITE_CANTOPEN, || unsafe {
+        register_functions(host, pointer);
+        let connection = Connection::new(host, pointer);
+        let Err(error) = open_main_database(connection) else { return Ok(ffi::SQLITE_OK) };
+        host.report_error(&error, ffi::SQLITE_CANTOPEN);
+        if !host.is_shell {
+            *error_message = host.allocate_string(&format!("pagestore: {error}"));
+            return Ok(ffi::SQLITE_CANTOPEN);
+        }
+        if matches!(error, Error::UnnamedDatabase) {
+            api.set_authorizer()(pointer, deny_statement, ptr::null_mut());
+        }
+        Ok(ffi::SQLITE_OK)
+    })
+}
+
+fn open_main_database(connection: Connection) -> Result<()> {
+    match connection.use_file(c"main", |file| file.prepare_header_read()).transpose()? {
+        Some(true) => {
+            connection.query_text("PRAGMA schema_version");
+            // The pragma may have failed before it started that transaction.
+            connection.use_file(c"main", |file| {
+                file.end_read();
+                Ok(())
+            });
+        }
+        None if connection.has_pagestore_vfs() => return Err(Error::UnnamedDatabase),
+        _ => {}
+    }
+    Ok(())
+}
+
+extern "C" fn deny_statement(
+    _: *mut c_void,
+    _action: c_int,
+    _: *const c_char,
+    _: *const c_char,
+    _: *const c_char,
+    _: *const c_char,
+) -> c_int {
+    ffi::SQLITE_DENY
+}

@@ -1,0 +1,163 @@
+//! Observes the local files that share a connection with a pagestore database.
+//!
+//! A database in WAL mode commits in SQLite's first phase, possibly before this VFS is called at
+//! all, and no interface tells whether it has changes. Its files therefore get a copy of their
+//! method table, in which `xWrite`, `xFileControl` and `xClose` pass through this module.
+//!
+//! Invariants:
+//! - A file has a replaced table exactly while `OBSERVED_FILES` has an entry for it.
+//! - The lock is not held during a call to the original methods or to an observer.
+
+use std::{
+    collections::BTreeMap,
+    ffi::{c_char, c_int, c_void},
+    ptr, slice,
+    sync::Weak,
+};
+
+use parking_lot::Mutex;
+
+use super::{
+    ffi,
+    host::{Host, copy_string},
+};
+use crate::{error::Result, header::WAL_VERSION_OFFSET, journal::omit_super_journal_record};
+
+pub trait LocalFileObserver: Send + Sync {
+    /// Is called before a write that SQLite cannot roll back.
+    fn check_irreversible_write(&self) -> Result<()>;
+
+    fn check_local_pragma(&self, name: &str, argument: &str) -> Result<()>;
+}
+
+#[derive(Clone, Copy)]
+pub enum FileRole {
+    /// A database and its rollback journal, which it lacks in WAL mode.
+    Database(Option<super::JournalHandle>),
+    Wal,
+    /// A rollback journal that must not name a super-journal.
+    Journal,
+}
+
+#[derive(Clone)]
+struct Observation {
+    host: &'static Host,
+    original_methods: &'static ffi::IoMethods,
+    role: FileRole,
+    observer: Weak<dyn LocalFileObserver>,
+}
+
+/// By the address of the file, with the table that it points to.
+static OBSERVED_FILES: Mutex<BTreeMap<usize, (Observation, Box<ffi::ExtendedIoMethods>)>> =
+    Mutex::new(BTreeMap::new());
+
+/// # Safety
+///
+/// `file` must be an open database of a connection that the calling thread is using.
+pub unsafe fn is_wal_database(file: *mut ffi::File) -> bool {
+    let mut version = 0_u8;
+    // SAFETY: the buffer has the one byte that is read.
+    unsafe {
+        ((*(*file).methods).read)(file, (&raw mut version).cast(), 1, WAL_VERSION_OFFSET as i64)
+    };
+    version == 2
+}
+
+/// # Safety
+///
+/// `file` must be an open file of a connection of `host` that the calling thread is using.
+pub unsafe fn observe_file(
+    host: &'static Host,
+    file: *mut ffi::File,
+    role: FileRole,
+    observer: &Weak<dyn LocalFileObserver>,
+) {
+    let (mut files, observer) = (OBSERVED_FILES.lock(), observer.clone());
+    if let Some((observation, _)) = files.get_mut(&file.addr()) {
+        (observation.role, observation.observer) = (role, observer);
+        return;
+    }
+    // SAFETY: a method table outlives its files, and has the functions of its version.
+    unsafe {
+        let original = (*file).methods;
+        // SQLite recognizes a journal in memory by the address of its table, which has no locks.
+        if (*original).lock.is_none() {
+            return;
+        }
+        let base = ffi::IoMethods {
+            version: (*original).version.min(3),
+            close: close_file,
+            write: write_file,
+            file_control: control_file,
+            ..*original
+        };
+        let mut methods = Box::new(ffi::ExtendedIoMethods { base, later_functions: [None; 6] });
+        let later_function_count = [0, 0, 4, 6][base.version as usize];
+        let later_functions = methods.later_functions.as_mut_ptr();
+        ptr::copy_nonoverlapping(original.add(1).cast(), later_functions, later_function_count);
+        let observation = Observation { host, original_methods: &*original, role, observer };
+        let (_, methods) = files.entry(file.addr()).or_insert((observation, methods));
+        (*file).methods = ptr::from_ref(&**methods).cast();
+    }
+}
+
+fn get_observation(file: *mut ffi::File) -> Observation {
+    OBSERVED_FILES.lock()[&file.addr()].0.clone()
+}
+
+unsafe extern "C" fn close_file(file: *mut ffi::File) -> c_int {
+    let original_methods = get_observation(file).original_methods;
+    // SAFETY: the file is open, and gets its own table back before the copy is freed.
+    unsafe {
+        (*file).methods = original_methods;
+        OBSERVED_FILES.lock().remove(&file.addr());
+        (original_methods.close)(file)
+    }
+}
+
+unsafe extern "C" fn write_file(
+    file: *mut ffi::File,
+    data: *const c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    let Observation { host, original_methods, role, observer } = get_observation(file);
+    host.run_callback(ffi::SQLITE_IOERR_WRITE, || {
+        // SAFETY: `data` has `length` readable bytes.
+        let mut data = unsafe { slice::from_raw_parts(data.cast(), length as usize) };
+        let is_irreversible = match role {
+            FileRole::Database(journal) => journal.is_some_and(|journal| !journal.is_open()),
+            FileRole::Wal => true,
+            FileRole::Journal => {
+                data = omit_super_journal_record(data);
+                false
+            }
+        };
+        if is_irreversible && let Some(observer) = observer.upgrade() {
+            observer.check_irreversible_write()?;
+        }
+        // SAFETY: `data` still has `length` bytes.
+        Ok(unsafe { (original_methods.write)(file, data.as_ptr().cast(), length, offset) })
+    })
+}
+
+unsafe extern "C" fn control_file(
+    file: *mut ffi::File,
+    operation: c_int,
+    argument: *mut c_void,
+) -> c_int {
+    let Observation { host, original_methods, observer, .. } = get_observation(file);
+    // SAFETY: the argument of a pragma is an array of the output, the name and a nullable value.
+    host.run_callback(ffi::SQLITE_ERROR, || unsafe {
+        if operation == ffi::SQLITE_FCNTL_PRAGMA
+            && let [output, name, value] = &mut *argument.cast::<[*mut c_char; 3]>()
+            && let (Some(name), Some(value)) = (copy_string(*name), copy_string(*value))
+            && let Some(observer) = observer.upgrade()
+            && let Err(error) = observer.check_local_pragma(&name.to_ascii_lowercase(), &value)
+        {
+            *output = host.allocate_string(&error.to_string());
+            return Ok(ffi::SQLITE_ERROR);
+        }
+        Ok((original_methods.file_control)(file, operation, argument))
+    })
+}

@@ -1,0 +1,35 @@
+//! A rollback journal, which only its own transaction ever reads.
+
+use crate::{error::Result, temporary_file::TemporaryFile, virtual_file::VirtualFile};
+
+const JOURNAL_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
+
+/// Returns what to write to a journal in place of `data`.
+///
+/// SQLite does not roll back a journal that names a missing super-journal, and those of this VFS
+/// never exist by name. None is needed, since a transaction changes only one database. The record
+/// is valid once it ends with the magic number, which no other write consists of.
+pub fn omit_super_journal_record(data: &[u8]) -> &[u8] {
+    if data == JOURNAL_MAGIC { &[0; JOURNAL_MAGIC.len()] } else { data }
+}
+
+#[derive(Default)]
+pub struct Journal(TemporaryFile);
+
+impl VirtualFile for Journal {
+    fn get_size(&self) -> u64 {
+        self.0.get_size()
+    }
+
+    fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        self.0.read_at(buffer, offset)
+    }
+
+    fn write_at(&mut self, data: &[u8], offset: u64) -> Result<()> {
+        self.0.write_at(omit_super_journal_record(data), offset)
+    }
+
+    fn truncate(&mut self, size: u64) -> Result<()> {
+        self.0.truncate(size)
+    }
+}

@@ -1,0 +1,134 @@
+//! Keeps the snapshots of long read transactions readable past the database's retention.
+//!
+//! Invariants:
+//! - A task runs while any transaction is registered. It sends nothing until one has lasted for
+//!   `CHECK_INTERVAL`, and takes a hold only if the database has a retention that could end soon.
+//! - One hold, at the lowest registered LSN, covers all transactions, since it keeps later versions.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use pagestore_client::{ApiError, Database, Lsn};
+use pagestore_platform::Environment;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::runtime::Runtime;
+
+/// Two of these fit into half of the shortest retention, 1 s.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the hold of a killed process lasts.
+const HOLD_DURATION: Duration = Duration::from_secs(120);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy)]
+struct Reader {
+    lsn: Lsn,
+    start_time: Instant,
+    /// A past version can expire at any time. Another was the latest at `start_time`.
+    is_past_version: bool,
+}
+
+#[derive(Default)]
+struct State {
+    readers: BTreeMap<u64, Reader>,
+    next_reader_id: u64,
+    is_task_running: bool,
+}
+
+pub struct SnapshotHolds {
+    remote: Database,
+    state: Mutex<State>,
+}
+
+/// Registers a read transaction until it is dropped.
+pub struct SnapshotHold {
+    holds: Arc<SnapshotHolds>,
+    reader_id: u64,
+}
+
+impl Drop for SnapshotHold {
+    fn drop(&mut self) {
+        self.holds.state.lock().readers.remove(&self.reader_id);
+    }
+}
+
+impl SnapshotHolds {
+    pub fn new(remote: Database) -> Arc<Self> {
+        Arc::new(Self { remote, state: Mutex::default() })
+    }
+
+    pub fn hold_snapshot(
+        self: &Arc<Self>,
+        runtime: &Runtime,
+        lsn: Lsn,
+        is_past_version: bool,
+    ) -> SnapshotHold {
+        let mut state = self.state.lock();
+        let reader_id = state.next_reader_id;
+        state.next_reader_id += 1;
+        state
+            .readers
+            .insert(reader_id, Reader { lsn, start_time: Instant::now(), is_past_version });
+        if !state.is_task_running {
+            state.is_task_running = runtime.spawn_task(self.clone().maintain_hold()).is_ok();
+        }
+        SnapshotHold { holds: self.clone(), reader_id }
+    }
+
+    async fn maintain_hold(self: Arc<Self>) {
+        let hold_id = Environment::system().generate_u64();
+        let (mut is_held, mut last_check) = (false, None);
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let oldest_reader = {
+                let mut state = self.state.lock();
+                state.is_task_running = !state.readers.is_empty();
+                state.readers.values().min_by_key(|reader| (reader.lsn, reader.start_time)).copied()
+            };
+            match oldest_reader.filter(|reader| reader.start_time.elapsed() >= CHECK_INTERVAL) {
+                Some(reader) => {
+                    if last_check
+                        .is_some_and(|(lsn, due)| lsn == reader.lsn && Instant::now() < due)
+                    {
+                        continue;
+                    }
+                    // A failure is repeated. If the version expires meanwhile, a read reports it.
+                    let is_renewed =
+                        self.renew_hold(hold_id, reader, is_held).await.unwrap_or(false);
+                    let age = reader.start_time.elapsed();
+                    let delay =
+                        if is_renewed { RENEWAL_INTERVAL } else { RENEWAL_INTERVAL.min(age / 4) };
+                    is_held |= is_renewed;
+                    last_check = Some((reader.lsn, Instant::now() + delay));
+                }
+                None if is_held => {
+                    (is_held, last_check) = (false, None);
+                    // After a failure, the hold expires by itself.
+                    let _ = self.remote.hold_version(hold_id, Lsn::ZERO, Duration::ZERO).await;
+                }
+                None => {}
+            }
+            if oldest_reader.is_none() {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether `reader` needs a hold, which costs a write of the manifest.
+    async fn renew_hold(
+        &self,
+        hold_id: u64,
+        reader: Reader,
+        is_held: bool,
+    ) -> Result<bool, ApiError> {
+        let is_needed = is_held
+            || self.remote.get_status().await?.retention_s.is_some_and(|retention_s| {
+                reader.is_past_version
+                    || reader.start_time.elapsed() >= Duration::from_secs(retention_s) / 4
+            });
+        if is_needed {
+            self.remote.hold_version(hold_id, reader.lsn, HOLD_DURATION).await?;
+        }
+        Ok(is_needed)
+    }
+}

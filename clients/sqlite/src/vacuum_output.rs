@@ -1,0 +1,84 @@
+//! The local file that `VACUUM INTO 'path'` writes. SQLite opens it with the connection's VFS.
+
+use std::{
+    fs::{self, File, Permissions},
+    os::unix::fs::{FileExt, PermissionsExt},
+    path::{self, Path, PathBuf},
+};
+
+use tempfile::NamedTempFile;
+
+use crate::{
+    error::{Error, Result},
+    virtual_file::VirtualFile,
+};
+
+/// Returns whether `sql` is the statement with which `VACUUM` attaches its output.
+pub fn is_vacuum_attachment(sql: &[u8]) -> bool {
+    let suffix = str::from_utf8(sql).ok().and_then(|sql| sql.rsplit_once("' AS vacuum_"));
+    sql.starts_with(b"ATTACH '")
+        && suffix.is_some_and(|(_, suffix)| {
+            suffix == "db" || (suffix.len() == 16 && u64::from_str_radix(suffix, 16).is_ok())
+        })
+}
+
+/// It gets its name only when it is complete and synced.
+pub struct VacuumOutput {
+    path: PathBuf,
+    /// `None` after the commit.
+    file: Option<NamedTempFile>,
+    size: u64,
+}
+
+impl VacuumOutput {
+    pub fn create(path: &str) -> Result<Self> {
+        let path = path::absolute(path)?;
+        if fs::symlink_metadata(&path).is_ok_and(|entry| !entry.is_file() || entry.len() > 0) {
+            let message = format!("output file {} already exists", path.display());
+            return Err(Error::InvalidOption(message));
+        }
+        let file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
+            .tempfile_in(get_directory(&path))?;
+        Ok(Self { path, file: Some(file), size: 0 })
+    }
+
+    fn get_file(&self) -> Result<&File> {
+        let file = self.file.as_ref().map(NamedTempFile::as_file);
+        file.ok_or(Error::Internal("I/O after the end of VACUUM INTO"))
+    }
+}
+
+fn get_directory(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+impl VirtualFile for VacuumOutput {
+    fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        Ok(self.get_file()?.read_exact_at(buffer, offset)?)
+    }
+
+    fn write_at(&mut self, data: &[u8], offset: u64) -> Result<()> {
+        self.get_file()?.write_all_at(data, offset)?;
+        self.size = self.size.max(offset + data.len() as u64);
+        Ok(())
+    }
+
+    fn truncate(&mut self, size: u64) -> Result<()> {
+        self.get_file()?.set_len(size)?;
+        self.size = size;
+        Ok(())
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        if let Some(file) = self.file.take() {
+            file.as_file().sync_all()?;
+            file.persist(&self.path).map_err(|failure| failure.error)?;
+            File::open(get_directory(&self.path))?.sync_all()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,56 @@
+//! The safe interface behind SQLite's `sqlite3_io_methods`.
+
+use crate::error::Result;
+
+pub enum PragmaResult {
+    /// SQLite must execute the pragma.
+    NotHandled,
+    NoRow,
+    Value(String),
+}
+
+/// A file as SQLite's pager uses it. The defaults suit a file that is private to one connection.
+pub trait VirtualFile {
+    fn get_size(&self) -> u64;
+
+    /// Fills `buffer`, which ends within the file.
+    fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> Result<()>;
+
+    fn write_at(&mut self, data: &[u8], offset: u64) -> Result<()>;
+
+    fn truncate(&mut self, size: u64) -> Result<()>;
+
+    fn begin_read(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Follows `begin_read`. It is called again for each stronger lock.
+    fn begin_write(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// The first commit phase. A rollback that restores pages calls it too.
+    fn prepare_commit(&mut self, _has_super_journal: bool) -> Result<()> {
+        Ok(())
+    }
+
+    /// The second commit phase.
+    fn commit(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Discards any writes that have not been committed.
+    fn end_write(&mut self) {}
+
+    fn end_read(&mut self) {}
+
+    fn execute_pragma(&mut self, _name: &str, _argument: Option<&str>) -> Result<PragmaResult> {
+        Ok(PragmaResult::NotHandled)
+    }
+
+    /// Returns whether SQLite must read the header to learn the page size. The next read
+    /// transaction must then read nothing else.
+    fn prepare_header_read(&mut self) -> Result<bool> {
+        Ok(false)
+    }
+}

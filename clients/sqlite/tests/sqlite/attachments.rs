@@ -1,0 +1,167 @@
+//! Connections with several databases, and names that could mean a local file.
+
+use std::time::Duration;
+
+use pagestore_client::Access;
+use rusqlite::{Connection, ffi::*};
+
+use crate::support::*;
+
+/// Opens `main_uri` with `attached_uri` as `other`. Each has an empty table `items`.
+fn open_pair(main_uri: &str, attached_uri: &str) -> Connection {
+    let connection = Connection::open(main_uri).unwrap();
+    connection.busy_timeout(Duration::from_secs(120)).unwrap();
+    let sql = format!(
+        "ATTACH '{attached_uri}' AS other;
+         CREATE TABLE IF NOT EXISTS main.items(value); DELETE FROM main.items;
+         CREATE TABLE IF NOT EXISTS other.items(value); DELETE FROM other.items"
+    );
+    connection.execute_batch(&sql).unwrap();
+    connection
+}
+
+fn count_rows(connection: &Connection) -> [i64; 2] {
+    ["main", "other"]
+        .map(|schema| query_value(connection, &format!("SELECT count(*) FROM {schema}.items")))
+}
+
+/// Runs `test` with a pagestore database before and after each kind of durable database.
+fn test_database_pairs(test: impl Fn(&TestCluster, &Connection)) {
+    let cluster = TestCluster::start(1);
+    let [first_uri, second_uri] = ["first", "second"].map(|name| cluster.create_uri(name, ""));
+    for mode in ["DELETE", "WAL", "PERSIST", "MEMORY", "OFF"] {
+        let local_uri = format!("file:{}/{mode}.db?vfs=unix", cluster.directory.path().display());
+        for (main_uri, attached_uri, schema) in [
+            (&local_uri, &first_uri, "main."),
+            (&local_uri, &first_uri, ""),
+            (&first_uri, &local_uri, "other."),
+            (&first_uri, &local_uri, ""),
+            (&first_uri, &second_uri, ""),
+        ] {
+            println!("{main_uri:.30} with {attached_uri:.30}, {schema}journal_mode = {mode}");
+            let connection = open_pair(main_uri, attached_uri);
+            let sql = format!("PRAGMA {schema}journal_mode = {mode}");
+            query_value::<String>(&connection, &sql);
+            test(&cluster, &connection);
+            assert_integrity(&connection);
+        }
+    }
+}
+
+#[test]
+fn a_transaction_that_changes_two_databases_changes_neither() {
+    test_database_pairs(|cluster, connection| {
+        for (begin, is_fenced) in [("BEGIN", true), ("BEGIN", false), ("BEGIN EXCLUSIVE", true)] {
+            let sql = "INSERT INTO main.items VALUES (1); INSERT INTO other.items VALUES (1)";
+            connection.execute_batch(&format!("{begin}; {sql}")).unwrap();
+            if is_fenced {
+                cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
+            }
+            let result = connection.execute_batch("COMMIT");
+            assert!(connection.is_autocommit());
+            assert_eq!(count_rows(connection), [0, 0], "{begin}: {result:?}");
+            assert_last_error(connection, "several attached databases");
+        }
+    });
+}
+
+#[test]
+fn a_transaction_that_locks_two_databases_can_change_either() {
+    test_database_pairs(|_, connection| {
+        // Without a journal, SQLite gives no sign of which database has changed.
+        let has_journals = ["main", "other"].iter().all(|schema| {
+            query_value::<String>(connection, &format!("PRAGMA {schema}.journal_mode")) != "off"
+        });
+        let begin = if has_journals { "BEGIN IMMEDIATE" } else { "BEGIN" };
+        for (schema, expected_counts) in [("main", [1, 0]), ("other", [1, 1]), ("main", [2, 1])] {
+            let sql = format!("{begin}; INSERT INTO {schema}.items VALUES (1); COMMIT");
+            connection.execute_batch(&sql).unwrap();
+            assert_eq!(count_rows(connection), expected_counts);
+        }
+    });
+}
+
+#[test]
+fn a_failed_commit_also_rolls_back_a_database_in_memory() {
+    let cluster = TestCluster::start(1);
+    let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
+    let sql = "BEGIN; INSERT INTO main.items VALUES (1); INSERT INTO other.items VALUES (1)";
+    connection.execute_batch(sql).unwrap();
+    cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
+    assert_failure(&connection, "COMMIT", SQLITE_BUSY);
+    connection.execute_batch("ROLLBACK").unwrap();
+    assert_eq!(count_rows(&connection), [0, 0]);
+}
+
+#[test]
+fn a_statement_that_only_reads_a_database_does_not_wait_for_its_write_lock() {
+    let cluster = TestCluster::start(1);
+    let connection = open_pair(&cluster.create_uri("first", ""), ":memory:");
+    let [writer, reader] = [(); 2].map(|()| cluster.open_isolated_connection("first", ""));
+    reader.execute_batch("BEGIN; CREATE TABLE IF NOT EXISTS items(value)").unwrap();
+    connection.execute_batch("BEGIN; INSERT INTO other.items SELECT * FROM main.items").unwrap();
+    writer.execute_batch("INSERT INTO items VALUES (1)").unwrap();
+}
+
+#[test]
+fn an_attached_database_has_the_credentials_of_its_connection() {
+    let cluster = TestCluster::start(1);
+    let admin = cluster.open_connection("tenant-a", "");
+    admin
+        .execute_batch(
+            "CREATE TABLE items(value); ATTACH 'file:tenant-b?vfs=pagestore' AS other;
+             CREATE TABLE other.items AS SELECT 1 AS value",
+        )
+        .unwrap();
+    let tenant = cluster.open_connection_with_access("tenant-a", Access::Read, "");
+    for name in ["tenant-b", "file:tenant-b?vfs=pagestore", "file:tenant-b?cache=shared"] {
+        assert_failure(&tenant, &format!("ATTACH '{name}' AS other"), SQLITE_CANTOPEN);
+        assert_last_error(&tenant, "permission_denied");
+    }
+    let token = cluster.issue_token("tenant-b", Access::Read, 3600);
+    tenant.execute_batch(&format!("ATTACH 'file:tenant-b?token={token}' AS other")).unwrap();
+    assert_failure(&tenant, "DELETE FROM other.items", SQLITE_READONLY);
+    assert_eq!(count_rows(&tenant), [0, 1]);
+}
+
+#[test]
+fn exclusive_locking_never_gives_an_attached_database_stale_rows() {
+    let cluster = TestCluster::start(1);
+    let uri = cluster.create_uri("first", "");
+    let path = cluster.directory.path().join("local.db");
+    for main_uri in [path.to_str().unwrap(), ":memory:"] {
+        let connection = open_pair(main_uri, &uri);
+        query_value::<String>(&connection, "PRAGMA main.locking_mode = EXCLUSIVE");
+        assert_eq!(count_rows(&connection), [0, 0]);
+        query_value::<String>(&connection, "PRAGMA locking_mode = EXCLUSIVE");
+        assert_failure(&connection, "SELECT * FROM other.items", SQLITE_IOERR_READ);
+        assert_last_error(&connection, "locking_mode EXCLUSIVE");
+        assert_failure(&connection, &format!("ATTACH '{uri}' AS third"), SQLITE_IOERR_READ);
+        query_value::<String>(&connection, "PRAGMA locking_mode = NORMAL");
+        cluster.open_connection("first", "").execute_batch("INSERT INTO items VALUES (1)").unwrap();
+        assert_eq!(count_rows(&connection), [0, 1]);
+    }
+    let connection = open_pair(path.to_str().unwrap(), &uri);
+    connection.execute_batch("BEGIN; SELECT * FROM other.items").unwrap();
+    assert_failure(&connection, "PRAGMA locking_mode = EXCLUSIVE", SQLITE_ERROR);
+}
+
+#[test]
+fn only_a_uri_that_names_the_vfs_creates_another_database() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("first", "");
+    connection.execute_batch("CREATE TABLE items AS SELECT randomblob(5000000) AS value").unwrap();
+    assert_failure(&connection, "ATTACH 'archive.db' AS other", SQLITE_CANTOPEN);
+    assert_last_error(&connection, "'file:archive.db?vfs=unix' for a local file");
+
+    let path = cluster.directory.path().join("backup.db");
+    let sql = format!("VACUUM INTO '{}'", path.display());
+    connection.execute_batch(&format!("{sql}; VACUUM INTO 'file:copy?vfs=pagestore'")).unwrap();
+    assert_failure(&connection, &sql, SQLITE_CANTOPEN);
+    assert_last_error(&connection, "already exists");
+    for copy in [Connection::open(path).unwrap(), cluster.open_isolated_connection("copy", "")] {
+        assert_eq!(query_value::<i64>(&copy, "SELECT length(value) FROM items"), 5_000_000);
+        assert_integrity(&copy);
+    }
+    assert_eq!(cluster.runtime.block_on(cluster.client.list_all_databases(true)).unwrap().len(), 2);
+}

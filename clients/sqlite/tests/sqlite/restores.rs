@@ -1,0 +1,65 @@
+//! Connections that stay open while the bucket is restored from a copy, which reuses LSNs.
+
+use std::process::Command;
+
+use pagestore_local_cluster::Role;
+use rusqlite::ffi::*;
+
+use crate::support::*;
+
+/// Stops all nodes, runs `script` with the object server's directory as `$0`, and starts them.
+fn run_offline(cluster: &TestCluster, script: &str) {
+    let nodes = [Role::Server, Role::Controller, Role::ObjectServer]
+        .map(|role| cluster.processes.get_node(role, 0));
+    cluster.runtime.block_on(async {
+        for node in nodes {
+            node.stop().await.unwrap();
+        }
+        let status =
+            Command::new("sh").args(["-ec", script]).arg(nodes[2].get_data_directory()).status();
+        assert!(status.unwrap().success());
+        for node in nodes.iter().rev() {
+            node.start().await.unwrap();
+        }
+        cluster.processes.wait_until_registered(nodes[0]).await.unwrap();
+    });
+}
+
+#[test]
+fn open_connections_never_mix_the_discarded_history_with_the_new_one() {
+    let cluster = TestCluster::start(1);
+    let [idle, ahead, reading, writing] =
+        [(); 4].map(|()| cluster.open_isolated_connection("items", ""));
+    idle.execute_batch("CREATE TABLE items(value)").unwrap();
+    run_offline(&cluster, r#"cp -a "$0" "$0.copy""#);
+    let create_sql = |first_table: &str, second_table: &str, value: &str| {
+        format!(
+            "CREATE TABLE {first_table} AS SELECT '{first_table}' AS value;
+             CREATE TABLE {second_table} AS SELECT '{second_table}' AS value;
+             INSERT INTO items VALUES ('{value}')"
+        )
+    };
+    idle.execute_batch(&create_sql("first", "second", "discarded")).unwrap();
+    assert_eq!(query_value::<String>(&ahead, "SELECT value FROM items"), "discarded");
+    reading.execute_batch("BEGIN; SELECT * FROM first WHERE value = ''").unwrap();
+    writing.execute_batch("BEGIN; UPDATE items SET value = value || '!'").unwrap();
+    run_offline(&cluster, r#"rm -r "$0"; mv "$0.copy" "$0""#);
+
+    assert_eq!(query_value::<i64>(&ahead, "SELECT count(*) FROM items"), 0);
+    ahead.execute_batch(&create_sql("second", "first", "current")).unwrap();
+    assert_eq!(get_lsn(&ahead), get_lsn(&idle));
+    assert_failure(&reading, "SELECT * FROM items", SQLITE_IOERR_READ);
+    assert_last_error(&reading, "discarded by a restore");
+    writing.execute_batch("COMMIT").unwrap_err();
+    drop(writing);
+    assert_eq!(query_value::<String>(&idle, "SELECT value FROM first"), "first");
+    idle.busy_timeout(std::time::Duration::from_secs(120)).unwrap();
+    idle.execute_batch("INSERT INTO items VALUES ('new'); CREATE TABLE third(value)").unwrap();
+    let verifier = cluster.open_isolated_connection("items", "");
+    assert_eq!(query_value::<i64>(&verifier, "PRAGMA schema_version"), 4);
+    for connection in [idle, ahead, verifier] {
+        let values: String = query_value(&connection, "SELECT group_concat(value) FROM items");
+        assert_eq!(values, "current,new");
+        assert_integrity(&connection);
+    }
+}

@@ -1,0 +1,56 @@
+//! The recipes of `docs/sqlite.md`. `scripts/test-sqlite-recipes` installs their packages.
+
+use std::{fs, process::Command};
+
+use super::{get_example_path, run_command};
+use crate::support::*;
+
+/// Runs the recipe twice, and then without `uri_setting`, which must fail and create no file.
+fn test_recipe(
+    create_command: fn(&ClusterAccess) -> Command,
+    name: &str,
+    expected_outputs: [&str; 2],
+    uri_setting: Option<&str>,
+) {
+    let (cluster, path) = (TestCluster::start(1), get_example_path(&format!("sqlite/{name}")));
+    for expected_output in expected_outputs {
+        assert_eq!(run_command(create_command(&cluster).arg(&path)), expected_output);
+    }
+    assert!(get_lsn(&cluster.open_connection("notes", "&mode=ro")) >= 3);
+    if let Some(uri_setting) = uri_setting {
+        let changed_path = cluster.directory.path().join(name);
+        fs::write(&changed_path, fs::read_to_string(path).unwrap().replace(uri_setting, ""))
+            .unwrap();
+        let output = create_command(&cluster).arg(changed_path).output().unwrap();
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && errors.contains("turn on URIs"), "{errors}");
+    }
+    for entry in fs::read_dir(cluster.directory.path()).unwrap() {
+        assert!(!entry.unwrap().file_name().to_string_lossy().starts_with("file:"));
+    }
+}
+
+#[test]
+#[ignore = "requires Django"]
+fn django_migrates_and_updates() {
+    let expected_outputs = ["created Ada\n", "updated Ada\n"];
+    test_recipe(ClusterAccess::create_python_command, "django_notes.py", expected_outputs, None);
+}
+
+#[test]
+#[ignore = "requires SQLAlchemy"]
+fn sqlalchemy_inserts_rows() {
+    let (name, expected_outputs) = ("sqlalchemy_notes.py", ["1 notes\n", "2 notes\n"]);
+    test_recipe(ClusterAccess::create_python_command, name, expected_outputs, Some("&uri=true"));
+}
+
+#[test]
+#[ignore = "requires Node.js and better-sqlite3"]
+fn node_inserts_rows() {
+    test_recipe(
+        |cluster| create_command(cluster, "node"),
+        "notes.js",
+        ["1 notes\n", "2 notes\n"],
+        Some(r#"process.env.SQLITE_USE_URI = "1";"#),
+    );
+}

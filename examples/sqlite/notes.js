@@ -1,0 +1,11 @@
+// Adds a row with better-sqlite3. It needs PAGESTORE_URL, PAGESTORE_TOKEN and
+// PAGESTORE_SQLITE_LIBRARY, the path of libpagestore_sqlite.so.
+process.env.SQLITE_USE_URI = "1"; // Before the first connection.
+const Database = require("better-sqlite3");
+
+new Database(":memory:").loadExtension(process.env.PAGESTORE_SQLITE_LIBRARY).close();
+const database = new Database("file:notes?vfs=pagestore");
+
+database.exec("CREATE TABLE IF NOT EXISTS notes(text)");
+database.transaction(() => database.prepare("INSERT INTO notes VALUES (?)").run("hello")).immediate();
+console.log(`${database.prepare("SELECT count(*) FROM notes").pluck().get()} notes`);
