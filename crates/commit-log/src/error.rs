@@ -22,6 +22,11 @@ pub enum LogError {
     Changed(LogId),
     #[error("object {key} is corrupt: {reason}")]
     Corrupt { key: String, reason: String },
+    /// The log is fenced, because a commit that it acknowledged now could not be recovered.
+    #[error(
+        "object storage has lost or rolled back data: {key} is not what this server wrote: {reason}"
+    )]
+    HeaderLost { key: String, reason: String },
     #[error(transparent)]
     Bucket(#[from] BucketError),
     #[error("failpoint {0} injected a failure")]

@@ -1,23 +1,18 @@
 //! Retries and hedging of object store requests.
 
-use std::{fmt::Display, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use pagestore_platform::{Backoff, Environment};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
 };
 
-use crate::BatchPolicy;
-
-const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
-
 /// Below this, scheduling noise alone would cause many hedged requests.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(3);
 
-/// Recovery sends thousands of reads, so the slowest one would otherwise decide its duration.
-const READ_HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// Applies while no latency has been measured, as in recovery. That sends thousands of reads, so the
+/// slowest one would otherwise decide its duration.
+const DEFAULT_HEDGE_DELAY: Duration = Duration::from_millis(250);
 
 /// Independent slow requests rarely overlap. If many are slow at once, the store is overloaded,
 /// and sending each of them twice would make that worse.
@@ -25,23 +20,6 @@ const MAX_CONCURRENT_HEDGES: usize = 2;
 
 /// The factor by which one sample moves the estimate of the median latency.
 const MEDIAN_STEP: f64 = 1.03;
-
-/// Repeats `operation` until it succeeds. Every attempt must send identical bytes, because a
-/// failed one may still take effect.
-pub(crate) async fn retry_until_success<T, E: Display, F: Future<Output = Result<T, E>>>(
-    environment: &Environment,
-    mut operation: impl FnMut() -> F,
-) -> T {
-    let mut backoff = None;
-    loop {
-        match operation().await {
-            Ok(value) => return value,
-            Err(error) => tracing::warn!(%error, "retrying a commit log request"),
-        }
-        let create_backoff = || Backoff::new(environment, INITIAL_BACKOFF, MAX_BACKOFF);
-        backoff.get_or_insert_with(create_backoff).sleep().await;
-    }
-}
 
 pub(crate) struct HedgedResult<T> {
     pub value: T,
@@ -62,7 +40,7 @@ impl Hedge {
     }
 
     pub fn for_reads() -> Self {
-        Self::new(Some(READ_HEDGE_DELAY))
+        Self::new(Some(DEFAULT_HEDGE_DELAY))
     }
 
     /// Runs the idempotent `operation` once or twice, and returns the first result.
@@ -88,7 +66,7 @@ impl Hedge {
     }
 }
 
-/// Derives the hedge delay of writes from their median latency, so that it suits any store.
+/// Derives the hedge delay of requests from their median latency, so that it suits any store.
 pub(crate) struct AdaptiveHedge {
     pub hedge: Hedge,
     hedge_factor: Option<f64>,
@@ -97,17 +75,21 @@ pub(crate) struct AdaptiveHedge {
 }
 
 impl AdaptiveHedge {
-    pub fn new(policy: &BatchPolicy) -> Self {
+    /// A request that takes `hedge_factor` times the median is sent a second time.
+    pub fn new(hedge_factor: Option<f64>) -> Self {
         Self {
-            hedge: Hedge::new(None),
-            hedge_factor: policy.hedge_factor,
+            hedge: Hedge::new(hedge_factor.map(|_| DEFAULT_HEDGE_DELAY)),
+            hedge_factor,
             median_latency: None,
             lowest_median_latency: Duration::MAX,
         }
     }
 
-    pub fn record_latency(&mut self, latency: Duration) {
+    pub fn record_latency<T>(&mut self, result: &HedgedResult<T>) {
+        let latency = result.latency;
         let median = match self.median_latency {
+            // The estimate would need hundreds of samples to recover from an outlier as its start.
+            None if result.was_hedged => latency.saturating_sub(DEFAULT_HEDGE_DELAY),
             None => latency,
             Some(median) if latency > median => median.mul_f64(MEDIAN_STEP),
             Some(median) => median.div_f64(MEDIAN_STEP),

@@ -38,6 +38,11 @@ impl StoredFormat for LogHeader {
 }
 
 impl LogHeader {
+    pub(crate) fn new(log_id: LogId, server_id: ServerId) -> Self {
+        let state = LogState::Open;
+        Self { log_id, version: 0, server_id, state, trim_position: 0, checkpoint: None }
+    }
+
     pub fn is_sealed(&self) -> bool {
         matches!(self.state, LogState::Sealed { .. })
     }
@@ -93,6 +98,22 @@ impl StoredHeader {
         let key = ObjectName::Header.get_key(header.log_id);
         let outcome = bucket.create(&key, header.encode()).await?;
         HeaderCas::from_outcome(header, outcome)
+    }
+
+    /// Stores `header` unless a valid header exists, and returns the stored header.
+    pub async fn replace_if_unreadable(
+        bucket: &Bucket,
+        header: LogHeader,
+    ) -> Result<Self, LogError> {
+        let key = ObjectName::Header.get_key(header.log_id);
+        let Some(object) = bucket.get(&key).await? else {
+            return Ok(Self::create(bucket, header).await?.into_current());
+        };
+        if let Ok(current) = Self::decode(header.log_id, Some(object.clone())) {
+            return Ok(current);
+        }
+        let outcome = bucket.replace(&key, &object.version, header.encode()).await?;
+        Ok(HeaderCas::from_outcome(header, outcome)?.into_current())
     }
 
     pub async fn read(bucket: &Bucket, log_id: LogId) -> Result<Self, LogError> {

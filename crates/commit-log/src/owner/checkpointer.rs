@@ -14,14 +14,14 @@ use tokio::time::timeout;
 
 use super::{
     ledger::{CheckpointDemand, CheckpointSnapshot, RetainedPacks},
-    rewrite::{plan_packs, rewrite_runs},
+    rewrite::rewrite_runs,
     shared::SharedState,
 };
 use crate::{
     LogClosed, LogError, LogHeader,
-    format::{ContainerBuilder, ContainerKind, HeaderCas, ObjectName, Run, StoredHeader},
+    format::{HeaderCas, ObjectName, Run, StoredHeader},
     garbage::delete_garbage,
-    retry::retry_until_success,
+    packing::{encode_checkpoint, plan_packs},
     run_table::{Relocation, RunTable},
 };
 
@@ -39,7 +39,7 @@ pub(super) async fn run_checkpointer(shared: Arc<SharedState>, mut header: Store
         }
         match write_checkpoint(&shared, &mut header).await {
             Ok(()) => shared.merger_wakeup.notify_one(),
-            Err(LogError::Closed(_)) => return,
+            Err(LogError::Closed(_) | LogError::HeaderLost { .. }) => return,
             Err(error) => {
                 tracing::warn!(log_id = %shared.log_id, %error, "a log checkpoint failed");
                 shared.ledger.lock().request_checkpoint(CheckpointDemand::AfterInterval);
@@ -71,21 +71,13 @@ async fn write_checkpoint(
             let (runs, relocations) = (snapshot.runs.clone(), relocations.clone());
             store_checkpoint(shared.clone(), bucket, version, runs, relocations)
         };
-        shared.run_job(store).await?;
+        shared.run_job(store).await??;
     }
-    let update_header = || {
-        current.update(&shared.bucket, |header| {
-            header.trim_position = trim_position;
-            header.checkpoint = checkpoint;
-        })
+    let edit = |header: &mut LogHeader| {
+        header.trim_position = trim_position;
+        header.checkpoint = checkpoint;
     };
-    match retry_until_success(&shared.environment, update_header).await {
-        HeaderCas::Written(written) => *current = written,
-        HeaderCas::Conflict(_) => {
-            shared.fence("another process has changed the header");
-            return Err(LogClosed.into());
-        }
-    }
+    *current = update_header(shared, current, edit).await?;
     shared.ledger.lock().record_checkpoint(trim_position, &retained_packs);
 
     failpoints.reach("log.checkpoint.before_delete", None).await?;
@@ -95,20 +87,36 @@ async fn write_checkpoint(
     result?
 }
 
+/// Repeats the CAS until its outcome is known. After an error the log is fenced.
+async fn update_header(
+    shared: &SharedState,
+    current: &StoredHeader,
+    edit: impl Fn(&mut LogHeader),
+) -> Result<StoredHeader, LogError> {
+    let mut backoff = shared.create_backoff();
+    loop {
+        match current.update(&shared.bucket, &edit).await {
+            Ok(HeaderCas::Written(written)) => {
+                shared.store_check.record_header(&written.header);
+                return Ok(written);
+            }
+            Ok(HeaderCas::Conflict(actual)) => return Err(shared.fence_for_header(&actual.header)),
+            Err(error @ LogError::Corrupt { .. }) => return Err(shared.fence_if_corrupt(error)),
+            Err(error) => tracing::warn!(%error, "retrying a write of the commit log header"),
+        }
+        backoff.sleep().await;
+    }
+}
+
 async fn store_checkpoint(
     shared: Arc<SharedState>,
     bucket: Bucket,
     version: u64,
     mut runs: RunTable,
     relocations: Arc<Vec<Vec<Relocation>>>,
-) {
+) -> Result<(), LogClosed> {
     relocations.iter().flatten().for_each(|relocation| runs.relocate_runs(relocation.clone()));
-    let kind = ContainerKind::Checkpoint { version };
-    let mut builder = ContainerBuilder::new(shared.log_id, kind, 0);
-    runs.iter_runs().for_each(|run| builder.add_reference(run));
-    let encoded = builder.finish();
-    let put = || bucket.put(&encoded.key, encoded.chunks.clone());
-    retry_until_success(&shared.environment, put).await;
+    shared.put_checked(&bucket, &encode_checkpoint(shared.log_id, version, &runs)).await
 }
 
 async fn delete_trimmed_objects(

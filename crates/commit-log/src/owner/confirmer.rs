@@ -9,10 +9,13 @@ use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
 
 use super::shared::SharedState;
-use crate::{LogClosed, LogError, LogState, format::StoredHeader};
+use crate::{LogClosed, LogError, retry::AdaptiveHedge};
 
 /// Further callers wait for capacity in the queue.
 const MAX_QUEUED_REQUESTS: usize = 65_536;
+
+/// A header read that takes this multiple of the median latency is sent a second time.
+const HEDGE_FACTOR: f64 = 2.0;
 
 type Reply = oneshot::Sender<Result<(), LogError>>;
 
@@ -38,20 +41,12 @@ impl Confirmer {
 }
 
 async fn serve_requests(shared: &SharedState, mut requests: mpsc::Receiver<Reply>) {
-    let mut replies = Vec::new();
+    let (mut replies, mut hedge) = (Vec::new(), AdaptiveHedge::new(Some(HEDGE_FACTOR)));
     while requests.recv_many(&mut replies, MAX_QUEUED_REQUESTS).await > 0 {
-        let result = ensure_header_open(shared).await;
+        let result = hedge.hedge.run_request(|| shared.ensure_header_open()).await;
+        hedge.record_latency(&result);
         for reply in replies.drain(..) {
-            _ = reply.send(result.clone());
+            _ = reply.send(result.value.clone());
         }
     }
-}
-
-/// Reads the header, and fences the log if it is no longer open.
-pub(super) async fn ensure_header_open(shared: &SharedState) -> Result<(), LogError> {
-    if StoredHeader::read(&shared.bucket, shared.log_id).await?.header.state == LogState::Open {
-        return Ok(());
-    }
-    shared.fence("the header is no longer open");
-    Err(LogClosed.into())
 }

@@ -12,14 +12,14 @@ use std::{
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    confirmer::ensure_header_open,
     ledger::{CheckpointDemand, PackInfo},
-    rewrite::{PackPlan, TARGET_RUN_BYTES, plan_packs, rewrite_runs},
+    rewrite::rewrite_runs,
     shared::SharedState,
 };
 use crate::{
     LogConfig, LogError,
     format::{ObjectName, Run},
+    packing::{PackPlan, TARGET_RUN_BYTES, plan_packs},
     run_table::RunTable,
 };
 
@@ -121,7 +121,7 @@ async fn merge_packs(shared: &Arc<SharedState>, plans: Vec<PackPlan>, group: u64
     let mut result = rewrite_runs(shared, plans, group).await;
     if matches!(result, Err(LogError::Corrupt { .. })) {
         // A pack is also missing if another process has sealed and trimmed the log.
-        match shared.stopped.run_until_cancelled(ensure_header_open(shared)).await {
+        match shared.stopped.run_until_cancelled(shared.ensure_header_open()).await {
             None | Some(Err(LogError::Closed(_))) => return,
             // Without the header the cause is unknown, so the next merge reads the pack again.
             Some(Err(error)) => result = Err(error),

@@ -16,6 +16,7 @@ mod ledger;
 mod merger;
 mod rewrite;
 mod shared;
+mod store_check;
 mod ticket;
 mod writer;
 
@@ -38,7 +39,7 @@ use self::{
 pub use self::{ledger::LogStatistics, shared::BackgroundServices, ticket::DurabilityTicket};
 use crate::{
     Coverage, EntryReader, LogClosed, LogConfig, LogEntry, LogError, LogHeader, LogPayload,
-    LogRecovery, LogState,
+    LogRecovery,
     format::{HeaderCas, StoredHeader, StreamId},
     recovery::{RunSource, discard_sealed_log, seal_log},
 };
@@ -185,13 +186,18 @@ impl CommitLog {
         LogStatistics { backlog_bytes: backlog_bytes.unwrap_or(0) as u64, ..statistics }
     }
 
-    /// Returns whether the log has been found sealed by another process.
+    /// Returns why the log is fenced, if it is.
+    pub fn get_fence_reason(&self) -> Option<&str> {
+        self.0.shared.fence_reason.get().map(String::as_str)
+    }
+
+    /// Returns whether another process has been found sealing the log, or its header lost.
     pub fn is_fenced(&self) -> bool {
         self.0.shared.fenced.is_cancelled()
     }
 
-    /// Waits until a write or [`Self::confirm_ownership`] finds that another process is sealing
-    /// the log. [`Self::close`] does not end the wait.
+    /// Waits until a write or [`Self::confirm_ownership`] finds that the log is fenced.
+    /// [`Self::close`] does not end the wait.
     pub async fn wait_until_fenced(&self) {
         self.0.shared.fenced.cancelled().await;
     }
@@ -219,14 +225,7 @@ async fn create_header(
     server_id: ServerId,
 ) -> Result<StoredHeader, LogError> {
     loop {
-        let header = LogHeader {
-            log_id: LogId(environment.generate_u64()),
-            version: 0,
-            server_id: server_id.clone(),
-            state: LogState::Open,
-            trim_position: 0,
-            checkpoint: None,
-        };
+        let header = LogHeader::new(LogId(environment.generate_u64()), server_id.clone());
         if let HeaderCas::Written(stored) = StoredHeader::create(bucket, header).await? {
             return Ok(stored);
         }

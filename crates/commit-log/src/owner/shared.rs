@@ -3,7 +3,11 @@
 //! No lock is held across an await, and no two are held at once. The tasks on the background
 //! runtime take no lock, so their low priority cannot delay a commit.
 
-use std::{panic::resume_unwind, sync::Arc, time::Duration};
+use std::{
+    panic::resume_unwind,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use pagestore_bucket::Bucket;
 use pagestore_platform::Environment;
@@ -16,7 +20,7 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use super::{batcher::Batcher, ledger::Ledger};
+use super::{batcher::Batcher, ledger::Ledger, store_check::StoreCheck};
 use crate::{LogClosed, LogConfig};
 
 /// A job that takes longer is repeated in the foreground. Tasks of a stuck database can occupy
@@ -44,6 +48,8 @@ pub(super) struct SharedState {
     /// Cancelled when the log is fenced or closed.
     pub stopped: CancellationToken,
     pub fenced: CancellationToken,
+    pub fence_reason: OnceLock<String>,
+    pub store_check: StoreCheck,
     /// `None` once the log has stopped.
     batcher: Mutex<Option<Batcher>>,
 }
@@ -67,6 +73,8 @@ impl SharedState {
             merger_wakeup: Notify::new(),
             stopped: CancellationToken::new(),
             fenced: CancellationToken::new(),
+            fence_reason: OnceLock::new(),
+            store_check: StoreCheck::new(),
             batcher: Mutex::new(Some(Batcher::new(&config))),
             config,
         }
@@ -132,6 +140,7 @@ impl SharedState {
     pub fn fence(&self, reason: &str) {
         if let Some(_batcher) = self.stop() {
             tracing::warn!(log_id = %self.log_id, reason, "the commit log is fenced");
+            self.fence_reason.get_or_init(|| reason.to_owned());
             self.fenced.cancel();
         }
     }

@@ -10,7 +10,7 @@
 use std::{panic::resume_unwind, sync::Arc};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
-use pagestore_bucket::{Payload, WriteOutcome};
+use pagestore_bucket::{Bucket, Payload, WriteOutcome};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,16 +20,16 @@ use super::{
     shared::SharedState,
 };
 use crate::{
-    Coverage,
+    Coverage, LogClosed,
     format::{ContainerBuilder, ContainerKind, Fragment, Run},
-    retry::{AdaptiveHedge, Hedge, HedgedResult, retry_until_success},
+    retry::{AdaptiveHedge, Hedge, HedgedResult},
 };
 
 /// A segment with the fragments that it makes durable.
 struct SegmentWrite {
     segment: DurableSegment,
     fragments: Vec<PendingFragment>,
-    result: HedgedResult<WriteOutcome>,
+    result: HedgedResult<Result<WriteOutcome, LogClosed>>,
 }
 
 pub(super) struct Writer {
@@ -37,7 +37,8 @@ pub(super) struct Writer {
     next_position: u64,
     segment_writes: FuturesOrdered<BoxFuture<'static, SegmentWrite>>,
     segment_hedge: AdaptiveHedge,
-    pack_writes: FuturesOrdered<AbortOnDropHandle<(StoredPack, HedgedResult<()>)>>,
+    pack_writes:
+        FuturesOrdered<AbortOnDropHandle<(StoredPack, HedgedResult<Result<(), LogClosed>>)>>,
     pack_hedge: AdaptiveHedge,
 }
 
@@ -46,9 +47,9 @@ impl Writer {
         Self {
             next_position: 0,
             segment_writes: FuturesOrdered::new(),
-            segment_hedge: AdaptiveHedge::new(&shared.config.segment_policy),
+            segment_hedge: AdaptiveHedge::new(shared.config.segment_policy.hedge_factor),
             pack_writes: FuturesOrdered::new(),
-            pack_hedge: AdaptiveHedge::new(&shared.config.bulk_policy),
+            pack_hedge: AdaptiveHedge::new(shared.config.bulk_policy.hedge_factor),
             shared,
         }
     }
@@ -123,19 +124,19 @@ impl Writer {
         let (shared, hedge) = (self.shared.clone(), self.segment_hedge.hedge.clone());
         let (key, payload) = (encoded.key, Payload::from(encoded.chunks));
         let write = async move {
-            let create = || shared.bucket.create(&key, payload.clone());
-            let result =
-                hedge.run_request(|| retry_until_success(&shared.environment, create)).await;
+            let (key, payload) = (&key, &payload);
+            let create = |bucket: Bucket| async move { bucket.create(key, payload.clone()).await };
+            let result = hedge.run_request(|| shared.write_checked(&shared.bucket, create)).await;
             SegmentWrite { segment, fragments, result }
         };
         self.segment_writes.push_back(write.boxed());
     }
 
     fn complete_segment(&mut self, SegmentWrite { segment, fragments, result }: SegmentWrite) {
-        if let WriteOutcome::Conflict(_) = result.value {
+        if !matches!(result.value, Ok(WriteOutcome::Written(_))) {
             return self.shared.fence("a seal occupies the position of the next segment");
         }
-        self.segment_hedge.record_latency(result.latency);
+        self.segment_hedge.record_latency(&result);
         let durable_position = {
             let mut ledger = self.shared.ledger.lock();
             ledger.statistics.hedged_request_count += u64::from(result.was_hedged);
@@ -162,8 +163,8 @@ impl Writer {
         self.pack_writes.push_back(AbortOnDropHandle::new(tokio::spawn(write)));
     }
 
-    fn complete_pack(&mut self, pack: StoredPack, result: &HedgedResult<()>) {
-        self.pack_hedge.record_latency(result.latency);
+    fn complete_pack(&mut self, pack: StoredPack, result: &HedgedResult<Result<(), LogClosed>>) {
+        self.pack_hedge.record_latency(result);
         self.shared.ledger.lock().statistics.hedged_request_count += u64::from(result.was_hedged);
         self.shared.update_batcher(|batcher| batcher.complete_pack(pack));
     }
@@ -200,15 +201,15 @@ async fn write_pack(
     sequence: u64,
     mut fragments: Vec<PendingFragment>,
     hedge: Hedge,
-) -> (StoredPack, HedgedResult<()>) {
+) -> (StoredPack, HedgedResult<Result<(), LogClosed>>) {
     fragments.sort_by_key(|pending| pending.stream);
     let mut builder = ContainerBuilder::new(shared.log_id, ContainerKind::Pack { sequence }, 0);
     for pending in &fragments {
         builder.add_fragment(pending.stream, &pending.fragment);
     }
     let encoded = builder.finish();
-    let put = || shared.bucket.put(&encoded.key, encoded.chunks.clone());
-    let result = hedge.run_request(|| retry_until_success(&shared.environment, put)).await;
+    // After an error the log has stopped, so no segment will refer to the pack.
+    let result = hedge.run_request(|| shared.put_checked(&shared.bucket, &encoded)).await;
     let byte_count = encoded.get_byte_count();
     (StoredPack { sequence, byte_count, runs: encoded.runs, fragments }, result)
 }

@@ -198,7 +198,7 @@ fn count_bytes(runs: &[Run]) -> u64 {
 }
 
 /// Each batch but the last has at least `batch_bytes`.
-pub(super) fn split_runs(runs: Vec<Run>, batch_bytes: u64) -> Vec<Vec<Run>> {
+fn split_runs(runs: Vec<Run>, batch_bytes: u64) -> Vec<Vec<Run>> {
     let mut batches: Vec<Vec<Run>> = Vec::new();
     let mut last_batch_bytes = 0;
     for run in runs {

@@ -1,7 +1,10 @@
 //! Sealing, reading and trimming the log of any process.
 
 mod entry_reader;
+mod final_checkpoint;
+mod listing;
 mod request_cache;
+mod salvage;
 mod seal;
 mod sealed_log;
 mod window_cache;
@@ -13,7 +16,10 @@ use pagestore_platform::Environment;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn};
 use tokio::sync::Semaphore;
 
-pub use self::entry_reader::EntryReader;
+pub use self::{
+    entry_reader::EntryReader,
+    salvage::{DamagedObject, SalvageReport, SalvagedDatabase},
+};
 pub(crate) use self::{
     entry_reader::RunSource, seal::seal_log, sealed_log::discard_sealed_log,
     window_cache::WindowCache,

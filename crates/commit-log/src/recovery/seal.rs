@@ -7,20 +7,23 @@
 //! 3. A CAS records the first seal as the end. If the log was sealed and trimmed in the meantime,
 //!    what step 2 saw is meaningless, and this CAS fails.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use pagestore_bucket::{Bucket, WriteOutcome};
 use pagestore_platform::Environment;
 use pagestore_types::LogId;
 
+use super::{listing::LogListing, sealed_log::read_container};
 use crate::{
     LogError, LogHeader, LogState,
-    format::{
-        Container, ContainerBuilder, ContainerKind, ObjectName, StoredHeader, get_log_prefix,
-    },
+    format::{Container, ContainerBuilder, ContainerKind, HeaderCas, ObjectName, StoredHeader},
 };
+
+const MAX_CONCURRENT_READS: usize = 32;
 
 /// A live owner that takes every probed position makes the next probe this many times wider.
 const PROBE_GROWTH_FACTOR: u64 = 16;
@@ -34,19 +37,54 @@ pub(crate) async fn seal_log(
 ) -> Result<StoredHeader, LogError> {
     let mut current = StoredHeader::read(bucket, log_id).await?;
     loop {
-        let state = match current.header.state {
-            LogState::Open => LogState::Sealing,
-            LogState::Sealing => {
-                let first_position = skip_stored_segments(bucket, &current.header).await?;
-                environment.failpoints.reach("log.seal.before_create", None).await?;
-                let end = create_first_seal(bucket, log_id, first_position).await?;
-                environment.failpoints.reach("log.seal.before_end", None).await?;
-                LogState::Sealed { end }
+        let outcome = match current.header.state {
+            LogState::Open => {
+                current.update(bucket, |header| header.state = LogState::Sealing).await
             }
+            LogState::Sealing => seal_stored_segments(bucket, environment, &current).await,
             LogState::Sealed { .. } => return Ok(current),
         };
-        current = current.update(bucket, |header| header.state = state).await?.into_current();
+        current = match outcome {
+            Ok(outcome) => outcome.into_current(),
+            Err(error @ (LogError::Bucket(_) | LogError::Injected(_))) => return Err(error),
+            // What was found is meaningless if another sealer has finished in the meantime.
+            Err(error) => match StoredHeader::read(bucket, log_id).await? {
+                latest if latest.header == current.header => return Err(error),
+                latest => latest,
+            },
+        };
     }
+}
+
+async fn seal_stored_segments(
+    bucket: &Bucket,
+    environment: &Environment,
+    current: &StoredHeader,
+) -> Result<HeaderCas, LogError> {
+    let header = &current.header;
+    let listing = LogListing::read(bucket, header.log_id).await?;
+    let first_position = skip_stored_segments(bucket, header, &listing).await?;
+    environment.failpoints.reach("log.seal.before_create", None).await?;
+    let end = create_first_seal(bucket, header.log_id, first_position).await?;
+    listing.check_header_is_current(header, end)?;
+    environment.failpoints.reach("log.seal.before_end", None).await?;
+    current.update(bucket, |header| header.state = LogState::Sealed { end }).await
+}
+
+/// Fences the owner of a log in which any object may be missing. Returns the position of a seal
+/// above all segments.
+pub(super) async fn fence_store_writes(
+    bucket: &Bucket,
+    header: &LogHeader,
+) -> Result<u64, LogError> {
+    let (log_id, trim_position) = (header.log_id, header.trim_position);
+    let sizes = LogListing::read(bucket, log_id).await?.segment_sizes;
+    let end = sizes.keys().last().map_or(0, |last| last + 1).max(trim_position);
+    // The owner may still be writing into a hole below its last segment.
+    let holes = (end.saturating_sub(MAX_PROBE_WIDTH).max(trim_position)..end)
+        .filter(|position| !sizes.contains_key(position));
+    try_join_all(holes.map(|position| create_first_seal(bucket, log_id, position))).await?;
+    create_first_seal(bucket, log_id, end).await
 }
 
 fn encode_seal(log_id: LogId, position: u64) -> Bytes {
@@ -54,35 +92,44 @@ fn encode_seal(log_id: LogId, position: u64) -> Bytes {
 }
 
 /// Returns a position such that the owner wrote every position from `trim_position` up to it.
-async fn skip_stored_segments(bucket: &Bucket, header: &LogHeader) -> Result<u64, LogError> {
-    let log_id = header.log_id;
-    // A segment has at least one run, so it is larger than a seal at the same position.
-    let segments: BTreeSet<u64> = (bucket.list(&get_log_prefix(log_id)).await?.iter())
-        .filter_map(|object| match ObjectName::parse(&object.key)? {
-            ObjectName::Segment(position) => {
-                (object.byte_count > encode_seal(log_id, position).len() as u64).then_some(position)
-            }
-            _ => None,
-        })
-        .collect();
+async fn skip_stored_segments(
+    bucket: &Bucket,
+    header: &LogHeader,
+    listing: &LogListing,
+) -> Result<u64, LogError> {
+    let (log_id, sizes) = (header.log_id, &listing.segment_sizes);
     let mut position = header.trim_position;
-    while segments.contains(&position) {
+    // A segment has at least one run, so it is larger than a seal at the same position.
+    while sizes
+        .get(&position)
+        .is_some_and(|&size| size > encode_seal(log_id, position).len() as u64)
+    {
         position += 1;
     }
 
     // A hole is normally a write that was in flight. If a later segment proves that the position
     // was stored, the object has been lost. Sealing there would silently discard acknowledged
     // commits and would not fence the owner, so it stays in the log for readers to report.
-    if let Some(&last_position) = segments.last().filter(|&&last| last > position) {
-        let name = ObjectName::Segment(last_position);
-        if let Some(object) = bucket.get(&name.get_key(log_id)).await?
-            && let Ok(container) = Container::decode(log_id, name, &object.content)
-            && let ContainerKind::Segment { durable_position, .. } = container.kind
-        {
-            position = position.max(durable_position);
+    let later_positions: Vec<u64> = sizes.range(position..).map(|(&later, _)| later).collect();
+    let proven_ends: Vec<u64> = stream::iter(later_positions)
+        .map(|later| read_proven_end(bucket, log_id, later))
+        .buffer_unordered(MAX_CONCURRENT_READS)
+        .try_collect()
+        .await?;
+    Ok(proven_ends.into_iter().fold(position, u64::max))
+}
+
+/// Returns the lowest end of the log that the object at `position` allows.
+async fn read_proven_end(bucket: &Bucket, log_id: LogId, position: u64) -> Result<u64, LogError> {
+    match read_container(bucket, log_id, ObjectName::Segment(position)).await {
+        Ok(Some(Container { kind: ContainerKind::Segment { durable_position, .. }, .. })) => {
+            Ok(durable_position)
         }
+        Ok(_) => Ok(0),
+        // A damaged object may have been the proof for any earlier position.
+        Err(LogError::Corrupt { .. }) => Ok(position + 1),
+        Err(error) => Err(error),
     }
-    Ok(position)
 }
 
 /// Returns the lowest position at or above `first_position` that holds a seal.

@@ -94,16 +94,25 @@ impl SealedLog {
     }
 }
 
-async fn read_runs(
+pub(super) async fn read_container(
+    bucket: &Bucket,
+    log_id: LogId,
+    name: ObjectName,
+) -> Result<Option<Container>, LogError> {
+    let object = bucket.get(&name.get_key(log_id)).await?;
+    object.map(|object| Container::decode(log_id, name, &object.content)).transpose()
+}
+
+/// Reads a checkpoint or a segment that must exist.
+pub(super) async fn read_runs(
     bucket: &Bucket,
     hedge: &Hedge,
     log_id: LogId,
     name: ObjectName,
 ) -> Result<Vec<Run>, LogError> {
     let key = name.get_key(log_id);
-    let object = hedge.run_request(|| bucket.get(&key)).await.value?;
-    let object = object.ok_or_else(|| LogError::missing(&key))?;
-    match Container::decode(log_id, name, &object.content)? {
+    let container = hedge.run_request(|| read_container(bucket, log_id, name)).await.value?;
+    match container.ok_or_else(|| LogError::missing(&key))? {
         Container { kind: ContainerKind::Seal { .. }, .. } => {
             Err(LogError::corrupt(key, "it is a seal below the end of the log"))
         }
@@ -126,7 +135,7 @@ fn charge_or_drop_content(
 }
 
 /// Returns what `manifest` covers of the entries of `generation`.
-fn get_coverage(manifest: &Manifest, generation: Generation) -> Option<Coverage> {
+pub(super) fn get_coverage(manifest: &Manifest, generation: Generation) -> Option<Coverage> {
     if manifest.is_owned_in(generation) {
         let (flushed_lsn, writer_epoch) = (manifest.flushed.lsn, manifest.get_writer_epoch());
         return Some(Coverage::Through { flushed_lsn, writer_epoch });

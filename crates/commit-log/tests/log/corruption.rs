@@ -1,4 +1,4 @@
-//! F34: damage to a durable object is reported. Only what never became durable is discarded.
+//! Damage to a durable object is reported. Only what never became durable is discarded.
 
 use std::time::Duration;
 
@@ -47,6 +47,57 @@ async fn truncated_lost_or_misplaced_segment_is_reported() {
         }
         assert_corrupt(fixture.recover(FIRST, 0).await, &key);
         assert!(fixture.append(FIRST, create_small_commit(4)).await.is_err(), "{damage}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_segment_is_reported_although_the_last_one_is_damaged() {
+    for (lost_position, damage) in [(2, "flipped"), (8, "flipped"), (8, "empty"), (8, "misplaced")]
+    {
+        let fixture = Fixture::new().await;
+        fixture.write_commits(FIRST, 1..=10).await;
+        let (store, last_key) = (&fixture.store, fixture.get_segment_key(9));
+        match damage {
+            "flipped" => store.corrupt_object(&last_key, 20),
+            "empty" => store.set_object(&last_key, ""),
+            _ => {
+                store.set_object(&last_key, store.get_object(&fixture.get_segment_key(0)).unwrap())
+            }
+        }
+        store.remove_object(&fixture.get_segment_key(lost_position));
+        assert_corrupt(fixture.recover(FIRST, 0).await, &fixture.get_segment_key(lost_position));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn older_header_is_reported() {
+    for checkpoint_count in 1..=2 {
+        let fixture = Fixture::new().await;
+        let key = fixture.list_keys("header").remove(0);
+        let first_header = fixture.store.get_object(&key).unwrap();
+        for lsn in 1..=checkpoint_count {
+            fixture.write_commits(FIRST, lsn..=lsn).await;
+            advance_until_idle().await;
+        }
+        fixture.store.set_object(&key, first_header);
+        for _ in 0..2 {
+            assert_corrupt(fixture.recover(FIRST, 0).await, &key);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pack_or_checkpoint_replaced_by_an_older_one_is_reported() {
+    for extension in [".pack", ".checkpoint"] {
+        let fixture = Fixture::new().await;
+        fixture.write_commits(FIRST, 1..=1).await;
+        advance_until_idle().await;
+        let older_content = fixture.store.get_object(&fixture.list_keys(extension)[0]).unwrap();
+        fixture.write_commits(FIRST, 2..=2).await;
+        advance_until_idle().await;
+        let key = fixture.list_keys(extension).pop().unwrap();
+        fixture.store.set_object(&key, older_content);
+        assert_corrupt(fixture.recover(FIRST, 0).await, &key);
     }
 }
 

@@ -34,14 +34,16 @@ async fn every_kind_of_entry_is_recovered_in_order() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn commit_on_an_idle_log_takes_one_request_and_no_timer() {
+async fn commit_on_an_idle_log_takes_one_write_and_no_timer() {
     let fixture = Fixture::new().await;
     fixture.store.take_requests();
     let start = Instant::now();
     fixture.write_commits(FIRST, 1..=10).await;
     // The store's two sleeps per request are each rounded up to a millisecond.
     assert!(start.elapsed() <= (LATENCY + Duration::from_millis(1)) * 10);
-    assert_eq!(fixture.store.take_requests().len(), 10);
+    let requests = fixture.store.take_requests();
+    assert_eq!(requests.iter().filter(|request| request.kind == RequestKind::Put).count(), 10);
+    assert!(requests.len() <= 12, "the header is read at most every 50 ms: {requests:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,5 +5,7 @@ mod corruption;
 mod durability;
 mod fixture;
 mod large_commits;
+mod lost_store;
 mod randomized;
+mod salvage;
 mod sealing;

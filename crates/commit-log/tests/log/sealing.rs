@@ -197,3 +197,15 @@ async fn closing_keeps_uncovered_entries() {
     assert!(fixture.create_recovery().get_header(fixture.log.get_id()).await.unwrap().is_sealed());
     assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=3));
 }
+
+#[tokio::test(start_paused = true)]
+async fn stalled_confirmation_is_hedged() {
+    let fixture = Fixture::new().await;
+    for max_latency in [Duration::from_millis(300), LATENCY * 5] {
+        let filter = RequestFilter::new(RequestKind::Get, "header").with_max_match_count(1);
+        let stall = fixture.store.intercept_requests(filter, Interception::Stall);
+        tokio::time::timeout(max_latency, fixture.log.confirm_ownership()).await.unwrap().unwrap();
+        assert_eq!(stall.get_match_count(), 1);
+        fixture.log.confirm_ownership().await.unwrap();
+    }
+}

@@ -1,0 +1,165 @@
+//! Writes objects only into a store that still has this log.
+//!
+//! A store that comes back empty or older accepts every PUT, and the objects are gone again when it
+//! gets its data back. The header is the evidence: it must exist, with at least the version that
+//! this process wrote. A store cannot restart without a failed request or a pause, so a write is
+//! accompanied by a header read after any failure, and whenever the last read is older than
+//! [`HEADER_CHECK_INTERVAL`]. The two are concurrent, and are repeated together.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    time::Duration,
+};
+
+use pagestore_bucket::{Bucket, BucketError, RetryPolicy};
+use pagestore_platform::Backoff;
+use tokio::time::Instant;
+
+use super::shared::SharedState;
+use crate::{
+    LogClosed, LogError, LogHeader, LogState,
+    format::{EncodedContainer, ObjectName, StoredHeader},
+};
+
+const HEADER_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+const INITIAL_BACKOFF: Duration = Duration::from_millis(2);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+const RETRY_WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// It has no lock, because tasks of the background runtime use it.
+pub(super) struct StoreCheck {
+    /// The version of the last header that this process is known to have stored.
+    header_version: AtomicU64,
+    start_time: Instant,
+    /// Microseconds from `start_time` until which a write needs no header read.
+    valid_until_us: AtomicU64,
+}
+
+impl StoreCheck {
+    pub fn new() -> Self {
+        Self { header_version: 0.into(), start_time: Instant::now(), valid_until_us: 0.into() }
+    }
+
+    pub fn record_header(&self, header: &LogHeader) {
+        self.header_version.store(header.version, SeqCst);
+    }
+
+    fn is_valid(&self) -> bool {
+        (self.start_time.elapsed().as_micros() as u64) < self.valid_until_us.load(SeqCst)
+    }
+
+    fn set_valid_for(&self, duration: Duration) {
+        let valid_until = self.start_time.elapsed() + duration;
+        self.valid_until_us.store(valid_until.as_micros() as u64, SeqCst);
+    }
+}
+
+impl SharedState {
+    /// Reads the header, and fences the log if the store has lost it or the log is sealed.
+    async fn check_header(&self, bucket: &Bucket) -> Result<LogHeader, LogError> {
+        let min_version = self.store_check.header_version.load(SeqCst);
+        let result = StoredHeader::read(bucket, self.log_id).await;
+        let header = result.map_err(|error| self.fence_if_corrupt(error))?.header;
+        if header.version < min_version || header.is_sealed() {
+            return Err(self.fence_for_header(&header));
+        }
+        self.store_check.set_valid_for(HEADER_CHECK_INTERVAL);
+        Ok(header)
+    }
+
+    /// A store that fails only GETs must not stop commits, so a listed header is evidence too.
+    async fn check_store(&self, bucket: &Bucket) -> Result<(), LogError> {
+        match self.check_header(bucket).await {
+            Err(error @ LogError::Bucket(_)) => {
+                let listing = bucket.list(&ObjectName::Header.get_key(self.log_id)).await?;
+                if listing.is_empty() { Err(error) } else { Ok(()) }
+            }
+            result => result.map(drop),
+        }
+    }
+
+    /// Reads the header, and fences the log unless it is current and open.
+    pub async fn ensure_header_open(&self) -> Result<(), LogError> {
+        match self.check_header(&self.bucket).await? {
+            LogHeader { state: LogState::Open, .. } => Ok(()),
+            header => Err(self.fence_for_header(&header)),
+        }
+    }
+
+    /// Fences the log because the store has `actual` instead of the header of this process.
+    pub fn fence_for_header(&self, actual: &LogHeader) -> LogError {
+        if actual.state != LogState::Open {
+            self.fence("another process is sealing it");
+            return LogClosed.into();
+        }
+        let expected_version = self.store_check.header_version.load(SeqCst);
+        self.fence_if_corrupt(LogError::corrupt(
+            ObjectName::Header.get_key(self.log_id),
+            format!("it has version {} instead of {expected_version}", actual.version),
+        ))
+    }
+
+    /// Fences the log if `error`, from an operation on the header, shows that it is lost.
+    pub fn fence_if_corrupt(&self, error: LogError) -> LogError {
+        let LogError::Corrupt { key, reason } = error else { return error };
+        let error = LogError::HeaderLost { key, reason };
+        if !self.stopped.is_cancelled() {
+            tracing::error!(log_id = %self.log_id, %error, "no further commit is acknowledged");
+        }
+        self.fence(&error.to_string());
+        error
+    }
+
+    /// Repeats `write` until it succeeds in a store that has the header. Every attempt must send
+    /// identical bytes, because a failed one may still take effect.
+    pub async fn write_checked<T, F: Future<Output = Result<T, BucketError>>>(
+        &self,
+        bucket: &Bucket,
+        write: impl Fn(Bucket) -> F,
+    ) -> Result<T, LogClosed> {
+        // A retry inside the bucket could reach another store than the header read did.
+        let single_attempt = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
+        let bucket = bucket.clone().with_retry_policy(single_attempt);
+        let mut backoff = None;
+        let mut warning_time = Instant::now() + RETRY_WARNING_INTERVAL;
+        loop {
+            let needs_check = backoff.is_some() || !self.store_check.is_valid();
+            let check = async {
+                match needs_check {
+                    true => Box::pin(self.check_store(&bucket)).await,
+                    false => Ok(()),
+                }
+            };
+            let error = match tokio::join!(biased; write(bucket.clone()), check) {
+                (_, Err(LogError::Closed(_) | LogError::HeaderLost { .. })) => {
+                    return Err(LogClosed);
+                }
+                (Ok(value), Ok(())) => return Ok(value),
+                (Ok(_), Err(error)) => error,
+                (Err(error), _) => error.into(),
+            };
+            self.store_check.set_valid_for(Duration::ZERO);
+            if Instant::now() >= warning_time {
+                tracing::warn!(%error, "retrying a commit log request");
+                warning_time = Instant::now() + RETRY_WARNING_INTERVAL;
+            }
+            backoff.get_or_insert_with(|| self.create_backoff()).sleep().await;
+        }
+    }
+
+    /// Stores a pack or a checkpoint with [`Self::write_checked`].
+    pub async fn put_checked(
+        &self,
+        bucket: &Bucket,
+        encoded: &EncodedContainer,
+    ) -> Result<(), LogClosed> {
+        let put =
+            |bucket: Bucket| async move { bucket.put(&encoded.key, encoded.chunks.clone()).await };
+        self.write_checked(bucket, put).await
+    }
+
+    pub fn create_backoff(&self) -> Backoff {
+        Backoff::new(&self.environment, INITIAL_BACKOFF, MAX_BACKOFF)
+    }
+}

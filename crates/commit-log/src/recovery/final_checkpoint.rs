@@ -1,0 +1,95 @@
+//! Ends a log with a checkpoint that a process other than its owner writes.
+//!
+//! Each attempt numbers its objects from a random start, far above any number of the owner. No
+//! attempt overwrites another's objects, the owner's cleanup keeps them, and only the trim of the
+//! sealed log deletes them. The header CAS decides which attempt counts.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_bucket::Bucket;
+use pagestore_platform::Environment;
+use pagestore_types::LogId;
+
+use crate::{
+    LogError, LogState,
+    format::{EncodedContainer, HeaderCas, Run, StoredHeader},
+    packing::{encode_checkpoint, encode_pack, plan_packs},
+    run_table::RunTable,
+};
+
+/// The packs and checkpoints of an owner have lower numbers.
+pub(super) const FIRST_RANDOM_NUMBER: u64 = 1 << 62;
+
+/// Bounds the memory, however long the log is.
+const MAX_BUFFERED_BYTES: u64 = 16 << 20;
+const PACK_BYTES: u64 = 2 << 20;
+
+pub(super) struct FinalCheckpoint<'a> {
+    bucket: &'a Bucket,
+    log_id: LogId,
+    runs: RunTable,
+    /// The memory of the runs that are not in a pack yet.
+    buffered_bytes: u64,
+    next_number: u64,
+}
+
+impl<'a> FinalCheckpoint<'a> {
+    pub fn new(bucket: &'a Bucket, environment: &Environment, log_id: LogId) -> Self {
+        let next_number = FIRST_RANDOM_NUMBER + environment.generate_u64() / 2;
+        Self { bucket, log_id, runs: RunTable::default(), buffered_bytes: 0, next_number }
+    }
+
+    /// Each run must be in a pack or have its content.
+    pub async fn append_runs(&mut self, runs: Vec<Run>) -> Result<(), LogError> {
+        let contents = runs.iter().filter_map(|run| run.content.as_ref());
+        self.buffered_bytes +=
+            contents.map(|content| (content.len() + size_of::<Run>()) as u64).sum::<u64>();
+        self.runs.append_runs(runs);
+        if self.buffered_bytes >= MAX_BUFFERED_BYTES {
+            let packs = self.encode_packs().await?;
+            self.store_objects(packs).await?;
+        }
+        Ok(())
+    }
+
+    /// Stores the checkpoint, and replaces `current` by a sealed header that names it.
+    pub async fn seal_header(
+        mut self,
+        environment: &Environment,
+        current: &StoredHeader,
+        end: u64,
+    ) -> Result<HeaderCas, LogError> {
+        let mut objects = self.encode_packs().await?;
+        let checkpoint = (!self.runs.is_empty()).then_some(self.next_number);
+        objects.extend(checkpoint.map(|number| encode_checkpoint(self.log_id, number, &self.runs)));
+        self.store_objects(objects).await?;
+        environment.failpoints.reach("log.seal.before_end", None).await?;
+        let update = current.update(self.bucket, |header| {
+            header.state = LogState::Sealed { end };
+            header.trim_position = end;
+            header.checkpoint = checkpoint;
+        });
+        update.await
+    }
+
+    async fn encode_packs(&mut self) -> Result<Vec<EncodedContainer>, LogError> {
+        let mut packs = Vec::new();
+        for plan in plan_packs(&self.runs, |run| run.content.is_some(), PACK_BYTES) {
+            let (pack, relocations) =
+                encode_pack(self.bucket, self.log_id, self.next_number, &plan).await?;
+            relocations.into_iter().for_each(|relocation| self.runs.relocate_runs(relocation));
+            self.next_number += 1;
+            packs.push(pack);
+            tokio::task::yield_now().await;
+        }
+        self.buffered_bytes = 0;
+        Ok(packs)
+    }
+
+    async fn store_objects(&self, objects: Vec<EncodedContainer>) -> Result<(), LogError> {
+        let store =
+            stream::iter(objects).map(Ok).try_for_each_concurrent(None, |object| async move {
+                self.bucket.put(&object.key, object.chunks).await
+            });
+        Ok(store.await?)
+    }
+}

@@ -1,0 +1,73 @@
+//! The explicit recovery of what is left of a damaged log.
+
+use pagestore_commit_log::{LogClosed, SalvageReport};
+
+use crate::fixture::*;
+
+async fn salvage_log(fixture: &Fixture) -> Option<SalvageReport> {
+    let recovery = fixture.create_recovery();
+    recovery.salvage_log(fixture.log.get_id(), "server".parse().unwrap()).await.unwrap()
+}
+
+/// LSNs 1 and 2 of both databases are in a checkpoint. Segments 4 to 9 alternate between them.
+async fn create_log() -> Fixture {
+    let fixture = Fixture::new().await;
+    for lsn in 1..=5 {
+        for database_id in [FIRST, SECOND] {
+            fixture.store_manifest(database_id, |_| {});
+            fixture.write_commits(database_id, lsn..=lsn).await;
+        }
+        if lsn == 2 {
+            advance_until_idle().await;
+        }
+    }
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_database_keeps_its_intact_prefix() {
+    for (suffix, is_removed, expected_lsns) in [
+        ("06.segment", true, [3, 5]),
+        ("07.segment", false, [5, 3]),
+        ("header", true, [5, 5]),
+        ("header", false, [5, 5]),
+        (".pack", false, [5, 0]),
+        (".checkpoint", true, [0, 0]),
+    ] {
+        let fixture = create_log().await;
+        let (store, key) = (&fixture.store, fixture.list_keys(suffix).remove(0));
+        match is_removed {
+            true => store.remove_object(&key),
+            false => store.corrupt_object(&key, store.get_object(&key).unwrap().len() - 1),
+        }
+        let report = salvage_log(&fixture).await.unwrap();
+        assert!(report.damaged_objects.iter().map(|object| &object.key).eq([&key]), "{report:?}");
+        assert_eq!(report.databases.len(), 2);
+        for (database, lsn) in report.databases.iter().zip(expected_lsns) {
+            assert_eq!((database.recovered_lsn.0, database.highest_seen_lsn.0), (lsn, 5), "{key}");
+            let payloads = fixture.recover(database.database_id, 0).await.unwrap();
+            assert_eq!(payloads, create_small_commits(1..=lsn));
+        }
+        assert_eq!(fixture.append(FIRST, create_small_commit(6)).await, Err(LogClosed));
+        assert_eq!(salvage_log(&fixture).await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_commit_with_a_lost_pack_is_discarded_whole() {
+    let fixture = Fixture::new().await;
+    fixture.write_commits(FIRST, 1..=1).await;
+    fixture.append(FIRST, create_commit(2, &[1 << 20; 30])).await.unwrap();
+    fixture.write_commits(FIRST, 3..=3).await;
+    fixture.store.remove_object(&fixture.list_keys(".pack")[20]);
+    salvage_log(&fixture).await.unwrap();
+    assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_without_any_object_becomes_an_empty_sealed_log() {
+    let fixture = create_log().await;
+    fixture.list_keys("").iter().for_each(|key| fixture.store.remove_object(key));
+    assert_eq!(salvage_log(&fixture).await.unwrap().databases, []);
+    fixture.assert_only_fences_remain().await;
+}
