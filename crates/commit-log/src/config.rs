@@ -20,16 +20,27 @@ pub struct BatchPolicy {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct LogConfig {
+    /// Applies while segments go to object storage.
     pub segment_policy: BatchPolicy,
+    /// Applies while segments go only to log servers, which group their syncs themselves.
+    pub replicated_segment_policy: BatchPolicy,
     pub bulk_policy: BatchPolicy,
-    /// A commit is bulk data if its database already has more bytes than this waiting to become
-    /// durable. Bulk data goes into a pack, so that it does not delay other databases' segments.
+    /// The commits of a database that appends faster than this are bulk data. That goes into packs,
+    /// so that it does not delay other databases' segments.
+    pub max_inline_bytes_per_s: u64,
+    /// While more than one full segment is waiting, a commit is also bulk data if its database has
+    /// more bytes than this waiting to become durable.
     pub max_inline_backlog_bytes: usize,
     /// A commit larger than this is always bulk data.
     pub max_inline_commit_bytes: usize,
     /// A checkpoint starts at most this long after a change.
     pub checkpoint_interval: Duration,
-    /// A checkpoint starts once this many segments follow the previous one.
+    /// The same while segments go to log servers. A seal must copy what no checkpoint has.
+    pub replicated_checkpoint_interval: Duration,
+    /// No segment starts while those that no checkpoint covers take this much memory. It bounds what
+    /// can be committed to log servers during an outage of object storage.
+    pub max_tail_bytes: u64,
+    /// A checkpoint starts once this many segments in object storage follow the previous one.
     pub checkpoint_segment_count: u64,
     /// A checkpoint starts once segments of this total size follow the previous one.
     pub checkpoint_tail_bytes: u64,
@@ -53,15 +64,24 @@ impl Default for LogConfig {
                 max_in_flight_count: 32,
                 hedge_factor: Some(2.0),
             },
+            replicated_segment_policy: BatchPolicy {
+                min_interval: Duration::ZERO,
+                target_bytes: 1 << 20,
+                max_in_flight_count: 16,
+                hedge_factor: None,
+            },
             bulk_policy: BatchPolicy {
                 min_interval: Duration::from_millis(5),
                 target_bytes: 1 << 20,
                 max_in_flight_count: 48,
                 hedge_factor: Some(3.0),
             },
+            max_inline_bytes_per_s: 4 << 20,
             max_inline_backlog_bytes: 64 << 10,
             max_inline_commit_bytes: 512 << 10,
             checkpoint_interval: Duration::from_secs(5),
+            replicated_checkpoint_interval: Duration::from_secs(2),
+            max_tail_bytes: 256 << 20,
             checkpoint_segment_count: 512,
             checkpoint_tail_bytes: 32 << 20,
             checkpoint_bulk_bytes: 256 << 20,

@@ -27,6 +27,8 @@ pub enum LogError {
         "object storage has lost or rolled back data: {key} is not what this server wrote: {reason}"
     )]
     HeaderLost { key: String, reason: String },
+    #[error("commit log {log_id} cannot be sealed yet: {reason}")]
+    ReplicasUnavailable { log_id: LogId, reason: String },
     #[error(transparent)]
     Bucket(#[from] BucketError),
     #[error("failpoint {0} injected a failure")]

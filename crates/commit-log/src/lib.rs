@@ -10,6 +10,8 @@
 //! - A *segment* is one group commit. It contains small runs and refers to large ones.
 //! - A *pack* contains runs that a segment or a checkpoint refers to.
 //! - A *checkpoint* lists the runs of trimmed segments that no manifest covers yet.
+//! - The *tail* is the segments after the checkpoint. They are in object storage, or on an
+//!   *ensemble* of three log servers.
 
 mod config;
 mod entry;
@@ -27,5 +29,8 @@ pub use config::{BatchPolicy, LogConfig};
 pub use entry::{CommitPart, Coverage, LogEntry, LogPayload, RecoveredEntry};
 pub use error::{LogClosed, LogError};
 pub use format::{LogHeader, LogState, ObjectDescription, describe_object, is_log_object};
-pub use owner::{BackgroundServices, CommitLog, DurabilityTicket, LogStatistics};
+pub use owner::{
+    BackgroundServices, CommitLog, DurabilityTicket, LogServices, LogStatistics,
+    ReplicationServices,
+};
 pub use recovery::{DamagedObject, EntryReader, LogRecovery, SalvageReport, SalvagedDatabase};

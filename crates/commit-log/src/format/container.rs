@@ -27,7 +27,7 @@ const PACK_BUFFER_BYTES: usize = 64 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum ContainerKind {
-    /// Every position below `durable_position` was stored before this segment was written.
+    /// Every position below `durable_position` was durable before this segment was written.
     Segment {
         position: u64,
         durable_position: u64,
@@ -171,6 +171,7 @@ impl Container {
 
 pub(crate) struct EncodedContainer {
     pub key: String,
+    /// Only a pack has more than one.
     pub chunks: Vec<Bytes>,
     /// What [`Container::decode`] returns for the concatenation of `chunks`.
     pub runs: Vec<Run>,
@@ -255,10 +256,14 @@ impl ContainerBuilder {
         let length = u32::try_from(index.len()).expect("an index is smaller than 4 GiB");
         let prefix = Bytes::from([&CONTAINER_MAGIC, &length.to_le_bytes(), &index[..]].concat());
         let key = self.index.kind.get_name().get_key(self.index.log_id);
-        let data = self.chunks.first().cloned().unwrap_or_default();
-        let container = Container::resolve(self.index, prefix.len() as u64, data)
-            .expect("only segments and packs are given inline runs");
+        let (data_offset, is_pack) = (prefix.len(), self.is_pack());
         self.chunks.insert(0, prefix);
+        if !is_pack && self.chunks.len() > 1 {
+            self.chunks = vec![self.chunks.concat().into()];
+        }
+        let data = self.chunks[0].slice(data_offset..);
+        let container = Container::resolve(self.index, data_offset as u64, data)
+            .expect("only segments and packs are given inline runs");
         EncodedContainer { key, chunks: self.chunks, runs: container.runs }
     }
 
@@ -276,7 +281,6 @@ impl ContainerBuilder {
         matches!(self.index.kind, ContainerKind::Pack { .. })
     }
 
-    /// A segment stays one buffer, which its runs refer to until the next checkpoint.
     fn copy_bytes(&mut self, data: &[u8]) {
         if self.is_pack() && self.buffer.len() + data.len() > self.buffer.capacity() {
             self.end_chunk();

@@ -1,7 +1,11 @@
 //! The header: the one mutable object of a log. It changes only by CAS and is never deleted.
 
+use bytes::Bytes;
 use pagestore_bucket::{Bucket, ObjectVersion, StoredObject, WriteOutcome};
-use pagestore_types::{LogId, ServerId, envelope::StoredFormat};
+use pagestore_types::{
+    Ensemble, LogId, ServerId,
+    envelope::{FormatError, StoredFormat, decode_body},
+};
 use serde::{Deserialize, Serialize};
 
 use super::ObjectName;
@@ -11,9 +15,9 @@ use crate::LogError;
 #[serde(rename_all = "snake_case")]
 pub enum LogState {
     Open,
-    /// The owner can no longer change `trim_position` or `checkpoint`.
+    /// The owner can no longer change `trim_position`, `checkpoint` or `ensemble`.
     Sealing,
-    /// The log consists of the positions below `end`. The seal at `end` is kept forever.
+    /// The log consists of the positions below `end`. A seal at `end` is kept forever.
     Sealed {
         end: u64,
     },
@@ -30,17 +34,62 @@ pub struct LogHeader {
     pub trim_position: u64,
     /// The checkpoint that lists the uncovered entries below `trim_position`, if there are any.
     pub checkpoint: Option<u64>,
+    /// The log servers that have the segments from `trim_position`. With `None`, they are objects.
+    pub ensemble: Option<Ensemble>,
 }
 
 impl StoredFormat for LogHeader {
     const MAGIC: [u8; 4] = *b"PSLH";
+    const FORMAT_VERSION: u32 = 2;
+
+    fn decode_earlier_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
+        (version == LogHeaderV1::FORMAT_VERSION).then(|| {
+            let LogHeaderV1(log_id, version, server_id, state, trim_position, checkpoint) =
+                decode_body(body)?;
+            Ok(Self {
+                log_id,
+                version,
+                server_id,
+                state,
+                trim_position,
+                checkpoint,
+                ensemble: None,
+            })
+        })
+    }
+}
+
+/// The fields of [`LogHeader`] before `ensemble`.
+#[derive(Serialize, Deserialize)]
+struct LogHeaderV1(LogId, u64, ServerId, LogState, u64, Option<u64>);
+
+impl StoredFormat for LogHeaderV1 {
+    const MAGIC: [u8; 4] = LogHeader::MAGIC;
     const FORMAT_VERSION: u32 = 1;
 }
 
 impl LogHeader {
     pub(crate) fn new(log_id: LogId, server_id: ServerId) -> Self {
         let state = LogState::Open;
-        Self { log_id, version: 0, server_id, state, trim_position: 0, checkpoint: None }
+        Self {
+            log_id,
+            version: 0,
+            server_id,
+            state,
+            trim_position: 0,
+            checkpoint: None,
+            ensemble: None,
+        }
+    }
+
+    /// Uses version 1 unless there is an ensemble, so that release 0.1.0 can read the header.
+    pub(super) fn encode_in_lowest_version(&self) -> Bytes {
+        let Self { log_id, version, server_id, state, trim_position, checkpoint, ensemble: None } =
+            self.clone()
+        else {
+            return self.encode();
+        };
+        LogHeaderV1(log_id, version, server_id, state, trim_position, checkpoint).encode()
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -96,7 +145,7 @@ impl HeaderCas {
 impl StoredHeader {
     pub async fn create(bucket: &Bucket, header: LogHeader) -> Result<HeaderCas, LogError> {
         let key = ObjectName::Header.get_key(header.log_id);
-        let outcome = bucket.create(&key, header.encode()).await?;
+        let outcome = bucket.create(&key, header.encode_in_lowest_version()).await?;
         HeaderCas::from_outcome(header, outcome)
     }
 
@@ -112,7 +161,8 @@ impl StoredHeader {
         if let Ok(current) = Self::decode(header.log_id, Some(object.clone())) {
             return Ok(current);
         }
-        let outcome = bucket.replace(&key, &object.version, header.encode()).await?;
+        let outcome =
+            bucket.replace(&key, &object.version, header.encode_in_lowest_version()).await?;
         Ok(HeaderCas::from_outcome(header, outcome)?.into_current())
     }
 
@@ -130,7 +180,8 @@ impl StoredHeader {
         let mut header = LogHeader { version: self.header.version + 1, ..self.header.clone() };
         edit(&mut header);
         let key = ObjectName::Header.get_key(header.log_id);
-        let outcome = bucket.replace(&key, &self.object_version, header.encode()).await?;
+        let outcome =
+            bucket.replace(&key, &self.object_version, header.encode_in_lowest_version()).await?;
         HeaderCas::from_outcome(header, outcome)
     }
 

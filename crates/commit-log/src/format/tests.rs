@@ -65,7 +65,7 @@ fn decode_payloads(runs: impl IntoIterator<Item = Bytes>) -> Result<Vec<LogPaylo
 fn encode_fragments<'a>(fragments: impl IntoIterator<Item = &'a Fragment>) -> Vec<Bytes> {
     let mut builder = ContainerBuilder::new(LOG_ID, SEGMENT, 0);
     fragments.into_iter().for_each(|fragment| builder.add_fragment(STREAM, fragment));
-    builder.finish().chunks.split_off(1)
+    builder.finish().runs.into_iter().filter_map(|run| run.content).collect()
 }
 
 /// Recomputes the checksum of an envelope, so that a mutation reaches the decoder behind it.
@@ -86,13 +86,16 @@ fn create_header() -> LogHeader {
         state: LogState::Sealed { end: 8 },
         trim_position: 7,
         checkpoint: Some(6),
+        ensemble: None,
     }
 }
 
 #[test]
 fn version_1_layouts_are_stable() {
+    let encoded_header = create_header().encode_in_lowest_version();
+    assert_eq!(LogHeader::decode(&encoded_header), Ok(create_header()));
     assert_eq!(
-        format_as_hex(&create_header().encode()),
+        format_as_hex(&encoded_header),
         "50534c4801000000010000000000000009017302080701060a5b7c37"
     );
     let (segment, _) = encode_container(SEGMENT, &[create_commit(7, 9, vec![vec![0xaa, 0xbb]])]);

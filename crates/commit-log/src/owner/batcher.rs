@@ -18,7 +18,10 @@ use std::{
 
 use tokio::time::Instant;
 
-use super::ticket::TicketCompleter;
+use super::{
+    senders::{SegmentLoad, SenderClassifier},
+    ticket::TicketCompleter,
+};
 use crate::{
     BatchPolicy, LogConfig, LogPayload,
     format::{Fragment, Run, StreamId, split_payload},
@@ -67,7 +70,9 @@ impl SegmentItem {
 struct Pacer {
     policy: BatchPolicy,
     queued_bytes: usize,
-    in_flight_count: usize,
+    /// The size of each write in flight, oldest first.
+    in_flight_bytes: VecDeque<usize>,
+    is_suspended: bool,
     interval: Duration,
     interval_end: Instant,
     /// No write starts before this time.
@@ -79,7 +84,8 @@ impl Pacer {
         Self {
             policy,
             queued_bytes: 0,
-            in_flight_count: 0,
+            in_flight_bytes: VecDeque::new(),
+            is_suspended: false,
             interval: policy.min_interval,
             interval_end: Instant::now(),
             pause_end: Instant::now(),
@@ -88,12 +94,12 @@ impl Pacer {
 
     /// Returns when the next write is due, or `None` if that depends on an append or a completion.
     fn get_due_time(&self, now: Instant) -> Option<Instant> {
-        if self.queued_bytes == 0 || self.in_flight_count >= self.policy.max_in_flight_count.max(1)
-        {
+        let is_full = self.in_flight_bytes.len() >= self.policy.max_in_flight_count.max(1);
+        if self.queued_bytes == 0 || is_full || self.is_suspended {
             return None;
         }
         let is_immediate =
-            self.in_flight_count == 0 || self.queued_bytes >= self.policy.target_bytes;
+            self.in_flight_bytes.is_empty() || self.queued_bytes >= self.policy.target_bytes;
         Some(self.pause_end.max(if is_immediate { now } else { self.interval_end }))
     }
 
@@ -125,7 +131,7 @@ impl Pacer {
             batch_bytes += byte_count;
         }
         self.queued_bytes -= batch_bytes;
-        self.in_flight_count += 1;
+        self.in_flight_bytes.push_back(batch_bytes);
         self.interval_end = now + self.interval;
         Some(batch)
     }
@@ -143,8 +149,9 @@ struct StreamBacklog {
 }
 
 pub(super) struct Batcher {
-    max_inline_backlog_bytes: usize,
-    max_inline_commit_bytes: usize,
+    config: LogConfig,
+    senders: SenderClassifier,
+    tail_bytes: u64,
     backlogs: BTreeMap<StreamId, StreamBacklog>,
     segment_pacer: Pacer,
     segment_queue: VecDeque<SegmentItem>,
@@ -163,8 +170,9 @@ pub(super) struct Batcher {
 impl Batcher {
     pub fn new(config: &LogConfig) -> Self {
         Self {
-            max_inline_backlog_bytes: config.max_inline_backlog_bytes,
-            max_inline_commit_bytes: config.max_inline_commit_bytes,
+            config: config.clone(),
+            senders: SenderClassifier::new(config),
+            tail_bytes: 0,
             backlogs: BTreeMap::new(),
             segment_pacer: Pacer::new(config.segment_policy),
             segment_queue: VecDeque::new(),
@@ -194,9 +202,14 @@ impl Batcher {
         });
 
         let backlog = self.backlogs.entry(stream).or_default();
-        let is_bulk = !backlog.bulk_queue.is_empty()
-            || backlog.byte_count > self.max_inline_backlog_bytes
-            || byte_count > self.max_inline_commit_bytes;
+        let Pacer { queued_bytes, in_flight_bytes, .. } = &self.segment_pacer;
+        let load = SegmentLoad {
+            stream_backlog_bytes: backlog.byte_count,
+            segment_backlog_bytes: queued_bytes + in_flight_bytes.iter().sum::<usize>(),
+            tail_bytes: self.tail_bytes,
+        };
+        let is_bulk = self.senders.classify_entry(stream, byte_count, load, now)
+            || !backlog.bulk_queue.is_empty();
         backlog.byte_count += byte_count;
         if is_bulk {
             if backlog.bulk_queue.is_empty() {
@@ -223,12 +236,34 @@ impl Batcher {
         [&self.segment_pacer, &self.bulk_pacer].iter().filter_map(|p| p.get_due_time(now)).min()
     }
 
-    /// Writes fewer, larger segments while the store queues requests. At a fixed rate the queue would
-    /// grow to the limit on writes in flight. See `journal/log-group-commit.md`.
-    pub fn adapt_segment_interval(&mut self, queueing_delay: Duration) {
-        let min_interval = self.segment_pacer.policy.min_interval;
-        self.segment_pacer.interval =
-            (queueing_delay / 2).clamp(min_interval, min_interval * MAX_INTERVAL_FACTOR);
+    /// Selects the segment policy. `store_queueing_delay` is `None` while segments go only to log
+    /// servers.
+    ///
+    /// Segments become fewer and larger while the store queues requests. At a fixed rate the queue
+    /// would grow to the limit on writes in flight. See `journal/log-group-commit.md`.
+    pub fn adapt_segment_policy(
+        &mut self,
+        store_queueing_delay: Option<Duration>,
+        tail_bytes: u64,
+    ) {
+        let pacer = &mut self.segment_pacer;
+        pacer.policy = match store_queueing_delay {
+            Some(_) => self.config.segment_policy,
+            None => self.config.replicated_segment_policy,
+        };
+        let min_interval = pacer.policy.min_interval;
+        pacer.interval = (store_queueing_delay.unwrap_or_default() / 2)
+            .clamp(min_interval, min_interval * MAX_INTERVAL_FACTOR);
+        pacer.is_suspended = tail_bytes >= self.config.max_tail_bytes;
+        self.tail_bytes = tail_bytes;
+    }
+
+    pub fn get_tail_bytes(&self) -> u64 {
+        self.tail_bytes
+    }
+
+    pub fn record_trim(&mut self) {
+        self.senders.record_trim(Instant::now());
     }
 
     pub fn cut_segment(&mut self, now: Instant) -> Option<Vec<SegmentItem>> {
@@ -266,7 +301,7 @@ impl Batcher {
 
     /// Queues the oldest pack in flight, which has been stored, for the next segment.
     pub fn complete_pack(&mut self, pack: StoredPack) {
-        self.bulk_pacer.in_flight_count -= 1;
+        self.bulk_pacer.in_flight_bytes.pop_front();
         self.stored_pack_count += 1;
         let followers = self.followers.pop_front().expect("a pack is in flight");
         let followers = followers.into_iter().map(SegmentItem::Inline);
@@ -279,7 +314,7 @@ impl Batcher {
     /// Records that a segment with `fragments` is durable. Returns the streams that were marked by
     /// [`Self::mark_covered`] and now have no backlog.
     pub fn complete_segment(&mut self, fragments: &[PendingFragment]) -> Vec<StreamId> {
-        self.segment_pacer.in_flight_count -= 1;
+        self.segment_pacer.in_flight_bytes.pop_front();
         let mut covered_streams = Vec::new();
         for PendingFragment { stream, fragment, .. } in fragments {
             let backlog = self.backlogs.get_mut(stream).expect("a pending stream has a backlog");

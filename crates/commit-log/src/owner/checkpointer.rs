@@ -5,15 +5,24 @@
 //! 2. Copy the runs that are inside segments into packs.
 //! 3. Store a checkpoint object that lists every run of the snapshot.
 //! 4. Advance `trim_position` and name the checkpoint, in one CAS of the header.
-//! 5. Delete what that header does not need.
+//! 5. Delete what that header does not need. The next checkpoint does not wait for this.
+//!
+//! It is the owner's only writer of the header, so it also changes the destination of the segments:
+//! it prepares the new one before step 1, and names it in step 4.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::Bucket;
-use tokio::time::timeout;
+use pagestore_types::Ensemble;
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{sleep, timeout},
+};
 
 use super::{
+    batcher::Batcher,
     ledger::{CheckpointDemand, CheckpointSnapshot, RetainedPacks},
+    replication::{Destination, ReplicatorCommand},
     rewrite::rewrite_runs,
     shared::SharedState,
 };
@@ -25,66 +34,152 @@ use crate::{
     run_table::{Relocation, RunTable},
 };
 
-pub(super) async fn run_checkpointer(shared: Arc<SharedState>, mut header: StoredHeader) {
-    let mut demand = shared.ledger.lock().subscribe_to_demand();
-    loop {
-        // The ledger owns the sender, so `wait_for` cannot fail.
-        let wait_until_due = async {
-            _ = demand.wait_for(|demand| *demand != CheckpointDemand::None).await;
-            let immediate = demand.wait_for(|demand| *demand == CheckpointDemand::Immediate);
-            _ = timeout(shared.config.checkpoint_interval, immediate).await;
-        };
-        if shared.stopped.run_until_cancelled(wait_until_due).await.is_none() {
-            return;
-        }
-        match write_checkpoint(&shared, &mut header).await {
-            Ok(()) => shared.merger_wakeup.notify_one(),
-            Err(LogError::Closed(_) | LogError::HeaderLost { .. }) => return,
-            Err(error) => {
-                tracing::warn!(log_id = %shared.log_id, %error, "a log checkpoint failed");
-                shared.ledger.lock().request_checkpoint(CheckpointDemand::AfterInterval);
+/// A new destination that has not received the tail by then is tried again after a checkpoint.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+const FAILURE_BACKOFF: Duration = Duration::from_millis(100);
+
+/// A stored header, and the packs that it or a later one may need.
+type Trim = (LogHeader, RetainedPacks);
+
+struct Checkpointer {
+    shared: Arc<SharedState>,
+    current: StoredHeader,
+    commands: mpsc::Sender<ReplicatorCommand>,
+    trims: watch::Sender<Option<Trim>>,
+}
+
+pub(super) async fn run_checkpointer(
+    shared: Arc<SharedState>,
+    current: StoredHeader,
+    commands: mpsc::Sender<ReplicatorCommand>,
+) {
+    let (trims, trim_receiver) = watch::channel(None);
+    let checkpointer = Checkpointer { shared: shared.clone(), current, commands, trims };
+    tokio::join!(biased; checkpointer.run(), run_cleanup(&shared, trim_receiver));
+}
+
+impl Checkpointer {
+    async fn run(mut self) {
+        let shared = self.shared.clone();
+        while let Some(destination) =
+            shared.stopped.run_until_cancelled(self.wait_until_due()).await
+        {
+            match self.write_checkpoint(destination).await {
+                Ok(()) => shared.merger_wakeup.notify_one(),
+                Err(LogError::Closed(_) | LogError::HeaderLost { .. }) => return,
+                Err(error) => {
+                    tracing::warn!(log_id = %shared.log_id, %error, "a log checkpoint failed");
+                    // No CAS was sent, so a prepared change can be cancelled.
+                    self.apply_header().await;
+                    shared.ledger.lock().request_checkpoint(CheckpointDemand::AfterInterval);
+                    sleep(FAILURE_BACKOFF).await;
+                }
             }
         }
     }
-}
 
-async fn write_checkpoint(
-    shared: &Arc<SharedState>,
-    current: &mut StoredHeader,
-) -> Result<(), LogError> {
-    let failpoints = &shared.environment.failpoints;
-    let snapshot = Arc::new(shared.ledger.lock().begin_checkpoint(&shared.config));
-    let (trim_position, pack_bytes) = (snapshot.trim_position, shared.config.rewritten_pack_bytes);
-    let plan_checkpoint = move |snapshot: &CheckpointSnapshot| {
-        let is_in_segment = |run: &Run| run.get_pack_sequence().is_none();
-        (snapshot.list_retained_packs(), plan_packs(&snapshot.runs, is_in_segment, pack_bytes))
-    };
-    let (retained_packs, plans) = shared.analyze_snapshot(&snapshot, plan_checkpoint).await?;
-    let relocations = Arc::new(rewrite_runs(shared, plans, snapshot.next_pack_sequence).await?);
-
-    // Nothing may fail between the PUT and the CAS: a later attempt would reuse the key.
-    failpoints.reach("log.checkpoint.before_store", None).await?;
-    let version = current.header.version + 1;
-    let checkpoint = (!snapshot.runs.is_empty()).then_some(version);
-    if checkpoint.is_some() {
-        let store = |bucket| {
-            let (runs, relocations) = (snapshot.runs.clone(), relocations.clone());
-            store_checkpoint(shared.clone(), bucket, version, runs, relocations)
+    /// Returns the destination that the next header may name.
+    async fn wait_until_due(&self) -> Destination {
+        let (config, current) =
+            (&self.shared.config, Destination::from_header(&self.current.header));
+        let interval = match current {
+            Destination::Store => config.checkpoint_interval,
+            Destination::Ensemble(_) => config.replicated_checkpoint_interval,
         };
-        shared.run_job(store).await??;
+        // `shared` owns both senders, so `wait_for` cannot fail.
+        let mut demand = self.shared.ledger.lock().subscribe_to_demand();
+        let mut desired = self.shared.desired_destination.subscribe();
+        let wait_for_demand = async {
+            _ = demand.wait_for(|demand| *demand != CheckpointDemand::None).await;
+            _ = timeout(interval, demand.wait_for(|demand| *demand == CheckpointDemand::Immediate))
+                .await;
+        };
+        tokio::select! {
+            biased;
+            _ = desired.wait_for(|desired| *desired != current) => {}
+            () = wait_for_demand => {}
+        }
+        let next = desired.borrow().clone();
+        if next == current {
+            return current;
+        }
+        let is_ready = tokio::select! {
+            biased;
+            result = timeout(CHANGE_TIMEOUT, self.prepare_change(next.clone())) => result == Ok(true),
+            _ = desired.wait_for(|desired| *desired != next) => false,
+        };
+        if is_ready {
+            return next;
+        }
+        self.apply_header().await;
+        current
     }
-    let edit = |header: &mut LogHeader| {
-        header.trim_position = trim_position;
-        header.checkpoint = checkpoint;
-    };
-    *current = update_header(shared, current, edit).await?;
-    shared.ledger.lock().record_checkpoint(trim_position, &retained_packs);
 
-    failpoints.reach("log.checkpoint.before_delete", None).await?;
-    let delete =
-        |bucket| delete_trimmed_objects(bucket, current.header.clone(), retained_packs.clone());
-    let (result, _) = tokio::join!(biased; shared.run_job(delete), shared.drop_snapshot(snapshot));
-    result?
+    /// Returns whether `destination` is ready to be named.
+    async fn prepare_change(&self, destination: Destination) -> bool {
+        // A prepared destination is required until the CAS. During an outage of the store, that
+        // would only add a condition to commits.
+        if self.shared.ensure_header_open().await.is_err() {
+            return false;
+        }
+        let (ready, result) = oneshot::channel();
+        _ = self.commands.send(ReplicatorCommand::PrepareChange { destination, ready }).await;
+        result.await.is_ok()
+    }
+
+    async fn apply_header(&self) {
+        let header = &self.current.header;
+        let (destination, trim_position) = (Destination::from_header(header), header.trim_position);
+        // The writer has ended only if the log has stopped.
+        _ = self.commands.send(ReplicatorCommand::ApplyHeader { destination, trim_position }).await;
+    }
+
+    async fn write_checkpoint(&mut self, destination: Destination) -> Result<(), LogError> {
+        let shared = &self.shared.clone();
+        let snapshot = Arc::new(shared.ledger.lock().begin_checkpoint(&shared.config));
+        let (trim_position, pack_bytes) =
+            (snapshot.trim_position, shared.config.rewritten_pack_bytes);
+        let plan_checkpoint = move |snapshot: &CheckpointSnapshot| {
+            let is_in_segment = |run: &Run| run.get_pack_sequence().is_none();
+            (snapshot.list_retained_packs(), plan_packs(&snapshot.runs, is_in_segment, pack_bytes))
+        };
+        let (retained_packs, plans) = shared.analyze_snapshot(&snapshot, plan_checkpoint).await?;
+        let relocations = Arc::new(rewrite_runs(shared, plans, snapshot.next_pack_sequence).await?);
+
+        // Nothing may fail between the PUT and the CAS: a later attempt would reuse the key.
+        shared.environment.failpoints.reach("log.checkpoint.before_store", None).await?;
+        let version = self.current.header.version + 1;
+        let checkpoint = (!snapshot.runs.is_empty()).then_some(version);
+        if checkpoint.is_some() {
+            let store = |bucket| {
+                let (runs, relocations) = (snapshot.runs.clone(), relocations.clone());
+                store_checkpoint(shared.clone(), bucket, version, runs, relocations)
+            };
+            shared.run_job(store).await??;
+        }
+        let is_change = destination != Destination::from_header(&self.current.header);
+        let edit = |header: &mut LogHeader| {
+            header.trim_position = trim_position;
+            header.checkpoint = checkpoint;
+            if is_change {
+                let members = destination.get_members().cloned();
+                header.ensemble = members.map(|members| Ensemble { epoch: version, members });
+            }
+        };
+        self.current =
+            shared.store_check.count_write(update_header(shared, &self.current, edit)).await?;
+        self.apply_header().await;
+        shared.update_batcher(Batcher::record_trim);
+        shared.ledger.lock().record_checkpoint(trim_position, &retained_packs);
+        if is_change {
+            shared.ledger.lock().statistics.ensemble_change_count += 1;
+            let members = destination.get_members().into_iter().flatten();
+            let log_servers: Vec<_> = members.map(|member| member.id.to_string()).collect();
+            tracing::info!(log_id = %shared.log_id, ?log_servers, "the commit log changed its log servers");
+        }
+        self.trims.send_replace(Some((self.current.header.clone(), retained_packs)));
+        Ok(shared.drop_snapshot(snapshot).await?)
+    }
 }
 
 /// Repeats the CAS until its outcome is known. After an error the log is fenced.
@@ -105,6 +200,23 @@ async fn update_header(
             Err(error) => tracing::warn!(%error, "retrying a write of the commit log header"),
         }
         backoff.sleep().await;
+    }
+}
+
+/// Deletes the garbage of the latest trim, until the checkpointer ends.
+async fn run_cleanup(shared: &SharedState, mut trims: watch::Receiver<Option<Trim>>) {
+    while trims.changed().await.is_ok() {
+        let Some((header, retained_packs)) = trims.borrow_and_update().clone() else { continue };
+        let cleanup = async {
+            shared.environment.failpoints.reach("log.checkpoint.before_delete", None).await?;
+            let delete =
+                |bucket| delete_trimmed_objects(bucket, header.clone(), retained_packs.clone());
+            shared.run_job(delete).await?
+        };
+        if let Err(error) = cleanup.await {
+            tracing::warn!(log_id = %shared.log_id, %error, "cannot delete trimmed log objects");
+            shared.ledger.lock().request_checkpoint(CheckpointDemand::AfterInterval);
+        }
     }
 }
 

@@ -19,10 +19,12 @@ use crate::{
     run_table::RunTable,
 };
 
-/// Counters since the creation of the log, and two gauges.
+/// Counters since the creation of the log, and gauges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct LogStatistics {
     pub segment_count: u64,
+    /// The part of `segment_count` that went only to log servers.
+    pub replicated_segment_count: u64,
     pub segment_bytes: u64,
     pub bulk_pack_count: u64,
     pub bulk_pack_bytes: u64,
@@ -34,13 +36,28 @@ pub struct LogStatistics {
     pub backlog_bytes: u64,
     /// Gauge: the durable segments that recovery would have to read.
     pub untrimmed_segment_count: u64,
+    /// Gauge: the memory of the segments that no checkpoint covers.
+    pub tail_bytes: u64,
+    /// Includes the changes to and from object storage.
+    pub ensemble_change_count: u64,
+    /// Gauge: the members of the ensemble that respond. It is 0 while segments go to object storage.
+    pub responding_member_count: u64,
+    /// The segments, packs, checkpoints and headers that object storage has accepted.
+    pub stored_object_count: u64,
+    /// Gauge: the writes that are waiting for object storage.
+    pub pending_write_count: u64,
 }
 
 impl LogStatistics {
+    fn count_stored_segments(&self) -> u64 {
+        self.segment_count - self.replicated_segment_count
+    }
+
     fn compute_checkpoint_thresholds(&self, config: &LogConfig) -> [u64; 3] {
         [
-            self.segment_count.saturating_add(config.checkpoint_segment_count),
-            self.segment_bytes.saturating_add(config.checkpoint_tail_bytes),
+            self.count_stored_segments().saturating_add(config.checkpoint_segment_count),
+            self.segment_bytes
+                .saturating_add(config.checkpoint_tail_bytes.min(config.max_tail_bytes / 8)),
             self.bulk_pack_bytes.saturating_add(config.checkpoint_bulk_bytes),
         ]
     }
@@ -63,6 +80,7 @@ impl PackInfo {
 
 pub(super) struct DurableSegment {
     pub byte_count: u64,
+    pub is_replicated: bool,
     pub runs: Vec<Run>,
     /// The bulk packs that `runs` refer to, by sequence number.
     pub packs: Vec<(u64, PackInfo)>,
@@ -158,10 +176,11 @@ impl Ledger {
             self.statistics.bulk_pack_bytes += info.byte_count;
         }
         self.statistics.segment_count += 1;
+        self.statistics.replicated_segment_count += u64::from(segment.is_replicated);
         self.statistics.segment_bytes += segment.byte_count;
         self.statistics.untrimmed_segment_count += 1;
         let [max_segment_count, max_segment_bytes, max_bulk_bytes] = self.checkpoint_thresholds;
-        let is_tail_long = self.statistics.segment_count >= max_segment_count
+        let is_tail_long = self.statistics.count_stored_segments() >= max_segment_count
             || self.statistics.segment_bytes >= max_segment_bytes
             || self.statistics.bulk_pack_bytes >= max_bulk_bytes;
         self.request_checkpoint(match is_tail_long {

@@ -14,34 +14,44 @@ mod checkpointer;
 mod confirmer;
 mod ledger;
 mod merger;
+mod replication;
 mod rewrite;
+mod senders;
 mod shared;
 mod store_check;
 mod ticket;
 mod writer;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use pagestore_bucket::Bucket;
 use pagestore_platform::Environment;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId};
 use parking_lot::Mutex;
 use tokio::{
-    runtime::Handle,
+    sync::mpsc,
     task::JoinSet,
     time::{Instant, timeout},
 };
 
 use self::{
-    checkpointer::run_checkpointer, confirmer::Confirmer, merger::run_merger, shared::SharedState,
-    writer::Writer,
+    checkpointer::run_checkpointer, confirmer::Confirmer, merger::run_merger,
+    replication::run_placement, shared::SharedState, writer::Writer,
 };
-pub use self::{ledger::LogStatistics, shared::BackgroundServices, ticket::DurabilityTicket};
+pub use self::{
+    ledger::LogStatistics,
+    replication::ReplicationServices,
+    shared::{BackgroundServices, LogServices},
+    ticket::DurabilityTicket,
+};
 use crate::{
     Coverage, EntryReader, LogClosed, LogConfig, LogEntry, LogError, LogHeader, LogPayload,
     LogRecovery,
     format::{HeaderCas, StoredHeader, StreamId},
-    recovery::{RunSource, discard_sealed_log, seal_log},
+    recovery::{RunSource, discard_sealed_log},
 };
 
 /// How long `close` lets a checkpoint or merge finish its uploads, so that none lands after the
@@ -83,8 +93,7 @@ impl CommitLog {
         server_id: ServerId,
         config: LogConfig,
     ) -> Result<Self, LogError> {
-        let background = BackgroundServices { runtime: Handle::current(), bucket: bucket.clone() };
-        Self::create_with_background(bucket, environment, server_id, config, background).await
+        Self::create_with_services(LogServices::new(bucket, environment), server_id, config).await
     }
 
     /// Like [`Self::create`], but checkpoints and merges copy their data in `background`.
@@ -95,14 +104,28 @@ impl CommitLog {
         config: LogConfig,
         background: BackgroundServices,
     ) -> Result<Self, LogError> {
-        let header = create_header(&bucket, &environment, server_id).await?;
-        let recovery = LogRecovery::new(bucket.clone(), environment.clone());
-        let log_id = header.header.log_id;
-        let shared = Arc::new(SharedState::new(log_id, config, environment, bucket, background));
+        let services = LogServices { background, ..LogServices::new(bucket, environment) };
+        Self::create_with_services(services, server_id, config).await
+    }
+
+    /// Creates a log with a new id. Its segments go to object storage until it has an ensemble.
+    pub async fn create_with_services(
+        services: LogServices,
+        server_id: ServerId,
+        config: LogConfig,
+    ) -> Result<Self, LogError> {
+        let header = create_header(&services.bucket, &services.environment, server_id).await?;
+        let mut recovery = LogRecovery::new(services.bucket.clone(), services.environment.clone());
+        let shared = Arc::new(SharedState::new(header.header.log_id, config, services));
         let (confirmer, confirmer_task) = Confirmer::new(shared.clone());
+        let (commands, command_receiver) = mpsc::channel(1);
         let mut tasks = JoinSet::new();
-        tasks.spawn(supervise_task(&shared, Writer::new(shared.clone()).run()));
-        tasks.spawn(supervise_task(&shared, run_checkpointer(shared.clone(), header)));
+        if let Some(replication) = shared.replication.clone() {
+            recovery = recovery.with_token(replication.token.clone());
+            tasks.spawn(supervise_task(&shared, run_placement(shared.clone(), replication)));
+        }
+        tasks.spawn(supervise_task(&shared, Writer::new(shared.clone()).run(command_receiver)));
+        tasks.spawn(supervise_task(&shared, run_checkpointer(shared.clone(), header, commands)));
         tasks.spawn(supervise_task(&shared, run_merger(shared.clone())));
         tasks.spawn(supervise_task(&shared, confirmer_task));
         Ok(Self(Arc::new(LogHandle { shared, confirmer, recovery, tasks: Mutex::new(tasks) })))
@@ -129,7 +152,7 @@ impl CommitLog {
         ticket
     }
 
-    /// Returns `Ok` only if nobody had started to seal the log when this call began.
+    /// Returns `Ok` only if the log was not sealed when this call began.
     pub async fn confirm_ownership(&self) -> Result<(), LogError> {
         self.0.confirmer.confirm_ownership().await
     }
@@ -181,9 +204,23 @@ impl CommitLog {
 
     pub fn get_statistics(&self) -> LogStatistics {
         let shared = &self.0.shared;
-        let backlog_bytes = shared.update_batcher(|batcher| batcher.count_backlog_bytes());
+        let (backlog_bytes, tail_bytes) = shared
+            .update_batcher(|batcher| {
+                (batcher.count_backlog_bytes() as u64, batcher.get_tail_bytes())
+            })
+            .unwrap_or_default();
+        let destination = shared.get_current_destination();
+        let responding_members = (destination.get_members().into_iter().flatten())
+            .filter(|member| !shared.member_health.is_failing(member.incarnation));
         let statistics = shared.ledger.lock().statistics;
-        LogStatistics { backlog_bytes: backlog_bytes.unwrap_or(0) as u64, ..statistics }
+        LogStatistics {
+            backlog_bytes,
+            tail_bytes,
+            responding_member_count: responding_members.count() as u64,
+            stored_object_count: shared.store_check.stored_object_count.load(Relaxed),
+            pending_write_count: shared.store_check.count_pending_writes(),
+            ..statistics
+        }
     }
 
     /// Returns why the log is fenced, if it is.
@@ -211,8 +248,9 @@ impl CommitLog {
         _ = timeout(TASK_STOP_TIMEOUT, async { while tasks.join_next().await.is_some() {} }).await;
         drop(tasks);
 
-        let header = seal_log(&shared.bucket, &shared.environment, shared.log_id).await?;
-        if is_backlog_covered && shared.ledger.lock().runs.is_empty() {
+        let is_covered = is_backlog_covered && shared.ledger.lock().runs.is_empty();
+        let header = self.0.recovery.seal_log(shared.log_id, is_covered).await?;
+        if is_covered {
             return discard_sealed_log(&shared.bucket, header).await;
         }
         self.0.recovery.trim_sealed_log(shared.log_id).await.map(drop)

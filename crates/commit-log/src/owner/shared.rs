@@ -20,7 +20,12 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use super::{batcher::Batcher, ledger::Ledger, store_check::StoreCheck};
+use super::{
+    batcher::Batcher,
+    ledger::Ledger,
+    replication::{Destination, MemberHealth, ReplicationServices, RequiredDestinations},
+    store_check::StoreCheck,
+};
 use crate::{LogClosed, LogConfig};
 
 /// A job that takes longer is repeated in the foreground. Tasks of a stuck database can occupy
@@ -34,12 +39,34 @@ pub struct BackgroundServices {
     pub bucket: Bucket,
 }
 
+/// What a log uses of its process.
+#[derive(Clone)]
+pub struct LogServices {
+    pub bucket: Bucket,
+    pub environment: Environment,
+    pub background: BackgroundServices,
+    /// With `None`, segments always go to object storage.
+    pub replication: Option<ReplicationServices>,
+}
+
+impl LogServices {
+    /// Returns services without log servers, in which all work runs on the current runtime.
+    pub fn new(bucket: Bucket, environment: Environment) -> Self {
+        let background = BackgroundServices { runtime: Handle::current(), bucket: bucket.clone() };
+        Self { bucket, environment, background, replication: None }
+    }
+}
+
 pub(super) struct SharedState {
     pub log_id: LogId,
     pub config: LogConfig,
     pub environment: Environment,
     pub bucket: Bucket,
     background: BackgroundServices,
+    pub replication: Option<ReplicationServices>,
+    pub member_health: MemberHealth,
+    pub desired_destination: watch::Sender<Destination>,
+    pub required_destinations: watch::Sender<RequiredDestinations>,
     pub ledger: Mutex<Ledger>,
     /// Every position below this is durable.
     pub durable_position: watch::Sender<u64>,
@@ -55,18 +82,17 @@ pub(super) struct SharedState {
 }
 
 impl SharedState {
-    pub fn new(
-        log_id: LogId,
-        config: LogConfig,
-        environment: Environment,
-        bucket: Bucket,
-        background: BackgroundServices,
-    ) -> Self {
+    pub fn new(log_id: LogId, config: LogConfig, services: LogServices) -> Self {
+        let LogServices { bucket, environment, background, replication } = services;
         Self {
             log_id,
             environment,
             bucket,
             background,
+            replication,
+            member_health: MemberHealth::default(),
+            desired_destination: watch::Sender::default(),
+            required_destinations: watch::Sender::default(),
             ledger: Mutex::new(Ledger::new(&config)),
             durable_position: watch::Sender::new(0),
             writer_wakeup: Notify::new(),
@@ -78,6 +104,10 @@ impl SharedState {
             batcher: Mutex::new(Some(Batcher::new(&config))),
             config,
         }
+    }
+
+    pub fn get_current_destination(&self) -> Destination {
+        self.required_destinations.borrow().current.clone()
     }
 
     /// Runs an idempotent job on the background runtime, with the bucket of that runtime. The job is

@@ -7,7 +7,10 @@
 //! [`HEADER_CHECK_INTERVAL`]. The two are concurrent, and are repeated together.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -34,15 +37,37 @@ pub(super) struct StoreCheck {
     start_time: Instant,
     /// Microseconds from `start_time` until which a write needs no header read.
     valid_until_us: AtomicU64,
+    pub stored_object_count: AtomicU64,
+    /// Each write that is waiting for the store holds a clone.
+    pending_writes: Arc<()>,
 }
 
 impl StoreCheck {
     pub fn new() -> Self {
-        Self { header_version: 0.into(), start_time: Instant::now(), valid_until_us: 0.into() }
+        Self {
+            header_version: 0.into(),
+            start_time: Instant::now(),
+            valid_until_us: 0.into(),
+            stored_object_count: 0.into(),
+            pending_writes: Arc::default(),
+        }
     }
 
     pub fn record_header(&self, header: &LogHeader) {
         self.header_version.store(header.version, SeqCst);
+    }
+
+    /// Counts `write` as pending while it runs, and as stored if it succeeds.
+    pub async fn count_write<T, E>(
+        &self,
+        write: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let _pending_write = self.pending_writes.clone();
+        write.await.inspect(|_| _ = self.stored_object_count.fetch_add(1, SeqCst))
+    }
+
+    pub fn count_pending_writes(&self) -> u64 {
+        Arc::strong_count(&self.pending_writes) as u64 - 1
     }
 
     fn is_valid(&self) -> bool {
@@ -114,6 +139,14 @@ impl SharedState {
     /// Repeats `write` until it succeeds in a store that has the header. Every attempt must send
     /// identical bytes, because a failed one may still take effect.
     pub async fn write_checked<T, F: Future<Output = Result<T, BucketError>>>(
+        &self,
+        bucket: &Bucket,
+        write: impl Fn(Bucket) -> F,
+    ) -> Result<T, LogClosed> {
+        self.store_check.count_write(self.retry_write(bucket, write)).await
+    }
+
+    async fn retry_write<T, F: Future<Output = Result<T, BucketError>>>(
         &self,
         bucket: &Bucket,
         write: impl Fn(Bucket) -> F,

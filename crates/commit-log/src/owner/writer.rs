@@ -1,22 +1,23 @@
 //! The task that writes segments and bulk packs, several at a time, and completes tickets.
 //!
 //! Invariants:
-//! - Results are consumed in position order, so a ticket completes only when its segment and all
-//!   earlier ones are stored.
-//! - A position is written with the same bytes until it holds them or a seal. It is never skipped.
+//! - A ticket completes only when its segment and all earlier ones are durable.
 //! - A pack is stored before a segment refers to it.
 //! - A run is in the ledger before its ticket completes, so coverage cannot arrive before the run.
 
-use std::{panic::resume_unwind, sync::Arc};
+use std::{collections::VecDeque, future::poll_fn, panic::resume_unwind, sync::Arc, task::Poll};
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
-use pagestore_bucket::{Bucket, Payload, WriteOutcome};
-use tokio::time::{Instant, sleep_until};
+use futures::{StreamExt, stream::FuturesOrdered};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep_until},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     batcher::{PendingFragment, SegmentItem, StoredPack},
     ledger::{DurableSegment, PackInfo},
+    replication::{Replicator, ReplicatorCommand},
     shared::SharedState,
 };
 use crate::{
@@ -25,49 +26,60 @@ use crate::{
     retry::{AdaptiveHedge, Hedge, HedgedResult},
 };
 
+type PackResult = HedgedResult<Result<(), LogClosed>>;
+
 /// A segment with the fragments that it makes durable.
 struct SegmentWrite {
     segment: DurableSegment,
     fragments: Vec<PendingFragment>,
-    result: HedgedResult<Result<WriteOutcome, LogClosed>>,
 }
 
 pub(super) struct Writer {
     shared: Arc<SharedState>,
-    next_position: u64,
-    segment_writes: FuturesOrdered<BoxFuture<'static, SegmentWrite>>,
-    segment_hedge: AdaptiveHedge,
-    pack_writes:
-        FuturesOrdered<AbortOnDropHandle<(StoredPack, HedgedResult<Result<(), LogClosed>>)>>,
+    replicator: Replicator,
+    /// The segments whose tickets have not completed. They are the last ones of the log.
+    segment_writes: VecDeque<SegmentWrite>,
+    pack_writes: FuturesOrdered<AbortOnDropHandle<(StoredPack, PackResult)>>,
     pack_hedge: AdaptiveHedge,
 }
 
 impl Writer {
     pub fn new(shared: Arc<SharedState>) -> Self {
         Self {
-            next_position: 0,
-            segment_writes: FuturesOrdered::new(),
-            segment_hedge: AdaptiveHedge::new(shared.config.segment_policy.hedge_factor),
+            replicator: Replicator::new(shared.clone()),
+            segment_writes: VecDeque::new(),
             pack_writes: FuturesOrdered::new(),
             pack_hedge: AdaptiveHedge::new(shared.config.bulk_policy.hedge_factor),
             shared,
         }
     }
 
-    pub async fn run(mut self) {
+    pub async fn run(mut self, mut commands: mpsc::Receiver<ReplicatorCommand>) {
         let shared = self.shared.clone();
         let mut stopped = std::pin::pin!(shared.stopped.cancelled());
         loop {
             let due_time = self.start_due_writes();
+            let replicator = &mut self.replicator;
+            let first_position = replicator.get_next_position() - self.segment_writes.len() as u64;
+            let durable_segments = poll_fn(|context| {
+                replicator.poll_destinations(context);
+                match replicator.get_durable_position() - first_position {
+                    0 => Poll::Pending,
+                    segment_count => Poll::Ready(segment_count),
+                }
+            });
             tokio::select! {
                 biased;
                 () = &mut stopped => break,
-                Some(write) = self.segment_writes.next() => self.complete_segment(write),
+                Some(command) = commands.recv() => self.replicator.handle_command(command),
                 Some(write) = self.pack_writes.next() => match write {
                     Ok((pack, result)) => self.complete_pack(pack, &result),
                     Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
                     Err(_) => break,
                 },
+                segment_count = durable_segments => {
+                    (0..segment_count).for_each(|_| self.complete_segment());
+                }
                 () = shared.writer_wakeup.notified() => {}
                 () = async { sleep_until(due_time.expect("the branch is enabled")).await },
                     if due_time.is_some() => {}
@@ -81,6 +93,8 @@ impl Writer {
         loop {
             let now = Instant::now();
             let (items, fragments, due_time) = self.shared.update_batcher(|batcher| {
+                let queueing_delay = self.replicator.estimate_store_queueing_delay();
+                batcher.adapt_segment_policy(queueing_delay, self.replicator.get_tail_bytes());
                 (batcher.cut_segment(now), batcher.cut_pack(now), batcher.get_due_time(now))
             })?;
             if let Some(items) = items {
@@ -96,16 +110,20 @@ impl Writer {
     }
 
     fn start_segment(&mut self, mut items: Vec<SegmentItem>) {
-        let durable_position = *self.shared.durable_position.borrow();
-        let kind = ContainerKind::Segment { position: self.next_position, durable_position };
-        self.next_position += 1;
+        let kind = ContainerKind::Segment {
+            position: self.replicator.get_next_position(),
+            durable_position: self.replicator.get_durable_position(),
+        };
         let capacity = items.iter().map(SegmentItem::estimate_byte_count).sum();
         let mut builder = ContainerBuilder::new(self.shared.log_id, kind, capacity);
         add_segment_items(&mut builder, &items);
         let encoded = builder.finish();
 
         let byte_count = encoded.get_byte_count();
-        let mut segment = DurableSegment { byte_count, runs: encoded.runs, packs: Vec::new() };
+        self.replicator.push_segment(encoded.chunks[0].clone(), encoded.runs.len());
+        let is_replicated = self.replicator.estimate_store_queueing_delay().is_none();
+        let mut segment =
+            DurableSegment { byte_count, is_replicated, runs: encoded.runs, packs: Vec::new() };
         // Small commits come first, so that they are acknowledged before bulk data is applied.
         items.sort_by_key(|item| matches!(item, SegmentItem::Pack(_)));
         let mut fragments = Vec::with_capacity(items.len());
@@ -120,32 +138,15 @@ impl Writer {
                 }
             }
         }
-
-        let (shared, hedge) = (self.shared.clone(), self.segment_hedge.hedge.clone());
-        let (key, payload) = (encoded.key, Payload::from(encoded.chunks));
-        let write = async move {
-            let (key, payload) = (&key, &payload);
-            let create = |bucket: Bucket| async move { bucket.create(key, payload.clone()).await };
-            let result = hedge.run_request(|| shared.write_checked(&shared.bucket, create)).await;
-            SegmentWrite { segment, fragments, result }
-        };
-        self.segment_writes.push_back(write.boxed());
+        self.segment_writes.push_back(SegmentWrite { segment, fragments });
     }
 
-    fn complete_segment(&mut self, SegmentWrite { segment, fragments, result }: SegmentWrite) {
-        if !matches!(result.value, Ok(WriteOutcome::Written(_))) {
-            return self.shared.fence("a seal occupies the position of the next segment");
-        }
-        self.segment_hedge.record_latency(&result);
-        let durable_position = {
-            let mut ledger = self.shared.ledger.lock();
-            ledger.statistics.hedged_request_count += u64::from(result.was_hedged);
-            ledger.record_segment(segment)
-        };
-        let complete = self.shared.update_batcher(|batcher| {
-            batcher.adapt_segment_interval(self.segment_hedge.estimate_queueing_delay());
-            batcher.complete_segment(&fragments)
-        });
+    /// Completes the oldest segment in flight.
+    fn complete_segment(&mut self) {
+        let SegmentWrite { segment, fragments } =
+            self.segment_writes.pop_front().expect("a durable segment was in flight");
+        let durable_position = self.shared.ledger.lock().record_segment(segment);
+        let complete = self.shared.update_batcher(|batcher| batcher.complete_segment(&fragments));
         for stream in complete.unwrap_or_default() {
             self.shared.ledger.lock().remove_covered_runs(stream, Coverage::All);
         }
@@ -163,7 +164,7 @@ impl Writer {
         self.pack_writes.push_back(AbortOnDropHandle::new(tokio::spawn(write)));
     }
 
-    fn complete_pack(&mut self, pack: StoredPack, result: &HedgedResult<Result<(), LogClosed>>) {
+    fn complete_pack(&mut self, pack: StoredPack, result: &PackResult) {
         self.pack_hedge.record_latency(result);
         self.shared.ledger.lock().statistics.hedged_request_count += u64::from(result.was_hedged);
         self.shared.update_batcher(|batcher| batcher.complete_pack(pack));
@@ -201,7 +202,7 @@ async fn write_pack(
     sequence: u64,
     mut fragments: Vec<PendingFragment>,
     hedge: Hedge,
-) -> (StoredPack, HedgedResult<Result<(), LogClosed>>) {
+) -> (StoredPack, PackResult) {
     fragments.sort_by_key(|pending| pending.stream);
     let mut builder = ContainerBuilder::new(shared.log_id, ContainerKind::Pack { sequence }, 0);
     for pending in &fragments {

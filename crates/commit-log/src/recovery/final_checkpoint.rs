@@ -44,6 +44,7 @@ impl<'a> FinalCheckpoint<'a> {
         self.buffered_bytes +=
             contents.map(|content| (content.len() + size_of::<Run>()) as u64).sum::<u64>();
         self.runs.append_runs(runs);
+        tokio::task::coop::consume_budget().await;
         if self.buffered_bytes >= MAX_BUFFERED_BYTES {
             let packs = self.encode_packs().await?;
             self.store_objects(packs).await?;

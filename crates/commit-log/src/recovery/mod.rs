@@ -3,6 +3,7 @@
 mod entry_reader;
 mod final_checkpoint;
 mod listing;
+mod replicas;
 mod request_cache;
 mod salvage;
 mod seal;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 
 use pagestore_bucket::{Bucket, LOG_PREFIX};
 use pagestore_platform::Environment;
-use pagestore_types::{DatabaseId, Generation, LogId, Lsn};
+use pagestore_types::{DatabaseId, Generation, LogId, Lsn, Secret};
 use tokio::sync::Semaphore;
 
 pub use self::{
@@ -21,8 +22,7 @@ pub use self::{
     salvage::{DamagedObject, SalvageReport, SalvagedDatabase},
 };
 pub(crate) use self::{
-    entry_reader::RunSource, seal::seal_log, sealed_log::discard_sealed_log,
-    window_cache::WindowCache,
+    entry_reader::RunSource, sealed_log::discard_sealed_log, window_cache::WindowCache,
 };
 use self::{
     request_cache::RequestCache,
@@ -41,6 +41,7 @@ use crate::{
 pub struct LogRecovery {
     bucket: Bucket,
     environment: Environment,
+    token: Option<Secret>,
     fetcher: RunFetcher,
     seals: Arc<RequestCache<()>>,
     scans: Arc<RequestCache<Arc<SealedLog>>>,
@@ -54,11 +55,18 @@ impl LogRecovery {
             fetcher: RunFetcher::new(bucket.clone()),
             bucket,
             environment,
+            token: None,
             seals: Arc::new(RequestCache::new()),
             scans: Arc::new(RequestCache::new()),
             window_permits: Arc::new(Semaphore::new(MAX_WINDOW_COUNT)),
             segment_budget: Arc::new(Semaphore::new(MAX_CACHED_SEGMENT_BYTES)),
         }
+    }
+
+    /// Sets the admin token, without which a log that is on log servers cannot be sealed.
+    #[must_use]
+    pub fn with_token(self, token: Secret) -> Self {
+        Self { token: Some(token), ..self }
     }
 
     /// Returns a handle that shares the seals and scans, and sends its requests through `bucket`.
@@ -80,8 +88,8 @@ impl LogRecovery {
 
     /// Seals a log. Every entry that its owner has acknowledged, or ever will, is then readable.
     pub async fn seal(&self, log_id: LogId) -> Result<(), LogError> {
-        let (bucket, environment) = (self.bucket.clone(), self.environment.clone());
-        let seal = async move { seal_log(&bucket, &environment, log_id).await.map(drop) };
+        let recovery = self.clone();
+        let seal = async move { recovery.seal_log(log_id, false).await.map(drop) };
         self.seals.get_or_run(log_id, seal).await
     }
 
@@ -111,6 +119,15 @@ impl LogRecovery {
         above_lsn: Lsn,
     ) -> Result<Vec<LogPayload>, LogError> {
         self.find_entries(log_id, database_id, generation, above_lsn).await?.read_all().await
+    }
+
+    /// Returns the sorted generations of databases that have entries in a sealed log.
+    pub async fn list_streams(
+        &self,
+        log_id: LogId,
+    ) -> Result<Vec<(DatabaseId, Generation)>, LogError> {
+        let log = self.get_sealed_log(log_id).await?;
+        Ok(log.runs.iter_streams().map(|(id, _)| (id.database_id, id.generation)).collect())
     }
 
     /// Returns the sorted databases that have entries in a sealed log. It reads no manifest, so

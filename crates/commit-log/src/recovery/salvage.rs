@@ -12,6 +12,7 @@ use super::{
     LogRecovery,
     final_checkpoint::FinalCheckpoint,
     listing::LogListing,
+    replicas::FencedReplicas,
     seal::fence_store_writes,
     sealed_log::{get_coverage, read_container},
 };
@@ -109,7 +110,8 @@ impl LogRecovery {
         }
         let current = self.freeze_header(log_id, server_id, &mut damage).await?;
         let end = fence_store_writes(&self.bucket, &current.header).await?;
-        let candidates = self.index_remaining_objects(log_id, &mut damage).await?;
+        let mut candidates = self.index_remaining_objects(log_id, &mut damage).await?;
+        self.index_replicas(&current.header, &mut candidates).await?;
 
         let mut checkpoint = FinalCheckpoint::new(&self.bucket, &self.environment, log_id);
         let mut databases = Vec::new();
@@ -191,6 +193,26 @@ impl LogRecovery {
             table.append_runs(container.runs);
         }
         Ok(table)
+    }
+
+    /// Adds every segment that a log server still has, also those after a gap.
+    async fn index_replicas(
+        &self,
+        header: &LogHeader,
+        table: &mut RunTable,
+    ) -> Result<(), LogError> {
+        let Some(ensemble) = header.ensemble.as_ref().filter(|_| !header.is_sealed()) else {
+            return Ok(());
+        };
+        let mut replicas =
+            FencedReplicas::fence_members(self, header.log_id, &ensemble.members).await?;
+        let mut position = header.trim_position;
+        while position < replicas.get_highest_end() {
+            let segments = replicas.read_segments(position).await?;
+            position += segments.len().max(1) as u64;
+            segments.into_iter().for_each(|segment| table.append_runs(segment.runs));
+        }
+        Ok(())
     }
 
     /// Returns `None` if the manifest covers all of `stream`. Without a manifest that owns the

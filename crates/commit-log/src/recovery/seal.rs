@@ -6,6 +6,9 @@
 //!    ones, so nothing at or above the first seal has been or will be acknowledged.
 //! 3. A CAS records the first seal as the end. If the log was sealed and trimmed in the meantime,
 //!    what step 2 saw is meaningless, and this CAS fails.
+//!
+//! If the header names an ensemble, step 1 freezes that too. Step 2 then fences the log servers and
+//! copies their tail into a final checkpoint, which step 3 names. Segments in the store are ignored.
 
 use bytes::Bytes;
 use futures::{
@@ -15,12 +18,19 @@ use futures::{
 };
 use pagestore_bucket::{Bucket, WriteOutcome};
 use pagestore_platform::Environment;
-use pagestore_types::LogId;
+use pagestore_types::{Ensemble, LogId};
 
-use super::{listing::LogListing, sealed_log::read_container};
+use super::{
+    LogRecovery,
+    final_checkpoint::FinalCheckpoint,
+    listing::LogListing,
+    replicas::FencedReplicas,
+    sealed_log::{read_container, read_runs},
+};
 use crate::{
     LogError, LogHeader, LogState,
     format::{Container, ContainerBuilder, ContainerKind, HeaderCas, ObjectName, StoredHeader},
+    retry::Hedge,
 };
 
 const MAX_CONCURRENT_READS: usize = 32;
@@ -29,30 +39,81 @@ const MAX_CONCURRENT_READS: usize = 32;
 const PROBE_GROWTH_FACTOR: u64 = 16;
 const MAX_PROBE_WIDTH: u64 = 256;
 
-/// Seals a log unless it is sealed, and returns its header.
-pub(crate) async fn seal_log(
-    bucket: &Bucket,
-    environment: &Environment,
-    log_id: LogId,
-) -> Result<StoredHeader, LogError> {
-    let mut current = StoredHeader::read(bucket, log_id).await?;
-    loop {
-        let outcome = match current.header.state {
-            LogState::Open => {
-                current.update(bucket, |header| header.state = LogState::Sealing).await
+impl LogRecovery {
+    /// Seals a log unless it is sealed, and returns its header.
+    ///
+    /// Only an owner that has stopped, and all of whose entries are covered, may set `is_obsolete`.
+    /// It then needs no log server.
+    pub(crate) async fn seal_log(
+        &self,
+        log_id: LogId,
+        is_obsolete: bool,
+    ) -> Result<StoredHeader, LogError> {
+        let Self { bucket, environment, .. } = self;
+        let mut current = StoredHeader::read(bucket, log_id).await?;
+        loop {
+            let outcome = match (current.header.state, &current.header.ensemble) {
+                (LogState::Sealed { .. }, _) => return Ok(current),
+                (_, Some(_)) if is_obsolete => {
+                    let checkpoint = FinalCheckpoint::new(bucket, environment, log_id);
+                    checkpoint
+                        .seal_header(environment, &current, current.header.trim_position)
+                        .await
+                }
+                (LogState::Open, _) => {
+                    current.update(bucket, |header| header.state = LogState::Sealing).await
+                }
+                (LogState::Sealing, None) => {
+                    seal_stored_segments(bucket, environment, &current).await
+                }
+                (LogState::Sealing, Some(ensemble)) => self.seal_replicas(&current, ensemble).await,
+            };
+            current = match outcome {
+                Ok(outcome) => outcome.into_current(),
+                Err(error @ (LogError::Bucket(_) | LogError::Injected(_))) => return Err(error),
+                // What was found is meaningless if another sealer has finished in the meantime.
+                Err(error) => match StoredHeader::read(bucket, log_id).await? {
+                    latest if latest.header == current.header => return Err(error),
+                    latest => latest,
+                },
+            };
+        }
+    }
+
+    async fn seal_replicas(
+        &self,
+        current: &StoredHeader,
+        ensemble: &Ensemble,
+    ) -> Result<HeaderCas, LogError> {
+        let (header, log_id) = (&current.header, current.header.log_id);
+        let read_checkpoint = async {
+            let Some(version) = header.checkpoint else { return Ok(Vec::new()) };
+            read_runs(&self.bucket, &Hedge::for_reads(), log_id, ObjectName::Checkpoint(version))
+                .await
+        };
+        let (mut replicas, listing, checkpoint_runs) = tokio::try_join!(
+            biased;
+            FencedReplicas::fence_members(self, log_id, &ensemble.members),
+            LogListing::read(&self.bucket, log_id),
+            read_checkpoint,
+        )?;
+        self.environment.failpoints.reach("log.seal.before_create", None).await?;
+        let mut checkpoint = FinalCheckpoint::new(&self.bucket, &self.environment, log_id);
+        checkpoint.append_runs(checkpoint_runs).await?;
+        let mut end = header.trim_position;
+        loop {
+            let segments = replicas.read_segments(end).await?;
+            if segments.is_empty() {
+                break;
             }
-            LogState::Sealing => seal_stored_segments(bucket, environment, &current).await,
-            LogState::Sealed { .. } => return Ok(current),
-        };
-        current = match outcome {
-            Ok(outcome) => outcome.into_current(),
-            Err(error @ (LogError::Bucket(_) | LogError::Injected(_))) => return Err(error),
-            // What was found is meaningless if another sealer has finished in the meantime.
-            Err(error) => match StoredHeader::read(bucket, log_id).await? {
-                latest if latest.header == current.header => return Err(error),
-                latest => latest,
-            },
-        };
+            end += segments.len() as u64;
+            for segment in segments {
+                checkpoint.append_runs(segment.runs).await?;
+            }
+        }
+        replicas.verify_end(end).await?;
+        listing.check_header_is_current(header, end)?;
+        checkpoint.seal_header(&self.environment, current, end).await
     }
 }
 

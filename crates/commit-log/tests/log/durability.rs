@@ -130,7 +130,7 @@ async fn stalled_segment_is_hedged_and_its_late_copy_is_deleted() {
 
 #[tokio::test(start_paused = true)]
 async fn stalled_pack_delays_only_its_own_database() {
-    let config = LogConfig { max_inline_backlog_bytes: usize::MAX, ..LogConfig::default() };
+    let config = LogConfig { max_inline_bytes_per_s: u64::MAX, ..LogConfig::default() };
     let fixture = Fixture::with_config(config, 0).await;
     let stall = fixture.intercept_owner_puts(".pack", Interception::Stall);
     let payloads = [create_commit(1, &[BULK_BYTES]), create_small_commit(2)];

@@ -85,6 +85,7 @@ fn generate_config(random: &mut StdRng) -> LogConfig {
         rewritten_pack_bytes: random.random_range(1..10_000),
         min_merge_width: random.random_range(2..5),
         bulk_grace_period: Duration::from_millis(random.random_range(0..300)),
+        ..LogConfig::default()
     }
 }
 
