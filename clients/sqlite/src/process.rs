@@ -125,9 +125,10 @@ impl DatabaseLocator {
         let other_handle = self.process.registry.lock().latest_handles.get(&key);
         if let Some(other_handle) = other_handle {
             match self.clone().reopen_database(other_handle).await {
-                // The name may belong to another database by now.
+                // The name may belong to another database by now, or the URL to another cluster.
                 Err(error)
                     if error.has_code(ErrorCode::DatabaseNotFound)
+                        || error.has_code(ErrorCode::Unauthenticated)
                         || error.has_code(ErrorCode::PermissionDenied) => {}
                 result => return result,
             }

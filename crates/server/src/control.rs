@@ -3,10 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::Either};
-use pagestore_protocol::{
-    Permission, Principal, Response, WriterState,
-    control::{ReservationRequest, ServerRequest},
-};
+use pagestore_protocol::{Permission, Principal, Response, WriterState, control::ServerRequest};
 use pagestore_storage::{AttachMode, ChangeQuery, WriterCondition};
 use pagestore_types::{ApiError, DatabaseId};
 use serde::Serialize;
@@ -77,9 +74,9 @@ async fn execute_request(
             let timeout = Duration::from_millis(timeout_ms.unwrap_or(u32::MAX).into());
             encode_result(engine.prefetch(database_id, hot_set, timeout).await)
         }
-        ServerRequest::Release { successor } => {
-            encode_result(engine.release(database_id, successor).await)
-        }
+        ServerRequest::Release { successor } => encode_result(
+            server.reservations.release_database(engine, database_id, successor).await,
+        ),
         ServerRequest::Delete => encode_result(engine.delete(database_id).await),
         ServerRequest::Purge => encode_result(engine.purge(database_id).await),
         ServerRequest::PrepareMove => encode_result(get_attachment().await?.prepare_move().await),
@@ -120,20 +117,20 @@ async fn execute_request(
         ServerRequest::ExpireVersions { lsn } => {
             encode_result(get_attachment().await?.expire_versions(lsn).await)
         }
-        ServerRequest::ReserveCommit(ReservationRequest {
-            holder_id,
-            previous_lsn,
-            duration_ms,
-            ..
-        }) => {
-            let duration = limit_to_token_lifetime(
-                Duration::from_millis(duration_ms.into()),
-                principal,
-                &server.environment,
-            );
-            encode_result(
-                get_attachment().await?.reserve_commit(holder_id, previous_lsn, duration).await,
-            )
+        ServerRequest::ReserveCommit(mut request) => {
+            let duration = Duration::from_millis(request.duration_ms.into());
+            let duration = limit_to_token_lifetime(duration, principal, &server.environment);
+            request.duration_ms = duration.as_millis() as u32;
+            let attachment = get_attachment().await?;
+            encode_result(server.reservations.reserve_commit(&attachment, request).await)
+        }
+        ServerRequest::AdoptReservation { holder_id, previous_lsn, duration_ms } => {
+            encode_result(server.reservations.adopt_reservation(
+                database_id,
+                holder_id,
+                previous_lsn,
+                duration_ms,
+            ))
         }
         ServerRequest::Describe { may_lag: false } => {
             let attachment = get_attachment().await?;

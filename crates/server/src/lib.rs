@@ -23,6 +23,7 @@ mod membership;
 mod metrics;
 mod process;
 mod reactor;
+mod reservations;
 mod server;
 mod settings;
 mod state;

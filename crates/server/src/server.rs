@@ -27,6 +27,7 @@ use crate::{
     membership::{LoadReport, Membership, sample_load},
     metrics::{MetricSources, RequestMetrics, encode_metrics},
     reactor::start_reactors,
+    reservations::Reservations,
     settings::MAX_DRAIN_TIMEOUT,
     state::ServerState,
 };
@@ -97,6 +98,11 @@ impl Server {
             buffer_budget: Arc::new(BufferBudget::new(settings.buffer_memory_bytes)),
             control_permits: Arc::new(Semaphore::new(MAX_CONTROL_OPERATIONS)),
             failpoint_control: FailpointControl::new(failpoints),
+            reservations: Reservations::new(
+                environment.clone(),
+                authenticator.clone(),
+                settings.storage.max_commit_bytes,
+            ),
             request_metrics: RequestMetrics::new(reactors.len()),
             reactors: start_reactors(&reactors, pool_runtimes, &settings, &mut tasks),
             settings,

@@ -10,7 +10,7 @@ use tokio::{runtime::Handle, sync::Semaphore, time::timeout};
 
 use crate::{
     ServerSettings, buffer_budget::BufferBudget, failpoint_control::FailpointControl,
-    metrics::RequestMetrics, reactor::Reactor,
+    metrics::RequestMetrics, reactor::Reactor, reservations::Reservations,
 };
 
 /// How long a request without a timeout of its own waits for its database to attach.
@@ -33,6 +33,7 @@ pub(crate) struct ServerState {
     /// Bounds the administrative operations, which outlive their connections.
     pub control_permits: Arc<Semaphore>,
     pub failpoint_control: FailpointControl,
+    pub reservations: Reservations,
     pub reactors: Vec<Reactor>,
     pub request_metrics: RequestMetrics,
 }

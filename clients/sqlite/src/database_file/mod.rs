@@ -231,6 +231,8 @@ impl VirtualFile for DatabaseFile {
     }
 
     fn prepare_header_read(&mut self) -> Result<bool> {
+        // The application has no trace callback or authorizer yet, which would see this check.
+        self.check_locking_mode()?;
         self.is_header_read = self.has_other_page_size()?;
         Ok(self.is_header_read)
     }

@@ -350,7 +350,9 @@ impl Connection {
             // The parser of older versions reports the flag, which stays set only while some
             // statement is running. None is while the schema is being loaded.
             self.is_interrupted().unwrap_or_else(|| {
-                running_statement.get_or_insert_with(|| self.start_statement("SELECT 1"));
+                if self.list_running_statements().next().is_none() {
+                    running_statement.replace(self.start_statement("SELECT 1"));
+                }
                 self.start_statement(" ").result_code == ffi::SQLITE_INTERRUPT
             })
         })

@@ -1,6 +1,10 @@
 //! Several connections and processes on one database, and failures during a transaction.
 
-use std::{thread, time::Duration};
+use std::{
+    sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
 
 use pagestore_client::{Access, Operation, RecordBatchBuilder};
 use pagestore_local_cluster::{Role, Signal};
@@ -189,6 +193,73 @@ fn a_lagging_reader_sees_each_commit_of_its_process() {
         writer.execute_batch(INCREMENT).unwrap();
         assert_eq!(get_counter(reader), expected_value);
     }
+}
+
+fn move_counter(cluster: &TestCluster) {
+    let name = "counter".parse::<pagestore_client::DatabaseName>().unwrap();
+    cluster.runtime.block_on(async {
+        let info = cluster.client.get_database(name).await.unwrap();
+        let server =
+            cluster.processes.get_server(usize::from(info.server.id.as_str() == "server-0"));
+        cluster.client.move_database(info.id, server.get_id().parse().unwrap()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_move_keeps_the_write_lock() {
+    let cluster = TestCluster::start(2);
+    let [holder, other] = [(); 2].map(|()| cluster.open_isolated_connection("counter", ""));
+    holder.execute_batch(SCHEMA).unwrap();
+    for end in ["COMMIT", "ROLLBACK", "COMMIT"] {
+        holder.execute_batch(&format!("BEGIN; {INCREMENT}")).unwrap();
+        move_counter(&cluster);
+        assert_failure(&other, INCREMENT, SQLITE_BUSY);
+        holder.execute_batch(end).unwrap();
+        other.execute_batch(INCREMENT).unwrap();
+    }
+    assert_eq!(get_counter(&holder), 5);
+}
+
+#[test]
+fn moves_and_a_rolling_restart_fail_no_transaction() {
+    static IS_STOPPING: AtomicBool = AtomicBool::new(false);
+    static COMMIT_COUNT: AtomicI64 = AtomicI64::new(0);
+    let cluster = TestCluster::start(2);
+    cluster.open_connection("counter", "").execute_batch(SCHEMA).unwrap();
+    let writers = [(); 3].map(|()| {
+        let connection = cluster.open_isolated_connection("counter", "");
+        connection.busy_timeout(Duration::from_secs(120)).unwrap();
+        thread::spawn(move || {
+            while !IS_STOPPING.load(Relaxed) {
+                connection.execute_batch(&format!("BEGIN; {INCREMENT}")).unwrap();
+                thread::sleep(Duration::from_millis(COMMIT_COUNT.load(Relaxed) as u64 % 4 * 5));
+                connection.execute_batch("COMMIT").unwrap();
+                COMMIT_COUNT.fetch_add(1, Relaxed);
+            }
+        })
+    });
+    let wait_for_commits = || {
+        let target_count = COMMIT_COUNT.load(Relaxed) + 5;
+        wait_until("the writers commit", || {
+            assert!(!writers.iter().any(thread::JoinHandle::is_finished), "a writer has failed");
+            COMMIT_COUNT.load(Relaxed) >= target_count
+        });
+    };
+    for _ in 0..20 {
+        move_counter(&cluster);
+        wait_for_commits();
+    }
+    for server in cluster.processes.list_nodes(Role::Server) {
+        cluster.runtime.block_on(async {
+            server.stop().await.unwrap();
+            server.start().await.unwrap();
+            cluster.processes.wait_until_registered(server).await.unwrap();
+        });
+        wait_for_commits();
+    }
+    IS_STOPPING.store(true, Relaxed);
+    writers.into_iter().for_each(|writer| writer.join().unwrap());
+    assert_eq!(get_counter(&cluster.open_connection("counter", "")), COMMIT_COUNT.load(Relaxed));
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod concurrency;
 mod parameters;
 mod random_sql;
 mod refusals;
+mod requests;
 mod restores;
 mod stock;
 mod support;

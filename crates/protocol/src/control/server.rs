@@ -89,6 +89,12 @@ pub enum ServerRequest {
     },
     /// Result: [`ReservationReply`].
     ReserveCommit(ReservationRequest),
+    /// Gives this server the reservation of a database that is about to move to it.
+    AdoptReservation {
+        holder_id: u64,
+        previous_lsn: Lsn,
+        duration_ms: u32,
+    },
     /// Requires a server with `enable_failpoints`. Result: how often the failpoint was reached.
     Failpoint(FailpointRequest),
 }
@@ -186,6 +192,7 @@ impl ServerRequest {
             Self::HoldVersion { .. } => "hold_version",
             Self::ExpireVersions { .. } => "expire_versions",
             Self::ReserveCommit { .. } => "reserve_commit",
+            Self::AdoptReservation { .. } => "adopt_reservation",
             Self::Failpoint(_) => "failpoint",
         }
     }

@@ -1,0 +1,190 @@
+//! The requests that connections send, as a proxy in front of the server sees them.
+
+use std::{
+    io::{self, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    thread,
+    time::Duration,
+};
+
+use pagestore_client::Access;
+use pagestore_local_cluster::Role;
+use parking_lot::Mutex;
+use rusqlite::{Connection, ffi::*};
+
+use crate::support::*;
+
+const SCHEMA: &str = "CREATE TABLE items AS SELECT 0 AS value";
+const UPDATE: &str = "UPDATE items SET value = value + 1";
+
+/// Observes only the connections of database tokens.
+#[derive(Default)]
+struct Proxy {
+    requests: Mutex<Vec<&'static str>>,
+    /// Makes the next commit lose its response, and sets `is_partitioned`.
+    loses_commit_response: AtomicBool,
+    is_partitioned: AtomicBool,
+}
+
+impl Proxy {
+    fn start_cluster() -> (TestCluster, Arc<Self>) {
+        let proxy = Arc::new(Self::default());
+        let hook_proxy = proxy.clone();
+        let cluster = TestCluster::start_with(1, |config| {
+            config.link_hook = Some(Arc::new(move |link| match link.target_role {
+                Role::Server => hook_proxy.clone().start_listener(link.target_address),
+                _ => Ok(link.target_address),
+            }));
+        });
+        cluster.open_isolated_connection("items", "").execute_batch(SCHEMA).unwrap();
+        (cluster, proxy)
+    }
+
+    fn start_listener(self: Arc<Self>, server_address: String) -> io::Result<String> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let address = listener.local_addr()?.to_string();
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let Ok(server) = TcpStream::connect(&server_address) else { continue };
+                let proxy = self.clone();
+                thread::spawn(move || {
+                    let close_streams = |_| {
+                        [&client, &server].map(|stream| stream.shutdown(Shutdown::Both).is_ok())
+                    };
+                    thread::scope(|scope| {
+                        scope.spawn(|| {
+                            close_streams(io::copy(&mut &server, &mut &client).map(drop))
+                        });
+                        close_streams(proxy.forward_requests(&client, &server));
+                    });
+                });
+            }
+        });
+        Ok(address)
+    }
+
+    fn forward_requests(&self, mut client: &TcpStream, mut server: &TcpStream) -> io::Result<()> {
+        client.set_nodelay(true)?;
+        server.set_nodelay(true)?;
+        io::copy(&mut client.take(4), &mut server)?;
+        let mut is_observed = false;
+        loop {
+            let mut frame = vec![0; 16];
+            client.read_exact(&mut frame)?;
+            let length = u32::from_le_bytes(frame[..4].try_into().unwrap());
+            client.take(length.into()).read_to_end(&mut frame)?;
+            let payload = String::from_utf8_lossy(&frame[16..]);
+            is_observed |= frame[4] == 1 && payload.contains("psdb");
+            let name = match frame[4] {
+                _ if !is_observed => None,
+                _ if self.is_partitioned.load(SeqCst) => return Ok(()),
+                1 | 2 => None,
+                3 => Some("pages"),
+                6 => Some("commit"),
+                8 if payload.contains("read_changes") => Some("changes"),
+                8 if payload.contains(r#""wait_ms":60000"#) => Some("wait"),
+                8 if payload.contains("wait_ms") => Some("lock"),
+                8 if payload.contains(r#""duration_ms":0"#) => Some("unlock"),
+                // A slow transaction sends renewals and checks the retention, in the background.
+                8 if payload.contains("reserve_commit") => None,
+                7 => None,
+                _ => Some("other"),
+            };
+            self.requests.lock().extend(name);
+            if name == Some("commit") && self.loses_commit_response.swap(false, SeqCst) {
+                self.is_partitioned.store(true, SeqCst);
+                client.shutdown(Shutdown::Write)?;
+            }
+            server.write_all(&frame)?;
+        }
+    }
+
+    fn take_requests(&self) -> Vec<&'static str> {
+        std::mem::take(&mut self.requests.lock())
+    }
+}
+
+#[test]
+fn a_read_takes_one_round_trip_a_write_two_and_a_new_connection_none() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    let [uri, other_uri] = [3600, 3601].map(|ttl_s| {
+        cluster.create_uri_with_token(
+            "items",
+            &cluster.issue_token("items", Access::Write, ttl_s),
+            "",
+        )
+    });
+    let other_process = cluster.open_isolated_connection("items", "");
+    Connection::open(&uri).unwrap().execute_batch(UPDATE).unwrap();
+    cluster.runtime.block_on(cluster.processes.get_node(Role::Controller, 0).kill()).unwrap();
+    proxy.take_requests();
+
+    let connection = Connection::open(&uri).unwrap();
+    let assert_requests = |sql: &str, expected_requests: &[&str]| {
+        connection.execute_batch(sql).unwrap();
+        assert_eq!(proxy.take_requests(), expected_requests, "{sql}");
+    };
+    let select = "SELECT * FROM items WHERE value < 0";
+    assert_requests("PRAGMA foreign_keys = ON", &[]);
+    // SQLite reads the schema in a transaction of its own.
+    assert_requests(select, &["changes", "changes"]);
+    assert_requests(select, &["changes"]);
+    assert_requests(&format!("BEGIN; {select}; {select}; COMMIT"), &["changes"]);
+    assert_requests(UPDATE, &["lock", "commit"]);
+    assert_requests(&format!("BEGIN; {UPDATE}; {select}; {UPDATE}; COMMIT"), &["lock", "commit"]);
+    assert_requests(&format!("BEGIN IMMEDIATE; {select}; {UPDATE}; COMMIT"), &["lock", "commit"]);
+    assert_requests(&format!("BEGIN; {UPDATE}; ROLLBACK"), &["lock", "unlock"]);
+    assert_requests(&format!("BEGIN; {select}; {UPDATE}; COMMIT"), &["changes", "lock", "commit"]);
+    // The changed pages come in one request, and the epoch comes with the lock.
+    other_process.execute_batch(UPDATE).unwrap();
+    assert_requests(UPDATE, &["lock", "pages", "commit"]);
+
+    let with_other_token = Connection::open(other_uri).unwrap();
+    assert_eq!(query_value::<i64>(&with_other_token, "SELECT value FROM items"), 8);
+    assert!(!proxy.take_requests().contains(&"pages"));
+}
+
+#[test]
+fn writers_get_the_lock_in_their_order_of_arrival() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    let holder = cluster.open_isolated_connection("items", "");
+    holder.execute_batch("BEGIN; DELETE FROM items").unwrap();
+    let short_waiter = cluster.open_isolated_connection("items", "");
+    short_waiter.busy_timeout(Duration::from_millis(20)).unwrap();
+    thread::scope(|scope| {
+        for index in 0..6 {
+            let writer = cluster.open_connection_with_access("items", Access::Write, "");
+            writer.busy_timeout(Duration::from_secs(120)).unwrap();
+            scope.spawn(move || writer.execute("INSERT INTO items VALUES (?)", [index]).unwrap());
+            wait_until("the writer waits", || proxy.take_requests().contains(&"wait"));
+            // This request follows the writer's, and must leave the queue again.
+            assert_failure(&short_waiter, UPDATE, SQLITE_BUSY);
+        }
+        holder.busy_timeout(Duration::from_secs(120)).unwrap();
+        holder.execute_batch("COMMIT; INSERT INTO items VALUES (6)").unwrap();
+    });
+    short_waiter.execute_batch(UPDATE).unwrap();
+    let values: String = query_value(&holder, "SELECT group_concat(value) FROM items");
+    assert_eq!(values, "1,2,3,4,5,6,7");
+}
+
+#[test]
+fn a_commit_whose_response_was_lost_finds_its_outcome_after_many_other_writers() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    let connection =
+        cluster.open_connection_with_access("items", Access::Write, "&timeout_ms=120000");
+    let others = [(); 2].map(|()| cluster.open_isolated_connection("items", ""));
+    let get_value = || query_value::<i64>(&others[0], "SELECT value FROM items");
+    proxy.loses_commit_response.store(true, SeqCst);
+    let commit = thread::spawn(move || connection.execute_batch(UPDATE));
+    wait_until("the commit is stored", || get_value() == 1);
+    others.iter().cycle().take(80).for_each(|other| other.execute_batch(UPDATE).unwrap());
+    assert!(!commit.is_finished());
+    proxy.is_partitioned.store(false, SeqCst);
+    commit.join().unwrap().unwrap();
+    assert_eq!(get_value(), 81);
+}

@@ -1,0 +1,293 @@
+//! An advisory lock on each database's next commit, with a first-in, first-out queue.
+//!
+//! Invariants:
+//! - A database has at most one holder. Its reservation ends with the next commit, its release or
+//!   its duration. While a request waits, only the first one can become the holder.
+//! - Commits do not check it: writer epochs and `previous_lsn` keep the log correct without it.
+//! - It is held in memory. A move hands it to the destination before that can serve the database,
+//!   and a failover drops it.
+//! - Every reply is confirmed, so its LSN includes each commit acknowledged before the request.
+//! - `queues` is not locked across an `await`.
+
+mod queue;
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use pagestore_platform::Environment;
+use pagestore_protocol::{
+    Authenticator, Connection,
+    control::{ReservationReply, ReservationRequest, ServerRequest, TransactionStart},
+};
+use pagestore_storage::{Attachment, ChangeQuery, StorageEngine, WriterCondition};
+use pagestore_types::{
+    ApiError, DatabaseId, ErrorCode, Lsn, ReservationOutcome, ServerAddress, WriterEpoch,
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until, timeout},
+};
+
+use self::queue::{Holder, Queue};
+use crate::state::get_wait_timeout;
+
+const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(60);
+const MAX_WAITER_COUNT: usize = 1024;
+/// How long a move is delayed for a destination that does not answer.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Reservations {
+    queues: Mutex<HashMap<DatabaseId, Queue>>,
+    environment: Environment,
+    authenticator: Authenticator,
+    max_commit_bytes: u64,
+}
+
+/// Updates a queue when it is dropped, which a cancelled request does too.
+struct QueueGuard<'a, F: FnMut(&mut Queue)> {
+    reservations: &'a Reservations,
+    database_id: DatabaseId,
+    update: F,
+}
+
+impl<F: FnMut(&mut Queue)> Drop for QueueGuard<'_, F> {
+    fn drop(&mut self) {
+        self.reservations.update_queue(self.database_id, &mut self.update);
+    }
+}
+
+impl Reservations {
+    pub fn new(
+        environment: Environment,
+        authenticator: Authenticator,
+        max_commit_bytes: u64,
+    ) -> Self {
+        Self { queues: Mutex::default(), environment, authenticator, max_commit_bytes }
+    }
+
+    fn update_queue<T>(&self, database_id: DatabaseId, update: impl FnOnce(&mut Queue) -> T) -> T {
+        let mut queues = self.queues.lock();
+        if queues.len() == queues.capacity() {
+            queues.retain(|_, queue| !queue.is_unused());
+            let queue_count = queues.len();
+            queues.reserve(queue_count);
+        }
+        update(queues.entry(database_id).or_default())
+    }
+
+    fn update_open_queue<T>(
+        &self,
+        database_id: DatabaseId,
+        update: impl FnOnce(&mut Queue) -> T,
+    ) -> Result<T, ApiError> {
+        self.update_queue(database_id, |queue| match queue.release_count {
+            0 => Ok(update(queue)),
+            _ => Err(ApiError::unavailable(format!("database {database_id} is being released"))),
+        })
+    }
+
+    fn update_on_drop<F: FnMut(&mut Queue)>(
+        &self,
+        database_id: DatabaseId,
+        update: F,
+    ) -> QueueGuard<'_, F> {
+        QueueGuard { reservations: self, database_id, update }
+    }
+
+    pub async fn reserve_commit(
+        &self,
+        attachment: &Arc<Attachment>,
+        request: ReservationRequest,
+    ) -> Result<ReservationReply, ApiError> {
+        let ReservationRequest { holder_id, previous_lsn, duration_ms, transaction } = request;
+        let database_id = attachment.get_id();
+        check_duration(duration_ms)?;
+        let release = |queue: &mut Queue| queue.release_reservation(holder_id);
+        if duration_ms == 0 {
+            self.update_open_queue(database_id, release)?;
+        }
+        let is_holder = duration_ms > 0 && self.wait_until_holder(attachment, request).await?;
+        let reserved_lsn = Mutex::new(Lsn::ZERO);
+        let _request = is_holder.then(|| {
+            self.update_on_drop(database_id, |queue| {
+                queue.finish_request(holder_id, *reserved_lsn.lock());
+            })
+        });
+        let opened_epoch = match transaction.filter(|_| is_holder) {
+            Some(transaction) => open_epoch(attachment, previous_lsn, transaction).await?,
+            None => None,
+        };
+        let query = ChangeQuery {
+            after_lsn: transaction.map_or(attachment.get_durable_lsn(), |_| previous_lsn),
+            after_epoch: transaction.and_then(|transaction| transaction.previous_epoch),
+            max_wait: Duration::ZERO,
+            // Opening an epoch has confirmed the ownership.
+            may_lag: opened_epoch.is_some(),
+        };
+        let changes = attachment.read_changes(query).await?;
+        let is_granted = is_holder && request.accepts_lsn(changes.lsn);
+        if is_granted {
+            *reserved_lsn.lock() = changes.lsn;
+        }
+        let outcome = ReservationOutcome {
+            is_granted,
+            durable_lsn: changes.lsn,
+            writer_epoch: changes.writer_epoch,
+            max_commit_bytes: self.max_commit_bytes,
+        };
+        Ok(ReservationReply { outcome, opened_epoch, changes: transaction.map(|_| changes) })
+    }
+
+    /// Returns whether [`Queue::start_request`] has accepted `request` within its `wait_ms`.
+    async fn wait_until_holder(
+        &self,
+        attachment: &Attachment,
+        request: ReservationRequest,
+    ) -> Result<bool, ApiError> {
+        let (database_id, duration) = (attachment.get_id(), check_duration(request.duration_ms)?);
+        let max_wait = get_wait_timeout(request.transaction.map_or(0, |start| start.wait_ms));
+        let (deadline, signal) = (Instant::now() + max_wait, Arc::new(Notify::new()));
+        self.update_open_queue(database_id, |queue| {
+            if queue.waiters.len() >= MAX_WAITER_COUNT && !max_wait.is_zero() {
+                let message = format!("{MAX_WAITER_COUNT} writers are waiting for the reservation");
+                return Err(ApiError::throttled(message));
+            }
+            queue.waiters.push_back((request.holder_id, signal.clone()));
+            Ok(())
+        })??;
+        let _waiter = self.update_on_drop(database_id, |queue| {
+            queue.waiters.retain(|(_, other)| !Arc::ptr_eq(other, &signal));
+            queue.wake_first_waiter();
+        });
+        loop {
+            let (is_holder, position, holder) = self.update_open_queue(database_id, |queue| {
+                let durable_lsn = attachment.get_durable_lsn();
+                let position =
+                    queue.find_waiter(&signal).filter(|_| request.accepts_lsn(durable_lsn));
+                let is_holder = position.is_some()
+                    && attachment.is_active()
+                    && queue.start_request(request.holder_id, duration, durable_lsn);
+                (is_holder, position, queue.get_holder(durable_lsn))
+            })?;
+            if is_holder
+                || position.is_none()
+                || Instant::now() >= deadline
+                || !attachment.is_active()
+            {
+                return Ok(is_holder);
+            }
+            // Only the first waiter watches the holder. Each of the holder's requests wakes it.
+            let holder = holder.filter(|holder| position == Some(0) && !holder.is_starting);
+            let expiration_time = (holder.filter(|holder| holder.request_count == 0))
+                .map_or(deadline, |holder| holder.expiration_time.min(deadline));
+            let next_lsn =
+                holder.map_or(Lsn::MAX, |holder| Lsn(holder.previous_lsn.0.saturating_add(1)));
+            tokio::select! {
+                biased;
+                () = signal.notified() => {}
+                () = sleep_until(expiration_time) => {}
+                result = attachment.wait_for_lsn(&[], next_lsn, None, max_wait), if holder.is_some() => {
+                    if result.as_ref().is_err_and(|error| error.code != ErrorCode::LsnNotDurable) {
+                        result?;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Releases a database. Its reservation goes to `successor` first, so that a transaction in
+    /// progress keeps its write lock. Waiting requests are refused, and wait there again.
+    pub async fn release_database(
+        &self,
+        engine: &Arc<StorageEngine>,
+        database_id: DatabaseId,
+        successor: Option<ServerAddress>,
+    ) -> Result<(), ApiError> {
+        let attachment = engine.get_attachment(database_id);
+        let durable_lsn = attachment.map_or(Lsn::ZERO, |attachment| attachment.get_durable_lsn());
+        let holder = self.update_queue(database_id, |queue| {
+            queue.release_count += 1;
+            queue.wake_first_waiter();
+            queue.get_holder(durable_lsn)
+        });
+        let _release = self.update_on_drop(database_id, |queue| queue.release_count -= 1);
+        if let (Some(holder), Some(successor)) = (holder, &successor) {
+            let handover = self.hand_over(database_id, holder, &successor.address);
+            let result = timeout(HANDOVER_TIMEOUT, handover).await;
+            if !matches!(result, Ok(Ok(()))) {
+                tracing::warn!(%database_id, ?result, "moving without the commit reservation");
+            }
+        }
+        engine.release(database_id, successor).await?;
+        self.update_queue(database_id, |queue| queue.holder = None);
+        Ok(())
+    }
+
+    async fn hand_over(
+        &self,
+        database_id: DatabaseId,
+        holder: Holder,
+        address: &str,
+    ) -> Result<(), ApiError> {
+        let request = ServerRequest::AdoptReservation {
+            holder_id: holder.id,
+            previous_lsn: holder.previous_lsn,
+            duration_ms: holder.duration.as_millis() as u32,
+        };
+        let connection =
+            Connection::connect_as_node(&self.environment, address, &self.authenticator).await?;
+        connection.call_server(database_id, request, HANDOVER_TIMEOUT).await
+    }
+
+    pub fn adopt_reservation(
+        &self,
+        database_id: DatabaseId,
+        holder_id: u64,
+        previous_lsn: Lsn,
+        duration_ms: u32,
+    ) -> Result<(), ApiError> {
+        let holder = Holder {
+            id: holder_id,
+            previous_lsn,
+            duration: check_duration(duration_ms)?,
+            expiration_time: Instant::now() + MAX_RESERVATION_DURATION,
+            request_count: 0,
+            is_starting: false,
+        };
+        self.update_queue(database_id, |queue| queue.holder = Some(holder));
+        Ok(())
+    }
+}
+
+fn check_duration(duration_ms: u32) -> Result<Duration, ApiError> {
+    let (duration, limit) = (Duration::from_millis(duration_ms.into()), MAX_RESERVATION_DURATION);
+    if duration > limit {
+        let message = format!("duration_ms is {duration_ms}; the limit is {}", limit.as_millis());
+        return Err(ApiError::invalid_argument(message));
+    }
+    Ok(duration)
+}
+
+/// Opens an epoch for the new holder, unless it has the current one. That saves it a round trip,
+/// and settles every commit of earlier holders.
+async fn open_epoch(
+    attachment: &Arc<Attachment>,
+    previous_lsn: Lsn,
+    transaction: TransactionStart,
+) -> Result<Option<WriterEpoch>, ApiError> {
+    let after_lsn = attachment.get_durable_lsn();
+    let query = ChangeQuery { after_lsn, may_lag: true, ..ChangeQuery::default() };
+    if transaction.owned_epoch == Some(attachment.read_changes(query).await?.writer_epoch) {
+        return Ok(None);
+    }
+    let expected_lsn = (!transaction.accepts_later_lsn).then_some(previous_lsn);
+    let condition = WriterCondition { expected_epoch: None, expected_lsn };
+    match attachment.open_writer_if(transaction.writer_token, condition).await {
+        Ok((epoch, _)) => Ok(Some(epoch)),
+        // The log has moved on, or the token's epoch has ended since an earlier attempt.
+        Err(error) if matches!(error.code, ErrorCode::LsnConflict | ErrorCode::WriterFenced) => {
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    }
+}

@@ -1,0 +1,134 @@
+//! The holder of one database's reservation, and the requests that wait for it.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use pagestore_types::Lsn;
+use tokio::{sync::Notify, time::Instant};
+
+#[derive(Clone, Copy)]
+pub(super) struct Holder {
+    pub id: u64,
+    pub previous_lsn: Lsn,
+    pub duration: Duration,
+    pub expiration_time: Instant,
+    /// The holder's requests that have not been answered. A slow log must not end its reservation.
+    pub request_count: usize,
+    /// Whether `previous_lsn` can still rise, because a former holder's commit may be in flight.
+    pub is_starting: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    pub holder: Option<Holder>,
+    /// The holder id and the signal of each waiting request, in order of arrival.
+    pub waiters: VecDeque<(u64, Arc<Notify>)>,
+    /// While the database is being released, nothing is granted or ended.
+    pub release_count: usize,
+}
+
+impl Queue {
+    pub fn get_holder(&self, durable_lsn: Lsn) -> Option<Holder> {
+        self.holder.filter(|holder| {
+            (holder.is_starting || holder.previous_lsn >= durable_lsn)
+                && (holder.request_count > 0 || holder.expiration_time > Instant::now())
+        })
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.get_holder(Lsn::ZERO).is_none() && self.waiters.is_empty() && self.release_count == 0
+    }
+
+    /// Makes `id` the holder, with one more unanswered request, unless another has or awaits that.
+    pub fn start_request(&mut self, id: u64, duration: Duration, durable_lsn: Lsn) -> bool {
+        if let Some(holder) = &mut self.holder {
+            // The duration of an adopted reservation starts with the database's first request.
+            holder.expiration_time = holder.expiration_time.min(Instant::now() + holder.duration);
+        }
+        let holder = self.get_holder(durable_lsn);
+        let first_id = holder.map(|holder| holder.id).or(self.waiters.front().map(|(id, _)| *id));
+        if first_id.is_some_and(|first_id| first_id != id) {
+            return false;
+        }
+        self.holder = Some(Holder {
+            id,
+            previous_lsn: durable_lsn,
+            duration,
+            expiration_time: Instant::now(),
+            request_count: holder.map_or(0, |holder| holder.request_count) + 1,
+            is_starting: holder.is_none_or(|holder| holder.is_starting),
+        });
+        true
+    }
+
+    /// Is called when a request that `start_request` accepted is answered or cancelled.
+    pub fn finish_request(&mut self, id: u64, previous_lsn: Lsn) {
+        if let Some(holder) = self.holder.as_mut().filter(|holder| holder.id == id) {
+            holder.request_count = holder.request_count.saturating_sub(1);
+            holder.is_starting &= holder.request_count > 0;
+            holder.previous_lsn = holder.previous_lsn.max(previous_lsn);
+            holder.expiration_time = Instant::now() + holder.duration;
+        }
+        self.wake_first_waiter();
+    }
+
+    /// Ends the reservation and the waits of `id`. An unanswered request may be opening an epoch,
+    /// which would fence the next holder, so the reservation lasts until it is answered.
+    pub fn release_reservation(&mut self, id: u64) {
+        if let Some(holder) = self.holder.as_mut().filter(|holder| holder.id == id) {
+            (holder.duration, holder.expiration_time) = (Duration::ZERO, Instant::now());
+        }
+        self.waiters.retain(|(waiter_id, signal)| {
+            if *waiter_id == id {
+                signal.notify_one();
+            }
+            *waiter_id != id
+        });
+        self.wake_first_waiter();
+    }
+
+    pub fn find_waiter(&self, signal: &Arc<Notify>) -> Option<usize> {
+        self.waiters.iter().position(|(_, other)| Arc::ptr_eq(other, signal))
+    }
+
+    pub fn wake_first_waiter(&self) {
+        if let Some((_, signal)) = self.waiters.front() {
+            signal.notify_one();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    const DURATION: Duration = Duration::from_secs(3);
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reservation_ends_with_a_commit_or_its_duration_but_not_during_its_request() {
+        let mut queue = Queue::default();
+        assert!(queue.start_request(1, DURATION, Lsn(5)));
+        advance(2 * DURATION).await;
+        assert!(!queue.start_request(2, DURATION, Lsn(6)));
+        queue.finish_request(1, Lsn(6));
+        assert!(!queue.start_request(2, DURATION, Lsn(6)));
+        assert!(queue.start_request(2, DURATION, Lsn(7)));
+        queue.finish_request(2, Lsn(7));
+        advance(DURATION).await;
+        assert!(queue.start_request(3, DURATION, Lsn(7)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_release_takes_effect_after_the_request_and_favors_the_first_waiter() {
+        let mut queue = Queue::default();
+        assert!(queue.start_request(1, DURATION, Lsn(5)));
+        queue.waiters.extend([2, 3].map(|id| (id, Arc::default())));
+        queue.release_reservation(1);
+        assert!(!queue.start_request(2, DURATION, Lsn(5)));
+        queue.finish_request(1, Lsn(5));
+        for (id, is_expected) in [(1, false), (3, false), (2, true)] {
+            assert_eq!(queue.start_request(id, DURATION, Lsn(5)), is_expected, "holder {id}");
+        }
+    }
+}
