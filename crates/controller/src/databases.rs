@@ -193,10 +193,10 @@ impl Leader {
         server: &ServerId,
     ) -> Result<DatabaseInfo, ApiError> {
         let id = self.resolve_database(selector).await?;
-        let state = run_move(&self.catalog, id, MoveReason::Request, |state, _| {
+        let outcome = run_move(&self.catalog, id, MoveReason::Request, |state, _| {
             check_requested_server(state, server).map(|()| Some(server.clone()))
-        })
-        .await?;
+        });
+        let state = self.reconciler.wait_unless_damaged(id, outcome).await??;
         let record = state.select_database(&id.into())?;
         if record.server != *server {
             return Err(ApiError::unavailable(format!(
@@ -227,8 +227,8 @@ impl Leader {
             transaction.edit_database(id, |record| record.operation = Some(Operation::Delete));
             Ok(id)
         });
-        wait_until_idle(&self.catalog, begin_delete.await?).await;
-        Ok(())
+        let id = begin_delete.await?;
+        self.reconciler.wait_unless_damaged(id, wait_until_idle(&self.catalog, id)).await.map(drop)
     }
 
     pub async fn update_database(

@@ -35,11 +35,11 @@ pub(crate) struct Leader {
     pub term: Term,
     pub fleet: Arc<Fleet>,
     pub log_servers: Arc<LogServers>,
+    pub reconciler: Arc<Reconciler>,
     pub routes: Arc<Routes>,
     pub servers: ServerAdministration,
     pub term_ended: CancellationToken,
     budget: Arc<StoreBudget>,
-    reconciler: Arc<Reconciler>,
     rebalancer: Option<Arc<Rebalancer>>,
 }
 

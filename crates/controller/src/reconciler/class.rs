@@ -43,8 +43,7 @@ impl Class {
     pub fn get_limits(self) -> Limits {
         let (fleet_count, server_count) = match self {
             Self::UrgentRecovery => (4096, 512),
-            Self::Create => (256, 256),
-            Self::Delete | Self::RequestedMove => (512, 256),
+            Self::Create | Self::Delete | Self::RequestedMove => (512, 256),
             Self::Shutdown | Self::IdleRecovery => (1024, 128),
             Self::Drain | Self::Refill => (1024, 64),
         };

@@ -17,7 +17,7 @@ mod migration;
 mod operation_table;
 mod recovery;
 
-use std::{collections::BTreeSet, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use imbl::ordmap::DiffItem;
@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     task::JoinSet,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use self::{
@@ -51,6 +51,7 @@ const BUSY_PASS_INTERVAL: Duration = Duration::from_millis(10);
 const IDLE_PASS_INTERVAL: Duration = Duration::from_millis(100);
 /// Lookups can arrive by the thousand, and each would otherwise cause a pass.
 const MIN_URGENT_PASS_INTERVAL: Duration = Duration::from_millis(2);
+const DAMAGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Reconciler {
     term: Arc<Term>,
@@ -96,6 +97,25 @@ impl Reconciler {
         ids.all(|id| table.is_released(id))
     }
 
+    /// Waits for `outcome`, unless the operation of the database needs an object that is damaged.
+    pub async fn wait_unless_damaged<T>(
+        &self,
+        id: DatabaseId,
+        outcome: impl Future<Output = T>,
+    ) -> Result<T, ApiError> {
+        let mut outcome = pin!(outcome);
+        loop {
+            if let Ok(value) = timeout(DAMAGE_POLL_INTERVAL, &mut outcome).await {
+                return Ok(value);
+            }
+            if let Some(ApiError { message, .. }) = self.table.lock().find_damage(id) {
+                return Err(ApiError::data_corrupt(format!(
+                    "the operation on database {id} stays pending until the damage is repaired: {message}"
+                )));
+            }
+        }
+    }
+
     /// Returns the oldest operations.
     pub fn list_operations(&self) -> Vec<OperationInfo> {
         self.table.lock().list_operations()
@@ -115,7 +135,7 @@ impl Reconciler {
             let start_time = Instant::now();
             let has_work = self.run_pass(&mut loop_state, || receiver.borrow_and_update().clone());
             let wait_for_request = async {
-                tokio::time::sleep_until(start_time + MIN_URGENT_PASS_INTERVAL).await;
+                sleep_until(start_time + MIN_URGENT_PASS_INTERVAL).await;
                 self.request_signal.notified().await;
             };
             tokio::select! {

@@ -16,7 +16,7 @@ use std::{
 
 use pagestore_platform::Environment;
 use pagestore_protocol::control::OperationInfo;
-use pagestore_types::{ApiError, DatabaseId, ServerId};
+use pagestore_types::{ApiError, DatabaseId, ErrorCode, ServerId};
 use tokio::{task::AbortHandle, time::Instant};
 
 use super::class::{Class, QueueId};
@@ -36,7 +36,7 @@ pub(super) struct Entry {
     queue_id: QueueId,
     status: Status,
     retry_delay: Duration,
-    last_error: Option<String>,
+    last_error: Option<ApiError>,
 }
 
 enum Status {
@@ -187,7 +187,7 @@ impl OperationTable {
                 delay = environment.apply_jitter(entry.retry_delay);
                 entry.retry_delay = (entry.retry_delay * 2).min(MAX_RETRY_DELAY);
                 entry.failure_count += 1;
-                entry.last_error = Some(error.to_string());
+                entry.last_error = Some(error);
             }
         }
         entry.status = Status::Queued(Instant::now() + delay);
@@ -216,6 +216,12 @@ impl OperationTable {
         self.entries.get(&id).is_some_and(|entry| entry.is_released.load(Relaxed))
     }
 
+    /// Returns the error of an operation that keeps failing because of a damaged object.
+    pub fn find_damage(&self, id: DatabaseId) -> Option<ApiError> {
+        let entry = self.entries.get(&id).filter(|entry| entry.failure_count > 1)?;
+        entry.last_error.clone().filter(|error| error.code == ErrorCode::DataCorrupt)
+    }
+
     /// Returns the oldest operations.
     pub fn list_operations(&self) -> Vec<OperationInfo> {
         let mut entries: Vec<_> = self.entries.values().collect();
@@ -231,7 +237,7 @@ impl OperationTable {
             server: entry.record.server.clone(),
             destination: entry.record.get_destination().cloned(),
             elapsed_ms: entry.start_time.elapsed().as_millis() as u64,
-            last_error: entry.last_error.clone(),
+            last_error: entry.last_error.as_ref().map(ApiError::to_string),
         };
         entries.into_iter().map(describe_operation).collect()
     }

@@ -120,3 +120,29 @@ async fn a_database_without_a_manifest_fails_over_and_reports_the_damage() {
     assert_eq!(get_error_code(counters[0].increment().await), Some(ErrorCode::DataCorrupt));
     assert_eq!(cluster.list_database_counts().await, [0, 2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_operation_on_a_corrupt_manifest_names_it_and_finishes_after_the_repair() {
+    let cluster = Cluster::start(2).await;
+    let id =
+        cluster.client.create_database(parse_name("orders"), Default::default()).await.unwrap().id;
+    let key = get_manifest_key(id);
+    cluster.store.corrupt_object(&key, 10);
+    let move_error = cluster.client.move_database(id, get_server_id(1)).await.unwrap_err();
+    for error in [move_error, cluster.client.delete_database(id).await.unwrap_err()] {
+        assert!(error.code == ErrorCode::DataCorrupt && error.message.contains(&key), "{error}");
+    }
+    cluster.store.corrupt_object(&key, 10);
+    cluster.wait_until_settled().await;
+    cluster.assert_deleted(id).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_deletion_of_a_database_without_a_manifest_stops_its_owner() {
+    let cluster = Cluster::start(2).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    cluster.network.partition_hosts("server-0", CONTROLLER);
+    cluster.store.remove_object(&get_manifest_key(counter.id));
+    cluster.client.delete_database(counter.id).await.unwrap();
+    assert_eq!(get_error_code(counter.increment().await), Some(ErrorCode::DatabaseNotFound));
+}

@@ -1,8 +1,11 @@
 //! Operations that overlap with each other, with failures, and with late requests.
 
-use futures::join;
+use std::time::Duration;
+
+use futures::{future::join_all, join};
 use pagestore_protocol::control::{ControllerRequest, DatabaseInfo, ServerRequest, ServerState};
 use pagestore_types::{ErrorCode, ServerAddress};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     databases::{MOVE_FAILPOINTS, request_move},
@@ -137,5 +140,35 @@ async fn a_route_is_repaired_after_a_late_release() {
         counter.verify().await;
         cluster.wait_until_settled().await;
         cluster.assert_served_by(&counter, 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_stuck_moves_is_bounded_delays_nothing_and_is_dropped_when_obsolete() {
+    let mut cluster = Cluster::start(2).await;
+    let counters = cluster.create_counters(1000, 0).await;
+    let _failpoint = cluster.pause_at("move.before_prefetch", None);
+    let moves = counters.iter().map(|it| cluster.client.move_database(it.id, get_server_id(1)));
+    timeout(Duration::from_secs(1), join_all(moves)).await.unwrap_err();
+
+    cluster.restart_controller().await;
+    let failpoint = cluster.pause_at("move.before_prefetch", None);
+    cluster.store.take_requests();
+    sleep(Duration::from_secs(60)).await;
+    let requests = cluster.store.take_requests();
+    let attempt_count =
+        requests.iter().filter(|request| request.key.ends_with("/manifest")).count();
+    assert_eq!(attempt_count, 256);
+    let create_and_delete = async {
+        cluster.client.delete_database(cluster.create_counter("orders", 0).await.id).await
+    };
+    timeout(Duration::from_millis(500), create_and_delete).await.unwrap().unwrap();
+
+    let generation = cluster.get_manifest(counters[999].id).await.generation;
+    cluster.kill_server(1).await;
+    failpoint.release();
+    cluster.wait_until_settled().await;
+    for counter in &counters {
+        assert_eq!(cluster.get_manifest(counter.id).await.generation, generation);
     }
 }

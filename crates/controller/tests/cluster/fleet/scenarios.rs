@@ -1,4 +1,4 @@
-//! The correlated faults. Every one must also pass [`Report::assert_recovered`].
+//! The correlated faults. Every one must also pass `Report::assert_recovered`.
 
 use std::time::Duration;
 
@@ -8,7 +8,6 @@ use pagestore_protocol::control::{ClusterInfo, ServerState};
 use tokio::{task::JoinSet, time::sleep};
 
 use super::{
-    report::Report,
     simulation::{FleetSize, Simulation, ZONE_COUNT, get_database_name, read_setting},
     traffic::{delete_database, needs_retry},
 };
@@ -233,7 +232,8 @@ async fn drains_during_mass_deletion_fill_the_new_servers() {
 }
 
 /// Applies one fault to a zone, a machine or a random subset of the servers, and repairs it.
-async fn inject_random_fault(simulation: &mut Simulation) {
+/// Returns the size of that subset.
+async fn inject_random_fault(simulation: &mut Simulation) -> usize {
     let environment = simulation.environment.clone();
     let generate_below = |limit: usize| environment.generate_u64() as usize % limit;
     let (group_count, group_index) = ([2, ZONE_COUNT, 9][generate_below(3)], generate_below(2));
@@ -280,24 +280,22 @@ async fn inject_random_fault(simulation: &mut Simulation) {
     if loses_controller {
         simulation.start_controller(controller).await;
     }
-}
-
-async fn run_random_faults(size: FleetSize, seed: u64) -> Report {
-    const FAULT_COUNT: usize = 4;
-    println!("seed {seed}");
-    let mut simulation = Simulation::start(size, seed).await;
-    for _ in 0..FAULT_COUNT {
-        // The next fault starts while the fleet is still recovering.
-        sleep(Duration::from_millis(simulation.environment.generate_u64() % 6000)).await;
-        inject_random_fault(&mut simulation).await;
-    }
-    let report = simulation.finish(|_| true).await;
-    assert!(report.peaks.operation_count <= MAX_PLANNED_MOVE_COUNT, "{report:#?}");
-    assert!(report.move_count <= FAULT_COUNT * size.database_count, "{report:#?}");
-    report
+    indexes.len()
 }
 
 #[tokio::test(start_paused = true)]
 async fn hundreds_of_servers_converge_after_random_correlated_faults() {
-    run_random_faults(FleetSize::from_environment(200, 4000), read_setting("SEED", 0) as u64).await;
+    let size = FleetSize::from_environment(200, 4000);
+    let mut simulation = Simulation::start(size, read_setting("SEED", 0) as u64).await;
+    let mut affected_server_count = 0;
+    for _ in 0..4 {
+        // The next fault starts while the fleet is still recovering.
+        sleep(Duration::from_millis(simulation.environment.generate_u64() % 6000)).await;
+        affected_server_count += inject_random_fault(&mut simulation).await;
+    }
+    let report = simulation.finish(|_| true).await;
+    assert!(report.peaks.operation_count <= MAX_PLANNED_MOVE_COUNT, "{report:#?}");
+    // Each database of an affected server may have to leave and return.
+    let necessary_move_count = 2 * affected_server_count * size.get_count_per_server();
+    assert!(report.move_count <= 2 * necessary_move_count, "{report:#?}");
 }
