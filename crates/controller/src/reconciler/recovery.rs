@@ -18,7 +18,9 @@ use crate::{
     placement::Placement,
 };
 
-/// Idle databases stay for this long after a server has joined, since theirs may be starting too.
+/// Idle databases stay for this long after a failure, since a fenced process restarts by itself.
+const RESTART_DELAY: Duration = Duration::from_secs(2);
+/// They also stay for this long after a server has joined, since theirs may be starting too.
 const CLUSTER_START_DELAY: Duration = Duration::from_secs(3);
 /// If most servers are down, their idle databases stay for this long. They would overload the
 /// survivors, and a failure of that size, such as a power loss, is usually repaired.
@@ -34,7 +36,8 @@ pub(super) struct RecoveryPlanner {
     /// The failed processes and the destinations for which `assignments` were made.
     planned_log_ids: BTreeSet<LogId>,
     planned_destinations: Vec<ServerId>,
-    join_time: Instant,
+    /// No idle database moves before this time.
+    idle_start_time: Instant,
     majority_failure_time: Option<Instant>,
 }
 
@@ -45,7 +48,7 @@ impl RecoveryPlanner {
             assignments: Vec::new(),
             planned_log_ids: BTreeSet::new(),
             planned_destinations: Vec::new(),
-            join_time: Instant::now(),
+            idle_start_time: Instant::now(),
             majority_failure_time: None,
         }
     }
@@ -116,16 +119,17 @@ impl RecoveryPlanner {
             &mut self.planned_log_ids,
             failed.iter().map(|server| server.log_id).collect(),
         );
-        if self.planned_log_ids.is_subset(&previous_log_ids)
-            && self.planned_destinations.iter().eq(destinations.iter().copied())
-        {
+        let has_new_failure = !self.planned_log_ids.is_subset(&previous_log_ids);
+        if !has_new_failure && self.planned_destinations.iter().eq(destinations.iter().copied()) {
             if self.planned_log_ids != previous_log_ids {
                 self.assignments.retain(|it| failed.iter().any(|server| server.id == it.source));
             }
             return;
         }
         if destinations.len() > self.planned_destinations.len() {
-            self.join_time = Instant::now();
+            self.idle_start_time = Instant::now() + CLUSTER_START_DELAY;
+        } else if has_new_failure {
+            self.idle_start_time = self.idle_start_time.max(Instant::now() + RESTART_DELAY);
         }
         self.planned_destinations = destinations.iter().copied().cloned().collect();
         let describe_failure = |server: &&ServerRecord| {
@@ -157,7 +161,7 @@ impl RecoveryPlanner {
             && failed.iter().map(count_hosted).sum::<usize>() > MAX_UNDELAYED_DATABASE_COUNT;
         self.majority_failure_time =
             is_majority_failure.then(|| self.majority_failure_time.unwrap_or_else(Instant::now));
-        self.join_time.elapsed() >= CLUSTER_START_DELAY
+        Instant::now() >= self.idle_start_time
             && self
                 .majority_failure_time
                 .is_none_or(|time| time.elapsed() >= MAJORITY_FAILURE_DELAY)

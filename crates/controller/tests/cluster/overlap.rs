@@ -153,12 +153,8 @@ async fn a_backlog_of_stuck_moves_is_bounded_delays_nothing_and_is_dropped_when_
 
     cluster.restart_controller().await;
     let failpoint = cluster.pause_at("move.before_prefetch", None);
-    cluster.store.take_requests();
     sleep(Duration::from_secs(60)).await;
-    let requests = cluster.store.take_requests();
-    let attempt_count =
-        requests.iter().filter(|request| request.key.ends_with("/manifest")).count();
-    assert_eq!(attempt_count, 256);
+    assert_eq!(failpoint.get_hit_count(), 256);
     let create_and_delete = async {
         cluster.client.delete_database(cluster.create_counter("orders", 0).await.id).await
     };
