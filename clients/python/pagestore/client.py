@@ -110,6 +110,10 @@ class Client:
         """Forget a server that is down and has no database."""
         self._client.remove_server(server)
 
+    def finalize_cluster(self) -> int:
+        """End a rolling upgrade, which rules out a rollback. Return the new format level."""
+        return self._client.finalize_cluster()
+
     def set_rebalance_paused(self, is_paused: bool) -> None:
         """Pause or resume automatic rebalancing."""
         self._client.set_rebalance_paused(is_paused)

@@ -142,6 +142,10 @@ impl Client {
         self.executor.run_future(python, self.client.remove_server(server.parse()?))
     }
 
+    fn finalize_cluster(&self, python: Python<'_>) -> Result<u32> {
+        Ok(self.executor.run_future(python, self.client.finalize_cluster())?.format_level.0)
+    }
+
     fn set_rebalance_paused(&self, python: Python<'_>, is_paused: bool) -> Result<()> {
         self.executor.run_future(python, self.client.set_rebalance_paused(is_paused)).map(drop)
     }

@@ -6,7 +6,7 @@ use pagestore_protocol::{
     Access, Request,
     control::{
         ClusterInfo, ControllerRequest, CreateOptions, DatabaseInfo, DatabaseList,
-        DatabaseSelector, DatabaseUpdate, IssuedToken, ServerInfo,
+        DatabaseSelector, DatabaseUpdate, FinalizationResult, IssuedToken, ServerInfo,
     },
 };
 use pagestore_types::{
@@ -247,6 +247,12 @@ impl Client {
 
     pub async fn get_cluster(&self) -> Result<ClusterInfo, ApiError> {
         self.call_controller(ControllerRequest::GetCluster).await
+    }
+
+    /// Ends a rolling upgrade: new formats are written, and a rollback is no longer possible. Fails
+    /// while a server runs an older release.
+    pub async fn finalize_cluster(&self) -> Result<FinalizationResult, ApiError> {
+        self.call_controller(ControllerRequest::FinalizeCluster).await
     }
 
     pub async fn set_rebalance_paused(&self, is_paused: bool) -> Result<ClusterInfo, ApiError> {

@@ -8,7 +8,7 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | Answer a message, and record its intent in the catalog | `requests`, `databases`, `servers` |
+//! | Answer a message, and record its intent in the catalog | `requests`, `databases`, `servers`, `finalization` |
 //! | Reclaim storage; even out load | `cleanup`; `rebalance` |
 //! | Answer lookups and repair routes | `routes` |
 //! | Decide which operations run now, and plan failovers and drains | `reconciler` |
@@ -22,6 +22,7 @@ mod catalog;
 mod cleanup;
 mod config;
 mod databases;
+mod finalization;
 mod fleet;
 mod leader;
 mod log_servers;

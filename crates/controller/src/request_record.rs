@@ -37,6 +37,7 @@ impl<'a> RequestRecord<'a> {
             RemoveServer { .. } => ("remove_server", true),
             GetCluster => ("get_cluster", false),
             SetRebalancePaused { .. } => ("set_rebalance_paused", true),
+            FinalizeCluster => ("finalize_cluster", true),
             Heartbeat(_) => ("heartbeat", false),
             PrepareShutdown { .. } => ("prepare_shutdown", true),
             LogServer(LogServerRequest::Heartbeat(_)) => ("log_server_heartbeat", false),

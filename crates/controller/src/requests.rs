@@ -10,7 +10,10 @@ use pagestore_types::ApiError;
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::{leader::Leader, node::Node, request_record::RequestRecord, routes::LookupPermits};
+use crate::{
+    finalization::Finalization, leader::Leader, node::Node, request_record::RequestRecord,
+    routes::LookupPermits,
+};
 
 /// An operation that has been recorded continues after this, and a repeated request joins it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -94,6 +97,10 @@ impl Node {
             GetCluster => encode_result(Ok(leader.servers.describe_cluster())),
             SetRebalancePaused { is_paused } => {
                 encode_result(leader.servers.set_rebalance_paused(is_paused).await)
+            }
+            FinalizeCluster => {
+                let finalization = Finalization { term: &leader.term, fleet: &leader.fleet };
+                encode_result(finalization.finalize_cluster().await)
             }
             Heartbeat(heartbeat) => encode_result(leader.fleet.handle_heartbeat(heartbeat).await),
             LogServer(request) => leader.log_servers.handle_request(request).await,

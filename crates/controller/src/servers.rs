@@ -140,6 +140,7 @@ impl ServerAdministration {
             operation_count: state.busy_databases.len(),
             operations: self.reconciler.list_operations(),
             pending_purge_count: state.pending_purges.len(),
+            format_level: self.term.bucket.get_format_level(),
             retired_log_count: state.retired_logs.len(),
             replication: self.log_servers.describe_replication(),
         }

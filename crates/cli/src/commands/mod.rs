@@ -1,6 +1,7 @@
 //! The command tree.
 
 mod arguments;
+mod cluster;
 mod controller;
 mod database;
 mod demo;
@@ -45,6 +46,9 @@ pub enum Cli {
     Db(ClientCommand<database::DatabaseCommand>),
     /// List, drain, activate and remove page servers
     Node(ClientCommand<node::NodeCommand>),
+    /// Finalize an upgrade, or recover from damaged object storage
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
     /// Run a workload, verify its results and check its thresholds
     Bench(pagestore_bench::BenchOptions),
     /// Verify and print a stored object: a manifest, layer, log segment or catalog
@@ -86,6 +90,8 @@ impl Cli {
         let command = Self::command().mut_subcommands(|command| {
             if NODE_COMMANDS.contains(&command.get_name()) {
                 add_option_sources(command)
+            } else if command.get_name() == "cluster" {
+                command.mut_subcommand("finalize", add_secret_files)
             } else {
                 add_secret_files(command)
             }
@@ -98,6 +104,7 @@ impl Cli {
             Self::Db(ClientCommand { output, .. }) | Self::Node(ClientCommand { output, .. }) => {
                 output.json
             }
+            Self::Cluster(command) => command.is_json_requested(),
             _ => false,
         }
     }
@@ -127,6 +134,7 @@ impl Cli {
             Self::Node(ClientCommand { command, output, connection }) => {
                 run_async(async { command.run(&connection.connect().await?, output).await })?;
             }
+            Self::Cluster(command) => return run_async(command.run()),
             Self::Bench(options) => {
                 let has_passed = pagestore_bench::run(&options)?;
                 return Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE });
@@ -148,7 +156,7 @@ impl Cli {
     }
 }
 
-fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
+fn run_async<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }
 

@@ -13,3 +13,4 @@ mod http_api;
 mod status_page;
 mod support;
 mod transfer;
+mod upgrade;

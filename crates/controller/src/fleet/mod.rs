@@ -24,7 +24,7 @@ use pagestore_protocol::{
     Authenticator,
     control::{ServerRequest, StoredHeartbeat},
 };
-use pagestore_types::{ApiError, DatabaseId, LogId, ServerId};
+use pagestore_types::{ApiError, DatabaseId, LogId, ServerId, envelope::FormatLevel};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
@@ -71,6 +71,11 @@ impl Fleet {
     /// Returns whether the controller trusts its own view of the cluster.
     pub fn is_view_reliable(&self) -> bool {
         self.health.lock().is_view_reliable()
+    }
+
+    /// Returns the supported and the current format level in the process's latest heartbeat.
+    pub fn get_format_levels(&self, server: &ServerRecord) -> Option<(FormatLevel, FormatLevel)> {
+        self.health.lock().get_observation(server.log_id)?.format_levels
     }
 
     pub fn is_any_server_in_contact(&self) -> bool {

@@ -6,6 +6,7 @@ mod databases;
 mod drain;
 mod evidence;
 mod failover;
+mod finalization;
 mod fleet;
 mod harness;
 mod overlap;

@@ -44,6 +44,8 @@ pub enum ControllerRequest {
     GetCluster,
     /// -> [`ClusterInfo`].
     SetRebalancePaused { is_paused: bool },
+    /// -> [`FinalizationResult`], once every server writes the latest formats. Idempotent.
+    FinalizeCluster,
     /// -> [`HeartbeatReply`]. The first one registers the server.
     Heartbeat(Heartbeat),
     /// -> `()`, once the databases have moved away, or at once if no other server can take them.
@@ -195,8 +197,17 @@ pub struct ClusterInfo {
     pub pending_purge_count: usize,
     /// Logs of ended processes that are not fully trimmed.
     pub retired_log_count: usize,
+    /// The stored formats that may be written.
+    #[serde(default)]
+    pub format_level: FormatLevel,
     #[serde(default)]
     pub replication: ReplicationInfo,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinalizationResult {
+    pub previous_format_level: FormatLevel,
+    pub format_level: FormatLevel,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -122,7 +122,7 @@ fn list_requests() -> Vec<(Request, Option<Access>)> {
     let controller_types = "create_database get_database list_databases move_database \
                             delete_database update_database issue_token list_servers drain_server \
                             activate_server remove_server get_cluster set_rebalance_paused \
-                            prepare_shutdown";
+                            prepare_shutdown finalize_cluster";
     for message_type in controller_types.split(' ') {
         let request = from_value(create_message(message_type)).unwrap();
         requests

@@ -1,0 +1,106 @@
+//! A rolling upgrade from the previous release, its rollback and its finalization.
+
+use std::{fs, os::unix::fs::symlink, path::Path};
+
+use pagestore_local_cluster::{Node, NodeConfig, Role, Signal};
+use serde_json::json;
+
+use crate::support::{EXECUTABLE, TestCluster, expect_failure, wait_until};
+
+const DATABASE_NAMES: [&str; 3] = ["a", "b", "c"];
+const VERSION_ERROR: &str = "format version 2 is not supported";
+
+/// Each node runs the target of its own link in `directory`.
+fn select_executable(directory: &Path, node_id: &str, executable: &str) {
+    drop(fs::remove_file(directory.join(node_id)));
+    symlink(fs::canonicalize(executable).unwrap(), directory.join(node_id)).unwrap();
+}
+
+/// Adds one commit that is flushed and one that is not, and reads every version.
+async fn commit_and_verify(cluster: &TestCluster, last_lsn: &mut u64) {
+    *last_lsn += 2;
+    for name in DATABASE_NAMES {
+        cluster.increment_counter(name, *last_lsn - 1).await;
+        cluster.call(&format!("POST /v1/databases/{name}/flush"), json!({})).await;
+        cluster.increment_counter(name, *last_lsn).await;
+        for lsn in 1..=*last_lsn {
+            cluster.assert_counter(name, lsn).await;
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.1.0"]
+async fn upgrade_rollback_and_finalization_keep_every_commit() {
+    let previous = &std::env::var("PREVIOUS_RELEASE").expect("PREVIOUS_RELEASE is not set");
+    let links = tempfile::tempdir().unwrap();
+    let cluster = TestCluster::start_with(3, |config| {
+        config.controllers.push(NodeConfig::default());
+        for (role, nodes) in [
+            ("server", &mut config.servers),
+            ("controller", &mut config.controllers),
+            ("object-server", &mut config.object_servers),
+        ] {
+            for (index, node) in nodes.iter_mut().enumerate() {
+                let id = format!("{role}-{index}");
+                select_executable(links.path(), &id, previous);
+                let link = links.path().join(id).display().to_string();
+                node.wrapper_command =
+                    ["sh", "-c", r#"shift; exec "$0" "$@""#, &link].map(String::from).into();
+            }
+        }
+    })
+    .await;
+    for (index, name) in DATABASE_NAMES.into_iter().enumerate() {
+        cluster.create_database(name, &format!("server-{index}")).await;
+    }
+    let mut last_lsn = 0;
+    let mut restart_node = async |node: &Node, executable: &str, is_crash: bool| {
+        let _status = if is_crash { node.kill().await } else { node.stop().await }.unwrap();
+        select_executable(links.path(), node.get_id(), executable);
+        node.start().await.unwrap();
+        commit_and_verify(&cluster, &mut last_lsn).await;
+    };
+    let nodes = [Role::Server, Role::Controller, Role::ObjectServer];
+    let nodes: Vec<_> =
+        nodes.into_iter().flat_map(|role| cluster.processes.list_nodes(role)).collect();
+    for (executable, is_crash) in [(EXECUTABLE, false), (previous, true)] {
+        for node in &nodes {
+            restart_node(node, executable, is_crash).await;
+        }
+    }
+
+    let old_server = cluster.processes.get_server(2);
+    let old_standby = cluster.processes.get_node(Role::Controller, 1);
+    for node in nodes.iter().filter(|node| node.get_id() != old_server.get_id()) {
+        let executable = if node.get_id() == old_standby.get_id() { previous } else { EXECUTABLE };
+        if executable == previous {
+            node.stop().await.unwrap();
+            cluster.get("/v1/cluster").await;
+            node.start().await.unwrap();
+        } else {
+            restart_node(node, executable, true).await;
+        }
+    }
+    cluster.run_command("db move c server-2").await;
+    expect_failure(&mut cluster.create_command("cluster finalize"), "first: server-2").await;
+
+    old_server.send_signal(Signal::STOP).unwrap();
+    wait_until("the suspended server is down", async || {
+        (cluster.get("/v1/cluster").await["servers"][2]["state"] == "down").then_some(())
+    })
+    .await;
+    let result = cluster.run_json_command("cluster finalize").await;
+    assert_eq!(result, json!({"previous_format_level": 1, "format_level": 2}));
+    old_server.send_signal(Signal::CONT).unwrap();
+    for node in [old_server, old_standby] {
+        wait_until("the old process exits", async || (!node.is_running()).then_some(())).await;
+        assert!(node.read_log_tail().contains(VERSION_ERROR), "{}", node.read_log_tail());
+        assert!(node.start().await.is_err());
+        select_executable(links.path(), node.get_id(), EXECUTABLE);
+        node.start().await.unwrap();
+    }
+    for node in &nodes {
+        restart_node(node, EXECUTABLE, true).await;
+    }
+}

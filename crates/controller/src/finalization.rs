@@ -1,0 +1,103 @@
+//! Ends a rolling upgrade by raising the cluster's format level.
+//!
+//! Release 0.1.0 reads the marker only at start-up, so the level rises only after every process
+//! that may be older has been fenced:
+//! 1. The catalog requires the level. An older controller can no longer read it, and an older
+//!    server can no longer register.
+//! 2. The markers require the level. An older process can no longer start.
+//! 3. Every log of an unregistered process is sealed. A server that is suspended or partitioned
+//!    can no longer acknowledge a commit, and restarts when it notices.
+//! 4. The markers allow the new formats, and heartbeat replies tell the servers.
+//!
+//! Every step is idempotent, so repeating the request resumes an interrupted finalization.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_protocol::control::FinalizationResult;
+use pagestore_types::{ApiError, ServerId, envelope::FormatLevel};
+use tokio::time::sleep;
+
+use crate::{
+    catalog::{CatalogState, Change, Transaction},
+    fleet::Fleet,
+    term::Term,
+};
+
+const SEAL_CONCURRENCY: usize = 32;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) struct Finalization<'a> {
+    pub term: &'a Term,
+    pub fleet: &'a Fleet,
+}
+
+impl Finalization<'_> {
+    /// Returns once every server that is not down writes the latest formats.
+    pub async fn finalize_cluster(&self) -> Result<FinalizationResult, ApiError> {
+        let Term { bucket, catalog, environment, .. } = self.term;
+        let convert_error = |error| ApiError::unavailable(format!("cannot finalize: {error}"));
+        let level = FormatLevel::LATEST;
+        catalog.transact(|transaction| self.require_latest_level(transaction)).await?;
+        let marker = bucket.read_cluster_marker(environment).await.map_err(convert_error)?;
+        if marker.format_level < level {
+            let require = bucket.raise_marker_levels(environment, level, marker.format_level);
+            require.await.map_err(convert_error)?;
+            self.seal_unregistered_logs().await?;
+            bucket.raise_marker_levels(environment, level, level).await.map_err(convert_error)?;
+        }
+        let is_behind = |levels: Option<(_, _)>| levels.is_none_or(|(_, current)| current < level);
+        while !self.list_live_servers(&catalog.get_state(), is_behind).is_empty() {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(FinalizationResult { previous_format_level: marker.format_level, format_level: level })
+    }
+
+    fn require_latest_level(&self, transaction: &mut Transaction) -> Result<(), ApiError> {
+        let level = FormatLevel::LATEST;
+        if transaction.required_level >= level {
+            return Ok(());
+        }
+        let older_servers = self.list_live_servers(transaction, |levels| {
+            levels.is_some_and(|(supported, _)| supported < level)
+        });
+        if !older_servers.is_empty() {
+            let ids: Vec<_> = older_servers.iter().map(ServerId::as_str).collect();
+            return Err(ApiError::invalid_argument(format!(
+                "these servers run a release without format level {}; upgrade or stop them first: {}",
+                level.0,
+                ids.join(", ")
+            )));
+        }
+        if let Some(id) = self.list_live_servers(transaction, |levels| levels.is_none()).first() {
+            return Err(ApiError::unavailable(format!(
+                "the release of server {id} is unknown until it sends a heartbeat"
+            )));
+        }
+        transaction.push(Change::RequireFormatLevel(level));
+        Ok(())
+    }
+
+    /// `is_selected` gets the supported and the current level of a server's latest heartbeat.
+    fn list_live_servers(
+        &self,
+        state: &CatalogState,
+        is_selected: impl Fn(Option<(FormatLevel, FormatLevel)>) -> bool,
+    ) -> Vec<ServerId> {
+        (state.servers.values())
+            .filter(|server| !server.is_down() && is_selected(self.fleet.get_format_levels(server)))
+            .map(|server| server.id.clone())
+            .collect()
+    }
+
+    /// A server of this release that has not registered yet is fenced too, and restarts.
+    async fn seal_unregistered_logs(&self) -> Result<(), ApiError> {
+        let mut log_ids = self.term.recovery.list_logs().await?;
+        let state = self.term.catalog.get_state();
+        log_ids.retain(|&log_id| {
+            state.servers.values().all(|server| server.log_id != log_id || server.is_down())
+        });
+        let seals = stream::iter(log_ids).map(|log_id| self.term.recovery.seal(log_id));
+        Ok(seals.buffer_unordered(SEAL_CONCURRENCY).try_collect().await?)
+    }
+}

@@ -1,0 +1,105 @@
+//! Raising the format level, with a server of release 0.1.0 represented by its log and heartbeats.
+
+use std::time::Duration;
+
+use pagestore_bucket::{Interception, RequestFilter, RequestKind, create_cluster_at_level};
+use pagestore_commit_log::{CommitLog, LogConfig};
+use pagestore_platform::Environment;
+use pagestore_protocol::control::{ControllerRequest, HeartbeatReply, ServerRequest, ServerState};
+use pagestore_types::{ErrorCode, envelope::FormatLevel};
+use serde_json::json;
+use tokio::time::timeout;
+
+use crate::harness::*;
+
+const OLD_SERVER_INDEX: usize = 9;
+
+async fn start_unfinalized_cluster() -> (Cluster, Environment) {
+    let cluster = Cluster::new();
+    let environment = Environment::simulated(&cluster.network, "old");
+    create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V1).await.unwrap();
+    (cluster.start_nodes(2).await, environment)
+}
+
+async fn create_old_log(cluster: &Cluster, environment: Environment) -> CommitLog {
+    let id = get_server_id(OLD_SERVER_INDEX);
+    CommitLog::create(cluster.store.connect(), environment, id, LogConfig::default()).await.unwrap()
+}
+
+async fn send_old_heartbeat(cluster: &Cluster, log: &CommitLog) -> HeartbeatReply {
+    let request = serde_json::from_value(json!({
+        "type": "heartbeat",
+        "server": {"id": get_server_id(OLD_SERVER_INDEX), "address": "old:1"},
+        "log_id": log.get_id(),
+        "storage_stall_ms": 0,
+        "load": {},
+    }));
+    cluster.call_controller(CONTROLLER, request.unwrap()).await.unwrap()
+}
+
+fn get_envelope_version(cluster: &Cluster, key: &str) -> u8 {
+    cluster.store.get_object(key).unwrap()[4]
+}
+
+/// Flushes a commit, and returns the highest format version among the database's layers.
+async fn flush_layer(cluster: &Cluster, counter: &mut Counter) -> u8 {
+    counter.verify().await;
+    cluster.call_server(0, counter.id, ServerRequest::Flush).await.unwrap();
+    let keys = cluster.store.list_keys(&format!("databases/{}/layers/", counter.id));
+    let get_version = |key: &String| {
+        let content = cluster.store.get_object(key).unwrap();
+        content.windows(5).rfind(|window| window.starts_with(b"PSLS")).unwrap()[4]
+    };
+    keys.iter().map(get_version).max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn finalization_is_refused_until_the_last_old_server_is_down() {
+    let (cluster, environment) = start_unfinalized_cluster().await;
+    let mut counter = cluster.create_counter("a", 0).await;
+    let log = create_old_log(&cluster, environment.clone()).await;
+    assert!(!send_old_heartbeat(&cluster, &log).await.is_fenced);
+    let error = cluster.client.finalize_cluster().await.unwrap_err();
+    assert!(error.code == ErrorCode::InvalidArgument && error.message.ends_with("server-9"));
+    assert_eq!(["cluster", "catalog/head"].map(|key| get_envelope_version(&cluster, key)), [1, 1]);
+    assert_eq!(flush_layer(&cluster, &mut counter).await, 1);
+
+    cluster.wait_for_state(OLD_SERVER_INDEX, ServerState::Down).await;
+    let processes = cluster.list_processes().await;
+    for expected in [FormatLevel::V1, FormatLevel::V2] {
+        let result = cluster.client.finalize_cluster().await.unwrap();
+        assert_eq!(
+            (result.previous_format_level, result.format_level),
+            (expected, FormatLevel::V2)
+        );
+    }
+    assert_eq!(["cluster", "catalog/head"].map(|key| get_envelope_version(&cluster, key)), [2, 2]);
+    assert_eq!(flush_layer(&cluster, &mut counter).await, 2);
+    assert_eq!(cluster.list_processes().await, processes, "no server has restarted");
+
+    // A process that read the marker before the finalization creates its log only now.
+    let late_log = create_old_log(&cluster, environment).await;
+    assert!(send_old_heartbeat(&cluster, &late_log).await.is_fenced);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_resumes_a_finalization_and_fences_an_unregistered_server_first() {
+    let (mut cluster, environment) = start_unfinalized_cluster().await;
+    cluster.start_controller(STANDBY).await;
+    let log = create_old_log(&cluster, environment.clone()).await;
+    let filter = RequestFilter::new(RequestKind::Put, log.get_id().to_string());
+    let stall =
+        cluster.store.intercept_requests(filter.with_client(CONTROLLER), Interception::Stall);
+    let request = cluster.call_controller::<()>(CONTROLLER, ControllerRequest::FinalizeCluster);
+    assert!(timeout(Duration::from_secs(1), request).await.is_err());
+    assert!(stall.get_match_count() > 0);
+    let marker = cluster.bucket.read_cluster_marker(&environment).await.unwrap();
+    assert_eq!((marker.required_level, marker.format_level), (FormatLevel::V2, FormatLevel::V1));
+
+    cluster.crash_controller(CONTROLLER);
+    cluster.get_controller(STANDBY).wait_until_active().await;
+    let result = json!(cluster.client.finalize_cluster().await.unwrap());
+    assert_eq!(result, json!({"previous_format_level": 1, "format_level": 2}));
+    assert!(log.confirm_ownership().await.is_err());
+    assert_eq!(cluster.client.get_cluster().await.unwrap().format_level, FormatLevel::V2);
+}
