@@ -39,7 +39,10 @@ mod routes;
 mod servers;
 mod term;
 
-pub use catalog::{CatalogError, describe_catalog_object};
+pub use catalog::{
+    CatalogError, CatalogRecovery, CatalogRepair, ManifestSummary, describe_catalog_object,
+    list_database_ids,
+};
 pub use config::{ControllerConfig, ControllerOptions};
 pub use node::{
     Controller, ControllerError, ControllerServices, LocalCatalog, RouterContext, start,

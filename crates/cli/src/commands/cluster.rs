@@ -3,7 +3,11 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
+use pagestore_bucket::Bucket;
+use pagestore_recovery::{ClusterRecovery, Finding, Outcome};
+use serde::Serialize;
 
+use super::{NodeOptions, controller::ControllerArguments};
 use crate::{
     connection::ConnectionOptions,
     output::{Confirmation, Output, ask_for_confirmation},
@@ -13,6 +17,9 @@ use crate::{
 pub enum ClusterCommand {
     /// End a rolling upgrade: new formats are written, and a rollback is no longer possible
     Finalize(FinalizeOptions),
+    /// Recover what is left of a stopped cluster whose object storage is damaged, and report what
+    /// may be lost. It takes the options or the configuration file of a controller
+    Recover(Box<RecoverOptions>),
 }
 
 #[derive(clap::Args)]
@@ -25,16 +32,37 @@ pub struct FinalizeOptions {
     connection: ConnectionOptions,
 }
 
+#[derive(clap::Args)]
+pub struct RecoverOptions {
+    /// Report what would be done, and repair nothing
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    confirmation: Confirmation,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    controller: NodeOptions<ControllerArguments>,
+}
+
+#[derive(Serialize)]
+struct RecoveryReport {
+    is_dry_run: bool,
+    findings: Vec<Finding>,
+}
+
 impl ClusterCommand {
     pub fn is_json_requested(&self) -> bool {
         match self {
             Self::Finalize(options) => options.output.json,
+            Self::Recover(options) => options.output.json,
         }
     }
 
     pub async fn run(self) -> Result<ExitCode> {
         match self {
             Self::Finalize(options) => finalize_cluster(options).await.map(|()| ExitCode::SUCCESS),
+            Self::Recover(options) => recover_cluster(*options).await,
         }
     }
 }
@@ -52,4 +80,55 @@ async fn finalize_cluster(options: FinalizeOptions) -> Result<()> {
             (previous, level) => format!("Raised the format level from {previous} to {level}."),
         }
     })
+}
+
+async fn recover_cluster(options: RecoverOptions) -> Result<ExitCode> {
+    let RecoverOptions { dry_run: is_dry_run, confirmation, output, controller } = options;
+    let controller = controller.start_logging()?.options;
+    let bucket = Bucket::connect(&controller.bucket)?;
+    let environment = controller.security.create_environment()?;
+    let admin_token = controller.security.load_authenticator()?.get_admin_token().clone();
+    if !is_dry_run && confirmation.is_required() {
+        let warning = "What is missing now is accepted as lost. --dry-run shows what that is.";
+        ask_for_confirmation(warning, "recover")?;
+    }
+    let findings = ClusterRecovery::new(bucket, environment, admin_token, is_dry_run)
+        .recover_cluster()
+        .await?;
+    let report = RecoveryReport { is_dry_run, findings };
+    output.print(&report, RecoveryReport::format_text)?;
+    let is_recovered = report.count_findings(Outcome::NotRecovered) == 0;
+    Ok(if is_recovered { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl RecoveryReport {
+    fn count_findings(&self, outcome: Outcome) -> usize {
+        self.findings.iter().filter(|finding| finding.outcome == outcome).count()
+    }
+
+    fn format_text(&self) -> String {
+        if self.findings.is_empty() {
+            return "No damage was found.".to_owned();
+        }
+        let counts = [Outcome::Repaired, Outcome::PossibleLoss, Outcome::NotRecovered]
+            .map(|outcome| format!("{}: {}", get_label(outcome), self.count_findings(outcome)));
+        let findings: String = self.findings.iter().map(format_finding).collect();
+        let note = if self.is_dry_run { " This was a dry run; nothing was changed." } else { "" };
+        format!("{findings}\nTotal {}.{note}", counts.join(", "))
+    }
+}
+
+fn get_label(outcome: Outcome) -> &'static str {
+    match outcome {
+        Outcome::Repaired => "repaired",
+        Outcome::PossibleLoss => "possible loss",
+        Outcome::NotRecovered => "not recovered",
+    }
+}
+
+fn format_finding(finding: &Finding) -> String {
+    let Finding { outcome, key, problem, detail, database_name, .. } = finding;
+    let database = database_name.as_ref().map(|name| format!(", database {name}"));
+    let (label, database) = (get_label(*outcome), database.unwrap_or_default());
+    format!("{key}: {problem}\n  {label}{database}: {detail}\n")
 }

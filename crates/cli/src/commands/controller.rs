@@ -13,7 +13,7 @@ pub struct ControllerArguments {
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     controller: Vec<String>,
     #[command(flatten)]
-    options: ControllerOptions,
+    pub options: ControllerOptions,
 }
 
 pub fn run_controller(arguments: ControllerArguments) -> Result<()> {

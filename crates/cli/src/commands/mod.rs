@@ -91,7 +91,9 @@ impl Cli {
             if NODE_COMMANDS.contains(&command.get_name()) {
                 add_option_sources(command)
             } else if command.get_name() == "cluster" {
-                command.mut_subcommand("finalize", add_secret_files)
+                command
+                    .mut_subcommand("finalize", add_secret_files)
+                    .mut_subcommand("recover", add_option_sources)
             } else {
                 add_secret_files(command)
             }

@@ -10,6 +10,7 @@ mod documentation;
 mod durability;
 mod formats;
 mod http_api;
+mod recovery;
 mod status_page;
 mod support;
 mod transfer;

@@ -19,7 +19,7 @@ const MAX_AUDITED_MANIFEST_COUNT: usize = 2048;
 const AUDIT_CONCURRENCY: usize = 128;
 
 /// Returns, in ascending order, the ids of all databases that have an object, deleted ones included.
-pub(crate) async fn list_database_ids(bucket: &Bucket) -> Result<Vec<DatabaseId>, BucketError> {
+pub async fn list_database_ids(bucket: &Bucket) -> Result<Vec<DatabaseId>, BucketError> {
     let list_ids = |digit: u8| async move {
         let names = bucket.list_directories(&format!("databases/{digit:x}")).await?;
         let ids = names.into_iter().filter_map(|name| format!("{digit:x}{name}").parse().ok());

@@ -14,6 +14,7 @@ mod election;
 mod error;
 mod format;
 mod reader;
+mod recovery;
 mod state;
 mod store;
 #[cfg(test)]
@@ -21,6 +22,7 @@ mod tests;
 
 use std::{collections::BTreeMap, ops::Deref, sync::Arc, time::Duration};
 
+pub use audit::list_database_ids;
 pub(crate) use election::{Candidate, qualify_listen_address};
 pub use error::CatalogError;
 pub use format::describe_catalog_object;
@@ -29,6 +31,7 @@ pub(crate) use format::{
 };
 use pagestore_types::{ApiError, DatabaseId, LogId};
 use parking_lot::Mutex;
+pub use recovery::{CatalogRecovery, CatalogRepair, ManifestSummary};
 pub(crate) use state::CatalogState;
 pub(crate) use store::CatalogStore;
 use tokio::{

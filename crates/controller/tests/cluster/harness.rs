@@ -10,7 +10,9 @@ use axum::{
 use futures::future::join_all;
 use pagestore_bucket::{Bucket, MemoryFaults, MemoryStore};
 use pagestore_client::{Client, ClientConfig, Database};
-use pagestore_controller::{Controller, ControllerConfig, ControllerServices, RouterContext};
+use pagestore_controller::{
+    Controller, ControllerConfig, ControllerError, ControllerServices, RouterContext,
+};
 use pagestore_manifest::{Manifest, Ownership, read_manifest};
 use pagestore_platform::{
     Environment, FailpointAction, FailpointHandle, MemoryDisk, SimulatedNetwork,
@@ -81,6 +83,8 @@ pub struct ServerOptions {
     pub host: String,
     pub store: MemoryStore,
     pub settings: ServerSettings,
+    /// `None` gives each start an empty disk.
+    pub disk: Option<MemoryDisk>,
 }
 
 pub struct Cluster {
@@ -126,6 +130,13 @@ impl Cluster {
     }
 
     pub async fn start_controller(&mut self, host: &'static str) {
+        self.try_start_controller(host).await.unwrap();
+    }
+
+    pub async fn try_start_controller(
+        &mut self,
+        host: &'static str,
+    ) -> Result<(), ControllerError> {
         let environment = Environment::simulated(&self.network, host);
         let config = ControllerConfig {
             rebalance: self.is_rebalance_enabled,
@@ -147,7 +158,12 @@ impl Cluster {
             Router::new()
         };
         let controller = pagestore_controller::start(config, services, create_router).await;
-        self.controllers.insert(host, (controller.unwrap(), environment));
+        self.controllers.insert(host, (controller?, environment));
+        Ok(())
+    }
+
+    pub async fn wait_for_controller_failure(&mut self, host: &str) -> ControllerError {
+        self.controllers.remove(host).unwrap().0.run_until(sleep(WAIT_TIMEOUT)).await.unwrap_err()
     }
 
     pub fn get_controller(&self, host: &str) -> &Controller {
@@ -191,8 +207,12 @@ impl Cluster {
             controller_addresses: vec![format!("{CONTROLLER}:1"), format!("{STANDBY}:1")],
             ..ServerSettings::new(get_server_id(index), 256 << 20, 1 << 30)
         };
-        let mut options =
-            ServerOptions { host: settings.id.to_string(), store: self.store.clone(), settings };
+        let mut options = ServerOptions {
+            host: settings.id.to_string(),
+            store: self.store.clone(),
+            settings,
+            disk: None,
+        };
         edit(&mut options);
         let terminate = CancellationToken::new();
         let (sender, store_client) = watch::channel(String::new());
@@ -372,7 +392,7 @@ async fn run_server(
     terminate: CancellationToken,
     store_client_sender: watch::Sender<String>,
 ) {
-    let ServerOptions { host, store, settings } = options;
+    let ServerOptions { host, store, settings, disk } = options;
     let host = host.as_str();
     while !terminate.is_cancelled() {
         let environment = Environment::simulated(&network, host);
@@ -389,7 +409,7 @@ async fn run_server(
                 log_bucket: bucket.clone(),
                 background_bucket: bucket.clone(),
                 bucket,
-                disk: Arc::new(MemoryDisk::new()),
+                disk: Arc::new(disk.clone().unwrap_or_default()),
                 foreground: Handle::current(),
                 background: Handle::current(),
             },

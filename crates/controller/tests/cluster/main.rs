@@ -2,6 +2,7 @@
 
 mod binding;
 mod cleanup;
+mod damage;
 mod databases;
 mod drain;
 mod evidence;

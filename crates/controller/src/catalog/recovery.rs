@@ -1,0 +1,306 @@
+//! Rebuilds the catalog of a stopped cluster from its backup, its chunks and the manifests.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
+use pagestore_manifest::Ownership;
+use pagestore_types::{
+    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress, envelope::StoredFormat,
+};
+use tokio::time::sleep;
+
+use super::{
+    CatalogError, CatalogState, Change, DatabaseRecord, LEASE_DURATION, ProcessState, ServerRecord,
+    audit::check_head_is_latest,
+    format::{
+        BACKUP_PREFIX, CHUNK_PREFIX, ChunkName, ChunkReference, HEAD_KEY, Head,
+        parse_backup_version,
+    },
+    reader::CatalogReader,
+    store::{encode_chunks, get_stored_cluster_id},
+};
+
+/// Lease renewals are not backed up. This exceeds decades of them, so a rebuilt head is newer than
+/// any that a surviving process has seen.
+const VERSION_INCREMENT: u64 = 1 << 32;
+
+/// What a readable manifest contributes to the catalog.
+#[derive(Clone, Debug)]
+pub struct ManifestSummary {
+    pub ownership: Ownership,
+    pub page_size: PageSize,
+}
+
+/// The result of rebuilding a damaged catalog.
+pub struct CatalogRepair {
+    pub damaged_key: String,
+    pub reason: String,
+    /// Whether a head and all its chunks were found, and they list every database.
+    pub is_complete: bool,
+    /// The databases of which no record was left, with their new names.
+    pub renamed_databases: Vec<(DatabaseId, DatabaseName)>,
+}
+
+/// What is left of a catalog.
+pub struct CatalogRecovery {
+    reader: CatalogReader,
+    head_object: Option<StoredObject>,
+    /// The key and the reason of the first damage.
+    damage: Option<(String, String)>,
+    chunk_keys: Vec<String>,
+    /// The latest readable head or backup.
+    base: Option<Head>,
+    is_complete: bool,
+    state: CatalogState,
+    /// The latest record of each database in any readable chunk, even one that `base` omits.
+    known_records: BTreeMap<DatabaseId, Arc<DatabaseRecord>>,
+}
+
+/// Returns `None` for damage, and passes other errors on.
+fn skip_damage<T>(result: Result<T, CatalogError>) -> Result<Option<T>, CatalogError> {
+    match result {
+        Err(CatalogError::Damaged { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl CatalogRecovery {
+    /// Returns whether the head changes within a lease duration.
+    pub async fn is_controller_active(bucket: &Bucket) -> Result<bool, CatalogError> {
+        let before = bucket.get(HEAD_KEY).await?.map(|object| object.version);
+        sleep(LEASE_DURATION).await;
+        Ok(bucket.get(HEAD_KEY).await?.map(|object| object.version) != before)
+    }
+
+    /// Returns the cluster that the head names, if it is readable and newer than format version 1.
+    pub async fn find_cluster_id(bucket: &Bucket) -> Result<Option<ClusterId>, CatalogError> {
+        let object = bucket.get(HEAD_KEY).await?;
+        Ok(object.and_then(|object| Head::decode(&object.content).ok()?.cluster_id))
+    }
+
+    pub async fn load(bucket: Bucket, cluster_id: ClusterId) -> Result<Self, CatalogError> {
+        let chunk_keys = bucket.list(CHUNK_PREFIX).await?.into_iter().map(|object| object.key);
+        let mut recovery = Self {
+            head_object: bucket.get(HEAD_KEY).await?,
+            reader: CatalogReader { bucket, cluster_id },
+            damage: None,
+            chunk_keys: chunk_keys.collect(),
+            base: None,
+            is_complete: true,
+            state: CatalogState::default(),
+            known_records: BTreeMap::new(),
+        };
+        match recovery.load_intact_state().await {
+            Err(CatalogError::Damaged { key, reason }) => {
+                recovery.damage = Some((key, reason));
+                recovery.load_remaining_objects().await?;
+            }
+            result => recovery.state = result?,
+        }
+        Ok(recovery)
+    }
+
+    async fn load_intact_state(&self) -> Result<CatalogState, CatalogError> {
+        let mut stored = self.reader.read_head(HEAD_KEY).await?;
+        check_head_is_latest(&self.reader.bucket, &stored).await?;
+        self.reader.load_state(&mut stored.head).await
+    }
+
+    async fn load_remaining_objects(&mut self) -> Result<(), CatalogError> {
+        let reader = &self.reader;
+        let backups = reader.bucket.list(BACKUP_PREFIX).await?;
+        let backup_keys = || backups.iter().map(|object| object.key.as_str());
+        let head_keys = backup_keys().filter(|key| parse_backup_version(key).is_some());
+        let mut heads = Vec::new();
+        for key in head_keys.chain([HEAD_KEY]).collect::<Vec<_>>() {
+            let stored = skip_damage(reader.read_head(key).await)?;
+            heads.extend(stored.filter(|stored| stored.object_version.is_some()));
+        }
+        self.base = heads.into_iter().map(|stored| stored.head).max_by_key(|head| head.version);
+        let base = self.base.clone().unwrap_or_default();
+
+        let keys = backup_keys().chain(self.chunk_keys.iter().map(String::as_str));
+        let names: BTreeSet<_> = keys.filter_map(ChunkName::parse).collect();
+        let (mut state, mut applied_chunk_count) = (CatalogState::default(), 0);
+        for name in names {
+            let listed = base.chunks.iter().find(|reference| reference.name == name);
+            let reference = listed.copied().unwrap_or(ChunkReference { name, checksum: None });
+            // Without a checksum, the backup is the copy that a takeover has audited.
+            let mut chunk = skip_damage(reader.read_chunk(name.get_backup_key(), reference).await)?;
+            if chunk.is_none() {
+                chunk = skip_damage(reader.read_chunk(name.get_key(), reference).await)?;
+            }
+            let Some(chunk) = chunk else { continue };
+            applied_chunk_count += usize::from(listed.is_some());
+            for change in chunk.changes {
+                if let Change::PutDatabase(record) = &change {
+                    self.known_records.insert(record.id, record.clone());
+                }
+                if listed.is_some() {
+                    state.apply(change);
+                }
+            }
+        }
+        self.is_complete = self.base.is_some() && applied_chunk_count == base.chunks.len();
+        base.tail.into_iter().for_each(|change| state.apply(change));
+        self.state = state;
+        Ok(())
+    }
+
+    /// Returns the databases that must have a manifest, with their page sizes.
+    pub fn list_databases(&self) -> BTreeMap<DatabaseId, PageSize> {
+        let records = self.state.databases.values().filter(|record| record.is_created());
+        records.map(|record| (record.id, record.page_size)).collect()
+    }
+
+    pub fn get_database_name(&self, id: DatabaseId) -> Option<DatabaseName> {
+        self.state.databases.get(&id).map(|record| record.name.clone())
+    }
+
+    /// Returns the logs that must have a header.
+    pub fn list_logs(&self) -> BTreeSet<LogId> {
+        let CatalogState { servers, retired_logs, trimmed_logs, .. } = &self.state;
+        let ended_logs = retired_logs.iter().chain(trimmed_logs).copied();
+        servers.values().map(|server| server.log_id).chain(ended_logs).collect()
+    }
+
+    /// Returns the keys of the objects that [`Self::store`] replaces or makes obsolete.
+    pub fn list_replaced_keys(&self) -> Vec<String> {
+        self.chunk_keys.iter().cloned().chain([HEAD_KEY.to_owned()]).collect()
+    }
+
+    /// Makes the catalog in memory agree with `manifests`. Returns `None` if it is intact.
+    ///
+    /// A server whose record is lost gets a new log id, which [`Self::list_logs`] then includes.
+    pub async fn rebuild(
+        &mut self,
+        manifests: &BTreeMap<DatabaseId, ManifestSummary>,
+        mut generate_log_id: impl FnMut() -> LogId,
+    ) -> Result<Option<CatalogRepair>, CatalogError> {
+        let (deleted, live): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            manifests.iter().partition(|(_, manifest)| manifest.ownership == Ownership::Deleted);
+        let count_unlisted = |state: &CatalogState| {
+            live.keys().filter(|&&id| !state.databases.contains_key(id)).count()
+        };
+        if self.damage.is_none() && count_unlisted(&self.state) > 0 {
+            let reason = format!("{} stored databases are not listed", count_unlisted(&self.state));
+            self.damage = Some((HEAD_KEY.to_owned(), reason));
+            self.load_remaining_objects().await?;
+        }
+        let Some((damaged_key, reason)) = self.damage.clone() else { return Ok(None) };
+        let is_complete = self.is_complete && count_unlisted(&self.state) == 0;
+
+        let old_state = std::mem::take(&mut self.state);
+        for change in old_state.iter_snapshot() {
+            match change {
+                Change::PutDatabase(record) if deleted.contains_key(&record.id) => {
+                    self.state.apply(Change::RemoveDatabase(record.id));
+                }
+                Change::PutDatabase(record) => _ = self.known_records.insert(record.id, record),
+                Change::RemoveDatabase(id) if !deleted.contains_key(&id) => {}
+                change => self.state.apply(change),
+            }
+        }
+        self.state.apply(Change::RequireFormatLevel(self.reader.bucket.get_format_level()));
+
+        let listed_ids = old_state.databases.keys().filter(|id| !deleted.contains_key(id));
+        let mut renamed_databases = Vec::new();
+        for &id in listed_ids.chain(live.keys().copied()).collect::<BTreeSet<_>>() {
+            let manifest = live.get(&id);
+            let owner = manifest.and_then(|manifest| manifest.ownership.get_server()).cloned();
+            let owner = owner.unwrap_or_else(create_placeholder_server);
+            let mut record = match self.known_records.get(&id) {
+                Some(record) => DatabaseRecord::clone(record),
+                None => create_unnamed_record(id, manifests[&id].page_size, &owner),
+            };
+            if self.state.get_database_by_name(&record.name).is_some() {
+                record.name = create_recovered_name(id);
+            }
+            if record.name == create_recovered_name(id) {
+                renamed_databases.push((id, record.name.clone()));
+            }
+            if !is_complete {
+                // An outdated create would replace a lost manifest by an empty database.
+                (record.operation, record.home_server) = (None, None);
+                record.server = owner.id.clone();
+                self.add_server(owner, &mut generate_log_id);
+            }
+            self.state.apply(Change::PutDatabase(Arc::new(record)));
+        }
+        Ok(Some(CatalogRepair { damaged_key, reason, is_complete, renamed_databases }))
+    }
+
+    fn add_server(&mut self, server: ServerAddress, generate_log_id: impl FnOnce() -> LogId) {
+        if !self.state.servers.contains_key(&server.id) {
+            self.state.apply(Change::PutServer(ServerRecord {
+                id: server.id,
+                address: server.address,
+                log_id: generate_log_id(),
+                process_state: ProcessState::Running,
+                is_drained: false,
+            }));
+        }
+    }
+
+    /// Stores the rebuilt catalog in new chunks. Fails if the head has changed since it was loaded.
+    pub async fn store(&self) -> Result<(), CatalogError> {
+        let bucket = &self.reader.bucket;
+        let Head { mut term, mut version, .. } = self.base.clone().unwrap_or_default();
+        let backups = bucket.list(BACKUP_PREFIX).await?;
+        for key in backups.iter().map(|object| &object.key).chain(&self.chunk_keys) {
+            term = term.max(ChunkName::parse(key).map_or(0, |name| name.term));
+            version = version.max(parse_backup_version(key).unwrap_or(0));
+        }
+        let (term, version) = (term + 1, version + VERSION_INCREMENT);
+        let cluster_id = get_stored_cluster_id(&self.reader, &self.state);
+        let mut head = Head { cluster_id, term, version, ..Head::default() };
+        let changes: Vec<_> = self.state.iter_snapshot().collect();
+        for (reference, content) in
+            encode_chunks(cluster_id, ChunkName { term, sequence: 0 }, &changes)
+        {
+            bucket.put(&reference.name.get_key(), content).await?;
+            head.chunks.push(reference);
+        }
+        let content = head.encode_compatibly();
+        let outcome = match &self.head_object {
+            Some(object) => bucket.replace(HEAD_KEY, &object.version, content).await?,
+            None => bucket.create(HEAD_KEY, content).await?,
+        };
+        match outcome {
+            WriteOutcome::Written(_) => Ok(()),
+            WriteOutcome::Conflict(_) => Err(CatalogError::Superseded),
+        }
+    }
+}
+
+/// Hosts the databases whose manifest names no server, until it is failed over.
+fn create_placeholder_server() -> ServerAddress {
+    let id = "recovery-placeholder".parse().expect("the id is valid");
+    ServerAddress { id, address: String::new() }
+}
+
+fn create_recovered_name(id: DatabaseId) -> DatabaseName {
+    format!("recovered-{id}").parse().expect("the name is valid")
+}
+
+fn create_unnamed_record(
+    id: DatabaseId,
+    page_size: PageSize,
+    server: &ServerAddress,
+) -> DatabaseRecord {
+    DatabaseRecord {
+        id,
+        name: create_recovered_name(id),
+        page_size,
+        server: server.id.clone(),
+        home_server: None,
+        operation: None,
+        is_protected: true,
+        is_pinned: false,
+        is_importing: false,
+        import_key: None,
+    }
+}

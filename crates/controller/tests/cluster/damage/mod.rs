@@ -1,0 +1,296 @@
+//! Damages each stored object and cached file of a stopped cluster in each way, one at a time.
+//!
+//! The restarted cluster must give the right answer or an error that names the damage, and must
+//! delete nothing that it needs once the object is back. A recovery must report every loss.
+
+mod snapshot;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use pagestore_platform::Disk;
+use pagestore_recovery::Outcome;
+use pagestore_types::{ApiError, ErrorCode, Lsn, envelope::FormatLevel};
+use snapshot::*;
+
+/// Longer than the delays of the background deletions.
+const CLEANUP_DURATION: Duration = Duration::from_secs(150);
+const OBJECT_KINDS: [&str; 13] = [
+    "cluster",
+    "catalog/head",
+    "catalog/chunks/",
+    "catalog-backup/heads/",
+    "catalog-backup/chunks/",
+    "/manifest",
+    ".list",
+    ".delta",
+    ".image",
+    "/header",
+    ".segment",
+    ".pack",
+    ".checkpoint",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Damage {
+    Removed,
+    Emptied,
+    Truncated,
+    FlippedBit,
+    OlderVersion,
+    /// Replaced by an object of the same kind in the same directory.
+    Sibling,
+    /// Replaced by an object of the same kind of another database or log.
+    Foreign,
+}
+
+/// Each run has its own runtime, so that no task outlives its cluster.
+fn run_paused<T>(future: impl Future<Output = T>) -> T {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_time().start_paused(true).build().unwrap().block_on(future)
+}
+
+fn get_kind(key: &str) -> Option<&'static str> {
+    OBJECT_KINDS.into_iter().find(|kind| key.contains(kind))
+}
+
+fn get_directory(key: &str) -> &str {
+    key.rsplit_once('/').map_or("", |(directory, _)| directory)
+}
+
+fn list_damages(key: &str, objects: &Objects, history: &[Objects]) -> Vec<(Damage, Option<Bytes>)> {
+    let content = &objects[key];
+    let mut flipped = content.to_vec();
+    flipped[content.len() / 2] ^= 1;
+    let mut damages = vec![
+        (Damage::Removed, None),
+        (Damage::Emptied, Some(Bytes::new())),
+        (Damage::Truncated, Some(content.slice(..content.len() / 2))),
+        (Damage::FlippedBit, Some(flipped.into())),
+    ];
+    let older: BTreeSet<_> = history.iter().filter_map(|objects| objects.get(key)).collect();
+    let older = older.into_iter().filter(|older| *older != content);
+    damages.extend(older.map(|older| (Damage::OlderVersion, Some(older.clone()))));
+    for damage in [Damage::Sibling, Damage::Foreign] {
+        let candidates = objects.iter().filter(|(other_key, other)| {
+            get_kind(other_key) == get_kind(key)
+                && (get_directory(other_key) == get_directory(key)) == (damage == Damage::Sibling)
+                && *other != content
+        });
+        // An equal size makes the replacement hardest to detect.
+        let closest = candidates.min_by_key(|(_, other)| other.len().abs_diff(content.len()));
+        damages.extend(closest.map(|(_, other)| (damage, Some(other.clone()))));
+    }
+    damages
+}
+
+/// Returns whether the result is a state that an earlier crash could have left, as
+/// `docs/recovery.md` lists them. The answers must then be right for an earlier LSN.
+fn is_undetectable(key: &str, damage: Damage, objects: &Objects) -> bool {
+    let is_later_segment = |other: &String| {
+        get_directory(other) == get_directory(key) && other.ends_with(".segment") && **other > *key
+    };
+    damage == Damage::Removed && key.ends_with(".segment") && !objects.keys().any(is_later_segment)
+}
+
+fn check_all_right(answers: Result<Answers, String>, context: &str) -> Result<(), String> {
+    let is_right = answers == Ok(vec![Ok(LAST_LSN); DATABASE_NAMES.len()]);
+    if is_right { Ok(()) } else { Err(format!("{context}: {answers:?}")) }
+}
+
+struct Case<'a> {
+    key: &'a str,
+    original: &'a Bytes,
+    damage: Damage,
+    damaged: Snapshot,
+    is_undetectable: bool,
+}
+
+impl Case<'_> {
+    /// An attach does not list the layers, so only a recovery notices every older manifest.
+    fn is_undetected_at_restart(&self) -> bool {
+        self.is_undetectable
+            || (self.damage == Damage::OlderVersion && self.key.ends_with("/manifest"))
+    }
+
+    fn check_restart(&self) -> Result<(), String> {
+        let mut snapshot = self.damaged.clone();
+        let result = run_paused(snapshot.run_cluster_for(CLEANUP_DURATION));
+        let has_error = result.as_ref().is_ok_and(|answers| answers.iter().any(Result::is_err));
+        match result {
+            Err(error) if error.contains(self.key.split('/').next().unwrap()) => {}
+            Err(error) => return Err(format!("the start-up error is unclear: {error}")),
+            Ok(answers) => {
+                let is_acceptable = |answer: &Result<u64, ApiError>| match answer {
+                    Ok(lsn) => *lsn == LAST_LSN || self.is_undetected_at_restart(),
+                    Err(error) => error.code == ErrorCode::DataCorrupt,
+                };
+                if !answers.iter().all(is_acceptable) {
+                    return Err(format!("after a restart: {answers:?}"));
+                }
+            }
+        }
+        if self.is_undetected_at_restart() {
+            return Ok(());
+        }
+        if has_error || snapshot.objects.get(self.key) == self.damaged.objects.get(self.key) {
+            snapshot.objects.insert(self.key.to_owned(), self.original.clone());
+        }
+        check_all_right(run_paused(snapshot.run_cluster()), "after the object is restored")
+    }
+
+    fn check_recovery(&self) -> Result<(), String> {
+        let mut snapshot = self.damaged.clone();
+        let predicted =
+            run_paused(snapshot.run_recovery(true)).map_err(|error| error.to_string())?;
+        assert!(snapshot.objects == self.damaged.objects, "the dry run has changed an object");
+        let findings = run_paused(snapshot.run_recovery(false)).unwrap();
+        assert_eq!(findings, predicted);
+        let answers = run_paused(snapshot.run_cluster())?;
+        let is_layer = matches!(get_kind(self.key), Some(".delta" | ".image"));
+        let is_log = self.key.starts_with("logs/");
+        for (name, answer) in DATABASE_NAMES.into_iter().zip(&answers) {
+            let reported_lsn = (findings.iter())
+                .filter(|finding| finding.outcome == Outcome::PossibleLoss)
+                .find(|finding| finding.database_name.as_ref().is_some_and(|n| n.as_str() == name))
+                .and_then(|finding| finding.recovered_lsn);
+            let is_expected = match (answer, reported_lsn) {
+                (Ok(lsn), Some(reported)) => {
+                    *lsn == reported.0 && *lsn >= if is_log { FLUSHED_LSN } else { LAST_LSN }
+                }
+                (Ok(lsn), None) => *lsn == LAST_LSN || self.is_undetectable,
+                (Err(error), _) => is_layer && error.code == ErrorCode::DataCorrupt,
+            };
+            if !is_expected {
+                return Err(format!("after a recovery, {name} has {answer:?}; {findings:?}"));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn sweep_objects(kinds: &[&str]) {
+    let mut failures = Vec::new();
+    for level in [FormatLevel::V1, FormatLevel::V2] {
+        let (intact, history) = run_paused(Snapshot::create(level));
+        for &kind in kinds {
+            let objects: Vec<_> =
+                intact.objects.iter().filter(|(key, _)| get_kind(key) == Some(kind)).collect();
+            assert!(!objects.is_empty(), "no {kind} among {:#?}", intact.objects.keys());
+            for (key, original) in objects {
+                for (damage, content) in list_damages(key, &intact.objects, &history) {
+                    println!("case: {level:?}, {key}, {damage:?}");
+                    let mut damaged = intact.clone();
+                    damaged.objects.remove(key);
+                    damaged.objects.extend(content.map(|content| (key.clone(), content)));
+                    let is_undetectable = is_undetectable(key, damage, &intact.objects);
+                    let case = Case { key, original, damage, damaged, is_undetectable };
+                    let errors = [case.check_restart().err(), case.check_recovery().err()];
+                    let describe = |error| format!("{level:?}, {key}, {damage:?}: {error}");
+                    failures.extend(errors.into_iter().flatten().map(describe));
+                }
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn damaged_marker_or_catalog_gives_the_right_answer_or_a_clear_error() {
+    sweep_objects(&OBJECT_KINDS[..5]);
+}
+
+#[test]
+fn damaged_manifest_or_layer_list_gives_the_right_answer_or_a_clear_error() {
+    sweep_objects(&["/manifest", ".list"]);
+}
+
+#[test]
+fn damaged_layer_gives_the_right_answer_or_a_clear_error() {
+    sweep_objects(&[".delta", ".image"]);
+}
+
+#[test]
+fn damaged_log_gives_the_right_answer_or_a_clear_error() {
+    sweep_objects(&["/header", ".segment", ".pack", ".checkpoint"]);
+}
+
+#[test]
+fn damaged_cache_file_gives_the_right_answer() {
+    for level in [FormatLevel::V1, FormatLevel::V2] {
+        let (intact, _) = run_paused(Snapshot::create(level));
+        for (disk_index, disk) in intact.disks.iter().enumerate() {
+            let mut files = BTreeMap::new();
+            for (path, byte_count) in disk.list_files() {
+                let file = run_paused(disk.open_file(&path, Box::new(()))).unwrap();
+                let content = run_paused(file.read_range(0, byte_count as usize, Box::new(())));
+                files.insert(path.display().to_string(), content.unwrap());
+            }
+            assert!(!files.is_empty());
+            for path in files.keys() {
+                for (damage, content) in list_damages(path, &files, &[]) {
+                    let context = format!("case: {level:?}, {path}, {damage:?}");
+                    println!("{context}");
+                    let mut damaged = intact.clone();
+                    damaged.copy_disks();
+                    let disk = &damaged.disks[disk_index];
+                    run_paused(disk.remove_file(path.as_ref(), Box::new(()))).unwrap();
+                    if let Some(content) = content {
+                        run_paused(disk.write_file(path.as_ref(), vec![content], Box::new(())))
+                            .unwrap();
+                    }
+                    check_all_right(run_paused(damaged.run_cluster()), &context).unwrap();
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn recovery_of_an_intact_cluster_finds_nothing() {
+    let (mut snapshot, _) = run_paused(Snapshot::create(FormatLevel::V2));
+    assert_eq!(run_paused(snapshot.run_recovery(false)).unwrap(), []);
+    check_all_right(run_paused(snapshot.run_cluster()), "after a recovery").unwrap();
+}
+
+#[test]
+fn recovery_without_any_log_keeps_everything_that_was_flushed() {
+    let (mut snapshot, _) = run_paused(Snapshot::create(FormatLevel::V2));
+    snapshot.objects.retain(|key, _| !key.starts_with("logs/"));
+    let findings = run_paused(snapshot.run_recovery(false)).unwrap();
+    let names = findings.iter().filter_map(|finding| finding.database_name.as_ref());
+    let names: BTreeSet<_> = names.map(|name| name.as_str()).collect();
+    assert_eq!(names, ["crashed-a", "crashed-b"].into());
+    assert_eq!(run_paused(snapshot.run_recovery(false)).unwrap(), []);
+    let expected = [FLUSHED_LSN, FLUSHED_LSN, LAST_LSN, LAST_LSN].map(Ok);
+    assert_eq!(run_paused(snapshot.run_cluster()).unwrap(), expected);
+}
+
+#[test]
+fn recovery_without_a_head_or_a_backup_takes_the_names_from_the_chunks() {
+    for level in [FormatLevel::V1, FormatLevel::V2] {
+        let (mut snapshot, _) = run_paused(Snapshot::create(level));
+        snapshot
+            .objects
+            .retain(|key, _| key != "catalog/head" && !key.starts_with("catalog-backup/"));
+        let findings = run_paused(snapshot.run_recovery(false)).unwrap();
+        let new_names: Vec<_> =
+            findings.into_iter().filter_map(|finding| finding.database_name).collect();
+        assert_eq!(new_names.len(), 2);
+        run_paused(async {
+            let mut cluster = snapshot.create_cluster();
+            snapshot.start_nodes(&mut cluster).await.unwrap();
+            let mut values = BTreeSet::new();
+            for name in
+                DATABASE_NAMES[..2].iter().map(|name| name.parse().unwrap()).chain(new_names)
+            {
+                let database = cluster.client.open_database(name).await.unwrap();
+                values.insert(database.read_page(0, Lsn(LAST_LSN)).await.unwrap()[0]);
+            }
+            assert_eq!(values, [1, 2, 3, 4].map(|factor| factor * LAST_LSN as u8).into());
+        });
+    }
+}

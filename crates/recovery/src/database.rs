@@ -1,0 +1,281 @@
+//! Checks one database's manifest against its objects and the logs, and rebuilds it if it can.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, pin::pin};
+
+use futures::TryStreamExt;
+use pagestore_bucket::{ObjectVersion, WriteOutcome};
+use pagestore_commit_log::{LogError, RecoveredEntry};
+use pagestore_layers::{rebuild_descriptor, validate_descriptors};
+use pagestore_manifest::{
+    LayerCatalog, LayerKind, Manifest, ManifestError, ObjectName, Ownership, get_layer_prefix,
+    get_manifest_key, read_manifest,
+};
+use pagestore_types::{
+    DatabaseId, Generation, LogId, Lsn, PageSize, ServerAddress,
+    envelope::{FormatError, StoredFormat},
+};
+
+use crate::{
+    ClusterRecovery, Finding, Outcome, RecoveryError,
+    cluster::LogIndex,
+    layer_selection::{StoredLayer, select_layers},
+};
+
+const LOG_BATCH_BYTES: u64 = 1 << 20;
+
+/// Why a check or a rebuild has stopped.
+enum Failure {
+    /// It concerns this database only, and is reported.
+    Damage(String),
+    Fatal(RecoveryError),
+}
+
+impl<E: Into<RecoveryError>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        match error.into() {
+            error @ RecoveryError::Manifest(
+                ManifestError::Bucket(_)
+                | ManifestError::Corrupt { source: FormatError::UnsupportedVersion { .. }, .. },
+            ) => Self::Fatal(error),
+            error @ (RecoveryError::Manifest(_) | RecoveryError::Log(LogError::Corrupt { .. })) => {
+                Self::Damage(error.to_string())
+            }
+            error => Self::Fatal(error),
+        }
+    }
+}
+
+impl Failure {
+    fn into_damage(self) -> Result<String, RecoveryError> {
+        match self {
+            Self::Damage(description) => Ok(description),
+            Self::Fatal(error) => Err(error),
+        }
+    }
+}
+
+pub(crate) struct DatabaseRecovery<'a> {
+    pub cluster: &'a ClusterRecovery,
+    pub log_index: &'a LogIndex,
+    pub id: DatabaseId,
+    /// `None` if the catalog does not list the database.
+    pub page_size: Option<PageSize>,
+}
+
+impl DatabaseRecovery<'_> {
+    /// Returns the manifest that is stored afterwards, if it is readable.
+    pub async fn repair_manifest(
+        &self,
+    ) -> Result<(Option<Manifest>, Option<Finding>), RecoveryError> {
+        let mut current = None;
+        let problem = match self.check_manifest(&mut current).await {
+            Ok(()) => return Ok((current, None)),
+            Err(failure) => failure.into_damage()?,
+        };
+        let key = get_manifest_key(self.id);
+        let object_version = self.cluster.bucket.get(&key).await?.map(|object| object.version);
+        let (manifest, lsn) = match self.rebuild_manifest(current.as_ref()).await {
+            Ok(rebuilt) => rebuilt,
+            Err(failure) => {
+                let detail = format!("the manifest cannot be rebuilt: {}", failure.into_damage()?);
+                let finding = Finding::new(Outcome::NotRecovered, key, problem, detail);
+                return Ok((current, Some(finding.with_database(self.id, None))));
+            }
+        };
+        self.store_manifest(&key, object_version, &manifest).await?;
+        let detail = format!(
+            "the manifest is rebuilt with LSNs {} to {lsn}, which is the last commit unless a layer \
+             is lost too; set the retention and any version holds again",
+            manifest.oldest_lsn
+        );
+        let finding = Finding::new(Outcome::PossibleLoss, key, problem, detail);
+        Ok((Some(manifest), Some(finding.with_database(self.id, Some(lsn)))))
+    }
+
+    /// Sets `current` if the manifest is readable, whether or not it passes.
+    async fn check_manifest(&self, current: &mut Option<Manifest>) -> Result<(), Failure> {
+        let bucket = &self.cluster.bucket;
+        let stored = read_manifest(bucket, self.id).await?;
+        let stored = stored.ok_or_else(|| Failure::Damage("it does not exist".into()))?;
+        let manifest = &*current.insert(stored.manifest);
+        if manifest.ownership == Ownership::Deleted {
+            return Ok(());
+        }
+        let catalog = LayerCatalog::load(bucket, manifest).await?;
+        validate_descriptors(manifest, catalog.iter_layers(manifest).map(AsRef::as_ref))
+            .map_err(|error| Failure::Damage(error.to_string()))?;
+        let mut unlisted = self.list_objects().await?;
+        for layer in catalog.iter_layers(manifest) {
+            let key = get_layer_prefix(self.id) + &layer.get_file_name();
+            if unlisted.remove(&key) != Some(layer.byte_count) {
+                return Err(Failure::Damage(format!("layer {key} is missing or has another size")));
+            }
+        }
+
+        // The commits of a flush that did not finish are still in the log. If a log is damaged,
+        // that cannot be checked, and its salvage reports the loss.
+        if self.log_index.damaged_key.is_some() {
+            return Ok(());
+        }
+        let create_outdated_failure =
+            |evidence| Failure::Damage(format!("it is older than {evidence}"));
+        let mut last_lsn = manifest.flushed.lsn;
+        if let Some(&(generation, log_id)) = self.log_index.streams.get(&self.id) {
+            if generation > manifest.generation {
+                return Err(create_outdated_failure(format!("the entries in log {log_id}")));
+            }
+            if manifest.is_owned_in(generation) {
+                match self.find_logged_lsns(generation, log_id).await {
+                    Ok(Some(lsns)) if *lsns.start() <= last_lsn => {
+                        last_lsn = last_lsn.max(*lsns.end());
+                    }
+                    Err(LogError::Corrupt { .. }) => return Ok(()),
+                    result => _ = result?,
+                }
+            }
+        }
+        for key in unlisted.into_keys().filter(|key| key.ends_with(".delta")) {
+            match self.read_layer(&key, manifest.page_size).await {
+                Ok(layer) if layer.descriptor.end_lsn > last_lsn => {
+                    return Err(create_outdated_failure(key));
+                }
+                Err(failure @ Failure::Fatal(_)) => return Err(failure),
+                Ok(_) | Err(Failure::Damage(_)) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns a manifest, and the durable LSN that an attach of it reaches.
+    async fn rebuild_manifest(
+        &self,
+        current: Option<&Manifest>,
+    ) -> Result<(Manifest, Lsn), Failure> {
+        let page_size = current.map(|manifest| manifest.page_size).or(self.page_size);
+        let page_size = page_size.ok_or_else(|| {
+            Failure::Damage("the catalog does not list the database, so it may be deleted".into())
+        })?;
+        if let Some(key) = &self.log_index.damaged_key {
+            return Err(Failure::Damage(format!(
+                "{key} is damaged too; run the recovery again to use what is left of that log"
+            )));
+        }
+        // The layer that is lost may be the only trace of a second partition.
+        if let Some(current) = current
+            && let Ok(catalog) = LayerCatalog::load(&self.cluster.bucket, current).await
+            && catalog.iter_layers(current).any(|layer| layer.first_page > 0)
+        {
+            return Err(Failure::Damage("the database has several partitions".into()));
+        }
+        let mut layers = Vec::new();
+        for key in self.list_objects().await?.into_keys().filter(|key| !key.ends_with(".list")) {
+            layers.push(self.read_layer(&key, page_size).await?);
+        }
+        let stream = self.log_index.streams.get(&self.id).copied();
+        let logged_lsns = match stream {
+            Some((generation, log_id)) => self.find_logged_lsns(generation, log_id).await?,
+            None => None,
+        };
+        let selection = select_layers(&layers, logged_lsns).map_err(Failure::Damage)?;
+        if let Some(current) = current
+            && (selection.last_lsn < current.flushed.lsn
+                || selection.oldest_lsn.min(current.flushed.lsn) > current.oldest_lsn
+                    && selection.flushed.lsn <= current.flushed.lsn)
+        {
+            return Err(Failure::Damage(format!(
+                "the remaining objects hold LSNs {} to {}, but it lists LSNs {} to {}",
+                selection.oldest_lsn, selection.last_lsn, current.oldest_lsn, current.flushed.lsn
+            )));
+        }
+
+        let mut manifest = Manifest {
+            version: current.map_or(0, |manifest| manifest.version + 1),
+            flushed: selection.flushed,
+            oldest_lsn: selection.oldest_lsn,
+            may_have_orphans: true,
+            layers: selection.layers,
+            ..Manifest::new(self.id, page_size, None, None)
+        };
+        if let Some((generation, log_id)) = stream
+            && selection.last_lsn > manifest.flushed.lsn
+        {
+            let id = self.cluster.logs.get_header(log_id).await?.server_id;
+            let server = ServerAddress { id, address: String::new() };
+            (manifest.generation, manifest.ownership) =
+                (generation, Ownership::Owned { server, log_id });
+        } else {
+            manifest.generation = (layers.iter().map(|layer| layer.descriptor.name.generation))
+                .chain(stream.map(|(generation, _)| generation))
+                .chain(current.map(|manifest| manifest.generation))
+                .fold(Generation::ZERO, Generation::max);
+        }
+        validate_descriptors(&manifest, manifest.layers.iter().map(AsRef::as_ref))
+            .map_err(|error| Failure::Damage(error.to_string()))?;
+        Ok((manifest, selection.last_lsn))
+    }
+
+    async fn store_manifest(
+        &self,
+        key: &str,
+        expected: Option<ObjectVersion>,
+        manifest: &Manifest,
+    ) -> Result<(), RecoveryError> {
+        self.cluster.keep_copy(key).await?;
+        let outcome = match expected {
+            Some(version) => self.cluster.bucket.replace(key, &version, manifest.encode()).await?,
+            None => self.cluster.bucket.create(key, manifest.encode()).await?,
+        };
+        match outcome {
+            WriteOutcome::Written(_) => Ok(()),
+            WriteOutcome::Conflict(_) => Err(RecoveryError::ConcurrentWrite { key: key.into() }),
+        }
+    }
+
+    /// Returns the size of each layer and layer list, by key.
+    async fn list_objects(&self) -> Result<BTreeMap<String, u64>, RecoveryError> {
+        let objects = self.cluster.bucket.list(&get_layer_prefix(self.id)).await?;
+        Ok(objects.into_iter().map(|object| (object.key, object.byte_count)).collect())
+    }
+
+    async fn read_layer(&self, key: &str, page_size: PageSize) -> Result<StoredLayer, Failure> {
+        let object = self.cluster.bucket.get(key).await?;
+        let object = object.ok_or_else(|| RecoveryError::ConcurrentWrite { key: key.into() })?;
+        let kind = match key.ends_with(".image") {
+            true => LayerKind::Image,
+            false => LayerKind::Delta { partition_start: 0 },
+        };
+        let (descriptor, file) = rebuild_descriptor(&object.content, kind)
+            .map_err(|error| Failure::Damage(format!("layer {key} is corrupt: {error}")))?;
+        if (file.database_id, Some(file.name), file.page_size)
+            != (self.id, ObjectName::parse(key), page_size)
+        {
+            return Err(Failure::Damage(format!("{key} has the content of another layer")));
+        }
+        Ok(StoredLayer { descriptor, commits: file.commits })
+    }
+
+    /// Returns the LSNs from which, and to which, the last consecutive commits of a stream lead.
+    async fn find_logged_lsns(
+        &self,
+        generation: Generation,
+        log_id: LogId,
+    ) -> Result<Option<RangeInclusive<Lsn>>, LogError> {
+        let entries =
+            self.cluster.logs.find_entries(log_id, self.id, generation, Lsn::ZERO).await?;
+        let mut batches = pin!(entries.read_parts(LOG_BATCH_BYTES));
+        let mut lsns: Option<RangeInclusive<Lsn>> = None;
+        while let Some(batch) = batches.try_next().await? {
+            for entry in batch {
+                if let RecoveredEntry::CommitPart(part) = entry
+                    && part.is_last
+                {
+                    let previous_lsn = part.commit.previous_lsn;
+                    let continued = lsns.filter(|lsns| *lsns.end() == previous_lsn);
+                    let start_lsn = continued.map_or(previous_lsn, |lsns| *lsns.start());
+                    lsns = Some(start_lsn..=part.commit.lsn);
+                }
+            }
+        }
+        Ok(lsns)
+    }
+}

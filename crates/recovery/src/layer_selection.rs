@@ -1,0 +1,218 @@
+//! Chooses, among the layer objects of a database without a manifest, a set that is provably its
+//! history. It assumes that no layer is lost and that the logs are intact.
+//!
+//! The objects include the output of jobs that never finished, and inputs that were about to be
+//! deleted. These facts separate them:
+//! - A delta with a commit table states its LSN range. One without belongs to a run of several
+//!   files, and nothing but the manifest shows whether that run is complete.
+//! - A log drops commits only after their flush has finished. The commits that it still has are
+//!   therefore replayed, and not taken from a delta.
+//! - A merge deletes its inputs only after it has finished, so inputs are preferred to its output.
+//! - A delta is otherwise deleted only below an image of its pages. An image does not state its
+//!   page range, so it is used only if no other file can have data that it lacks.
+
+use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+
+use pagestore_manifest::LayerDescriptor;
+use pagestore_types::{CommitInfo, Lsn};
+
+pub(crate) struct StoredLayer {
+    /// For an image, it has the range of the stored pages.
+    pub descriptor: LayerDescriptor,
+    pub commits: Vec<CommitInfo>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Selection {
+    pub layers: Vec<Arc<LayerDescriptor>>,
+    pub oldest_lsn: Lsn,
+    pub flushed: CommitInfo,
+    /// The last LSN of the layers and the log together.
+    pub last_lsn: Lsn,
+}
+
+/// `logged_lsns` are those from and to which the log leads. The error is for the operator.
+pub(crate) fn select_layers(
+    layers: &[StoredLayer],
+    logged_lsns: Option<RangeInclusive<Lsn>>,
+) -> Result<Selection, String> {
+    let (images, deltas): (Vec<_>, Vec<_>) =
+        layers.iter().map(|layer| &layer.descriptor).partition(|layer| layer.is_image());
+    if let Some(delta) = deltas.iter().find(|delta| delta.commits.is_none()) {
+        return Err(format!(
+            "layer {} is one of several files of a flush or a merge, whose number is unknown",
+            delta.name
+        ));
+    }
+    let commits = merge_commit_tables(layers)?;
+    let last_stored_lsn = layers.iter().map(|layer| layer.descriptor.end_lsn).max();
+    let flushed_lsns = logged_lsns
+        .filter(|lsns| Some(*lsns.end()) >= last_stored_lsn)
+        .or(last_stored_lsn.map(|lsn| lsn..=lsn))
+        .filter(|lsns| *lsns.end() > Lsn::ZERO)
+        .ok_or("no layer and no log has a commit of the database")?;
+
+    let last_deltas = index_by_end_lsn(deltas.clone());
+    let select_through = |flushed_lsn: Lsn| {
+        let mut chain: Vec<_> = std::iter::successors(last_deltas.get(&flushed_lsn), |delta| {
+            last_deltas.get(&delta.start_lsn)
+        })
+        .map(|&delta| Arc::new(delta.clone()))
+        .collect();
+        chain.reverse();
+        let mut oldest_lsn = chain.first().map_or(flushed_lsn, |delta| delta.start_lsn);
+        if oldest_lsn > Lsn::ZERO {
+            let is_base = |image: &&&LayerDescriptor| {
+                (oldest_lsn..=flushed_lsn).contains(&image.end_lsn)
+                    && (commits.get(&image.end_lsn))
+                        .is_some_and(|commit| has_every_page(image, commit.page_count, layers))
+            };
+            let &image = images.iter().filter(is_base).min_by_key(|image| image.end_lsn)?;
+            oldest_lsn = image.end_lsn;
+            chain.push(Arc::new(LayerDescriptor {
+                first_page: 0,
+                last_page: u64::MAX,
+                ..image.clone()
+            }));
+        }
+        let flushed = commits.get(&flushed_lsn).copied().unwrap_or_default();
+        Some(Selection { layers: chain, oldest_lsn, flushed, last_lsn: *flushed_lsns.end() })
+    };
+    (std::iter::once(Lsn::ZERO).chain(last_deltas.keys().copied()))
+        .filter(|lsn| flushed_lsns.contains(lsn))
+        .find_map(select_through)
+        .ok_or_else(|| {
+            format!(
+                "no deltas lead to LSN {} from LSN 0 or from an image that provably has every page",
+                flushed_lsns.start()
+            )
+        })
+}
+
+/// Fails unless all tables are parts of one history.
+fn merge_commit_tables(layers: &[StoredLayer]) -> Result<BTreeMap<Lsn, CommitInfo>, String> {
+    let all_commits = layers.iter().flat_map(|layer| &layer.commits);
+    let commits: BTreeMap<_, _> = all_commits.map(|commit| (commit.lsn, *commit)).collect();
+    for StoredLayer { descriptor, commits: table } in layers {
+        let merged = commits.range(descriptor.start_lsn..).map(|(_, commit)| commit);
+        if !merged.take(table.len()).eq(table) {
+            return Err(format!("layer {} and another have different commits", descriptor.name));
+        }
+    }
+    Ok(commits)
+}
+
+/// Returns, for each end LSN, the delta from which deltas lead back furthest. Among equals it
+/// returns the shortest.
+fn index_by_end_lsn(mut deltas: Vec<&LayerDescriptor>) -> BTreeMap<Lsn, &LayerDescriptor> {
+    deltas.retain(|delta| delta.start_lsn < delta.end_lsn);
+    deltas.sort_by_key(|delta| (delta.end_lsn, Reverse(delta.start_lsn)));
+    let (mut first_lsns, mut last_deltas) = (BTreeMap::new(), BTreeMap::new());
+    for delta in deltas {
+        let first_lsn = first_lsns.get(&delta.start_lsn).copied().unwrap_or(delta.start_lsn);
+        if first_lsns.get(&delta.end_lsn).is_none_or(|&other_lsn| first_lsn < other_lsn) {
+            first_lsns.insert(delta.end_lsn, first_lsn);
+            last_deltas.insert(delta.end_lsn, delta);
+        }
+    }
+    last_deltas
+}
+
+/// Returns whether every page below `page_count` that `image` omits is zeros.
+fn has_every_page(image: &LayerDescriptor, page_count: u64, layers: &[StoredLayer]) -> bool {
+    let covers_pages = |first_page: u64, last_page: u64| {
+        image.first_page <= first_page
+            && last_page.min(page_count.saturating_sub(1)) <= image.last_page
+    };
+    let is_covered = |other: &LayerDescriptor| match other.is_image() {
+        // An empty image states neither its pages nor its LSN.
+        true if other.stored_page_count == 0 || other.end_lsn > image.end_lsn => false,
+        false if other.start_lsn >= image.end_lsn => true,
+        _ => covers_pages(other.first_page, other.last_page),
+    };
+    covers_pages(0, u64::MAX) || layers.iter().all(|layer| is_covered(&layer.descriptor))
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_layers::{CommitTable, LayerFileWriter, rebuild_descriptor};
+    use pagestore_manifest::{LayerId, LayerKind, ObjectName};
+    use pagestore_types::{
+        DatabaseId, Generation, LogId, Operation, PageSize, Timestamp, envelope::FormatLevel,
+    };
+
+    use super::*;
+
+    const DELTA: LayerKind = LayerKind::Delta { partition_start: 0 };
+
+    /// The database has three pages at every LSN.
+    fn create_layer(kind: LayerKind, pages: &[u64], lsns: &[u64]) -> StoredLayer {
+        let (start_lsn, end_lsn) = (Lsn(lsns[0]), Lsn(lsns[lsns.len() - 1]));
+        let mut file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
+        pages
+            .iter()
+            .for_each(|&page| file.push(page, end_lsn, Operation::Image { data: &[1; 512] }));
+        let create_commit = |&lsn| CommitInfo { lsn: Lsn(lsn), time: Timestamp(0), page_count: 3 };
+        let commits: Vec<_> = lsns.iter().filter(|_| lsns.len() > 1).map(create_commit).collect();
+        let id = LayerId { log_id: LogId(1), sequence: start_lsn.0 * 10 + end_lsn.0 };
+        let name = ObjectName { generation: Generation(1), id };
+        let table = CommitTable { commits: commits.clone(), max_durability_delay_us: 0 };
+        let (descriptor, content) =
+            file.finish(DatabaseId(1), name, kind, (start_lsn, end_lsn), &table);
+        assert_eq!(
+            rebuild_descriptor(&content.list_pieces().concat(), kind).unwrap().0,
+            descriptor
+        );
+        StoredLayer { descriptor, commits }
+    }
+
+    fn create_delta(lsns: &[u64]) -> StoredLayer {
+        create_layer(DELTA, &[0, 2], lsns)
+    }
+
+    /// Returns the sequence numbers of the selected layers, and the oldest and the flushed LSN.
+    fn select_sequences(
+        layers: &[StoredLayer],
+        log: Option<[u64; 2]>,
+    ) -> Option<(Vec<u64>, u64, u64)> {
+        let selection =
+            select_layers(layers, log.map(|[start, end]| Lsn(start)..=Lsn(end))).ok()?;
+        let sequences = selection.layers.iter().map(|layer| layer.name.id.sequence).collect();
+        Some((sequences, selection.oldest_lsn.0, selection.flushed.lsn.0))
+    }
+
+    #[test]
+    fn a_merge_output_is_used_only_if_an_input_is_gone() {
+        let layers = [create_delta(&[0, 1]), create_delta(&[1, 2]), create_delta(&[0, 1, 2])];
+        assert_eq!(select_sequences(&layers, None), Some((vec![1, 12], 0, 2)));
+        assert_eq!(select_sequences(&layers[1..], None), Some((vec![2], 0, 2)));
+    }
+
+    #[test]
+    fn commits_that_the_log_has_are_replayed() {
+        let layers = [create_delta(&[0, 1, 2]), create_delta(&[2, 3])];
+        assert_eq!(select_sequences(&layers, Some([1, 5])), Some((vec![2], 0, 2)));
+        assert_eq!(select_sequences(&layers, Some([0, 5])), Some((vec![], 0, 0)));
+        assert_eq!(select_sequences(&layers, Some([0, 2])), Some((vec![2, 23], 0, 3)));
+        assert_eq!(select_sequences(&layers, Some([4, 5])), None);
+    }
+
+    #[test]
+    fn an_image_is_the_base_only_if_it_has_every_page() {
+        let create_image = |pages, lsn| create_layer(LayerKind::Image, pages, &[lsn]);
+        let select_with = |image| select_sequences(&[create_delta(&[2, 3, 4]), image], None);
+        assert_eq!(select_with(create_image(&[0, 2], 3)), Some((vec![24, 33], 3, 4)));
+        assert_eq!(select_with(create_image(&[0], 2)), Some((vec![24, 22], 2, 4)));
+        assert_eq!(select_with(create_image(&[0], 3)), None);
+        assert_eq!(select_with(create_image(&[0, 2], 1)), None);
+    }
+
+    #[test]
+    fn a_gap_a_fork_or_a_run_of_several_files_is_refused() {
+        for other in [create_delta(&[3, 4]), create_delta(&[0, 3]), create_layer(DELTA, &[9], &[2])]
+        {
+            assert_eq!(select_sequences(&[create_delta(&[0, 2]), other], None), None);
+        }
+        assert_eq!(select_sequences(&[], None), None);
+    }
+}

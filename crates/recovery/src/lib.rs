@@ -1,0 +1,18 @@
+//! `pagestore cluster recover`: makes a stopped cluster with damaged metadata usable again, and
+//! reports what may be lost. `docs/recovery.md` describes it for operators.
+//!
+//! Invariants:
+//! - Nothing is deleted, and a manifest or catalog object is copied before it is replaced.
+//! - Every step can be repeated, so an interrupted recovery is resumed by running it again.
+//! - A dry run is the same code on a bucket handle that keeps its writes in memory. Only logs that
+//!   are on log servers are really sealed, as the next start would do.
+
+mod cluster;
+mod database;
+mod error;
+mod layer_selection;
+mod report;
+
+pub use cluster::ClusterRecovery;
+pub use error::RecoveryError;
+pub use report::{Finding, Outcome};
