@@ -104,3 +104,30 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Reads saturate the local disk of {{ $labels.instance }}, so its heaviest senders are slowed.
+
+      - alert: PagestoreLogServerDiskFailed
+        expr: pagestore_log_server_is_failed == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The disk of {{ $labels.instance }} is full or has failed. `pagestore node list` shows the cause.
+
+      - alert: PagestoreLogServerJournalGrowing
+        expr: pagestore_log_server_disk_bytes > 0.5 * pagestore_log_server_disk_limit_bytes
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot trim its journal. Check that it and every server reach the object store."
+
+      - alert: PagestoreCommitLogDegraded
+        expr: pagestore_controller_commit_logs{state="degraded"} > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Commit logs have only two working copies. Repair the log server, or add one in its zone.
+
+      - alert: PagestoreCommitLogUnreplicated
+        expr: sum(pagestore_controller_commit_logs{state="unreplicated"}) > 0 and sum(pagestore_controller_log_servers) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Commits wait for object storage, because fewer than three zones have a working log server.

@@ -6,7 +6,8 @@ use pagestore_protocol::{
     Access, Request,
     control::{
         ClusterInfo, ControllerRequest, CreateOptions, DatabaseInfo, DatabaseList,
-        DatabaseSelector, DatabaseUpdate, FinalizationResult, IssuedToken, ServerInfo,
+        DatabaseSelector, DatabaseUpdate, FinalizationResult, IssuedToken, LogServerInfo,
+        LogServerRequest, ServerInfo,
     },
 };
 use pagestore_types::{
@@ -257,6 +258,24 @@ impl Client {
 
     pub async fn set_rebalance_paused(&self, is_paused: bool) -> Result<ClusterInfo, ApiError> {
         self.call_controller(ControllerRequest::SetRebalancePaused { is_paused }).await
+    }
+
+    /// Returns once the log server is in no ensemble and holds no commit. It gets none until it is
+    /// activated.
+    pub async fn drain_log_server(&self, server: ServerId) -> Result<LogServerInfo, ApiError> {
+        let request = ControllerRequest::LogServer(LogServerRequest::Drain { server });
+        self.call_controller_with_timeout(request, self.0.config.operation_timeout).await
+    }
+
+    pub async fn activate_log_server(&self, server: ServerId) -> Result<LogServerInfo, ApiError> {
+        self.call_controller(ControllerRequest::LogServer(LogServerRequest::Activate { server }))
+            .await
+    }
+
+    /// Removes a log server that is down from the listing. A sealer may still need its answer.
+    pub async fn remove_log_server(&self, server: ServerId) -> Result<(), ApiError> {
+        self.call_controller(ControllerRequest::LogServer(LogServerRequest::Remove { server }))
+            .await
     }
 
     async fn call_controller<T: DeserializeOwned>(

@@ -28,8 +28,8 @@ pub use pagestore_protocol::{
     Access, DatabaseGrant, MAX_PAGES_PER_READ, Pages, WriterState,
     control::{
         ClusterInfo, CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState,
-        DatabaseUpdate, IssuedToken, ReservationReply, ReservationRequest, ServerInfo, ServerState,
-        TransactionStart,
+        DatabaseUpdate, IssuedToken, LogServerInfo, LogServerState, ReplicationInfo,
+        ReservationReply, ReservationRequest, ServerInfo, ServerState, TransactionStart,
     },
 };
 pub use pagestore_types::{

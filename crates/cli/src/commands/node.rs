@@ -1,22 +1,23 @@
-//! `pagestore node`: administration of page servers.
+//! `pagestore node`: administration of page servers and log servers.
 
 use anyhow::Result;
-use pagestore_client::Client;
+use pagestore_client::{Client, LogServerInfo, ReplicationInfo};
 use pagestore_http_api::models::{Server, ServerListing};
 use pagestore_types::ServerId;
+use serde::Serialize;
 use serde_json::json;
 
 use crate::output::{Output, format_bytes, format_table, format_variant};
 
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
-    /// List the servers with their state and load
+    /// List the servers and log servers with their state and load
     List,
-    /// Move all databases off a server, and place none on it until it is activated
+    /// Move all databases off a server, or all logs off a log server, and place none on it until it is activated
     Drain { server: ServerId },
-    /// Let a drained server receive databases again
+    /// Let a drained server receive databases again, or a drained log server logs
     Activate { server: ServerId },
-    /// Forget a server that is down and has no database
+    /// Forget a server that is down and has no database, or a log server that is down
     Remove { server: ServerId },
     /// Pause or resume automatic rebalancing
     Rebalance { action: RebalanceAction },
@@ -28,10 +29,34 @@ pub enum RebalanceAction {
     Resume,
 }
 
+#[derive(Serialize)]
+struct NodeListing {
+    #[serde(flatten)]
+    servers: ServerListing,
+    #[serde(flatten)]
+    replication: ReplicationInfo,
+}
+
 impl NodeCommand {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         match self {
-            Self::List => output.print(&client.list_servers().await?.into(), format_servers),
+            Self::List => {
+                let cluster = client.get_cluster().await?;
+                let (servers, replication) = (cluster.servers.into(), cluster.replication);
+                output.print(&NodeListing { servers, replication }, |listing| {
+                    format_servers(&listing.servers) + &format_replication(&listing.replication)
+                })
+            }
+            Self::Drain { server } if is_log_server(client, &server).await? => {
+                output.print(&client.drain_log_server(server).await?, format_log_server_state)
+            }
+            Self::Activate { server } if is_log_server(client, &server).await? => {
+                output.print(&client.activate_log_server(server).await?, format_log_server_state)
+            }
+            Self::Remove { server } if is_log_server(client, &server).await? => {
+                client.remove_log_server(server.clone()).await?;
+                output.print(&json!({}), |_| format!("Removed {server}."))
+            }
             Self::Drain { server } => {
                 output.print(&client.drain_server(server).await?.into(), format_server_state)
             }
@@ -50,6 +75,43 @@ impl NodeCommand {
             }
         }
     }
+}
+
+/// A page server takes precedence over a log server with the same id.
+async fn is_log_server(client: &Client, id: &ServerId) -> Result<bool> {
+    let cluster = client.get_cluster().await?;
+    Ok(cluster.servers.iter().all(|server| server.id != *id)
+        && cluster.replication.log_servers.iter().any(|server| server.member.id == *id))
+}
+
+fn format_log_server_state(server: &LogServerInfo) -> String {
+    let state = format_variant(&server.state);
+    format!("{} is {state}; its log count is {}.", server.member.id, server.log_count)
+}
+
+fn format_replication(replication: &ReplicationInfo) -> String {
+    if replication.log_servers.is_empty() {
+        return String::new();
+    }
+    let header = ["LOG SERVER", "STATE", "ADDRESS", "ZONE", "LOGS", "DISK", "FAILURE"];
+    let rows = replication.log_servers.iter().map(|server| {
+        [
+            server.member.id.to_string(),
+            format_variant(&server.state),
+            server.member.address.clone(),
+            server.zone.as_ref().map_or("-", |zone| zone.as_str()).to_owned(),
+            server.log_count.to_string(),
+            format_bytes(server.load.disk_bytes),
+            server.failure.as_deref().unwrap_or("-").to_owned(),
+        ]
+    });
+    format!(
+        "\n\n{}\n\nCommit logs with three working copies: {}; with fewer: {}; in object storage alone: {}.",
+        format_table([header.map(String::from)].into_iter().chain(rows)),
+        replication.replicated_log_count,
+        replication.degraded_log_count,
+        replication.unreplicated_log_count
+    )
 }
 
 fn format_server_state(server: &Server) -> String {

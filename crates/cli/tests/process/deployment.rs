@@ -13,7 +13,8 @@ const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deplo
 
 #[tokio::test]
 async fn alert_rules_use_only_metrics_that_nodes_export() {
-    let cluster = TestCluster::start(1).await;
+    let cluster =
+        TestCluster::start_with(1, |config| config.log_servers = vec![Default::default(); 3]).await;
     let mut exported_metrics = String::new();
     for node in cluster.processes.get_nodes() {
         let reply = Api::new(&node.get_url(), "").send("GET /metrics", &Value::Null).await;
@@ -32,7 +33,7 @@ async fn alert_rules_use_only_metrics_that_nodes_export() {
 
 #[tokio::test]
 async fn example_configuration_files_have_only_known_keys() {
-    for role in [Role::Server, Role::Controller, Role::ObjectServer] {
+    for role in [Role::Server, Role::Controller, Role::LogServer, Role::ObjectServer] {
         // Keys are checked before the secret files are read, and those do not exist here.
         let mut command = create_command(&format!("{role} --config {role}.toml"));
         expect_failure(command.current_dir(DEPLOY_DIRECTORY), "secret-access-key-file /run/").await;

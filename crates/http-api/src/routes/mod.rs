@@ -2,6 +2,7 @@
 
 mod data;
 mod databases;
+mod log_servers;
 mod servers;
 
 use axum::{Json, Router, routing::get};
@@ -53,6 +54,10 @@ pub(crate) fn create_router() -> Router<ApiState> {
         .routes(routes!(servers::remove_server))
         .routes(routes!(servers::drain_server))
         .routes(routes!(servers::activate_server))
+        .routes(routes!(log_servers::list_log_servers))
+        .routes(routes!(log_servers::remove_log_server))
+        .routes(routes!(log_servers::drain_log_server))
+        .routes(routes!(log_servers::activate_log_server))
         .routes(routes!(servers::get_cluster, servers::update_cluster))
         .split_for_parts();
     add_shared_definitions(&mut document);

@@ -31,6 +31,15 @@ const NAME_COLUMN = [
   ({ name }) => createHtml("a", { href: `#${new URLSearchParams({ database: name })}` }, name),
   "wrapping",
 ];
+const LOG_SERVER_COLUMNS = [
+  ["Log server", (server) => server.id],
+  ["State", (server) => createState(server.state)],
+  ["Address", (server) => server.address],
+  ["Zone", (server) => server.zone ?? ""],
+  ["Logs", (server) => formatNumber(server.log_count), "number"],
+  ["Journal", ({ load }) => formatUsage(load.disk_bytes, load.disk_limit_bytes), "number"],
+  ["Failure", (server) => server.failure ?? ""],
+];
 const DATABASE_COLUMNS = [NAME_COLUMN, ["State", createDatabaseState], ["Server", (database) => database.server]];
 const LOAD_COLUMNS = [
   NAME_COLUMN,
@@ -89,6 +98,17 @@ function renderProblem(sectionId, resource) {
   updateChildren(`${sectionId}-problem`, resource.describeProblem());
 }
 
+function renderReplication(replication) {
+  getElement("log-server-section").hidden = !replication.log_servers.length;
+  const counts = [
+    `Commit logs with three working copies: ${formatNumber(replication.replicated_log_count)}`,
+    `with fewer: ${formatNumber(replication.degraded_log_count)}`,
+    `in object storage alone: ${formatNumber(replication.unreplicated_log_count)}`,
+  ];
+  updateChildren("replication-note", counts.join(" · "));
+  renderTable("log-servers", LOG_SERVER_COLUMNS, replication.log_servers);
+}
+
 function renderCluster() {
   const { servers = [], operations = [], busiest_databases: busiestDatabases } = cluster.value ?? {};
   const activeCount = servers.filter((server) => server.state === "active").length;
@@ -100,6 +120,8 @@ function renderCluster() {
   ];
   updateChildren("summary", cluster.isStale() ? "The state of the cluster is unknown." : (summary?.join(" · ") ?? ""));
   renderTable("servers", SERVER_COLUMNS, servers);
+  // During an upgrade, the answer may come from a controller that knows no log servers.
+  if (cluster.replication) renderReplication(cluster.replication);
   renderTable("operations", OPERATION_COLUMNS, operations);
   renderTable("busiest-databases", LOAD_COLUMNS, busiestDatabases ?? []);
   getElement("load").hidden = !busiestDatabases?.length;
