@@ -17,7 +17,7 @@ use hdrhistogram::Histogram;
 use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_commit_log::{
     BackgroundServices, CommitLog, Coverage, DurabilityTicket, LogConfig, LogEntry, LogError,
-    LogPayload, LogRecovery, LogServices,
+    LogPayload, LogRecovery,
 };
 use pagestore_object_server::{FaultAction, FaultRule, ObjectServer, ObjectServerConfig};
 use pagestore_platform::Environment;
@@ -233,18 +233,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     let connect = || Bucket::connect(&BucketConfig::new(&endpoint, "example", "example-secret"));
 
     let buckets = [connect()?, connect()?];
-    let services = LogServices {
-        bucket: buckets[0].clone(),
-        environment: Environment::system(),
-        background: BackgroundServices {
-            runtime: background.handle().clone(),
-            bucket: buckets[1].clone(),
-        },
-        replication: None,
-    };
-    let create_log =
-        CommitLog::create_with_services(services, "example".parse()?, options.create_log_config());
-    let log = foreground.block_on(create_log)?;
+    let log = foreground.block_on(CommitLog::create_with_background(
+        buckets[0].clone(),
+        Environment::system(),
+        "example".parse()?,
+        options.create_log_config(),
+        BackgroundServices { runtime: background.handle().clone(), bucket: buckets[1].clone() },
+    ))?;
     let small_load = Load {
         name: "small",
         first_id: options.bulk_database_count,

@@ -221,7 +221,8 @@ impl Node {
         let term = Term {
             environment: self.environment.clone(),
             bucket: self.bucket.clone(),
-            recovery: LogRecovery::new(self.bucket.clone(), self.environment.clone()),
+            recovery: LogRecovery::new(self.bucket.clone(), self.environment.clone())
+                .with_token(self.authenticator.get_admin_token().clone()),
             metrics: self.metrics.clone(),
             catalog: Arc::new(catalog),
         };

@@ -3,14 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::wait_for_cluster;
-use pagestore_commit_log::{BackgroundServices, CommitLog, LogError, LogRecovery};
+use pagestore_commit_log::{
+    BackgroundServices, CommitLog, LogError, LogRecovery, ReplicationServices,
+};
 use pagestore_node::{
     Acceptor, AuthenticatedConnection, ProcessMarker, close_with_error, create_monitoring_router,
 };
 use pagestore_platform::{Backoff, Environment};
 use pagestore_protocol::{ConnectionLimits, ControllerLink, FrameWriter};
 use pagestore_storage::{StorageEngine, StorageServices};
-use pagestore_types::{LogId, ServerAddress};
+use pagestore_types::{LogId, Secret, ServerAddress};
 use tokio::{
     sync::{Semaphore, watch},
     task::JoinSet,
@@ -78,14 +80,29 @@ impl Server {
         ];
         let (foreground, log_bucket) = (storage.foreground.clone(), storage.log_bucket.clone());
         let runtimes = [&reactors[..], &[foreground.clone(), storage.background.clone()]].concat();
-        let start = start_storage(settings.clone(), address.clone(), environment.clone(), storage);
+        let token = authenticator.get_admin_token().clone();
+        let start = start_storage(
+            settings.clone(),
+            address.clone(),
+            environment.clone(),
+            token.clone(),
+            storage,
+        );
         let (log, marker, engine) = AbortOnDropHandle::new(foreground.spawn(start))
             .await
             .map_err(|error| ServerError::wrap_system("start storage")(error.into()))??;
 
         let authenticator = authenticator.with_store_binding(marker.clone());
         let (controllers, zone) = (settings.controller_addresses.clone(), settings.zone.clone());
-        let link = ControllerLink::new(environment.clone(), authenticator.clone(), controllers);
+        let create_link =
+            || ControllerLink::new(environment.clone(), authenticator.clone(), controllers.clone());
+        if !controllers.is_empty() {
+            log.start_replication(ReplicationServices {
+                ensembles: Arc::new(create_link()),
+                token,
+            });
+        }
+        let link = create_link();
         let membership =
             Arc::new(Membership::new(address.clone(), zone, log.clone(), log_bucket, link));
         let mut tasks = JoinSet::new();
@@ -206,6 +223,7 @@ async fn start_storage(
     settings: ServerSettings,
     server: ServerAddress,
     environment: Environment,
+    token: Secret,
     resources: StorageResources,
 ) -> Result<(CommitLog, Arc<ProcessMarker>, Arc<StorageEngine>), ServerError> {
     let StorageResources { log_bucket, bucket, background_bucket, disk, foreground, background } =
@@ -230,7 +248,7 @@ async fn start_storage(
     let marker =
         ProcessMarker::create(bucket.clone(), &environment, cluster_id, log.get_id().into()).await;
     let services = StorageServices {
-        recovery: LogRecovery::new(bucket.clone(), environment.clone()),
+        recovery: LogRecovery::new(bucket.clone(), environment.clone()).with_token(token),
         log: log.clone(),
         environment,
         server,

@@ -17,6 +17,8 @@ pub(crate) const DEFAULT_BUSY_POLL: Duration = Duration::ZERO;
 pub(crate) const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
 /// Connection buffers may use this fraction of the memory limit.
 const BUFFER_MEMORY_DIVISOR: u64 = 16;
+/// So may the segments of the commit log that no checkpoint covers.
+const LOG_TAIL_MEMORY_DIVISOR: u64 = 16;
 
 /// The resolved settings of a server.
 #[derive(Clone, Debug)]
@@ -67,7 +69,10 @@ impl ServerSettings {
             reserve_reactor_count: 0,
             enable_failpoints: false,
             storage: StorageConfig::new(memory_bytes, local_disk_bytes),
-            log: LogConfig::default(),
+            log: LogConfig {
+                max_tail_bytes: memory_bytes / LOG_TAIL_MEMORY_DIVISOR,
+                ..LogConfig::default()
+            },
         }
     }
 }

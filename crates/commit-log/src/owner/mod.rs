@@ -32,6 +32,7 @@ use pagestore_platform::Environment;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId};
 use parking_lot::Mutex;
 use tokio::{
+    runtime::Handle,
     sync::mpsc,
     task::JoinSet,
     time::{Instant, timeout},
@@ -42,9 +43,7 @@ use self::{
     replication::run_placement, shared::SharedState, writer::Writer,
 };
 pub use self::{
-    ledger::LogStatistics,
-    replication::ReplicationServices,
-    shared::{BackgroundServices, LogServices},
+    ledger::LogStatistics, replication::ReplicationServices, shared::BackgroundServices,
     ticket::DurabilityTicket,
 };
 use crate::{
@@ -93,7 +92,8 @@ impl CommitLog {
         server_id: ServerId,
         config: LogConfig,
     ) -> Result<Self, LogError> {
-        Self::create_with_services(LogServices::new(bucket, environment), server_id, config).await
+        let background = BackgroundServices { runtime: Handle::current(), bucket: bucket.clone() };
+        Self::create_with_background(bucket, environment, server_id, config, background).await
     }
 
     /// Like [`Self::create`], but checkpoints and merges copy their data in `background`.
@@ -104,31 +104,28 @@ impl CommitLog {
         config: LogConfig,
         background: BackgroundServices,
     ) -> Result<Self, LogError> {
-        let services = LogServices { background, ..LogServices::new(bucket, environment) };
-        Self::create_with_services(services, server_id, config).await
-    }
-
-    /// Creates a log with a new id. Its segments go to object storage until it has an ensemble.
-    pub async fn create_with_services(
-        services: LogServices,
-        server_id: ServerId,
-        config: LogConfig,
-    ) -> Result<Self, LogError> {
-        let header = create_header(&services.bucket, &services.environment, server_id).await?;
-        let mut recovery = LogRecovery::new(services.bucket.clone(), services.environment.clone());
-        let shared = Arc::new(SharedState::new(header.header.log_id, config, services));
+        let header = create_header(&bucket, &environment, server_id).await?;
+        let recovery = LogRecovery::new(bucket.clone(), environment.clone());
+        let log_id = header.header.log_id;
+        let shared = Arc::new(SharedState::new(log_id, config, environment, bucket, background));
         let (confirmer, confirmer_task) = Confirmer::new(shared.clone());
         let (commands, command_receiver) = mpsc::channel(1);
         let mut tasks = JoinSet::new();
-        if let Some(replication) = shared.replication.clone() {
-            recovery = recovery.with_token(replication.token.clone());
-            tasks.spawn(supervise_task(&shared, run_placement(shared.clone(), replication)));
-        }
         tasks.spawn(supervise_task(&shared, Writer::new(shared.clone()).run(command_receiver)));
         tasks.spawn(supervise_task(&shared, run_checkpointer(shared.clone(), header, commands)));
         tasks.spawn(supervise_task(&shared, run_merger(shared.clone())));
         tasks.spawn(supervise_task(&shared, confirmer_task));
         Ok(Self(Arc::new(LogHandle { shared, confirmer, recovery, tasks: Mutex::new(tasks) })))
+    }
+
+    /// From now on, segments go to log servers whenever `services` offers an ensemble that responds.
+    /// Only the first call has an effect. It spawns a task on the current runtime.
+    pub fn start_replication(&self, services: ReplicationServices) {
+        let shared = &self.0.shared;
+        if shared.replication.set(services.clone()).is_ok() {
+            let placement = run_placement(shared.clone(), services);
+            self.0.tasks.lock().spawn(supervise_task(shared, placement));
+        }
     }
 
     pub fn get_id(&self) -> LogId {
@@ -249,11 +246,15 @@ impl CommitLog {
         drop(tasks);
 
         let is_covered = is_backlog_covered && shared.ledger.lock().runs.is_empty();
-        let header = self.0.recovery.seal_log(shared.log_id, is_covered).await?;
+        let mut recovery = self.0.recovery.clone();
+        if let Some(replication) = shared.replication.get() {
+            recovery = recovery.with_token(replication.token.clone());
+        }
+        let header = recovery.seal_log(shared.log_id, is_covered).await?;
         if is_covered {
             return discard_sealed_log(&shared.bucket, header).await;
         }
-        self.0.recovery.trim_sealed_log(shared.log_id).await.map(drop)
+        recovery.trim_sealed_log(shared.log_id).await.map(drop)
     }
 }
 

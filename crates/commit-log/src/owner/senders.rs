@@ -13,8 +13,9 @@ use crate::{LogConfig, format::StreamId};
 /// The time constant of the average byte rate.
 const RATE_WINDOW: Duration = Duration::from_millis(125);
 
-/// Once the tail is half full, one stream may have no more than this fraction of its limit.
-const TAIL_SHARE_DIVISOR: u64 = 32;
+/// One stream may have this fraction of what is still free of `max_tail_bytes`. While the tail fills,
+/// the heaviest senders therefore leave it first.
+const TAIL_SHARE_DIVISOR: u64 = 4;
 
 struct SenderUsage {
     /// All appended bytes, each weighted by `exp(-age / RATE_WINDOW)` as of `update_time`.
@@ -66,12 +67,12 @@ impl SenderClassifier {
         let usage = self.senders.entry(stream).or_insert(idle_usage);
         usage.advance_to(now);
         let bytes_per_s = usage.recent_bytes / RATE_WINDOW.as_secs_f64();
+        let free_tail_bytes = config.max_tail_bytes.saturating_sub(load.tail_bytes);
         let is_bulk = byte_count > config.max_inline_commit_bytes
             || bytes_per_s > config.max_inline_bytes_per_s as f64
             || (load.segment_backlog_bytes > config.segment_policy.target_bytes
                 && load.stream_backlog_bytes > config.max_inline_backlog_bytes)
-            || (load.tail_bytes > config.max_tail_bytes / 2
-                && usage.tail_bytes > config.max_tail_bytes / TAIL_SHARE_DIVISOR);
+            || usage.tail_bytes > free_tail_bytes / TAIL_SHARE_DIVISOR;
         // One large commit must not keep the small ones after it on the bulk path.
         let max_recent_bytes =
             2.0 * config.max_inline_bytes_per_s as f64 * RATE_WINDOW.as_secs_f64();

@@ -39,31 +39,13 @@ pub struct BackgroundServices {
     pub bucket: Bucket,
 }
 
-/// What a log uses of its process.
-#[derive(Clone)]
-pub struct LogServices {
-    pub bucket: Bucket,
-    pub environment: Environment,
-    pub background: BackgroundServices,
-    /// With `None`, segments always go to object storage.
-    pub replication: Option<ReplicationServices>,
-}
-
-impl LogServices {
-    /// Returns services without log servers, in which all work runs on the current runtime.
-    pub fn new(bucket: Bucket, environment: Environment) -> Self {
-        let background = BackgroundServices { runtime: Handle::current(), bucket: bucket.clone() };
-        Self { bucket, environment, background, replication: None }
-    }
-}
-
 pub(super) struct SharedState {
     pub log_id: LogId,
     pub config: LogConfig,
     pub environment: Environment,
     pub bucket: Bucket,
     background: BackgroundServices,
-    pub replication: Option<ReplicationServices>,
+    pub replication: OnceLock<ReplicationServices>,
     pub member_health: MemberHealth,
     pub desired_destination: watch::Sender<Destination>,
     pub required_destinations: watch::Sender<RequiredDestinations>,
@@ -82,14 +64,19 @@ pub(super) struct SharedState {
 }
 
 impl SharedState {
-    pub fn new(log_id: LogId, config: LogConfig, services: LogServices) -> Self {
-        let LogServices { bucket, environment, background, replication } = services;
+    pub fn new(
+        log_id: LogId,
+        config: LogConfig,
+        environment: Environment,
+        bucket: Bucket,
+        background: BackgroundServices,
+    ) -> Self {
         Self {
             log_id,
             environment,
             bucket,
             background,
-            replication,
+            replication: OnceLock::new(),
             member_health: MemberHealth::default(),
             desired_destination: watch::Sender::default(),
             required_destinations: watch::Sender::default(),

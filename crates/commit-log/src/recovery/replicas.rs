@@ -10,8 +10,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use pagestore_bucket::Bucket;
 use pagestore_log_protocol::{
-    MemberConnection, MemberError, MemberRequest, MemberResponse, ReplicaSummary, Standing,
+    MemberConnection, MemberError, MemberRequest, MemberResponse, MemberResult, ReplicaSummary,
+    Standing, find_current_address,
 };
 use pagestore_platform::Environment;
 use pagestore_types::{
@@ -39,22 +41,41 @@ struct MemberClient<'a> {
     environment: &'a Environment,
     token: &'a Secret,
     member: &'a LogMember,
+    address: String,
     /// `None` after a call has failed or was cancelled.
     connection: Option<MemberConnection>,
 }
 
 impl MemberClient<'_> {
+    /// Also tries the address at which the member has restarted, if that is another.
+    async fn send_fence(&mut self, bucket: &Bucket, log_id: LogId) -> MemberResult {
+        let request = MemberRequest::Fence { log_id, member: self.member.clone() };
+        let result = self.send_request(request.clone(), FENCE_TIMEOUT).await;
+        if let Err(MemberError::Failed(_)) = result {
+            self.address = find_current_address(bucket, self.member).await;
+            if self.address != self.member.address {
+                return self.send_request(request, FENCE_TIMEOUT).await;
+            }
+        }
+        result
+    }
+
+    fn describe_failure(&self, result: MemberResult) -> String {
+        let cause =
+            result.map_or_else(|error| error.to_string(), |_| "unexpected response".to_owned());
+        format!("log server {} at {} has not answered: {cause}", self.member.id, self.address)
+    }
+
     async fn send_request(
         &mut self,
         request: MemberRequest,
         request_timeout: Duration,
-    ) -> Result<MemberResponse, MemberError> {
+    ) -> MemberResult {
         let call = async {
             let mut connection = match self.connection.take() {
                 Some(connection) => connection,
                 None => {
-                    MemberConnection::connect(self.environment, &self.member.address, self.token)
-                        .await?
+                    MemberConnection::connect(self.environment, &self.address, self.token).await?
                 }
             };
             let response = connection.call(&request).await?;
@@ -91,7 +112,7 @@ impl Replica<'_> {
                 .map_while(|(content, position)| decode_segment(log_id, position, content))
                 .collect(),
             Err(MemberError::Failed(error)) if error.code == ErrorCode::DataCorrupt => Vec::new(),
-            result => return Err(describe_failure(self.client.member, result)),
+            result => return Err(self.client.describe_failure(result)),
         };
         if segments.is_empty() {
             let reason = format!("its segment at position {position} is damaged");
@@ -134,10 +155,10 @@ impl<'a> FencedReplicas<'a> {
         let mut answers = FuturesUnordered::new();
         for member in members {
             let environment = &recovery.environment;
-            let mut client = MemberClient { environment, token, member, connection: None };
-            let request = MemberRequest::Fence { log_id, member: member.clone() };
+            let address = member.address.clone();
+            let mut client = MemberClient { environment, token, member, address, connection: None };
             answers
-                .push(async move { (client.send_request(request, FENCE_TIMEOUT).await, client) });
+                .push(async move { (client.send_fence(&recovery.bucket, log_id).await, client) });
         }
         let mut fenced = Self { log_id, replicas: Vec::new(), failures: Vec::new() };
         loop {
@@ -151,9 +172,7 @@ impl<'a> FencedReplicas<'a> {
                     fenced.replicas.push(Replica { client, summary, damaged_positions });
                 }
                 Some((Err(MemberError::Fenced), _)) => return Err(LogError::Changed(log_id)),
-                Some((result, client)) => {
-                    fenced.failures.push(describe_failure(client.member, result))
-                }
+                Some((result, client)) => fenced.failures.push(client.describe_failure(result)),
                 None => return fenced.ensure_no_answer_is_missing().map(|()| fenced),
             }
         }
@@ -234,11 +253,6 @@ impl<'a> FencedReplicas<'a> {
         let standings = self.replicas.iter().map(Replica::describe_standing);
         self.failures.iter().cloned().chain(standings).collect::<Vec<_>>().join("; ")
     }
-}
-
-fn describe_failure(member: &LogMember, result: Result<MemberResponse, MemberError>) -> String {
-    let cause = result.map_or_else(|error| error.to_string(), |_| "unexpected response".to_owned());
-    format!("log server {} at {} has not answered: {cause}", member.id, member.address)
 }
 
 /// Verifies the runs too, because another member may have an intact copy.

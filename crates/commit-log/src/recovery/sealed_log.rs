@@ -85,7 +85,11 @@ impl SealedLog {
         bucket: &Bucket,
         stream: StreamId,
     ) -> Result<Option<DatabaseId>, LogError> {
-        let stored = read_manifest(bucket, stream.database_id).await?;
+        // A damaged manifest covers nothing, and must not hide the other databases.
+        let stored = match read_manifest(bucket, stream.database_id).await.map_err(LogError::from) {
+            Err(LogError::Corrupt { .. }) => None,
+            result => result?,
+        };
         let coverage = stored.and_then(|stored| get_coverage(&stored.manifest, stream.generation));
         let is_covered = coverage.is_some_and(|coverage| {
             self.runs.iter_stream_runs(stream).all(|run| run.bounds.is_covered_by(coverage))

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
-use pagestore_commit_log::{
-    BackgroundServices, CommitLog, Coverage, LogConfig, LogPayload, LogServices,
-};
+use pagestore_commit_log::{BackgroundServices, CommitLog, Coverage, LogConfig, LogPayload};
 use pagestore_platform::FailpointAction;
 use pagestore_types::{DatabaseId, Lsn};
 use tokio::time::{Instant, sleep};
@@ -204,8 +202,7 @@ async fn trim_continues_while_the_background_runtime_makes_no_progress() {
     let background =
         BackgroundServices { runtime: runtime.handle().clone(), bucket: bucket.clone() };
     let (server_id, config) = ("server".parse().unwrap(), LogConfig::default());
-    let services = LogServices { background, ..LogServices::new(bucket, environment) };
-    let log = CommitLog::create_with_services(services, server_id, config);
+    let log = CommitLog::create_with_background(bucket, environment, server_id, config, background);
     fixture.log = log.await.unwrap();
     fixture.write_commits(FIRST, 1..=3).await;
     advance_until_idle().await;

@@ -3,7 +3,8 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use pagestore_bucket::{
-    Interception, InterceptionHandle, MemoryFaults, MemoryStore, RequestFilter, RequestKind,
+    Bucket, Interception, InterceptionHandle, MemoryFaults, MemoryStore, RequestFilter,
+    RequestKind, create_cluster_at_level,
 };
 use pagestore_commit_log::{
     CommitLog, Coverage, DurabilityTicket, LogConfig, LogEntry, LogError, LogPayload, LogRecovery,
@@ -12,7 +13,8 @@ use pagestore_manifest::{Manifest, Ownership, get_manifest_key};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_types::{
     Commit, DatabaseId, Generation, Lsn, PageSize, RecordBatch, ServerAddress, Timestamp,
-    WriterEpoch, WriterEpochStart, WriterToken, envelope::StoredFormat,
+    WriterEpoch, WriterEpochStart, WriterToken,
+    envelope::{FormatLevel, StoredFormat},
 };
 use tokio::time::sleep;
 
@@ -52,8 +54,10 @@ pub async fn advance_until_idle() {
 
 pub struct Fixture {
     pub store: MemoryStore,
+    pub network: SimulatedNetwork,
     pub environment: Environment,
-    /// Its store client is named `owner`.
+    /// The store client of `log`, named `owner`. Its format level is 1 until a test raises it.
+    pub bucket: Bucket,
     pub log: CommitLog,
 }
 
@@ -65,11 +69,15 @@ impl Fixture {
     pub async fn with_config(config: LogConfig, seed: u64) -> Self {
         let store = MemoryStore::with_seed(seed);
         store.set_faults(MemoryFaults::with_latency(LATENCY));
-        let environment = Environment::simulated(&SimulatedNetwork::new(seed), "host");
+        let network = SimulatedNetwork::new(seed);
+        let environment = Environment::simulated(&network, "owner");
+        create_cluster_at_level(&store.connect(), &environment, FormatLevel::LATEST).await.unwrap();
         let server_id = "server".parse().unwrap();
         let bucket = store.connect_as("owner");
-        let log = CommitLog::create(bucket, environment.clone(), server_id, config).await.unwrap();
-        Self { store, environment, log }
+        let log = CommitLog::create(bucket.clone(), environment.clone(), server_id, config)
+            .await
+            .unwrap();
+        Self { store, network, environment, bucket, log }
     }
 
     pub fn append(&self, database_id: DatabaseId, payload: LogPayload) -> DurabilityTicket {

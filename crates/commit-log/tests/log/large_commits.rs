@@ -96,7 +96,11 @@ async fn packs_of_an_own_reader_are_deleted_only_after_it_ends() {
 
 #[tokio::test(start_paused = true)]
 async fn scan_does_not_keep_a_long_tail_in_memory() {
-    let config = LogConfig { max_inline_bytes_per_s: u64::MAX, ..LogConfig::default() };
+    let config = LogConfig {
+        max_inline_bytes_per_s: u64::MAX,
+        max_tail_bytes: u64::MAX,
+        ..LogConfig::default()
+    };
     let fixture = Fixture::with_config(config, 0).await;
     let _stall = fixture.intercept_owner_puts(".pack", Interception::Stall);
     let payloads: Vec<_> = (1..=200).map(|lsn| create_commit(lsn, &[500 << 10])).collect();

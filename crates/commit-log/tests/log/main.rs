@@ -7,5 +7,6 @@ mod fixture;
 mod large_commits;
 mod lost_store;
 mod randomized;
+mod replicated;
 mod salvage;
 mod sealing;

@@ -14,14 +14,14 @@ use crate::fixture::*;
 const DATABASE_COUNT: usize = 4;
 
 #[derive(Default)]
-struct History {
-    entries: Vec<(LogPayload, DurabilityTicket)>,
+pub struct History {
+    pub entries: Vec<(LogPayload, DurabilityTicket)>,
     last_lsn: u64,
     last_epoch: u64,
     /// The entries that a flush has covered, with their highest LSN and epoch.
     flushed_count: usize,
-    flushed_lsn: u64,
-    flushed_epoch: u64,
+    pub flushed_lsn: u64,
+    pub flushed_epoch: u64,
 }
 
 impl History {
@@ -31,7 +31,7 @@ impl History {
         count
     }
 
-    fn generate_payload(&mut self, random: &mut StdRng) -> LogPayload {
+    pub fn generate_payload(&mut self, random: &mut StdRng) -> LogPayload {
         if random.random_ratio(1, 10) {
             self.last_epoch += 1;
             return LogPayload::WriterEpoch(create_epoch_start(self.last_epoch));
@@ -42,7 +42,7 @@ impl History {
         create_commit(self.last_lsn, &sizes)
     }
 
-    fn flush_random_prefix(&mut self, random: &mut StdRng) {
+    pub fn flush_random_prefix(&mut self, random: &mut StdRng) {
         self.flushed_count = random.random_range(self.flushed_count..=self.count_durable_entries());
         for (payload, _) in &self.entries[..self.flushed_count] {
             match payload {
@@ -54,7 +54,7 @@ impl History {
 
     /// The uncovered part of `payloads` must be a prefix of the unflushed entries that includes
     /// all durable ones.
-    fn verify_recovery(&self, mut payloads: Vec<LogPayload>, seed: u64) {
+    pub fn verify_recovery(&self, mut payloads: Vec<LogPayload>, seed: u64) {
         payloads.retain(|payload| match payload {
             LogPayload::Commit { commit, .. } => commit.lsn.0 > self.flushed_lsn,
             LogPayload::WriterEpoch(start) => start.epoch.0 > self.flushed_epoch,
@@ -66,16 +66,16 @@ impl History {
     }
 }
 
-fn generate_config(random: &mut StdRng) -> LogConfig {
-    let mut generate_policy = || BatchPolicy {
+pub fn generate_config(random: &mut StdRng) -> LogConfig {
+    let generate_policy = |random: &mut StdRng| BatchPolicy {
         min_interval: Duration::from_millis(random.random_range(0..10)),
         target_bytes: random.random_range(1..4000),
         max_in_flight_count: random.random_range(1..16),
         hedge_factor: random.random_bool(0.5).then_some(1.2),
     };
     LogConfig {
-        segment_policy: generate_policy(),
-        bulk_policy: generate_policy(),
+        segment_policy: generate_policy(random),
+        bulk_policy: generate_policy(random),
         max_inline_backlog_bytes: random.random_range(0..8000),
         max_inline_commit_bytes: random.random_range(0..2000),
         checkpoint_interval: Duration::from_millis(random.random_range(1..300)),
@@ -85,11 +85,14 @@ fn generate_config(random: &mut StdRng) -> LogConfig {
         rewritten_pack_bytes: random.random_range(1..10_000),
         min_merge_width: random.random_range(2..5),
         bulk_grace_period: Duration::from_millis(random.random_range(0..300)),
-        ..LogConfig::default()
+        replicated_segment_policy: generate_policy(random),
+        max_inline_bytes_per_s: random.random_range(0..200_000),
+        replicated_checkpoint_interval: Duration::from_millis(random.random_range(1..5000)),
+        max_tail_bytes: random.random_range(1..1_000_000),
     }
 }
 
-fn generate_faults(random: &mut StdRng) -> MemoryFaults {
+pub fn generate_faults(random: &mut StdRng) -> MemoryFaults {
     let probability = [0.0, 0.01, 0.05][random.random_range(0..3)];
     MemoryFaults {
         latency: Duration::ZERO..=Duration::from_millis(random.random_range(0..20)),
@@ -151,11 +154,14 @@ async fn run_history(seed: u64) -> u64 {
     fixture.log.get_statistics().rewritten_bytes
 }
 
+pub fn get_seed_count() -> u64 {
+    std::env::var("PAGESTORE_LOG_SEED_COUNT").map_or(300, |count| count.parse().unwrap())
+}
+
 #[tokio::test(start_paused = true)]
 async fn durable_entries_are_recovered_exactly_once() {
-    let seed_count = std::env::var("PAGESTORE_LOG_SEED_COUNT").map_or(300, |v| v.parse().unwrap());
     let mut rewritten_bytes = 0;
-    for seed in 0..seed_count {
+    for seed in 0..get_seed_count() {
         rewritten_bytes += run_history(seed).await;
     }
     assert!(rewritten_bytes > 0);

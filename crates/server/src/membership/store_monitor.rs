@@ -24,6 +24,9 @@ const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const STORED_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// A slower request is repeated, so that one slow request does not count as a stall.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(750);
+/// No small commit waits for a checkpoint, whose objects are large. Its writes count as stalled only
+/// after this time.
+const WRITE_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 pub(super) struct StoreMonitor {
     log: CommitLog,
@@ -112,7 +115,10 @@ impl StoreMonitor {
 
 /// Measures how long requests to the commit log's storage have been pending without a success.
 struct LogProgress {
-    object_count: u64,
+    /// Segments and bulk packs. The segments may be on log servers.
+    batch_count: u64,
+    stored_object_count: u64,
+    write_stall_start: Option<Instant>,
     last_write_time: Instant,
     backlog_stall_start: Option<Instant>,
     probe_stall_start: Option<Instant>,
@@ -122,7 +128,9 @@ struct LogProgress {
 impl LogProgress {
     fn new() -> Self {
         Self {
-            object_count: 0,
+            batch_count: 0,
+            stored_object_count: 0,
+            write_stall_start: None,
             last_write_time: Instant::now(),
             backlog_stall_start: None,
             probe_stall_start: None,
@@ -136,14 +144,25 @@ impl LogProgress {
     }
 
     fn measure_health(&mut self, statistics: LogStatistics) -> LogHealth {
-        let object_count = statistics.segment_count + statistics.bulk_pack_count;
-        if std::mem::replace(&mut self.object_count, object_count) != object_count {
-            self.record_write();
+        let batch_count = statistics.segment_count + statistics.bulk_pack_count;
+        if std::mem::replace(&mut self.batch_count, batch_count) != batch_count {
             self.backlog_stall_start = None;
         }
+        if self.stored_object_count != statistics.stored_object_count {
+            (self.stored_object_count, self.write_stall_start) =
+                (statistics.stored_object_count, None);
+            self.record_write();
+        }
+        self.write_stall_start = (statistics.pending_write_count > 0)
+            .then(|| self.write_stall_start.unwrap_or(Instant::now() + WRITE_GRACE_PERIOD));
         self.backlog_stall_start = (statistics.backlog_bytes > 0)
             .then(|| self.backlog_stall_start.unwrap_or_else(Instant::now));
-        let start_times = [self.backlog_stall_start, self.probe_stall_start, self.read_stall_start];
+        let start_times = [
+            self.backlog_stall_start,
+            self.write_stall_start,
+            self.probe_stall_start,
+            self.read_stall_start,
+        ];
         let stall = start_times.into_iter().flatten().map(|time| time.elapsed()).max();
         LogHealth { stall: stall.unwrap_or_default(), write_age: self.last_write_time.elapsed() }
     }
@@ -163,6 +182,18 @@ mod tests {
             tokio::time::advance(Duration::from_secs(1)).await;
         }
         assert_eq!(stall_seconds, [0, 0, 1, 2, 0, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn replicated_segments_do_not_hide_a_stall_of_the_store() {
+        let mut progress = LogProgress::new();
+        let mut statistics = LogStatistics { pending_write_count: 1, ..Default::default() };
+        progress.measure_health(statistics);
+        tokio::time::advance(WRITE_GRACE_PERIOD + Duration::from_secs(2)).await;
+        statistics.segment_count += 1;
+        assert_eq!(progress.measure_health(statistics).stall, Duration::from_secs(2));
+        statistics.stored_object_count += 1;
+        assert_eq!(progress.measure_health(statistics).stall, Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

@@ -104,11 +104,21 @@ fn encode_log_metrics(encoder: &mut DescriptorEncoder<'_>, log: LogStatistics) -
         ("log_hedged_requests", "Slow writes that were sent again.", log.hedged_request_count),
         ("log_checkpoints", "Checkpoints written.", log.checkpoint_count),
         ("log_rewritten_bytes", "Bytes copied by checkpoints and merges.", log.rewritten_bytes),
+        (
+            "log_replicated_segments",
+            "Segments sent only to log servers.",
+            log.replicated_segment_count,
+        ),
+        ("log_ensemble_changes", "Changes of the log's log servers.", log.ensemble_change_count),
     ];
     for (name, help, value) in counters {
         encode_counter(encoder, name, help, value)?;
     }
     encode_gauge(encoder, "log_backlog_bytes", "Bytes not yet durable.", log.backlog_bytes)?;
+    let help = "Memory of the segments that no checkpoint covers.";
+    encode_gauge(encoder, "log_tail_bytes", help, log.tail_bytes)?;
+    let help = "Log servers of the ensemble that respond; 0 while segments go to object storage.";
+    encode_gauge(encoder, "log_responding_members", help, log.responding_member_count)?;
     let help = "Segments that a recovery would read.";
     encode_gauge(encoder, "log_untrimmed_segments", help, log.untrimmed_segment_count)
 }

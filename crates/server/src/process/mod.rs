@@ -83,7 +83,7 @@ async fn serve_until_stopped(
             Ok(StopReason::Signal)
         }
         () = server.wait_until_fenced() => {
-            tracing::warn!(log_id = %server.get_log_id(), "the commit log is sealed; restarting");
+            tracing::warn!(log_id = %server.get_log_id(), "the commit log is fenced; restarting");
             Ok(StopReason::Fenced)
         }
     }

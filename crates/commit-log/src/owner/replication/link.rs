@@ -132,7 +132,7 @@ impl MemberLink {
 }
 
 fn start_connecting(shared: &SharedState, member: &LogMember) -> LinkState {
-    let services = shared.replication.as_ref().expect("only these services name an ensemble");
+    let services = shared.replication.get().expect("only these services name an ensemble");
     let (environment, token) = (shared.environment.clone(), services.token.clone());
     let address = member.address.clone();
     let connect = async move { MemberConnection::connect(&environment, &address, &token).await };

@@ -1,0 +1,169 @@
+//! What commits and confirmations wait for while log servers or the store fail.
+
+use std::time::Duration;
+
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_commit_log::LogConfig;
+use pagestore_types::DatabaseId;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::cluster::*;
+use crate::fixture::*;
+
+async fn assert_confirmation_is_replicated(cluster: &Cluster) {
+    timeout(REPLICATED_LATENCY, cluster.log.confirm_ownership()).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn unfinalized_cluster_uses_no_log_server() {
+    let cluster = Cluster::start_unfinalized(LogConfig::default(), 0).await;
+    advance_until_idle().await;
+    assert!(cluster.measure_commits(1..=1).await >= STORE_LATENCY);
+    assert_eq!(cluster.get_stored_header().ensemble, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_commits_cost_few_store_requests() {
+    const DURATION_S: usize = 12;
+    let cluster = Cluster::start().await;
+    cluster.store.take_requests();
+    let mut tickets = Vec::new();
+    for index in 0..5000 * DURATION_S as u64 {
+        let payload = create_commit(index / 1000 + 1, &[1000]);
+        tickets.push(cluster.append(DatabaseId(u128::from(index % 1000)), payload));
+        if index % 5 == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+    sleep(REPLICATED_LATENCY).await;
+    assert!(tickets.iter().all(|ticket| ticket.is_durable()));
+    let requests = cluster.store.take_requests();
+    let put_count = requests.iter().filter(|request| request.kind == RequestKind::Put).count();
+    assert!(put_count <= 5 * DURATION_S, "{put_count} PUTs");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_failed_member_delays_nothing_and_is_replaced() {
+    for failure in ["killed", "isolated", "slow disk", "failed sync"] {
+        let cluster = Cluster::start().await;
+        cluster.measure_commits(1..=5).await;
+        match failure {
+            "killed" => cluster.network.crash_host(&get_host(1)),
+            "isolated" => cluster.network.isolate_host(&get_host(1)),
+            "slow disk" => cluster.disks[1].set_sync_latency(Duration::from_secs(20)),
+            _ => cluster.disks[1].set_sync_failure(true),
+        }
+        assert!(cluster.measure_commits(6..=25).await <= REPLICATED_LATENCY, "{failure}");
+        assert_confirmation_is_replicated(&cluster).await;
+        assert_eq!(cluster.log.get_statistics().responding_member_count, 2, "{failure}");
+
+        cluster.advise_ensemble(Some([0, 3, 2]));
+        assert!(cluster.measure_commits(26..=45).await <= REPLICATED_LATENCY, "{failure}");
+        assert_eq!(cluster.log.get_statistics().responding_member_count, 3, "{failure}");
+        cluster.isolate_owner();
+        cluster.network.crash_host(&get_host(0));
+        assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=45));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_fall_back_to_the_store_and_return_without_a_controller() {
+    for failed_count in [2, 3] {
+        let cluster = Cluster::start().await;
+        cluster.stop_advice();
+        // A cleanup that hangs must not delay the change.
+        let filter = RequestFilter::new(RequestKind::List, "logs/").with_client("owner");
+        let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
+        cluster.measure_commits(1..=50).await;
+        (0..failed_count).for_each(|index| cluster.network.isolate_host(&get_host(index)));
+        assert!(cluster.measure_commits(51..=60).await < Duration::from_secs(1));
+        assert_eq!(cluster.get_stored_header().ensemble, None);
+        // The attempts to return cost commits nothing.
+        assert!(cluster.measure_commits(61..=400).await < STORE_LATENCY * 2);
+
+        cluster.network.heal_all();
+        cluster.wait_for_ensemble(Some([0, 1, 2])).await;
+        assert!(cluster.measure_commits(401..=410).await <= REPLICATED_LATENCY);
+        assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=410));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_log_leaves_an_ensemble_that_could_not_be_sealed() {
+    let mut cluster = Cluster::start().await;
+    cluster.measure_commits(1..=3).await;
+    advance_until_idle().await;
+    cluster.network.isolate_host(&get_host(0));
+    cluster.restart_server(1).await;
+    sleep(Duration::from_secs(2)).await;
+    cluster.isolate_owner();
+    assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_commits_and_confirmations_continue_through_a_store_outage() {
+    let max_tail_bytes = 32 << 20;
+    let config = LogConfig { max_tail_bytes, ..LogConfig::default() };
+    let cluster = Cluster::start_with_config(config, 0).await;
+    cluster.store.set_outage(true);
+    // At 2 MB/s this sender is not bulk data until it has taken its share of the tail.
+    let heavy_payloads: Vec<_> = (1..=2500).map(|lsn| create_commit(lsn, &[20_000])).collect();
+    let mut heavy_tickets = Vec::new();
+    for payload in &heavy_payloads {
+        heavy_tickets.push(cluster.append(SECOND, payload.clone()));
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert!(heavy_tickets[300].is_durable() && !heavy_tickets[400].is_durable());
+
+    // A quorum that is lost and comes back must not leave the log waiting for the store.
+    (0..2).for_each(|index| cluster.network.isolate_host(&get_host(index)));
+    sleep(Duration::from_secs(2)).await;
+    cluster.network.heal_all();
+    sleep(Duration::from_secs(1)).await;
+    let start_time = Instant::now();
+    assert!(cluster.measure_commits(1..=12_000).await <= REPLICATED_LATENCY);
+    assert!(start_time.elapsed() > Duration::from_secs(600));
+    assert_confirmation_is_replicated(&cluster).await;
+
+    cluster.store.set_outage(false);
+    heavy_tickets.pop().unwrap().await.unwrap();
+    assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=12_000));
+    assert!(cluster.seal_and_read(SECOND).await.unwrap() == heavy_payloads);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_tail_suspends_commits_until_the_store_returns() {
+    let max_tail_bytes = 100_000;
+    let cluster =
+        Cluster::start_with_config(LogConfig { max_tail_bytes, ..LogConfig::default() }, 0).await;
+    cluster.store.set_outage(true);
+    let mut tickets = Vec::new();
+    for database_id in (0..500).map(DatabaseId) {
+        tickets.push(cluster.append(database_id, create_commit(1, &[1000])));
+        sleep(REPLICATED_LATENCY).await;
+    }
+    let tail_bytes = cluster.log.get_statistics().tail_bytes;
+    assert!((max_tail_bytes..max_tail_bytes + 2000).contains(&tail_bytes), "{tail_bytes}");
+    cluster.store.set_outage(false);
+    advance_until_idle().await;
+    assert!(tickets.iter().all(|ticket| ticket.is_durable()));
+    assert_eq!(cluster.log.get_statistics().tail_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn senders_are_classified_by_their_byte_rate() {
+    let cluster = Cluster::start().await;
+    let mut lsns = 1..;
+    let mut send_for_one_second = async |commit_bytes| {
+        let start_bytes = cluster.log.get_statistics().bulk_pack_bytes;
+        for lsn in lsns.by_ref().take(1000) {
+            drop(cluster.append(FIRST, create_commit(lsn, &[commit_bytes])));
+            sleep(Duration::from_millis(1)).await;
+        }
+        cluster.log.get_statistics().bulk_pack_bytes - start_bytes
+    };
+    assert_eq!(send_for_one_second(2000).await, 0);
+    assert!(send_for_one_second(40_000).await > 37_000_000);
+    send_for_one_second(2000).await;
+    assert_eq!(send_for_one_second(2000).await, 0);
+}

@@ -1,0 +1,6 @@
+//! The log on real log servers, over the simulated network and simulated disks.
+
+mod availability;
+mod cluster;
+mod randomized;
+mod sealing;

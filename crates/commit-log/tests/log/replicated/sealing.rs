@@ -1,0 +1,169 @@
+//! A seal finds everything acknowledged, or refuses and says why.
+
+use std::time::Duration;
+
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_commit_log::{Coverage, LogClosed, LogError};
+use pagestore_log_server::SimulatedJournalDisk;
+use pagestore_types::Lsn;
+use tokio::time::{sleep, timeout};
+
+use super::cluster::*;
+use crate::fixture::*;
+
+/// LSNs 1 to 3 are in a checkpoint, 4 to 6 on all members, and 7 to 9 on members 0 and 1. Also
+/// returns the disk of member 0 as of LSN 6.
+async fn start_with_uneven_replicas() -> (Cluster, SimulatedJournalDisk) {
+    let cluster = Cluster::start().await;
+    cluster.measure_commits(1..=3).await;
+    advance_until_idle().await;
+    cluster.measure_commits(4..=6).await;
+    let old_disk = cluster.disks[0].create_snapshot();
+    cluster.network.partition_hosts("owner", &get_host(2));
+    cluster.measure_commits(7..=9).await;
+    cluster.isolate_owner();
+    (cluster, old_disk)
+}
+
+#[tokio::test(start_paused = true)]
+async fn seal_fences_a_live_owner_that_cannot_reach_the_store() {
+    let cluster = Cluster::start().await;
+    cluster.measure_commits(1..=3).await;
+    cluster.store.set_disconnected("owner", true);
+    assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=3));
+    assert_eq!(cluster.log.confirm_ownership().await, Err(LogClosed.into()));
+    assert_eq!(cluster.append(FIRST, create_small_commit(4)).await, Err(LogClosed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_silent_member_does_not_block_the_seal() {
+    for silent_index in 0..3 {
+        let (cluster, _) = start_with_uneven_replicas().await;
+        cluster.network.isolate_host(&get_host(silent_index));
+        let payloads = timeout(Duration::from_secs(1), cluster.seal_and_read(FIRST)).await.unwrap();
+        assert_eq!(payloads.unwrap(), create_small_commits(1..=9));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn power_loss_everywhere_with_one_bad_disk_loses_nothing() {
+    for damage in ["none", "empty", "old", "corrupt"] {
+        let (mut cluster, old_disk) = start_with_uneven_replicas().await;
+        let disk = match damage {
+            "empty" => SimulatedJournalDisk::default(),
+            "old" => old_disk,
+            _ => cluster.disks[0].create_snapshot(),
+        };
+        disk.corrupt_blocks(|_, block_index| damage == "corrupt" && block_index > 1);
+        cluster.port = 2;
+        cluster.restart_on_disk(0, disk).await;
+        cluster.restart_server(2).await;
+        cluster.network.crash_host(&get_host(1));
+        let error = cluster.seal_and_read(FIRST).await.unwrap_err();
+        assert!(matches!(error, LogError::ReplicasUnavailable { .. }), "{error}");
+        assert!(error.to_string().contains("log-1:1 has not answered"), "{error}");
+
+        cluster.restart_server(1).await;
+        assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=9));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_lost_disks_are_reported_until_the_log_is_salvaged() {
+    let (mut cluster, _) = start_with_uneven_replicas().await;
+    let (sealer, log_id) = (cluster.create_sealer(), cluster.log.get_id());
+    let salvage_log = || sealer.salvage_log(log_id, "server".parse().unwrap());
+    cluster.restart_on_disk(0, SimulatedJournalDisk::default()).await;
+    cluster.network.crash_host(&get_host(1));
+    assert!(matches!(salvage_log().await, Err(LogError::ReplicasUnavailable { .. })));
+
+    cluster.restart_on_disk(1, SimulatedJournalDisk::default()).await;
+    let error = cluster.seal_and_read(FIRST).await.unwrap_err();
+    assert!(matches!(error, LogError::Corrupt { .. }), "{error}");
+    assert!(error.to_string().contains("log server log-1 has lost data"), "{error}");
+    assert_eq!(salvage_log().await.unwrap().unwrap().databases[0].recovered_lsn, Lsn(6));
+    assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=6));
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_with_an_unknown_outcome_needs_both_destinations() {
+    let (first, second) = (Some([0, 1, 2]), Some([2, 3, 4]));
+    for (old, new) in [(first, second), (first, None), (None, second)] {
+        for action in [Interception::Stall, Interception::StallResponse] {
+            let cluster = Cluster::start().await;
+            cluster.advise_ensemble(old);
+            cluster.wait_for_ensemble(old).await;
+            cluster.measure_commits(1..=3).await;
+            let stall = cluster.intercept_owner_puts("header", action);
+            cluster.advise_ensemble(new);
+            stall.wait_until_reached().await;
+            cluster.measure_commits(4..=6).await;
+
+            // The owner hears only from the destination that the sealer does not fence.
+            let header_reads = RequestFilter::new(RequestKind::Get, "header");
+            let fenced =
+                if action == Interception::Stall { old } else { new }.map_or(vec![], Vec::from);
+            let unfenced_hosts =
+                (0..SERVER_COUNT).filter(|index| !fenced.contains(index)).map(get_host);
+            let _failures: Vec<_> = (unfenced_hosts.chain(["owner".to_owned()]))
+                .map(|host| header_reads.clone().with_client(host))
+                .map(|filter| cluster.store.intercept_requests(filter, Interception::Fail))
+                .collect();
+            fenced
+                .iter()
+                .for_each(|&index| cluster.network.partition_hosts("owner", &get_host(index)));
+            assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=6));
+            let ticket = cluster.append(FIRST, create_small_commit(7));
+            assert!(
+                cluster.log.confirm_ownership().await.is_err(),
+                "{old:?} to {new:?}, {action:?}"
+            );
+            sleep(Duration::from_secs(1)).await;
+            assert!(!ticket.is_durable(), "{old:?} to {new:?}, {action:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ensemble_is_not_named_before_a_quorum_has_the_tail() {
+    let cluster = Cluster::start().await;
+    [3, 4].iter().for_each(|&index| cluster.disks[index].set_sync_latency(Duration::from_secs(60)));
+    cluster.measure_commits(1..=3).await;
+    let ensemble = cluster.get_stored_header().ensemble;
+    cluster.advise_ensemble(Some([2, 3, 4]));
+    assert!(cluster.measure_commits(4..=100).await <= REPLICATED_LATENCY);
+    assert_eq!(cluster.get_stored_header().ensemble, ensemble);
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_tail_is_sealed_by_concurrent_sealers() {
+    let cluster = Cluster::start().await;
+    cluster.store.set_disconnected("owner", true);
+    let payloads: Vec<_> = (1..=2000).map(|lsn| create_commit(lsn, &[20_000])).collect();
+    for payload in &payloads {
+        cluster.append(FIRST, payload.clone()).await.unwrap();
+        sleep(Duration::from_millis(10)).await;
+    }
+    let (first, second) = tokio::join!(cluster.seal_and_read(FIRST), cluster.seal_and_read(FIRST));
+    assert!(first.unwrap() == payloads && second.unwrap() == payloads);
+    cluster.store_manifest(FIRST, |manifest| manifest.mark_deleted());
+    assert!(cluster.create_sealer().trim_sealed_log(cluster.log.get_id()).await.unwrap());
+    assert_eq!(cluster.list_keys(""), cluster.list_keys("header"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn closing_needs_log_servers_only_for_uncovered_entries() {
+    for is_covered in [false, true] {
+        let cluster = Cluster::start().await;
+        cluster.store_manifest(FIRST, |_| {});
+        cluster.measure_commits(1..=3).await;
+        if is_covered {
+            cluster.log.mark_covered(FIRST, GENERATION, Coverage::All);
+            cluster.network.isolate_host("owner");
+        }
+        cluster.log.close().await.unwrap();
+        cluster.network.isolate_host("sealer");
+        let expected = if is_covered { Vec::new() } else { create_small_commits(1..=3) };
+        assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), expected);
+    }
+}
