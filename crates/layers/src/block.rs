@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use crate::{ChecksumKind, checksum::CRC_RESIDUE, page_filter::PageFilter};
+use crate::{
+    ChecksumKind, checksum::CRC_RESIDUE, page_filter::PageFilter, shrink_list::ShrinkList,
+};
 use bytes::Bytes;
 use pagestore_manifest::{Extent, LayerDescriptor, ObjectName};
 use pagestore_types::{
@@ -208,7 +210,7 @@ pub struct Summary {
     pub index_blocks: Vec<IndexBlockReference>,
     pub commit_blocks: Vec<CommitBlockReference>,
     /// The commits of the commit table that lowered the page count, in LSN order.
-    pub shrinks: Vec<Shrink>,
+    pub shrinks: ShrinkList,
 }
 
 impl Summary {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use pagestore_manifest::CommitRange;
 use pagestore_types::{CommitInfo, Lsn, Timestamp};
 
-use crate::{BlockSource, LayerHandle, LayerMap, Shrink};
+use crate::{BlockSource, LayerHandle, LayerMap};
 
 pub(crate) fn get_commit_range<L: LayerHandle>(layer: &Arc<L>) -> &CommitRange {
     layer.get_descriptor().commits.as_ref().expect("a commit layer has a commit table")
@@ -29,11 +29,6 @@ pub(crate) fn search_commit_table<L: LayerHandle>(
         is_at_or_before(commit.lsn, commit.time)
     });
     Some(entries[count.saturating_sub(1)].into())
-}
-
-fn find_shrink_of_page(shrinks: &[Shrink], page: u64, lsn: Lsn) -> Option<Lsn> {
-    let shrinks = &shrinks[..shrinks.partition_point(|shrink| shrink.lsn <= lsn)];
-    shrinks.iter().rfind(|shrink| shrink.page_count <= page).map(|shrink| shrink.lsn)
 }
 
 impl<L: LayerHandle> LayerMap<L> {
@@ -113,15 +108,14 @@ impl<L: LayerHandle> LayerMap<L> {
         lsn: Lsn,
     ) -> Option<Lsn> {
         for layer in self.memory_layers.iter().rev().filter(|layer| layer.start_lsn < lsn) {
-            if let Some(shrink_lsn) = find_shrink_of_page(&layer.lock_content().shrinks, page, lsn)
-            {
+            if let Some(shrink_lsn) = layer.lock_content().shrinks.find_last_drop(page, lsn) {
                 return Some(shrink_lsn.max(floor_lsn));
             }
         }
         if !self.shrink_layers.is_empty() {
             for layer in self.iter_shrink_layers(page, floor_lsn, lsn) {
                 let summary = source.get_summary(layer)?;
-                if let Some(shrink_lsn) = find_shrink_of_page(&summary.shrinks, page, lsn) {
+                if let Some(shrink_lsn) = summary.shrinks.find_last_drop(page, lsn) {
                     return Some(shrink_lsn.max(floor_lsn));
                 }
             }

@@ -136,11 +136,15 @@ impl CompactionPolicy {
         (run_count >= min_run_count).then_some(CompactionJob::Merge { inputs })
     }
 
+    pub fn get_max_read_depth(&self) -> usize {
+        6 * self.image_run_count
+    }
+
     /// Returns whether compaction is so far behind that the sender must wait. Runs that it cannot
     /// remove, because they are above a damaged file, do not count.
     pub fn is_in_debt<L: LayerHandle>(&self, map: &LayerMap<L>) -> bool {
         let recent_run_count = split_runs(&Vec::from_iter(&map.recent_deltas)).count();
-        let min_run_count = (6 * self.image_run_count).saturating_sub(recent_run_count);
+        let min_run_count = self.get_max_read_depth().saturating_sub(recent_run_count);
         let mut deep_partitions = map.partitions_by_depth.range((min_run_count, 0)..);
         map.recent_deltas.iter().all(|layer| !layer.is_damaged())
             && deep_partitions

@@ -276,7 +276,7 @@ impl LayerFileWriter {
             page_filter,
             index_blocks,
             commit_blocks,
-            shrinks,
+            shrinks: shrinks.into(),
         };
         let summary = match self.checksum_kind {
             ChecksumKind::Crc32c => SummaryV1(summary).encode(),

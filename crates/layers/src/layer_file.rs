@@ -115,7 +115,7 @@ pub fn describe_layer_file(content: &[u8]) -> Result<LayerFileDescription, Forma
         chunk_count: index.len(),
         image_count,
         record_count,
-        shrinks,
+        shrinks: shrinks.into(),
         commits,
     })
 }

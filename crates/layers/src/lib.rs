@@ -20,6 +20,7 @@ mod partition;
 mod reconstruct;
 mod record_index;
 mod retention_policy;
+mod shrink_list;
 mod source;
 mod validation;
 

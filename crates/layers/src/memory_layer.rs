@@ -9,23 +9,27 @@
 //!   may add it. There is at most one per `image_interval` records.
 //! - [`MemoryLayer::get_frozen_content`] is called only after the last append.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use pagestore_manifest::LayerId;
-use pagestore_types::{Commit, CommitInfo, Lsn, Operation, PageSize, Record, Timestamp};
+use pagestore_types::{
+    Commit, CommitInfo, Lsn, Operation, PageSize, Record, RecordBatch, Timestamp,
+};
 use parking_lot::{RwLock, RwLockReadGuard};
-use rustc_hash::FxHashMap;
 
 use crate::{
     CommitTable, Shrink,
     record_index::{RecordIndex, RecordReference},
+    shrink_list::ShrinkList,
 };
 
 /// Estimates of the index memory, allowing for the unused capacity of growing collections.
 const BYTES_PER_RECORD: u64 = 32;
 /// The most index memory per record: that of a page with one record, or of a list that has just grown.
 const MAX_BYTES_PER_RECORD: u64 = 96;
+/// The index of a layer with fewer records is too small to be worth measuring.
+const MIN_ESTIMATED_RECORD_COUNT: u64 = 512;
 const BYTES_PER_COMMIT: u64 = 160;
 /// Records are indexed and loaded this many at a time, so that their CPU cache misses overlap.
 const GROUP_LENGTH: usize = 32;
@@ -38,6 +42,8 @@ const MIN_IMAGE_INTERVAL: usize = 256;
 pub struct AppendOutcome {
     /// The size of the layer.
     pub byte_count: u64,
+    /// The growth of [`MemoryContent::get_memory_bytes`].
+    pub added_memory_bytes: u64,
     /// The pages that are due for a replayed image, in order. Reading them makes it.
     pub long_pages: Vec<u64>,
 }
@@ -47,9 +53,11 @@ pub struct MemoryContent {
     batches: Vec<(Lsn, Bytes)>,
     index: RecordIndex,
     pub(crate) table: CommitTable,
-    pub(crate) shrinks: Vec<Shrink>,
+    pub(crate) shrinks: ShrinkList,
     pub(crate) min_page_count: u64,
     byte_count: u64,
+    record_count: u64,
+    memory_bytes: u64,
 }
 
 impl MemoryContent {
@@ -64,6 +72,11 @@ impl MemoryContent {
     /// Returns the sum of [`MemoryLayer::estimate_bytes`] over the commits.
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count
+    }
+
+    /// Returns the estimated size, or the real one if the index has outgrown its estimate.
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.memory_bytes
     }
 
     /// Returns the pages that have records, in no particular order.
@@ -162,7 +175,7 @@ pub struct MemoryLayer {
     content: RwLock<Arc<MemoryContent>>,
     /// By page and the count of its records that are applied. They bound the replay of a long list,
     /// which cached bases cannot: those exist only after a read, and may be evicted.
-    replayed_images: RwLock<FxHashMap<(u64, usize), Bytes>>,
+    replayed_images: RwLock<BTreeMap<(u64, usize), Bytes>>,
 }
 
 impl MemoryLayer {
@@ -174,9 +187,11 @@ impl MemoryLayer {
             batches: Vec::new(),
             index: RecordIndex::default(),
             table: CommitTable { commits: vec![previous_commit], max_durability_delay_us: 0 },
-            shrinks: Vec::new(),
+            shrinks: ShrinkList::default(),
             min_page_count: previous_commit.page_count,
             byte_count: 0,
+            record_count: 0,
+            memory_bytes: 0,
         };
         let content = RwLock::new(Arc::new(content));
         Self {
@@ -207,16 +222,42 @@ impl MemoryLayer {
         durable_time: Timestamp,
     ) -> AppendOutcome {
         let mut long_pages = Vec::new();
-        // The lock is taken per batch, so that a large commit does not block reads.
-        let record_count = (commit.batches.iter())
-            .map(|batch| {
-                self.update(|content| {
-                    content.index_batch(commit.lsn, &batch.0, self.page_size, &mut long_pages)
-                })
-            })
-            .sum();
+        let batches = commit.batches.iter();
+        let record_count =
+            batches.map(|batch| self.index_batch(commit.lsn, batch, &mut long_pages)).sum();
+        self.complete_commit(commit, (time, durable_time), record_count, long_pages)
+    }
+
+    /// Like [`Self::append`], but awaits `pause` after each batch of records.
+    pub async fn append_in_slices<F: Future>(
+        &self,
+        commit: &Commit,
+        time: Timestamp,
+        durable_time: Timestamp,
+        pause: impl Fn() -> F,
+    ) -> AppendOutcome {
+        let (mut long_pages, mut record_count) = (Vec::new(), 0);
+        for batch in &commit.batches {
+            record_count += self.index_batch(commit.lsn, batch, &mut long_pages);
+            pause().await;
+        }
+        self.complete_commit(commit, (time, durable_time), record_count, long_pages)
+    }
+
+    /// The lock is taken per batch, so that a large commit does not block reads.
+    fn index_batch(&self, lsn: Lsn, batch: &RecordBatch, long_pages: &mut Vec<u64>) -> u64 {
+        self.update(|content| content.index_batch(lsn, &batch.0, self.page_size, long_pages))
+    }
+
+    fn complete_commit(
+        &self,
+        commit: &Commit,
+        (time, durable_time): (Timestamp, Timestamp),
+        record_count: u64,
+        mut long_pages: Vec<u64>,
+    ) -> AppendOutcome {
         let &Commit { previous_lsn, lsn, page_count, .. } = commit;
-        let byte_count = self.update(|content| {
+        let (byte_count, added_memory_bytes) = self.update(|content| {
             let previous_commit = content.get_last_commit();
             assert_eq!(previous_commit.lsn, previous_lsn, "commits must form a chain");
             if page_count < previous_commit.page_count {
@@ -227,17 +268,34 @@ impl MemoryLayer {
             let max_delay_us = &mut content.table.max_durability_delay_us;
             *max_delay_us = durable_time.0.saturating_sub(time.0).max(*max_delay_us);
             content.byte_count += Self::estimate_bytes(commit, record_count);
-            content.byte_count
+            content.record_count += record_count;
+            let excess_bytes = (content.index.get_byte_count() as u64)
+                .saturating_sub(content.record_count.max(MIN_ESTIMATED_RECORD_COUNT) * BYTES_PER_RECORD);
+            let added_memory_bytes =
+                (content.byte_count + excess_bytes).saturating_sub(content.memory_bytes);
+            content.memory_bytes += added_memory_bytes;
+            (content.byte_count, added_memory_bytes)
         });
         long_pages.sort_unstable();
         long_pages.dedup();
-        AppendOutcome { byte_count, long_pages }
+        AppendOutcome { byte_count, added_memory_bytes, long_pages }
     }
 
     /// Returns whether a page can have a replayed image after `position` of its records.
     #[inline]
     pub(crate) fn is_image_position(&self, position: usize) -> bool {
         position & (get_image_interval(self.page_size) - 1) == 0
+    }
+
+    #[inline]
+    pub(crate) fn get_image_interval(&self) -> usize {
+        get_image_interval(self.page_size)
+    }
+
+    /// Returns the highest position through `end` at which `page` has a replayed image, or 0.
+    pub(crate) fn find_last_image_position(&self, page: u64, end: usize) -> usize {
+        let images = self.replayed_images.read();
+        images.range((page, 0)..=(page, end)).next_back().map_or(0, |(&(_, position), _)| position)
     }
 
     /// Does not wait for the lock, since a miss only lengthens one replay.

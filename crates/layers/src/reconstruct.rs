@@ -2,6 +2,9 @@
 //!
 //! The search goes from the newest layer to the oldest. It continues past a missing block, so that
 //! one attempt requests the blocks of all layers and they can be fetched concurrently.
+//!
+//! The work of one attempt on a memory layer is bounded. If a page has too many records above its
+//! last replayed image, the attempt only makes the next image, and the caller repeats it.
 
 use std::{ops::Range, sync::Arc};
 
@@ -47,11 +50,14 @@ struct Search<'a> {
     /// Set once older layers cannot affect the page, even if the base itself is still missing.
     has_ended: bool,
     is_incomplete: bool,
+    /// The steps lead to an intermediate image, and not to the page at `lsn`.
+    is_intermediate: bool,
 }
 
 impl<L: LayerHandle> LayerMap<L> {
-    /// Returns `page` as of `lsn`, or `None` if `source` lacks a block. `lsn` must be between
-    /// `oldest_lsn` and the durable LSN. A page at or above the page count is zeros.
+    /// Returns `page` as of `lsn`, or `None` if `source` lacks a block or the replay needs another
+    /// attempt. `lsn` must be between `oldest_lsn` and the durable LSN. A page at or above the page
+    /// count is zeros.
     pub fn reconstruct_page(
         &self,
         source: &mut impl BlockSource<L>,
@@ -71,6 +77,7 @@ impl<L: LayerHandle> LayerMap<L> {
             chunk_steps: SmallVec::new(),
             base: None,
             has_ended: false,
+            is_intermediate: false,
             is_incomplete: shrink_lsn.is_none(),
         };
 
@@ -91,7 +98,10 @@ impl<L: LayerHandle> LayerMap<L> {
         if let Some(image) = image.filter(|_| !search.has_ended && floor_lsn == image_lsn) {
             search.search_file(image, Lsn::ZERO, source);
         }
-        (!search.is_incomplete).then(|| search.replay(self.page_size.as_usize(), source))
+        let is_final = !search.is_intermediate;
+        (!search.is_incomplete)
+            .then(|| search.replay(self.page_size.as_usize(), source))
+            .filter(|_| is_final)
     }
 }
 
@@ -104,7 +114,7 @@ impl<'a> Search<'a> {
     ) {
         let content = layer.lock_content();
         let records = content.get_records(self.page);
-        let end = records.partition_point(|record| record.lsn <= self.lsn);
+        let mut end = records.partition_point(|record| record.lsn <= self.lsn);
         let mut start = end;
         while let Some(record) = records[..start].last() {
             if record.lsn <= self.floor_lsn {
@@ -123,6 +133,14 @@ impl<'a> Search<'a> {
                 break;
             }
             start -= 1;
+            if end - start > 2 * layer.get_image_interval() {
+                let floor_position = records.partition_point(|record| record.lsn <= self.floor_lsn);
+                let position = layer.find_last_image_position(self.page, start).max(floor_position);
+                end = (position + 1).next_multiple_of(layer.get_image_interval());
+                start = end;
+                self.memory_steps.clear();
+                self.is_intermediate = true;
+            }
         }
         if start < end {
             self.memory_steps.push(MemoryStep { layer, record_indexes: start..end });
@@ -206,8 +224,9 @@ impl<'a> Search<'a> {
                 let position = index + 1;
                 if layer.is_image_position(position) {
                     layer.insert_replayed_image(self.page, position, page.as_slice());
-                } else if position % MEMORY_HISTORY_INTERVAL == 0
-                    || (position == last_base_position && !has_image_base)
+                } else if !self.is_intermediate
+                    && (position % MEMORY_HISTORY_INTERVAL == 0
+                        || (position == last_base_position && !has_image_base))
                 {
                     let key =
                         BaseKey { layer_id: layer.id, page: self.page, position: position as u64 };

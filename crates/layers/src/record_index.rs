@@ -54,6 +54,8 @@ struct RecordList {
 #[derive(Debug, Default)]
 struct ListStorage {
     blocks: Vec<Vec<RecordReference>>,
+    /// The sum of the capacities of `blocks`.
+    capacity: usize,
     /// The block whose unused capacity the next shared list gets.
     shared_block_index: usize,
     /// For each shared capacity, the space that lists have outgrown.
@@ -67,6 +69,7 @@ impl ListStorage {
     }
 
     fn add_block(&mut self, capacity: usize) -> usize {
+        self.capacity += capacity;
         self.blocks.push(Vec::with_capacity(capacity));
         self.blocks.len() - 1
     }
@@ -115,7 +118,9 @@ impl ListStorage {
         if list.length < MAX_SHARED_LENGTH {
             block[(list.address.offset + list.length) as usize] = record;
         } else {
+            self.capacity -= block.capacity();
             block.push(record);
+            self.capacity += block.capacity();
         }
         list.length += 1;
     }
@@ -128,6 +133,11 @@ pub(crate) struct RecordIndex {
 }
 
 impl RecordIndex {
+    pub fn get_byte_count(&self) -> usize {
+        self.storage.capacity * size_of::<RecordReference>()
+            + self.lists.capacity() * size_of::<(u64, RecordList)>() / 7 * 8
+    }
+
     /// Returns the pages that have records, in no particular order.
     pub fn iter_pages(&self) -> impl ExactSizeIterator<Item = u64> {
         self.lists.keys().copied()

@@ -8,15 +8,15 @@ const MIB: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
-    /// The block cache, the memory layers and commits that are arriving in parts share this much.
+    /// The size of the pool that the block cache fills, and that commits and jobs borrow from.
     pub shared_memory_bytes: u64,
     /// Senders are throttled when unflushed commits occupy this much.
     pub max_unflushed_bytes: u64,
     /// Open layers are flushed when they occupy this much in all. It bounds the work of recovery.
     pub max_open_layer_bytes: u64,
-    /// The memory for layer files that are being written or downloaded.
+    /// The memory for layer files that are being built and uploaded.
     pub file_buffer_bytes: u64,
-    /// The part of the shared memory that whole files of volatile databases may occupy.
+    /// The part of the shared memory that short-lived layers may occupy.
     pub buffer_cache_bytes: u64,
     pub max_commit_bytes: u64,
     pub local_disk_bytes: u64,
@@ -43,16 +43,16 @@ impl StorageConfig {
     /// Divides the memory of the whole process, leaving room for connections and the allocator.
     pub fn new(memory_bytes: u64, local_disk_bytes: u64) -> Self {
         let file_buffer_bytes = (memory_bytes / 16).min(512 * MIB);
-        let headroom_bytes = (memory_bytes / 5 + 116 * MIB).min(memory_bytes / 2);
-        let shared_memory_bytes = memory_bytes - file_buffer_bytes - headroom_bytes;
+        let headroom_bytes = (memory_bytes / 8 + 160 * MIB).min(memory_bytes / 2);
+        let shared_memory_bytes = memory_bytes - headroom_bytes;
         Self {
             shared_memory_bytes,
-            max_unflushed_bytes: (shared_memory_bytes / 6).min(1024 * MIB),
-            max_open_layer_bytes: (shared_memory_bytes / 12).min(256 * MIB),
+            max_unflushed_bytes: (shared_memory_bytes / 7).min(1024 * MIB),
+            max_open_layer_bytes: (shared_memory_bytes / 14).min(256 * MIB),
             file_buffer_bytes,
             // With little memory, files would leave it before an image supersedes them.
-            buffer_cache_bytes: (shared_memory_bytes * 9 / 20).saturating_sub(768 * MIB),
-            max_commit_bytes: (shared_memory_bytes / 2).min(1024 * MIB),
+            buffer_cache_bytes: (shared_memory_bytes * 2 / 5).saturating_sub(768 * MIB),
+            max_commit_bytes: (shared_memory_bytes / 13 * 6).min(1024 * MIB),
             local_disk_bytes,
             max_open_file_count: 8192,
             max_unflushed_age: Duration::from_secs(120),
@@ -71,9 +71,14 @@ impl StorageConfig {
         }
     }
 
+    /// Returns how many layer files one job may hold in memory.
+    pub(crate) fn get_max_buffered_file_count(&self) -> usize {
+        (self.file_buffer_bytes / 3 / self.compaction.target_layer_bytes).clamp(1, 4) as usize
+    }
+
     /// Returns the most memory that one commit and its index may occupy.
     pub(crate) fn get_max_commit_memory_bytes(&self) -> u64 {
-        self.max_commit_bytes.max(self.shared_memory_bytes / 2) / 4 * 5
+        self.max_commit_bytes / 3 * 4
     }
 
     /// Returns the size at which an open layer is frozen. It is below the throttling limit, so a

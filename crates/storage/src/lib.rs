@@ -6,24 +6,20 @@
 //! `cache`, which all attachments share.
 
 mod attachment;
+mod byte_budget;
 mod cache;
 mod config;
 mod engine;
 mod files;
-mod housekeeping;
-mod ingest_pacer;
-mod memory_budget;
-mod node;
-mod panic_backoff;
+mod memory_pool;
 mod prefetch;
-mod replay;
+mod process;
 mod statistics;
-mod takeover;
 
 pub use attachment::{Attachment, ChangeQuery, CommitTicket, WriterCondition};
 pub use config::StorageConfig;
 pub use engine::{AttachMode, StorageEngine, StorageServices};
-pub use memory_budget::MemoryReservation;
+pub use pagestore_scheduler::Permit as MemoryReservation;
 pub use prefetch::HotSet;
 pub use statistics::EngineStatistics;
 

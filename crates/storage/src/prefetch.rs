@@ -10,13 +10,12 @@ use futures::{StreamExt, stream};
 use pagestore_manifest::{LayerCatalog, LayerDescriptor, LayerId, ManifestError, read_manifest};
 use pagestore_types::{DatabaseId, Lsn};
 use serde::{Deserialize, Serialize};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::time::timeout;
 
 use crate::{
     Attachment, Result,
-    cache::PageAdmission,
-    files::{FileMap, Layer, LayerStore},
-    node::{Node, Priority, Resources},
+    files::{FileMap, FileServices, Layer, LayerStore},
+    process::Priority,
 };
 
 /// More would lengthen the move and load both disks, for layers that are read less and less.
@@ -28,8 +27,6 @@ const HOT_PERIOD_S: u32 = 600;
 const MAX_HOT_LAYER_COUNT: usize = 1024;
 /// Small layers are downloaded this many at a time.
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
-/// More would fill the queues of the network, in which other databases' requests wait too.
-const MAX_DOWNLOADING_BYTES: u32 = 16 << 20;
 const MAX_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The layers that the destination of a move should have, the most important first.
@@ -43,7 +40,7 @@ impl Attachment {
     pub async fn prepare_move(self: &Arc<Self>) -> Result<HotSet> {
         self.flush().await?;
         let map = self.load_map()?;
-        let min_access_s = self.get_node().disk_cache.get_clock_s().saturating_sub(HOT_PERIOD_S);
+        let min_access_s = self.store.disk_cache.get_clock_s().saturating_sub(HOT_PERIOD_S);
         let is_hot =
             |layer: &&Arc<Layer>| layer.is_local() && layer.get_last_access_s() >= min_access_s;
         let (current_layers, history_layers) =
@@ -78,8 +75,7 @@ fn select_recent_layers(
 }
 
 pub(crate) async fn prefetch_layers(
-    node: Arc<Node>,
-    resources: Arc<Resources>,
+    files: Arc<FileServices>,
     database_id: DatabaseId,
     hot_set: HotSet,
     download_timeout: Duration,
@@ -87,7 +83,7 @@ pub(crate) async fn prefetch_layers(
     if hot_set.layers.is_empty() {
         return Ok(());
     }
-    let bucket = resources.get_bucket(Priority::Background);
+    let bucket = files.remote.get_bucket(Priority::Prefetch);
     let Some(stored) = read_manifest(bucket, database_id).await? else { return Ok(()) };
     let manifest = stored.manifest;
     let catalog = match LayerCatalog::load(bucket, &manifest).await {
@@ -97,13 +93,8 @@ pub(crate) async fn prefetch_layers(
     };
     // Generation 0 never owns a manifest, so a layer that the source has compacted away meanwhile
     // is not reported as corruption.
-    let store = LayerStore::new(
-        node,
-        resources.clone(),
-        database_id,
-        Default::default(),
-        manifest.page_size,
-    );
+    let store = LayerStore::new(files.clone(), database_id, Default::default(), manifest.page_size);
+    let _cancel_guard = store.cancel_on_drop();
     let layers: Vec<_> = catalog
         .iter_layers(&manifest)
         .map(|d| Layer::new(&store, LayerDescriptor::clone(d), true))
@@ -113,13 +104,8 @@ pub(crate) async fn prefetch_layers(
     let layers_by_id: BTreeMap<_, _> = layers.iter().map(|layer| (layer.get_id(), layer)).collect();
     let hot_layers: Vec<Arc<Layer>> =
         hot_set.layers.iter().filter_map(|id| layers_by_id.get(id).copied().cloned()).collect();
-    let byte_permits = &Semaphore::new(MAX_DOWNLOADING_BYTES as usize);
-    let downloads = stream::iter(hot_layers).map(|layer| async move {
-        let byte_count = layer.descriptor.byte_count.min(MAX_DOWNLOADING_BYTES.into()) as u32;
-        let _permits = byte_permits.acquire_many(byte_count).await;
-        layer.download(PageAdmission::Probation).await
-    });
-    let downloads = downloads
+    let downloads = stream::iter(hot_layers)
+        .map(|layer| async move { layer.download().await })
         .buffer_unordered(MAX_CONCURRENT_DOWNLOADS)
         .filter(|r| std::future::ready(r.is_err()));
     let outcome =

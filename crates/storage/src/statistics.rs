@@ -82,7 +82,6 @@ define_statistics! {
         layer_count: "Layer files of the attached databases, counted once per second.",
         unflushed_bytes: "Memory occupied by commits that are not flushed.",
         cache_bytes: "Memory occupied by cached blocks, pages and files.",
-        ingest_limit_bytes_per_second: "The limit on each sender while the local disk is congested, or 0.",
         local_disk_bytes: "Local disk space occupied by layer files.",
     }
 }

@@ -89,7 +89,7 @@ impl CommitAssembler {
         parts.byte_count += batch.0.len();
         check_commit_size(server, parts.byte_count)?;
         let reserved_bytes = batch.0.len().max(MIN_PART_BYTES) as u64;
-        parts.reservations.push(server.engine.reserve_memory(reserved_bytes)?);
+        parts.reservations.push(server.engine.reserve_memory(database_id, reserved_bytes)?);
         parts.records.push_part(batch);
         self.current = Some((request_id, Ok(parts)));
         Ok(())

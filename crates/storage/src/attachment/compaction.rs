@@ -16,7 +16,7 @@ use crate::{
         BlockProvider, ChunkMerger, FileMap, Layer, OutputOptions, RunWriter, ScanProvider,
         Uploader,
     },
-    node::Priority,
+    process::Priority,
 };
 
 impl Attachment {
@@ -25,20 +25,20 @@ impl Attachment {
         self: &Arc<Self>,
         plan: impl Fn(&FileMap) -> Option<CompactionJob<Layer>>,
     ) -> Result<bool> {
-        let node = self.get_node();
+        let store = &self.store;
         if plan(&*self.load_map()?).is_none() {
             return Ok(false);
         }
         // The job is planned again because the wait may be long, and a job pins its input.
-        let _permit = node.compaction_permits.acquire().await;
-        node.ingest_pacer.wait_for_disk_capacity().await;
+        let _permit =
+            self.services.compactions.acquire(store.get_consumer(Priority::Compaction), 1).await;
         let map = self.load_map()?;
         let Some(job) = plan(&map) else { return Ok(false) };
         self.store.reach_failpoint("compaction.before_upload").await?;
         let mut superseded = Vec::new();
         let (added, removed, counter) = match job {
             CompactionJob::Merge { inputs } => {
-                (self.merge_deltas(&map, &inputs).await?, inputs, &node.counters.merges)
+                (self.merge_deltas(&map, &inputs).await?, inputs, &store.counters.merges)
             }
             CompactionJob::Image { pages, lsn } => {
                 superseded = map.list_visible_files(&pages, lsn);
@@ -47,13 +47,13 @@ impl Attachment {
                         && pages.contains(&layer.descriptor.first_page)
                         && pages.contains(&layer.descriptor.last_page)
                 });
-                (self.create_images(&map, pages, lsn).await?, Vec::new(), &node.counters.images)
+                (self.create_images(&map, pages, lsn).await?, Vec::new(), &store.counters.images)
             }
         };
         drop(map);
         self.store.reach_failpoint("compaction.before_manifest").await?;
-        self.update_manifest(Priority::Background, added, removed, |_| Ok(())).await?;
-        superseded.iter().for_each(|layer| layer.mark_as_superseded());
+        self.update_manifest(Priority::Compaction, added, removed, |_| Ok(())).await?;
+        superseded.iter().for_each(Layer::mark_as_superseded);
         counter.add(1);
         self.update_read_depth();
         Ok(true)
@@ -63,7 +63,7 @@ impl Attachment {
         let scope = self.scopes.maintenance.clone();
         let options = OutputOptions {
             scope,
-            priority: Priority::Background,
+            priority: Priority::Compaction,
             is_urgent: false,
             is_cached: true,
         };
@@ -72,10 +72,13 @@ impl Attachment {
 
     /// Rewrites `inputs`, which are in LSN order, as one run of partitioned deltas.
     async fn merge_deltas(&self, map: &FileMap, inputs: &[Arc<Layer>]) -> Result<Vec<Arc<Layer>>> {
-        let node = self.get_node();
+        let store = &self.store;
         let byte_count = inputs.iter().map(|layer| layer.descriptor.byte_count).sum();
-        let _buffer = node.acquire_file_buffer(byte_count).await;
-        let mut provider = ScanProvider::new(node);
+        let _buffer = store
+            .memory
+            .acquire_file_buffer(store.get_consumer(Priority::Compaction), byte_count)
+            .await;
+        let mut provider = ScanProvider::new(store, Priority::Compaction);
         let mut commit_table = CommitTable::default();
         for layer in inputs {
             if let Some(range) = &layer.descriptor.commits {
@@ -86,7 +89,7 @@ impl Attachment {
 
         let (first, last) = (&inputs[0], &inputs[inputs.len() - 1]);
         let lsn_range = (first.descriptor.start_lsn, last.descriptor.end_lsn);
-        let planner = PartitionPlanner::for_merge(map, &node.config.compaction, lsn_range.0);
+        let planner = PartitionPlanner::for_merge(map, &store.config.compaction, lsn_range.0);
         let uploader = self.create_uploader();
         let mut writer = RunWriter::new(map, planner, uploader, lsn_range, commit_table);
         let mut merger = ChunkMerger::new(provider, inputs);
@@ -104,8 +107,8 @@ impl Attachment {
         range: RangeInclusive<u64>,
         lsn: Lsn,
     ) -> Result<Vec<Arc<Layer>>> {
-        let (node, store) = (self.get_node(), &self.store);
-        let mut provider = ScanProvider::new(node);
+        let store = &self.store;
+        let mut provider = ScanProvider::new(store, Priority::Compaction);
         let mut pages = Vec::new();
         for layer in map.list_visible_files(&range, lsn) {
             let index = provider.resolve(|source| source.list_index_entries(&layer)).await?;
@@ -116,8 +119,11 @@ impl Attachment {
 
         let page_size = u64::from(store.page_size);
         let byte_count = pages.len() as u64 * page_size;
-        let _buffer = node.acquire_file_buffer(byte_count).await;
-        let file_count = byte_count.div_ceil(node.config.compaction.target_layer_bytes * 5 / 4);
+        let _buffer = store
+            .memory
+            .acquire_file_buffer(store.get_consumer(Priority::Compaction), byte_count)
+            .await;
+        let file_count = byte_count.div_ceil(store.config.compaction.target_layer_bytes * 5 / 4);
         let pages_per_file = pages.len().div_ceil(file_count.max(1) as usize);
         let mut uploader = self.create_uploader();
         let (mut first_page, mut remaining_pages) = (*range.start(), &pages[..]);

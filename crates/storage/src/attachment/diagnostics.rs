@@ -1,6 +1,6 @@
 //! Reports the state of an attachment to operators and to the controller.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::atomic::Ordering, time::Duration};
 
 use pagestore_types::{DatabaseDiagnostics, DatabaseLoad, LayerDiagnostics};
 
@@ -45,6 +45,15 @@ impl Attachment {
             ingested_bytes: self.ingested_bytes.get(),
             stored_bytes: self.map.load().as_ref().map_or(0, |map| map.get_stored_bytes()),
         }
+    }
+
+    /// Updates the read rate by which the cache values new blocks. `interval` is the time since the last call.
+    pub(crate) fn sample_read_rate(&self, interval: Duration) {
+        let total_count = self.read_count.get();
+        let read_count = total_count - self.sampled_read_count.swap(total_count, Ordering::Relaxed);
+        let page_count = self.durable.borrow().commit.page_count.max(1);
+        let rate = read_count as f32 / interval.as_secs_f32() / page_count as f32;
+        self.store.set_page_reads_per_s(rate.max(self.store.get_page_reads_per_s() / 2.0));
     }
 
     /// Describes the local state. It makes no request and waits for no task.

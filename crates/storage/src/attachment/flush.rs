@@ -14,17 +14,15 @@ use std::{
 use pagestore_layers::MemoryContent;
 use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
-use pagestore_types::{CommitInfo, Lsn, PageSize};
+use pagestore_types::Lsn;
 use tokio::time::Instant;
 
 use super::{Attachment, DurableState, writer::MIN_REMEMBERED_EPOCH_COUNT};
 use crate::{
     Result,
     files::{FLUSH_TASK, FileMap, OutputOptions, RunWriter},
-    node::Priority,
+    process::Priority,
 };
-
-const MAX_VOLATILE_REWRITE_TIME: Duration = Duration::from_secs(10);
 
 impl DurableState {
     pub(super) fn is_covered_by(&self, manifest: &Manifest) -> bool {
@@ -46,17 +44,6 @@ pub(super) fn iter_frozen_contents(
     layers.map(|layer| layer.get_frozen_content())
 }
 
-/// Returns whether the commits from `start` to `end`, of `byte_count` bytes, mostly change existing
-/// pages, at a rate that rewrites the whole database within [`MAX_VOLATILE_REWRITE_TIME`].
-fn is_volatile(start: CommitInfo, end: CommitInfo, byte_count: u64, page_size: PageSize) -> bool {
-    let count_bytes = |commit: CommitInfo| commit.page_count as f64 * u64::from(page_size) as f64;
-    let duration = Duration::from_micros(end.time.0.saturating_sub(start.time.0));
-    let flush_count_per_rewrite = (count_bytes(end) / byte_count as f64).max(1.0);
-    count_bytes(end) - count_bytes(start) < byte_count as f64 / 2.0
-        && duration.as_secs_f64() * flush_count_per_rewrite
-            <= MAX_VOLATILE_REWRITE_TIME.as_secs_f64()
-}
-
 impl Attachment {
     /// Stores everything that is durable now in layer files.
     pub async fn flush(self: &Arc<Self>) -> Result<()> {
@@ -73,7 +60,7 @@ impl Attachment {
             attachment.schedule_flush();
             outcome
         };
-        self.run_task(&self.scopes.flush, Priority::Background, FLUSH_TASK, flush).await
+        self.run_task(&self.scopes.flush, Priority::Flush, FLUSH_TASK, flush).await
     }
 
     async fn flush_through(self: &Arc<Self>, target: &DurableState) -> Result<()> {
@@ -102,12 +89,12 @@ impl Attachment {
     pub(super) fn schedule_flush(self: &Arc<Self>) {
         if !self.is_flush_scheduled.swap(true, Ordering::SeqCst) {
             let task = self.clone().run_flushes();
-            self.spawn_task(&self.scopes.flush, Priority::Background, FLUSH_TASK, task);
+            self.spawn_task(&self.scopes.flush, Priority::Flush, FLUSH_TASK, task);
         }
     }
 
     async fn run_flushes(self: Arc<Self>) {
-        let environment = &self.get_node().environment;
+        let environment = &self.store.process.environment;
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(5));
         loop {
@@ -128,12 +115,12 @@ impl Attachment {
 
     /// Flushes as many frozen layers as one job may buffer, and the frozen writer epochs.
     async fn flush_oldest_layers(self: &Arc<Self>) -> Result<()> {
-        let node = self.get_node();
+        let store = &self.store;
         let _flusher = self.flush_lock.lock().await;
         let frozen = self.applied.lock().frozen.clone();
         let map = self.load_map()?;
-        let max_bytes =
-            node.get_max_buffered_file_count() as u64 * node.config.compaction.target_layer_bytes;
+        let max_bytes = store.config.get_max_buffered_file_count() as u64
+            * store.config.compaction.target_layer_bytes;
         let (mut contents, mut byte_count) = (Vec::new(), 0);
         for content in iter_frozen_contents(&map, map.flushed.lsn, frozen.commit.lsn) {
             if byte_count < max_bytes {
@@ -143,24 +130,17 @@ impl Attachment {
         }
         let flushed = contents.last().map_or(map.flushed, |content| content.get_last_commit());
 
-        // Small files are merged soon, and are too small to matter.
-        let is_large = byte_count >= node.config.compaction.target_layer_bytes / 8;
-        self.store
-            .set_volatile(is_large && is_volatile(map.flushed, flushed, byte_count, map.page_size));
-
-        let buffer = node.acquire_file_buffer(byte_count).await;
+        let memory_bytes = contents.iter().map(|content| content.get_memory_bytes()).sum();
+        let buffer =
+            store.memory.acquire_file_buffer(store.get_consumer(Priority::Flush), byte_count).await;
         self.store.reach_failpoint("flush.before_upload").await?;
         let scope = self.scopes.flush.clone();
-        let options = OutputOptions {
-            scope,
-            priority: Priority::Background,
-            is_urgent: false,
-            is_cached: true,
-        };
+        let options =
+            OutputOptions { scope, priority: Priority::Flush, is_urgent: false, is_cached: true };
         let layers = RunWriter::write_memory_layers(&self.store, options, &map, &contents).await?;
         drop((buffer, contents, map));
         self.store.reach_failpoint("flush.before_manifest").await?;
-        self.update_manifest(Priority::Background, layers, Vec::new(), |manifest| {
+        self.update_manifest(Priority::Flush, layers, Vec::new(), |manifest| {
             manifest.flushed = flushed;
             let start = frozen.writer_epochs.len().saturating_sub(MIN_REMEMBERED_EPOCH_COUNT);
             manifest.writer_epochs = frozen.writer_epochs[start..].to_vec();
@@ -168,9 +148,10 @@ impl Attachment {
         })
         .await?;
 
-        self.admission.lock().memory.shrink(byte_count);
+        self.admission.lock().memory.replace_charge(memory_bytes, 0);
+        store.memory.flushed.notify_waiters();
         if byte_count > 0 {
-            node.counters.flushes.add(1);
+            store.counters.flushes.add(1);
             self.update_read_depth();
             self.schedule_maintenance();
         }

@@ -13,8 +13,8 @@ use tokio::time::Instant;
 use super::{Attachment, read::create_expired_error};
 use crate::{
     Result,
-    files::{BlockProvider, CacheProvider},
-    node::Priority,
+    files::{BlockProvider, CacheProvider, FileMap},
+    process::Priority,
 };
 
 /// The limit for database tokens. The admin token has as many again, which they cannot take.
@@ -31,6 +31,18 @@ fn get_retention_limits(manifest: &Manifest, now: Timestamp) -> Option<(Timestam
     let cutoff_time = now.saturating_sub(Duration::from_secs(manifest.retention_s?));
     let holds = manifest.version_holds.iter().filter(|hold| hold.expiration_time > now);
     Some((cutoff_time, holds.map(|hold| hold.lsn).min().unwrap_or(Lsn::MAX)))
+}
+
+/// Raises `oldest_lsn` past the files that have expired, as they do while a database is unattached.
+pub(crate) fn expire_whole_files(manifest: &mut Manifest, map: &mut FileMap, now: Timestamp) {
+    while let Some(end_lsn) = find_expired_file_end(manifest, map, now) {
+        (manifest.oldest_lsn, map.oldest_lsn) = (end_lsn, end_lsn);
+    }
+}
+
+fn find_expired_file_end(manifest: &Manifest, map: &FileMap, now: Timestamp) -> Option<Lsn> {
+    let (cutoff_time, held_lsn) = get_retention_limits(manifest, now)?;
+    map.find_expired_file_end(cutoff_time).filter(|&end_lsn| end_lsn <= held_lsn)
 }
 
 impl Attachment {
@@ -58,7 +70,8 @@ impl Attachment {
                 "the hold duration {duration:?} exceeds the limit of {MAX_VERSION_HOLD_DURATION:?}"
             )));
         }
-        let TimeBounds { earliest: now, latest } = self.get_node().environment.get_cluster_time();
+        let TimeBounds { earliest: now, latest } =
+            self.store.process.environment.get_cluster_time();
         let expiration_time = latest.saturating_add(duration);
         let (expiration_time, max_hold_count) = match token_expiration_time {
             Some(time) => (expiration_time.min(time), MAX_VERSION_HOLD_COUNT),
@@ -91,7 +104,7 @@ impl Attachment {
         let lsn = self.find_version(VersionQuery::Lsn(lsn)).await?.lsn;
         // `oldest_lsn` is never above the flushed LSN.
         self.flush().await?;
-        let now = self.get_node().environment.get_cluster_time().earliest;
+        let now = self.store.process.environment.get_cluster_time().earliest;
         self.update_settings(move |manifest| {
             let mut holds = manifest.version_holds.iter();
             if let Some(hold) = holds.find(|hold| hold.expiration_time > now && hold.lsn < lsn) {
@@ -120,11 +133,12 @@ impl Attachment {
 
     /// Returns whether a whole file has expired since the last collection.
     pub(super) fn has_expired_file(&self) -> bool {
-        let now = self.get_node().environment.get_cluster_time().earliest;
-        let limits = get_retention_limits(&self.manifest.load().stored.manifest, now);
-        limits.zip(self.map.load().as_ref()).is_some_and(|((cutoff_time, held_lsn), map)| {
-            map.find_expired_file_end(cutoff_time).is_some_and(|end_lsn| end_lsn <= held_lsn)
-        })
+        let now = self.store.process.environment.get_cluster_time().earliest;
+        let manifest = &self.manifest.load().stored.manifest;
+        self.map
+            .load()
+            .as_ref()
+            .is_some_and(|map| find_expired_file_end(manifest, map, now).is_some())
     }
 
     /// Numbers the erasure periods by the cluster's time, so that moves do not postpone their end.
@@ -132,18 +146,18 @@ impl Attachment {
     pub(super) fn get_erasure_period_index(&self) -> Option<u64> {
         let retention_s = self.manifest.load().stored.manifest.retention_s?;
         let period_s = (retention_s / 2).clamp(MIN_ERASURE_PERIOD_S, MAX_ERASURE_PERIOD_S);
-        let now_s = self.get_node().environment.get_cluster_time().earliest.0 / 1_000_000;
+        let now_s = self.store.process.environment.get_cluster_time().earliest.0 / 1_000_000;
         Some((now_s + self.get_id().0 as u64 % period_s) / period_s + 1)
     }
 
     /// Raises `oldest_lsn` as far as the retention allows.
     pub(super) async fn expire_history(self: &Arc<Self>) -> Result<()> {
-        let node = self.get_node();
-        let now = node.environment.get_cluster_time().earliest;
+        let store = &self.store;
+        let now = store.process.environment.get_cluster_time().earliest;
         let limits = get_retention_limits(&self.manifest.load().stored.manifest, now);
         let Some((cutoff_time, held_lsn)) = limits else { return Ok(()) };
         let map = self.load_map()?;
-        let mut provider = CacheProvider(node);
+        let mut provider = CacheProvider { store, priority: Priority::Compaction };
         let mut lsn =
             provider.resolve(|source| map.find_retention_lsn(source, cutoff_time)).await?;
         if held_lsn < lsn {
@@ -151,7 +165,7 @@ impl Attachment {
             let is_held = |lsn, _| lsn <= held_lsn;
             lsn = provider.resolve(|source| map.find_commit(source, is_held)).await?.lsn;
         }
-        self.update_manifest(Priority::Background, Vec::new(), Vec::new(), |manifest| {
+        self.update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |manifest| {
             // The settings may have changed during the search.
             let limits = get_retention_limits(manifest, now);
             if limits.is_some_and(|(time, held_lsn)| time >= cutoff_time && held_lsn >= lsn) {
@@ -171,7 +185,7 @@ impl Attachment {
         let garbage = map.list_garbage();
         drop(map);
         self.store.reach_failpoint("garbage_collection.before_manifest").await?;
-        self.update_manifest(Priority::Background, Vec::new(), garbage, |_| Ok(())).await
+        self.update_manifest(Priority::Compaction, Vec::new(), garbage, |_| Ok(())).await
     }
 
     /// Deletes the objects whose last handle has been dropped.
@@ -180,7 +194,7 @@ impl Attachment {
         let keys = self.store.objects.lock().deletable_keys.clone();
         if !keys.is_empty() {
             let (bucket, _guard) =
-                self.store.enter_bucket(Priority::Background, "delete objects")?;
+                self.store.enter_bucket(Priority::Compaction, "delete objects")?;
             bucket.delete(&keys).await?;
             self.store.objects.lock().deletable_keys.drain(..keys.len());
         }
@@ -194,7 +208,7 @@ impl Attachment {
     pub(super) async fn sweep_orphans(self: &Arc<Self>) -> Result<()> {
         let (store, start_time) = (&self.store, Instant::now());
         let objects = {
-            let (bucket, _guard) = store.enter_bucket(Priority::Background, "list objects")?;
+            let (bucket, _guard) = store.enter_bucket(Priority::Compaction, "list objects")?;
             bucket.list(&get_layer_prefix(store.database_id)).await?
         };
         {
@@ -213,10 +227,10 @@ impl Attachment {
                     tracker.deletable_keys.push(object.key);
                 }
             }
-            tracker.sweeps.record_sweep(start_time, &store.node.environment);
+            tracker.sweeps.record_sweep(start_time, &store.process.environment);
         }
         self.delete_unused_objects().await?;
-        self.update_manifest(Priority::Background, Vec::new(), Vec::new(), |manifest| {
+        self.update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |manifest| {
             // The flag is set again if this attachment ends while an early sweep is scheduled.
             manifest.may_have_orphans = false;
             Ok(())

@@ -7,40 +7,30 @@
 //! - An entry is applied only after it is durable (I1), and acknowledged only after the durable
 //!   LSN has been published.
 //! - Nothing is admitted once `is_closed` is set. Nothing is published or acknowledged once the
-//!   queue has been disowned, because publishing pops the queue under the same lock (I6).
+//!   queue has been refused, because publishing pops the queue under the same lock (I6).
 //! - The `applied` lock is held from applying an entry until it is published, so a freeze, which
-//!   also takes it, never sees a commit that is applied but may still be disowned.
+//!   also takes it, never sees a commit that is applied but may still be refused.
 
 use std::{
     collections::VecDeque,
     pin::Pin,
     sync::{Arc, atomic::Ordering},
     task::{Context, Poll},
-    time::Duration,
 };
 
 use pagestore_commit_log::{DurabilityTicket, LogEntry, LogPayload};
-use pagestore_layers::MemoryLayer;
+use pagestore_layers::{AppendOutcome, MemoryLayer};
 use pagestore_types::{ApiError, CommitInfo, Lsn, Timestamp, WriterEpochStart};
-use tokio::{
-    sync::oneshot,
-    time::{Instant, timeout},
-};
+use tokio::{sync::oneshot, task::yield_now, time::Instant};
 
-use super::{Attachment, DurableState, ShutdownMode, record_writer_epoch};
-use crate::{
-    Result,
-    ingest_pacer::SenderPace,
-    memory_budget::Reservation,
-    node::{Node, Priority},
+use super::{
+    Attachment, DurableState, ShutdownMode, backpressure::UnflushedMemory, record_writer_epoch,
 };
+use crate::{Result, files::LayerStore, process::Priority};
 
-const MAX_QUEUED_ENTRY_COUNT: usize = 65_536;
-/// A database whose unflushed data stays below this with a commit may use an eighth more memory than
-/// the others have taken, so that bulk loads do not throttle small commits.
-const SMALL_DATABASE_BYTES: u64 = 1 << 20;
-/// The longest that a waiting sender goes without checking for capacity.
-const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A commit that may need more memory than this takes milliseconds to index. It gets a layer of its
+/// own, which is built in slices before any lock is taken.
+const MAX_UNSLICED_COMMIT_BYTES: u64 = 16 << 20;
 
 /// Resolves to the durable LSN that acknowledges a commit.
 #[derive(Debug)]
@@ -66,9 +56,16 @@ impl Future for CommitTicket {
     }
 }
 
+struct LoggedEntry {
+    payload: LogPayload,
+    /// The memory that was charged at its admission.
+    charged_bytes: u64,
+    durability: DurabilityTicket,
+}
+
 struct QueuedEntry {
     /// `None` for a barrier, and after the ingest task has taken it.
-    logged: Option<(LogPayload, DurabilityTicket)>,
+    logged: Option<LoggedEntry>,
     reply: oneshot::Sender<Result<Lsn>>,
 }
 
@@ -80,29 +77,31 @@ pub(super) struct AdmissionState {
     pub last_time: Timestamp,
     pub writer_epochs: Arc<Vec<WriterEpochStart>>,
     /// Covers the queue and the memory layers.
-    pub memory: Reservation,
-    pub pace: SenderPace,
+    pub memory: UnflushedMemory,
     /// Nonempty exactly while the ingest task runs.
     queue: VecDeque<QueuedEntry>,
 }
 
 impl AdmissionState {
-    pub fn new(node: &Node, durable: &DurableState) -> Self {
+    pub fn new(store: &LayerStore, durable: &DurableState) -> Self {
         Self {
             is_closed: false,
             has_opened_writer: false,
             last_lsn: durable.commit.lsn,
             last_time: durable.commit.time,
             writer_epochs: durable.writer_epochs.clone(),
-            memory: node.unflushed_memory.reserve(0),
-            pace: SenderPace::default(),
+            memory: UnflushedMemory::new(store),
             queue: VecDeque::new(),
         }
     }
 
+    pub fn count_queued_entries(&self) -> usize {
+        self.queue.len()
+    }
+
     /// Refuses every queued entry. They may still become durable, which their senders find out
     /// from the next attachment.
-    pub fn disown_queue(&mut self) {
+    pub fn refuse_queued_entries(&mut self) {
         self.queue = VecDeque::new();
     }
 }
@@ -125,67 +124,12 @@ impl AppliedState {
 }
 
 impl Attachment {
-    /// Returns whether a commit of `byte_count` bytes would be admitted now.
-    pub fn has_ingest_capacity(&self, byte_count: u64) -> bool {
-        !self.is_active()
-            || self.find_throttling_cause(&self.admission.lock(), byte_count).is_none()
-    }
-
-    /// Waits until [`Self::has_ingest_capacity`] holds. The caller bounds the wait.
-    pub async fn wait_for_ingest_capacity(&self, byte_count: u64) {
-        loop {
-            let released = self.get_node().unflushed_memory.released.notified();
-            if self.has_ingest_capacity(byte_count) {
-                return;
-            }
-            let _ = timeout(CAPACITY_POLL_INTERVAL, released).await;
-        }
-    }
-
-    pub(super) fn find_throttling_cause(
-        &self,
-        admission: &AdmissionState,
-        byte_count: u64,
-    ) -> Option<&'static str> {
-        let node = self.get_node();
-        let database_bytes = admission.memory.get_byte_count();
-        let mut server_limit = node.config.max_unflushed_bytes;
-        if database_bytes + byte_count < SMALL_DATABASE_BYTES {
-            server_limit += server_limit / 8 + node.unflushed_excess_bytes.load(Ordering::Relaxed);
-        }
-        if database_bytes >= node.config.get_max_unflushed_bytes_per_database() {
-            Some("this database's flushes are behind")
-        } else if node.unflushed_memory.get_used_bytes() >= server_limit {
-            Some("the server's memory for unflushed commits is full")
-        } else if self.maintenance.is_in_debt() {
-            Some("this database's compaction is behind")
-        } else if admission.pace.is_ahead() {
-            Some("the reads of other databases are waiting for the local disk")
-        } else if admission.queue.len() >= MAX_QUEUED_ENTRY_COUNT {
-            Some("too many commits are waiting to become durable")
-        } else {
-            None
-        }
-    }
-
-    /// Charges an admitted commit to the server's memory for unflushed commits.
-    pub(super) fn reserve_commit_memory(&self, admission: &mut AdmissionState, byte_count: u64) {
-        let node = self.get_node();
-        let limit = node.config.max_unflushed_bytes;
-        let used_bytes = node.unflushed_memory.get_used_bytes();
-        if used_bytes < limit {
-            let excess_bytes = (used_bytes + byte_count).saturating_sub(limit);
-            node.unflushed_excess_bytes.store(excess_bytes, Ordering::Relaxed);
-        }
-        admission.memory.grow(byte_count);
-    }
-
-    /// Queues `payload`, or a barrier. The ticket resolves once it and every earlier entry have
-    /// been applied.
+    /// Queues a payload with the memory that was charged for it, or a barrier. The ticket resolves
+    /// once it and every earlier entry have been applied.
     pub(super) fn enqueue(
         self: &Arc<Self>,
         admission: &mut AdmissionState,
-        payload: Option<LogPayload>,
+        payload: Option<(LogPayload, u64)>,
     ) -> CommitTicket {
         let (reply, ticket) = CommitTicket::create();
         if payload.is_none() && admission.queue.is_empty() {
@@ -193,13 +137,13 @@ impl Attachment {
             return ticket;
         }
         let (database_id, generation) = (self.get_id(), self.store.generation);
-        let logged = payload.map(|payload| {
+        let logged = payload.map(|(payload, charged_bytes)| {
             let entry = LogEntry { database_id, generation, payload: payload.clone() };
-            (payload, self.get_node().log.append(entry))
+            LoggedEntry { payload, charged_bytes, durability: self.services.log.append(entry) }
         });
         admission.queue.push_back(QueuedEntry { logged, reply });
         if admission.queue.len() == 1 {
-            // If the gate is closed, shutdown is about to disown the queue.
+            // If the gate is closed, shutdown is about to refuse the queue.
             let task = self.clone().run_ingest();
             self.spawn_task(&self.scopes.ingest, Priority::Foreground, "ingest", task);
         }
@@ -212,16 +156,30 @@ impl Attachment {
             else {
                 return;
             };
-            let mut payload = None;
-            if let Some((logged_payload, ticket)) = logged {
-                let is_durable = ticket.await.is_ok();
+            let (mut payload, mut charged_bytes, mut own_layer) = (None, 0, None);
+            if let Some(logged) = logged {
+                let is_durable = logged.durability.await.is_ok();
                 if !is_durable || self.store.reach_failpoint("ingest.before_apply").await.is_err() {
                     self.start_shutdown(ShutdownMode::Abandon);
                     return;
                 }
-                payload = Some(logged_payload);
+                (payload, charged_bytes) = (Some(logged.payload), logged.charged_bytes);
             }
-            if !self.apply_and_acknowledge(payload) {
+            if let Some(LogPayload::Commit { commit, time }) = &payload
+                && charged_bytes > MAX_UNSLICED_COMMIT_BYTES
+            {
+                let layer = self.create_layer();
+                let outcome = layer
+                    .append_in_slices(
+                        commit,
+                        *time,
+                        self.store.process.environment.get_cluster_time().latest,
+                        yield_now,
+                    )
+                    .await;
+                own_layer = Some((layer, outcome));
+            }
+            if !self.apply_and_acknowledge(payload, charged_bytes, own_layer) {
                 return;
             }
             tokio::task::coop::consume_budget().await;
@@ -229,24 +187,44 @@ impl Attachment {
     }
 
     /// Completes the entry at the front of the queue. Returns whether another follows.
-    fn apply_and_acknowledge(self: &Arc<Self>, payload: Option<LogPayload>) -> bool {
-        let node = self.get_node();
+    fn apply_and_acknowledge(
+        self: &Arc<Self>,
+        payload: Option<LogPayload>,
+        charged_bytes: u64,
+        own_layer: Option<(Arc<MemoryLayer>, AppendOutcome)>,
+    ) -> bool {
+        let store = &self.store;
         let mut applied = self.applied.lock();
         if applied.is_closed {
             return false;
         }
         let (mut durable, mut long_pages) = (self.durable.borrow().clone(), Vec::new());
+        let mut used_bytes = 0;
         match &payload {
             Some(LogPayload::Commit { commit, time }) => {
-                let layer =
-                    applied.open_layer.get_or_insert_with(|| self.open_layer(durable.commit));
-                let outcome =
-                    layer.append(commit, *time, node.environment.get_cluster_time().latest);
+                let outcome = match own_layer {
+                    Some((layer, outcome)) => {
+                        self.freeze(&mut applied);
+                        applied.open_layer = Some(self.publish_layer(layer));
+                        outcome
+                    }
+                    None => {
+                        let layer = applied
+                            .open_layer
+                            .get_or_insert_with(|| self.publish_layer(self.create_layer()));
+                        layer.append(
+                            commit,
+                            *time,
+                            store.process.environment.get_cluster_time().latest,
+                        )
+                    }
+                };
+                used_bytes = outcome.added_memory_bytes;
                 (applied.open_bytes, long_pages) = (outcome.byte_count, outcome.long_pages);
                 durable.commit =
                     CommitInfo { lsn: commit.lsn, time: *time, page_count: commit.page_count };
                 self.ingested_bytes.add(commit.get_byte_count() as u64);
-                node.counters.ingested_bytes.add(commit.get_byte_count() as u64);
+                store.counters.ingested_bytes.add(commit.get_byte_count() as u64);
             }
             Some(LogPayload::WriterEpoch(start)) => {
                 record_writer_epoch(Arc::make_mut(&mut durable.writer_epochs), *start);
@@ -254,7 +232,7 @@ impl Attachment {
             None => {}
         }
         if payload.is_some() && applied.open_period.is_none() {
-            let max_age = node.environment.apply_jitter(node.config.max_unflushed_age);
+            let max_age = store.process.environment.apply_jitter(store.config.max_unflushed_age);
             applied.open_period = Some((Instant::now(), Instant::now() + max_age));
         }
 
@@ -262,16 +240,22 @@ impl Attachment {
         let (entry, has_next) = {
             let mut admission = self.admission.lock();
             let Some(entry) = admission.queue.pop_front() else { return false };
-            self.durable_lsn.store(durable_lsn.0, Ordering::Release);
-            self.durable.send_replace(durable);
+            admission.memory.replace_charge(charged_bytes, used_bytes);
+            self.durable.send_modify(|state| {
+                self.durable_lsn.store(durable_lsn.0, Ordering::Release);
+                *state = durable;
+            });
             if admission.queue.is_empty() {
                 admission.queue.shrink_to(16);
             }
             (entry, !admission.queue.is_empty())
         };
         let _ = entry.reply.send(Ok(durable_lsn));
+        self.lsn_waiters.wake_through(durable_lsn);
 
-        if applied.open_bytes >= node.config.get_max_open_bytes_per_database() {
+        if charged_bytes > MAX_UNSLICED_COMMIT_BYTES
+            || applied.open_bytes >= store.config.get_max_open_bytes_per_database()
+        {
             self.freeze(&mut applied);
             self.schedule_flush();
         } else if !long_pages.is_empty() {
@@ -282,9 +266,16 @@ impl Attachment {
         has_next
     }
 
-    fn open_layer(&self, previous_commit: CommitInfo) -> Arc<MemoryLayer> {
-        let id = self.get_node().allocate_id();
-        let layer = Arc::new(MemoryLayer::new(id, self.get_page_size(), previous_commit));
+    fn create_layer(&self) -> Arc<MemoryLayer> {
+        let previous_commit = self.durable.borrow().commit;
+        Arc::new(MemoryLayer::new(
+            self.store.process.allocate_id(),
+            self.get_page_size(),
+            previous_commit,
+        ))
+    }
+
+    fn publish_layer(&self, layer: Arc<MemoryLayer>) -> Arc<MemoryLayer> {
         self.update_map(|map| map.memory_layers.push(layer.clone()));
         layer
     }

@@ -23,7 +23,7 @@ use super::Attachment;
 use crate::{
     Result,
     files::{COMPACTION_TASK, FileMap, Layer},
-    node::Priority,
+    process::Priority,
 };
 
 const EVICTION_CONCURRENCY: usize = 16;
@@ -93,7 +93,7 @@ impl Attachment {
             attachment.run_compaction_steps(Some(flushed_lsn)).await?;
             attachment.clean_up_objects(false).await
         };
-        self.run_task(&self.scopes.maintenance, Priority::Background, COMPACTION_TASK, compaction)
+        self.run_task(&self.scopes.maintenance, Priority::Compaction, COMPACTION_TASK, compaction)
             .await
     }
 
@@ -109,11 +109,11 @@ impl Attachment {
             stream::iter(layers).for_each_concurrent(EVICTION_CONCURRENCY, evict).await;
             Ok(())
         };
-        self.run_task(&self.scopes.maintenance, Priority::Background, "eviction", eviction).await
+        self.run_task(&self.scopes.maintenance, Priority::Compaction, "eviction", eviction).await
     }
 
     pub(super) fn update_read_depth(&self) {
-        let config = &self.get_node().config;
+        let config = &self.store.config;
         let is_in_debt = config.max_concurrent_compactions > 0
             && self.map.load().as_ref().is_some_and(|map| config.compaction.is_in_debt(map));
         self.maintenance.is_in_debt.store(is_in_debt, Ordering::Relaxed);
@@ -152,13 +152,13 @@ impl Attachment {
         state.is_requested.store(true, Ordering::SeqCst);
         if !state.is_running.swap(true, Ordering::SeqCst) {
             let task = self.clone().run_job(job);
-            self.spawn_task(&self.scopes.maintenance, Priority::Background, job.get_name(), task);
+            self.spawn_task(&self.scopes.maintenance, Priority::Compaction, job.get_name(), task);
         }
     }
 
     async fn run_job(self: Arc<Self>, job: Job) {
-        self.get_node().panic_backoffs.wait_for_delay(self.get_id()).await;
-        let (state, environment) = (self.maintenance.get_job(job), &self.get_node().environment);
+        self.services.failures.panic_backoffs.wait_for_delay(self.get_id()).await;
+        let (state, environment) = (self.maintenance.get_job(job), &self.store.process.environment);
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(200), Duration::from_secs(30));
         while state.is_requested.swap(false, Ordering::SeqCst) {
@@ -179,7 +179,7 @@ impl Attachment {
     /// Runs jobs until the policies are satisfied. With `forced_lsn`, it goes on until everything
     /// through that LSN is below an image.
     async fn run_compaction_steps(self: &Arc<Self>, forced_lsn: Option<Lsn>) -> Result<()> {
-        let (config, state) = (&self.get_node().config, &self.maintenance);
+        let (config, state) = (&self.store.config, &self.maintenance);
         let is_compaction_enabled = forced_lsn.is_some() || config.max_concurrent_compactions > 0;
         // History that cannot be expired does not stop compaction.
         let mut expiry_outcome = Ok(());

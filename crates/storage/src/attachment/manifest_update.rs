@@ -16,7 +16,7 @@ use pagestore_platform::Backoff;
 use pagestore_types::envelope::StoredFormat;
 
 use super::{Attachment, ShutdownMode};
-use crate::{Result, files::Layer, node::Priority};
+use crate::{Result, files::Layer, process::Priority};
 
 /// The last manifest that this attachment knows to be stored.
 pub(crate) struct CommittedManifest {
@@ -52,7 +52,7 @@ impl Attachment {
             added: added.iter().map(|layer| Arc::new(layer.descriptor.clone())).collect(),
             removed: removed.iter().map(|layer| layer.get_id()).collect(),
         };
-        let list_length = store.node.config.layer_list_length;
+        let list_length = store.config.layer_list_length;
         let new_lists = catalog.apply(&mut manifest, &edit, list_length, || store.allocate_name());
         if manifest == current.stored.manifest {
             return Ok(());
@@ -69,13 +69,19 @@ impl Attachment {
             for layer in &removed {
                 map.remove_file(layer.get_id());
                 layer.set_listed(false);
+                layer.retire_cached_blocks();
             }
             map.insert_files(added);
+            for layer in
+                map.memory_layers.iter().filter(|layer| layer.start_lsn < manifest.flushed.lsn)
+            {
+                store.block_cache.set_layer_retired(layer.id, true);
+            }
             map.set_flushed(manifest.flushed);
             map.oldest_lsn = manifest.oldest_lsn;
         });
         let _ = store.reach_failpoint("manifest.after_publish").await;
-        store.node.log.mark_covered(store.database_id, store.generation, get_coverage(manifest));
+        self.services.log.mark_covered(store.database_id, store.generation, get_coverage(manifest));
         let dropped_lists = (current.stored.manifest.layer_lists.iter())
             .filter(|name| !manifest.layer_lists.contains(name))
             .map(|&name| LayerList::get_key(store.database_id, name));
@@ -105,7 +111,7 @@ impl Attachment {
         current: &StoredManifest,
         next: Manifest,
     ) -> Result<StoredManifest> {
-        let environment = &self.get_node().environment;
+        let environment = &self.store.process.environment;
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(50), Duration::from_secs(2));
         loop {

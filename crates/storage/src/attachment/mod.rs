@@ -10,15 +10,19 @@
 //! Lock order: `applied`, then `admission` or `map_lock`. No synchronous lock is held across an
 //! await.
 
+mod backpressure;
 mod compaction;
 mod diagnostics;
 mod flush;
 mod garbage_collection;
 mod ingest;
+mod lsn_waiters;
 mod maintenance;
 mod manifest_update;
+mod panic_backoff;
 mod read;
 mod reservation;
+mod services;
 mod shutdown;
 mod tasks;
 mod versions;
@@ -30,11 +34,13 @@ use std::sync::{
 };
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+pub(crate) use garbage_collection::expire_whole_files;
 pub use ingest::CommitTicket;
 pub(crate) use manifest_update::{CommittedManifest, get_coverage};
 use pagestore_lifecycle::TaskScope;
 use pagestore_types::{ApiError, CommitInfo, DatabaseId, Lsn, PageSize, WriterEpochStart};
 use parking_lot::Mutex;
+pub(crate) use services::AttachmentServices;
 pub(crate) use shutdown::ShutdownMode;
 use tokio::sync::watch;
 pub use versions::ChangeQuery;
@@ -49,7 +55,6 @@ use self::{
 use crate::{
     Result,
     files::{FileMap, LayerStore},
-    node::Node,
     statistics::Counter,
 };
 
@@ -69,7 +74,8 @@ struct Scopes {
 }
 
 pub struct Attachment {
-    store: Arc<LayerStore>,
+    pub(crate) store: Arc<LayerStore>,
+    services: Arc<AttachmentServices>,
     scopes: Scopes,
     map: ArcSwapOption<FileMap>,
     /// Serializes the writers of `map`.
@@ -77,6 +83,7 @@ pub struct Attachment {
     /// A copy of the LSN in `durable` that reads load without a lock.
     durable_lsn: AtomicU64,
     durable: watch::Sender<DurableState>,
+    lsn_waiters: lsn_waiters::LsnWaiters,
     admission: Mutex<AdmissionState>,
     commit_reservation: Mutex<Option<reservation::CommitReservation>>,
     applied: Mutex<AppliedState>,
@@ -90,6 +97,8 @@ pub struct Attachment {
     shutdown: OnceLock<Shutdown>,
     last_error: Mutex<Option<String>>,
     read_count: Counter,
+    /// The value of `read_count` at the last sample of the read rate.
+    sampled_read_count: AtomicU64,
     ingested_bytes: Counter,
 }
 
@@ -97,6 +106,7 @@ impl Attachment {
     /// Starts to serve a database whose `manifest` names this process, and whose files are `map`.
     pub(crate) fn new(
         store: Arc<LayerStore>,
+        services: Arc<AttachmentServices>,
         committed: CommittedManifest,
         map: FileMap,
     ) -> Arc<Self> {
@@ -111,12 +121,16 @@ impl Attachment {
             ingest: store.scope.create_child(),
             flush: store.scope.create_child(),
         };
+        services.active_count.fetch_add(1, Ordering::Relaxed);
         Arc::new(Self {
+            services,
             scopes,
+            lsn_waiters: Default::default(),
+            sampled_read_count: AtomicU64::new(0),
             map: ArcSwapOption::from_pointee(map),
             map_lock: Mutex::new(()),
             durable_lsn: AtomicU64::new(durable.commit.lsn.0),
-            admission: Mutex::new(AdmissionState::new(&store.node, &durable)),
+            admission: Mutex::new(AdmissionState::new(&store, &durable)),
             commit_reservation: Mutex::default(),
             applied: Mutex::new(AppliedState::new(&durable)),
             durable: watch::Sender::new(durable),
@@ -149,11 +163,6 @@ impl Attachment {
     }
 
     #[inline]
-    pub(crate) fn get_node(&self) -> &Node {
-        &self.store.node
-    }
-
-    #[inline]
     pub fn get_durable_lsn(&self) -> Lsn {
         Lsn(self.durable_lsn.load(Ordering::Acquire))
     }
@@ -183,7 +192,7 @@ impl Attachment {
     fn record_background_error(&self, activity: &str, error: &ApiError) {
         if self.is_active() {
             tracing::warn!(database_id = %self.get_id(), %error, "{activity} failed");
-            self.get_node().counters.background_errors.add(1);
+            self.store.counters.background_errors.add(1);
             *self.last_error.lock() = Some(format!("{activity}: {error}"));
         }
     }

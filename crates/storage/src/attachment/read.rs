@@ -10,10 +10,11 @@ use pagestore_layers::BlockSource;
 use pagestore_types::{ApiError, Lsn};
 use tokio::time::timeout;
 
-use super::{Attachment, DurableState};
+use super::Attachment;
 use crate::{
     Result,
     files::{BlockProvider, CacheProvider, FileMap, Layer, ScanProvider},
+    process::Priority,
 };
 
 pub(super) fn create_expired_error(lsn: Lsn, oldest_lsn: Lsn) -> ApiError {
@@ -52,7 +53,7 @@ impl Attachment {
         }
         let map = self.map.load();
         let map = map.as_ref().ok_or_else(|| self.store.create_refusal())?;
-        let provider = CacheProvider(self.get_node());
+        let provider = CacheProvider::for_client(&self.store);
         let content = provider.try_resolve(|source| search_page(map, source, page, lsn));
         if content.is_some() {
             self.read_count.add(1);
@@ -68,9 +69,9 @@ impl Attachment {
         }
         let map = self.load_map()?;
         self.read_count.add(1);
-        self.get_node().counters.uncached_page_reads.add(1);
+        self.store.counters.uncached_page_reads.add(1);
         self.store.reach_failpoint("read.after_map_load").await?;
-        CacheProvider(self.get_node())
+        CacheProvider::for_client(&self.store)
             .resolve(|source| search_page(&map, source, page, lsn))
             .await?
     }
@@ -78,7 +79,7 @@ impl Attachment {
     /// Reads `pages` in order to leave their images in the memory layer, so that no client's read
     /// has to replay a long list of records.
     pub(super) async fn replay_long_pages(self: Arc<Self>, pages: Vec<u64>) {
-        let mut provider = ScanProvider::new(self.get_node());
+        let mut provider = ScanProvider::new(&self.store, Priority::Foreground);
         for page in pages {
             let Ok((map, commit)) = self.load_map_at_durable_commit() else { return };
             let replay = provider.resolve(|source| map.reconstruct_page(source, page, commit.lsn));
@@ -86,7 +87,7 @@ impl Attachment {
             if replay.await.is_err() {
                 return;
             }
-            self.get_node().counters.long_page_replays.add(1);
+            self.store.counters.long_page_replays.add(1);
             tokio::task::yield_now().await;
         }
     }
@@ -106,27 +107,32 @@ impl Attachment {
         max_wait: Duration,
     ) -> Result<Lsn> {
         let last_page = pages.iter().copied().max();
-        let is_readable = |state: &DurableState| {
-            state.commit.lsn >= lsn
-                || (not_modified_since.is_some_and(|hint| state.commit.lsn >= hint)
-                    && last_page < Some(state.commit.page_count))
+        let wait = async {
+            let mut next_lsn = not_modified_since.map_or(lsn, |hint| hint.min(lsn));
+            loop {
+                self.lsn_waiters.wait_for_lsn(next_lsn, || self.get_durable_lsn()).await;
+                let commit = self.durable.borrow().commit;
+                if commit.lsn >= lsn || last_page < Some(commit.page_count) {
+                    return lsn.min(commit.lsn);
+                }
+                next_lsn = lsn;
+            }
         };
-        let durable_lsn = self.wait_for_durable_state(is_readable, max_wait).await?;
-        Ok(lsn.min(durable_lsn.ok_or_else(|| self.create_not_durable_error(lsn))?))
+        self.wait_while_active(wait, max_wait)
+            .await?
+            .ok_or_else(|| self.create_not_durable_error(lsn))
     }
 
-    /// Returns a durable LSN at which `condition` held, or `None` after `max_wait`.
-    pub(super) async fn wait_for_durable_state(
+    /// Returns the result of `wait`, or `None` after `max_wait`.
+    pub(super) async fn wait_while_active<T>(
         &self,
-        condition: impl FnMut(&DurableState) -> bool,
+        wait: impl Future<Output = T>,
         max_wait: Duration,
-    ) -> Result<Option<Lsn>> {
-        let mut durable = self.durable.subscribe();
-        let wait = async { Some(durable.wait_for(condition).await.ok()?.commit.lsn) };
+    ) -> Result<Option<T>> {
         tokio::select! {
             biased;
             () = self.scopes.requests.cancelled() => Err(self.store.create_refusal()),
-            outcome = timeout(max_wait, wait) => Ok(outcome.ok().flatten()),
+            outcome = timeout(max_wait, wait) => Ok(outcome.ok()),
         }
     }
 }

@@ -53,7 +53,7 @@ impl Attachment {
             let expiration_time = now + duration;
             *reservation = Some(CommitReservation { holder_id, previous_lsn, expiration_time });
         }
-        let max_commit_bytes = self.get_node().config.max_commit_bytes;
+        let max_commit_bytes = self.store.config.max_commit_bytes;
         Ok(ReservationOutcome { is_granted, durable_lsn, writer_epoch, max_commit_bytes })
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! 1. Refuse new requests, and wake those that wait.
 //! 2. Cancel compaction, eviction and garbage collection.
-//! 3. Close ingest, wait for the admitted commits, and disown what is left (I6).
+//! 3. Close ingest, wait for the admitted commits, and refuse what is left (I6).
 //! 4. Freeze, flush and release the manifest, or write the tombstone. If this fails, nothing is
 //!    lost: the manifest still names the commit log, which has the commits.
 //! 5. Cancel everything else, close the gate and wait for it.
@@ -31,7 +31,7 @@ use super::{Attachment, DurableState, flush::iter_frozen_contents};
 use crate::{
     Result,
     files::{FileMap, OutputOptions, RunWriter},
-    node::Priority,
+    process::Priority,
 };
 
 const INGEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -83,8 +83,8 @@ impl Attachment {
             Shutdown { mode, progress: watch::Sender::default() }
         });
         if is_first {
-            self.get_node().active_attachment_count.fetch_sub(1, Ordering::Relaxed);
-            self.get_node().get_runtime(Priority::Foreground).spawn(self.clone().run_shutdown());
+            self.services.active_count.fetch_sub(1, Ordering::Relaxed);
+            self.store.process.get_runtime(Priority::Foreground).spawn(self.clone().run_shutdown());
         }
         &shutdown.mode
     }
@@ -110,7 +110,7 @@ impl Attachment {
 
     async fn run_shutdown(self: Arc<Self>) {
         let Shutdown { mode, progress } = self.get_shutdown();
-        let (node, store, database_id) = (self.get_node(), &self.store, self.get_id());
+        let (store, database_id) = (&self.store, self.get_id());
         self.scopes.requests.cancel();
         self.scopes.maintenance.cancel();
         let frozen = self.close_ingest(matches!(mode, ShutdownMode::Release { .. })).await;
@@ -127,11 +127,11 @@ impl Attachment {
             Err(_) => Err(create_error("timed out")),
         };
         match &handover {
-            Ok(()) => node.log.mark_covered(database_id, store.generation, Coverage::All),
+            Ok(()) => self.services.log.mark_covered(database_id, store.generation, Coverage::All),
             Err(error) => {
                 tracing::warn!(%database_id, %error, "shutting down without a handover");
                 let version = self.manifest.load().stored.manifest.version;
-                node.abandoned_versions.lock().insert(database_id, version);
+                self.services.failures.manifest_versions.lock().insert(database_id, version);
             }
         }
         // After a failed handover, the database is likely to be attached here again.
@@ -142,18 +142,20 @@ impl Attachment {
         let stuck_tasks = store.close().await;
         if !stuck_tasks.is_empty() {
             tracing::error!(%database_id, ?stuck_tasks, "shutdown left stuck tasks behind");
-            node.counters.stuck_shutdowns.add(1);
+            store.counters.stuck_shutdowns.add(1);
         }
         self.drop_map();
-        self.admission.lock().memory.shrink(u64::MAX);
+        self.admission.lock().memory.replace_charge(u64::MAX, 0);
         store.dispose_of_directory(keeps_local_files).await;
-        node.counters.shutdowns.add(1);
+        store.counters.shutdowns.add(1);
         progress.send_modify(|progress| progress.is_finished = true);
     }
 
     fn drop_map(&self) {
         let _writer = self.map_lock.lock();
-        self.map.store(None);
+        if let Some(map) = self.map.swap(None) {
+            map.iter_files().for_each(|layer| layer.retire_cached_blocks());
+        }
     }
 
     /// Step 3. Returns the state at the final freeze, or `None` if a commit is stuck half applied.
@@ -177,7 +179,7 @@ impl Attachment {
             }
         };
         let frozen = timeout(APPLY_TIMEOUT, final_freeze).await.ok();
-        self.admission.lock().disown_queue();
+        self.admission.lock().refuse_queued_entries();
         self.scopes.ingest.cancel();
         frozen
     }
@@ -193,10 +195,13 @@ impl Attachment {
         match (mode, frozen) {
             (ShutdownMode::Release { successor, .. }, Some(frozen)) => {
                 let unflushed_bytes = self.admission.lock().memory.get_byte_count();
-                let permit = self.get_node().release_permits.acquire().await;
+                let permit =
+                    self.services.releases.acquire(store.get_consumer(Priority::Handover), 1).await;
                 let (priority, _foreground_permit) = match unflushed_bytes {
-                    ..=MAX_FOREGROUND_FLUSH_BYTES => self.get_node().select_handover_priority(),
-                    _ => (Priority::Background, None),
+                    ..=MAX_FOREGROUND_FLUSH_BYTES => {
+                        self.services.select_handover_priority(self.get_id())
+                    }
+                    _ => (Priority::Handover, None),
                 };
                 let scope = store.scope.clone();
                 let options = OutputOptions { scope, priority, is_urgent: true, is_cached: false };
@@ -269,7 +274,7 @@ impl Attachment {
     }
 
     async fn write_tombstone(&self) -> Result<()> {
-        let own_log_id = self.get_node().log.get_id();
+        let own_log_id = self.services.log.get_id();
         let ensure_owner_stopped = |owner: ServerAddress, log_id| {
             let refusal = || self.store.create_refusal().with_owner(Some(owner));
             std::future::ready(if log_id == own_log_id { Ok(()) } else { Err(refusal()) })

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use pagestore_lifecycle::TaskScope;
 
 use super::{Attachment, ShutdownMode};
-use crate::{Result, node::Priority};
+use crate::{Result, process::Priority};
 
 impl Attachment {
     /// Runs `task` in the background. If the gate is closed, shutdown takes over its work.
@@ -45,12 +45,15 @@ impl Attachment {
     ) -> impl Future<Output = T> {
         AssertUnwindSafe(task).catch_unwind().map(move |outcome| {
             outcome.unwrap_or_else(|panic| {
-                let (node, database_id) = (self.get_node(), self.get_id());
+                let (store, database_id) = (&self.store, self.get_id());
                 tracing::error!(%database_id, task = name, "attaching again after a panic");
-                node.counters.background_errors.add(1);
-                node.panic_backoffs.record_panic(&node.environment, database_id);
+                store.counters.background_errors.add(1);
+                self.services
+                    .failures
+                    .panic_backoffs
+                    .record_panic(&store.process.environment, database_id);
                 self.start_shutdown(ShutdownMode::Abandon);
-                node.failed_database_ids.lock().push(database_id);
+                self.services.failures.database_ids.lock().push(database_id);
                 resume_unwind(panic)
             })
         })

@@ -50,7 +50,7 @@ impl Attachment {
         tokio::select! {
             biased;
             () = self.scopes.requests.cancelled() => {}
-            outcome = self.get_node().log.confirm_ownership() => outcome.map_err(|error| {
+            outcome = self.services.log.confirm_ownership() => outcome.map_err(|error| {
                 ApiError::unavailable(format!("cannot confirm the durable LSN: {error}"))
             })?,
         }
@@ -94,7 +94,7 @@ impl Attachment {
                     VersionQuery::Time(query_time) => time <= query_time,
                 }
         };
-        let mut provider = CacheProvider(self.get_node());
+        let mut provider = CacheProvider::for_client(&self.store);
         let commit = provider.resolve(|source| map.find_commit(source, is_at_or_before)).await?;
         if commit.lsn >= map.oldest_lsn && is_at_or_before(commit.lsn, commit.time) {
             return Ok(commit);
@@ -119,7 +119,9 @@ impl Attachment {
     /// Returns what changed above `query.after_lsn` through the durable LSN.
     pub async fn read_changes(&self, query: ChangeQuery) -> Result<ChangeSet> {
         if !query.max_wait.is_zero() {
-            self.wait_for_durable_state(|state| query.has_changes(state), query.max_wait).await?;
+            let mut durable = self.durable.subscribe();
+            let wait = async { drop(durable.wait_for(|state| query.has_changes(state)).await) };
+            self.wait_while_active(wait, query.max_wait).await?;
         }
         // A former owner does not know later versions either, and must not report them as discarded.
         let is_start_unknown = query.is_start_unknown(&self.durable.borrow());
@@ -146,7 +148,7 @@ impl Attachment {
             return Err(self.create_not_durable_error(query.after_lsn));
         }
         let end = (durable.commit, writer_epoch);
-        CacheProvider(self.get_node())
+        CacheProvider::for_client(&self.store)
             .resolve(|source| {
                 map.find_changes(source, query.after_lsn, end, MAX_CHANGED_PAGE_COUNT)
             })

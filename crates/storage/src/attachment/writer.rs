@@ -15,7 +15,7 @@ use pagestore_types::{
 };
 
 use super::{Attachment, CommitTicket, DurableState};
-use crate::{Result, node::Priority};
+use crate::{Result, process::Priority};
 
 /// A writer that is more epochs behind than this is fenced without being told its final LSN.
 const MAX_REMEMBERED_EPOCH_COUNT: usize = 1024;
@@ -136,14 +136,14 @@ impl Attachment {
             } else {
                 let epoch = match std::mem::replace(&mut admission.has_opened_writer, true) {
                     true => last_epoch.next(),
-                    false => generate_first_epoch(last_epoch, &self.get_node().environment),
+                    false => generate_first_epoch(last_epoch, &self.store.process.environment),
                 };
                 let start = WriterEpochStart { epoch, start_lsn: admission.last_lsn, token };
                 record_writer_epoch(Arc::make_mut(&mut admission.writer_epochs), start);
                 (
                     Ok(epoch),
                     true,
-                    self.enqueue(&mut admission, Some(LogPayload::WriterEpoch(start))),
+                    self.enqueue(&mut admission, Some((LogPayload::WriterEpoch(start), 0))),
                 )
             }
         };
@@ -161,9 +161,9 @@ impl Attachment {
         epoch: WriterEpoch,
         commit: Commit,
     ) -> Result<CommitTicket> {
-        let node = self.get_node();
+        let store = &self.store;
         let (byte_count, max_bytes) =
-            (commit.get_byte_count() as u64, node.config.max_commit_bytes);
+            (commit.get_byte_count() as u64, store.config.max_commit_bytes);
         if byte_count > max_bytes {
             let message = format!("the commit has {byte_count} bytes; the limit is {max_bytes}");
             return Err(ApiError::too_large(message));
@@ -174,16 +174,15 @@ impl Attachment {
             commit.validate_lsns()?;
         }
         let record_count = commit.validate_records(self.get_page_size())?;
-        let memory_bytes = MemoryLayer::estimate_bytes(&commit, record_count as u64);
         let peak_bytes = MemoryLayer::estimate_max_bytes(&commit, record_count as u64);
-        let max_memory_bytes = node.config.get_max_commit_memory_bytes();
+        let max_memory_bytes = store.config.get_max_commit_memory_bytes();
         if peak_bytes > max_memory_bytes && !is_within_log {
             return Err(ApiError::too_large(format!(
                 "the commit's {byte_count} bytes in {record_count} records need up to {peak_bytes} \
                  bytes of memory; the limit is {max_memory_bytes}"
             )));
         }
-        let wall_time = node.environment.get_cluster_time().earliest;
+        let wall_time = store.process.environment.get_cluster_time().earliest;
 
         let mut admission = self.admission.lock();
         if admission.is_closed || !self.is_active() {
@@ -202,18 +201,23 @@ impl Attachment {
                 Commit { batches: Vec::new(), ..commit },
             );
         }
-        if let Some(cause) = self.find_throttling_cause(&admission, byte_count) {
-            node.counters.throttled_commits.add(1);
-            node.memory_pressure.notify_one();
+        let charge = match self.find_throttling_cause(&admission, byte_count) {
+            Some(cause) => Err(cause.to_string()),
+            None => admission
+                .memory
+                .charge_commit(&store.memory, peak_bytes)
+                .map_err(|error| error.to_string()),
+        };
+        if let Err(cause) = charge {
+            store.counters.throttled_commits.add(1);
+            store.memory.pressure.notify_one();
             return Err(ApiError::throttled(cause).with_retry_after_ms(THROTTLED_RETRY_AFTER_MS));
         }
         let time = admission.last_time.max(wall_time);
-        self.reserve_commit_memory(&mut admission, memory_bytes);
-        node.ingest_pacer.record_commit(&mut admission.pace, byte_count);
         admission.last_lsn = commit.lsn;
         admission.last_time = time;
-        Ok(self
-            .enqueue(&mut admission, Some(LogPayload::Commit { commit: Arc::new(commit), time })))
+        let payload = LogPayload::Commit { commit: Arc::new(commit), time };
+        Ok(self.enqueue(&mut admission, Some((payload, peak_bytes))))
     }
 
     fn start_resend_check(

@@ -1,36 +1,35 @@
 //! The memory cache of decoded blocks and reconstructed pages.
 //!
 //! Keys name immutable content and are never reused, so entries are never invalidated: those of a
-//! dropped layer or database just stop being hit. Metadata and small chunks have a cache of their
-//! own. Each of them saves a disk read, as a page does, for a fraction of the memory, and the
-//! replacement policy alone would not favor them.
+//! dropped layer or database just stop being hit.
 //!
-//! A read never waits for a shard's lock, whose holder may have been preempted. It treats the entry
-//! as missing, which costs that one read an I/O instead of stalling its whole reactor.
+//! A `page_reads_per_s` is the mean read rate of one page of the block's database.
 
-use std::sync::Arc;
+use std::{hash::BuildHasher, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagestore_layers::{
-    BaseKey, Block, BlockAddress, BlockKind, Chunk, FileContent, LayerIdentity, decompress_chunk,
-    visit_blocks,
+    BaseKey, Block, BlockAddress, BlockKind, Chunk, FileContent, IndexEntry, LayerHandle,
+    LayerIdentity, decompress_chunk, visit_blocks,
 };
-use pagestore_manifest::{LayerDescriptor, LayerId};
+use pagestore_manifest::LayerId;
 use pagestore_types::envelope::FormatError;
-use quick_cache::{
-    OptionsBuilder, Weighter,
-    sync::{Cache, DefaultLifecycle},
-};
 use rustc_hash::FxBuildHasher;
 
+use super::sampled_cache::{CacheKey, Estimate, SampledCache};
 use crate::{
     StorageConfig,
-    memory_budget::{ByteBudget, Reservation},
+    byte_budget::{ByteBudget, Reservation},
 };
 
-/// The key, the value, the policy's links, the hash table slot and allocation headers.
-const ENTRY_OVERHEAD_BYTES: u64 = 224;
-const MAX_SMALL_CHUNK_BYTES: u32 = 2048;
+/// The slot in a hash table that is two thirds full, and the reference count of the content.
+const ENTRY_OVERHEAD_BYTES: u32 = 192;
+/// A block that was just read is expected to be read again within a minute, even in an idle database.
+const MIN_FETCHED_READS_PER_S: f32 = 1.0 / 60.0;
+/// One that was only written is expected to be read within an hour.
+const MIN_WRITTEN_READS_PER_S: f32 = 1.0 / 3600.0;
+/// With skewed reads, a page that no read has selected is read less often than the mean.
+const WRITTEN_RATE_FACTOR: f32 = 0.25;
 /// The `page` of a key that names a block. No page has this number, since it is below a count.
 const BLOCK_MARKER: u64 = u64::MAX;
 
@@ -42,6 +41,13 @@ enum Entry {
 }
 
 impl Entry {
+    fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Decoded(block) => block.get_byte_count(),
+            Self::CompressedPage(stored) => stored.len(),
+        }
+    }
+
     #[inline]
     fn into_block(self) -> Block {
         match self {
@@ -54,35 +60,10 @@ impl Entry {
     }
 }
 
-#[derive(Clone, Copy)]
-struct BlockWeighter;
-
-impl Weighter<BaseKey, Entry> for BlockWeighter {
-    fn weight(&self, _key: &BaseKey, entry: &Entry) -> u64 {
-        let byte_count = match entry {
-            Entry::Decoded(block) => block.get_byte_count(),
-            Entry::CompressedPage(stored) => stored.len(),
-        };
-        round_up_to_size_class(byte_count as u64) + ENTRY_OVERHEAD_BYTES
+impl CacheKey for BaseKey {
+    fn get_group_hash(&self) -> u64 {
+        FxBuildHasher.hash_one(self.layer_id)
     }
-}
-
-/// Allocators have four size classes between two powers of two.
-fn round_up_to_size_class(byte_count: u64) -> u64 {
-    byte_count.next_multiple_of((byte_count.next_power_of_two() / 8).max(1))
-}
-
-type Pool = Cache<BaseKey, Entry, BlockWeighter, FxBuildHasher>;
-
-fn create_pool(capacity_bytes: u64, typical_entry_bytes: u64, hot_fraction: f64) -> Pool {
-    let options = OptionsBuilder::new()
-        .weight_capacity(capacity_bytes)
-        .estimated_items_capacity((capacity_bytes / typical_entry_bytes) as usize)
-        .shards((capacity_bytes >> 21).clamp(1, 256) as usize)
-        .hot_allocation(hot_fraction)
-        .build()
-        .expect("the options are in range");
-    Cache::with_options(options, BlockWeighter, FxBuildHasher, DefaultLifecycle::default())
 }
 
 #[inline]
@@ -93,19 +74,24 @@ pub(crate) fn get_block_key(layer_id: LayerId, address: BlockAddress) -> BaseKey
     }
 }
 
-/// Whether the pages of a whole file enter a cache that is full.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum PageAdmission {
-    /// They enter its probationary tenth, if the file is so small that the pages which reads have
-    /// brought in keep their chance. One read then promotes a page.
-    Probation,
-    /// They do not, because a scan may be about to read each of them once.
-    FreeSpaceOnly,
+fn create_estimate(byte_count: usize, reads_per_s: f32) -> Estimate {
+    // Allocators have four size classes between two powers of two.
+    let allocated_bytes = byte_count.next_multiple_of((byte_count.next_power_of_two() / 8).max(1));
+    let byte_count =
+        u32::try_from(allocated_bytes).unwrap_or(u32::MAX).saturating_add(ENTRY_OVERHEAD_BYTES);
+    Estimate { byte_count, reads_per_s }
+}
+
+/// Returns about how many pages need a block in order to be read.
+fn count_dependent_pages(address: BlockAddress) -> f32 {
+    match address.kind {
+        BlockKind::Chunk { .. } => 1.0,
+        _ => address.extent.length.div_ceil(size_of::<IndexEntry>() as u32) as f32,
+    }
 }
 
 pub(crate) struct BlockCache {
-    small_blocks: Pool,
-    pages: Pool,
+    entries: SampledCache<BaseKey, Entry>,
     /// The summaries that layer handles hold.
     pinned_memory: Arc<ByteBudget>,
     max_pinned_bytes: u64,
@@ -116,9 +102,7 @@ pub(crate) struct BlockCache {
 impl BlockCache {
     pub fn new(config: &StorageConfig) -> Self {
         Self {
-            // New small blocks come from flushes, and must stay until their first read.
-            small_blocks: create_pool(config.shared_memory_bytes / 5, 1024, 0.4),
-            pages: create_pool(config.shared_memory_bytes, 8192, 0.9),
+            entries: SampledCache::new(config.shared_memory_bytes),
             pinned_memory: Arc::default(),
             max_pinned_bytes: config.shared_memory_bytes / 32,
             is_page_cache_enabled: config.is_page_cache_enabled,
@@ -127,33 +111,82 @@ impl BlockCache {
     }
 
     #[inline]
-    fn select_pool(&self, address: BlockAddress) -> &Pool {
-        if is_small(address) { &self.small_blocks } else { &self.pages }
+    pub fn get(&self, layer_id: LayerId, address: BlockAddress) -> Option<Block> {
+        self.entries.get(&get_block_key(layer_id, address), true).map(Entry::into_block)
+    }
+
+    /// Like [`Self::get`], but does not count as a read of the block.
+    pub fn peek(&self, layer_id: LayerId, address: BlockAddress) -> Option<Block> {
+        self.entries.get(&get_block_key(layer_id, address), false).map(Entry::into_block)
     }
 
     #[inline]
-    pub fn get(&self, layer_id: LayerId, address: BlockAddress) -> Option<Block> {
-        self.select_pool(address)
-            .try_get(&get_block_key(layer_id, address))
-            .ok()?
-            .map(Entry::into_block)
+    pub fn get_base(&self, key: BaseKey) -> Option<Bytes> {
+        self.entries.get(&key, true)?.into_block().into_image()
     }
 
-    /// Like [`Self::get`], but does not count as a use of the block.
-    pub fn peek(&self, layer_id: LayerId, address: BlockAddress) -> Option<Block> {
-        self.select_pool(address).peek(&get_block_key(layer_id, address)).map(Entry::into_block)
+    /// Like [`Self::get_base`], but does not count as a read of the page.
+    pub fn peek_base(&self, key: BaseKey) -> Option<Bytes> {
+        self.entries.get(&key, false)?.into_block().into_image()
     }
 
-    /// `stored` is what `block` was decoded from, if the caller still has that.
+    /// Adds a block that a read has fetched. `stored` is what it was decoded from, if known.
     pub fn insert(
         &self,
         layer_id: LayerId,
         address: BlockAddress,
         block: Block,
         stored: Option<&[u8]>,
+        page_reads_per_s: f32,
     ) {
-        let entry = self.create_entry(address, block, stored);
-        let _ = self.select_pool(address).try_insert(get_block_key(layer_id, address), entry);
+        let reads_per_s =
+            (page_reads_per_s * count_dependent_pages(address)).max(MIN_FETCHED_READS_PER_S);
+        self.insert_entry(
+            get_block_key(layer_id, address),
+            self.create_entry(address, block, stored),
+            reads_per_s,
+        );
+    }
+
+    pub fn insert_base(&self, key: BaseKey, page: &[u8], page_reads_per_s: f32) {
+        if self.is_page_cache_enabled {
+            let block = Block::Chunk(Chunk::from_image(Bytes::copy_from_slice(page)));
+            self.insert_entry(
+                key,
+                Entry::Decoded(block),
+                page_reads_per_s.max(MIN_FETCHED_READS_PER_S),
+            );
+        }
+    }
+
+    /// Adds those blocks of a file in memory that are worth more than what they would displace.
+    pub fn insert_file(
+        &self,
+        layer: &impl LayerHandle,
+        identity: &LayerIdentity,
+        content: &FileContent,
+        page_reads_per_s: f32,
+    ) -> Result<(), FormatError> {
+        let page_reads_per_s =
+            (page_reads_per_s * WRITTEN_RATE_FACTOR).max(MIN_WRITTEN_READS_PER_S);
+        let is_selected = |address: BlockAddress| {
+            self.entries.is_worth_inserting(create_estimate(
+                address.extent.length as usize,
+                page_reads_per_s,
+            ))
+        };
+        let insert = |address: BlockAddress, block| {
+            let entry = self.create_entry(address, block, content.get_block(address.extent).ok());
+            let reads_per_s = page_reads_per_s * count_dependent_pages(address);
+            self.insert_entry(get_block_key(layer.get_cache_id(), address), entry, reads_per_s);
+        };
+        visit_blocks(
+            content,
+            BlockAddress::for_summary(layer.get_descriptor()),
+            identity,
+            is_selected,
+            insert,
+        )
     }
 
     fn create_entry(&self, address: BlockAddress, block: Block, stored: Option<&[u8]>) -> Entry {
@@ -169,111 +202,32 @@ impl BlockCache {
         }
     }
 
-    #[inline]
-    pub fn get_base(&self, key: BaseKey) -> Option<Bytes> {
-        self.pages.try_get(&key).ok()??.into_block().into_image()
+    fn insert_entry(&self, key: BaseKey, entry: Entry, reads_per_s: f32) {
+        let estimate = create_estimate(entry.get_byte_count(), reads_per_s);
+        self.entries.insert(key, entry, estimate);
     }
 
-    /// Like [`Self::get_base`], but does not count as a use of the page.
-    pub fn peek_base(&self, key: BaseKey) -> Option<Bytes> {
-        self.pages.peek(&key)?.into_block().into_image()
-    }
-
-    pub fn insert_base(&self, key: BaseKey, page: &[u8]) {
-        if self.is_page_cache_enabled {
-            let block = Block::Chunk(Chunk::from_image(Bytes::copy_from_slice(page)));
-            let _ = self.pages.try_insert(key, Entry::Decoded(block));
-        }
+    /// Records whether reads of the latest version have stopped using a layer.
+    pub fn set_layer_retired(&self, layer_id: LayerId, is_retired: bool) {
+        self.entries.set_group_retired(BaseKey::for_file(layer_id, 0).get_group_hash(), is_retired);
     }
 
     pub fn reserve_pinned_bytes(&self, block: &Block) -> Option<Reservation> {
         self.pinned_memory.try_reserve(block.get_byte_count() as u64, self.max_pinned_bytes)
     }
 
-    /// Caches the blocks of a file that is in memory anyway.
-    pub fn insert_file(
-        &self,
-        layer_id: LayerId,
-        descriptor: &LayerDescriptor,
-        content: &FileContent,
-        layer: &LayerIdentity,
-        admission: PageAdmission,
-    ) -> Result<(), FormatError> {
-        let capacity = self.pages.capacity();
-        let has_space = (admission == PageAdmission::Probation
-            && descriptor.byte_count <= capacity / 256)
-            || self.pages.weight() + descriptor.byte_count <= capacity / 8 * 7;
-        let is_selected = |address| has_space || is_small(address);
-        let insert = |address: BlockAddress, block| {
-            let entry = self.create_entry(address, block, content.get_block(address.extent).ok());
-            self.select_pool(address).insert(get_block_key(layer_id, address), entry);
-        };
-        visit_blocks(content, BlockAddress::for_summary(descriptor), layer, is_selected, insert)
+    /// Sets the time since the start of the engine.
+    pub fn set_clock(&self, elapsed: Duration) {
+        self.entries.set_clock(elapsed);
     }
 
-    /// Lets pages use what remains of `capacity_bytes` after the small blocks.
-    pub fn set_capacity(&self, capacity_bytes: u64) {
-        let capacity = capacity_bytes.saturating_sub(self.get_metadata_bytes());
-        // A change locks every shard, so small ones are skipped.
-        if capacity.abs_diff(self.pages.capacity()) > capacity / 256 {
-            self.pages.set_capacity(capacity);
-        }
+    pub async fn set_capacity(&self, capacity_bytes: u64) {
+        self.entries
+            .set_capacity(capacity_bytes.saturating_sub(self.pinned_memory.get_used_bytes()))
+            .await;
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        self.get_metadata_bytes() + self.pages.weight()
-    }
-
-    fn get_metadata_bytes(&self) -> u64 {
-        self.small_blocks.weight() + self.pinned_memory.get_used_bytes()
-    }
-}
-
-#[inline]
-fn is_small(address: BlockAddress) -> bool {
-    match address.kind {
-        BlockKind::Chunk { has_image, .. } => {
-            !has_image && address.extent.length <= MAX_SMALL_CHUNK_BYTES
-        }
-        BlockKind::Summary { .. } | BlockKind::Index | BlockKind::Commits => true,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use pagestore_layers::{CommitTable, LayerFileWriter};
-    use pagestore_manifest::{LayerKind, ObjectName};
-    use pagestore_types::{
-        DatabaseId, Generation, LogId, Lsn, Operation, PageSize, envelope::FormatLevel,
-    };
-
-    use super::*;
-
-    #[test]
-    fn a_full_cache_takes_the_pages_of_a_file_only_on_probation() {
-        let (page, get_id) = ([1; 512], |sequence| LayerId { log_id: LogId(1), sequence });
-        let mut file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
-        file.push(0, Lsn(1), Operation::Image { data: &page });
-        let name = ObjectName { generation: Generation(1), id: get_id(1) };
-        let lsns = (Lsn(1), Lsn(1));
-        let (descriptor, content) =
-            file.finish(DatabaseId(1), name, LayerKind::Image, lsns, &CommitTable::default());
-
-        let cache = BlockCache::new(&StorageConfig::new(4 << 20, 0));
-        (0..10_000).for_each(|index| cache.insert_base(BaseKey::for_file(get_id(2), index), &page));
-        for (admission, is_cached) in
-            [(PageAdmission::FreeSpaceOnly, false), (PageAdmission::Probation, true)]
-        {
-            cache
-                .insert_file(
-                    get_id(1),
-                    &descriptor,
-                    &content,
-                    &LayerIdentity { database_id: DatabaseId(1), name, page_size: PageSize::MIN },
-                    admission,
-                )
-                .unwrap();
-            assert_eq!(cache.peek_base(BaseKey::for_file(get_id(1), 0)).is_some(), is_cached);
-        }
+        self.entries.get_used_bytes() + self.pinned_memory.get_used_bytes()
     }
 }

@@ -13,11 +13,12 @@ use pagestore_manifest::{
 };
 use pagestore_platform::Backoff;
 use pagestore_types::{ApiError, DatabaseId, Generation, ServerAddress};
+use tokio::time::timeout;
 
-use super::{AttachMode, StorageEngine};
-use crate::{
-    Attachment, Result, attachment::ShutdownMode, node::Priority, takeover::create_not_owner_error,
-};
+use super::{AttachMode, StorageEngine, takeover::create_not_owner_error};
+use crate::{Attachment, Result, attachment::ShutdownMode, process::Priority};
+
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl StorageEngine {
     /// Flushes a database and releases its manifest, so that `successor` can attach it. It succeeds at once
@@ -54,25 +55,26 @@ impl StorageEngine {
         database_id: DatabaseId,
         successor: &Option<ServerAddress>,
     ) -> Result<bool> {
-        let own_id = &self.takeover.server.id;
         loop {
             let stored =
                 self.takeover.read_live_manifest(database_id, Priority::Foreground).await?;
             let ownership = &stored.manifest.ownership;
             let named_id = ownership.get_server().map(|server| &server.id);
             let is_owned = matches!(ownership, Ownership::Owned { .. });
-            if is_owned && named_id == Some(own_id) {
+            let is_named =
+                ownership.get_server().map(|server| self.takeover.is_this_server(server));
+            if is_owned && is_named == Some(true) {
                 return Ok(false);
             }
             if named_id == successor.as_ref().map(|server| &server.id) {
                 return Ok(true);
             }
-            if named_id.is_some_and(|id| id != own_id) {
+            if is_named == Some(false) {
                 return Err(create_not_owner_error(database_id, ownership.get_server().cloned()));
             }
             let mut manifest = stored.manifest.clone();
             manifest.ownership = Ownership::Released { successor: successor.clone() };
-            let bucket = self.takeover.resources.get_bucket(Priority::Foreground);
+            let bucket = self.files.remote.get_bucket(Priority::Foreground);
             if let CasOutcome::Written(_) = replace_manifest(bucket, &stored, manifest).await? {
                 return Ok(true);
             }
@@ -97,16 +99,16 @@ impl StorageEngine {
         let takeover = &self.takeover;
         let ensure_owner_stopped =
             |owner, log_id| takeover.ensure_owner_stopped(database_id, owner, log_id);
-        let bucket = takeover.resources.get_bucket(Priority::Foreground);
+        let bucket = self.files.remote.get_bucket(Priority::Foreground);
         write_tombstone(bucket, database_id, ensure_owner_stopped).await?;
-        self.node.log.mark_covered(database_id, Generation(u64::MAX), Coverage::All);
-        self.node.disk_cache.remove_spare_directory(database_id).await;
+        self.attachments.log.mark_covered(database_id, Generation(u64::MAX), Coverage::All);
+        self.files.disk_cache.remove_spare_directory(database_id).await;
         Ok(())
     }
 
     /// Removes the objects of a deleted database, except its tombstone.
     pub async fn purge(&self, database_id: DatabaseId) -> Result<()> {
-        let bucket = self.takeover.resources.get_bucket(Priority::Background).clone();
+        let bucket = self.files.remote.get_bucket(Priority::Compaction).clone();
         let purge = async move {
             let stored = read_manifest(&bucket, database_id).await?;
             if !stored.is_some_and(|stored| stored.manifest.ownership == Ownership::Deleted) {
@@ -115,7 +117,7 @@ impl StorageEngine {
             }
             Ok(purge_objects(&bucket, database_id).await.map(drop)?)
         };
-        self.run_task(Priority::Background, "purge", purge).await
+        self.run_task(Priority::Compaction, "purge", purge).await
     }
 
     async fn shut_down_attachment(
@@ -138,19 +140,19 @@ impl StorageEngine {
 
     /// Starts to attach the databases again that were abandoned after a panic.
     pub(crate) fn recover_failed_databases(self: &Arc<Self>) {
-        let database_ids = std::mem::take(&mut *self.node.failed_database_ids.lock());
+        let database_ids = std::mem::take(&mut *self.attachments.failures.database_ids.lock());
         database_ids.into_iter().for_each(|database_id| self.start_recovery(database_id));
     }
 
     fn start_recovery(self: &Arc<Self>, database_id: DatabaseId) {
-        let runtime = self.node.get_runtime(Priority::Foreground);
+        let runtime = self.files.process.get_runtime(Priority::Foreground);
         let _ = self.scope.spawn(runtime, "recovery", self.clone().recover_database(database_id));
     }
 
     /// Attaches a database again after a shutdown without a handover. Until this succeeds, or finds
     /// that a handover took effect after all, the database's commits pin the commit log.
     async fn recover_database(self: Arc<Self>, database_id: DatabaseId) {
-        let environment = &self.node.environment;
+        let environment = &self.files.process.environment;
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(200), Duration::from_secs(10));
         loop {
@@ -163,7 +165,7 @@ impl StorageEngine {
     }
 
     async fn is_handed_over(&self, database_id: DatabaseId) -> bool {
-        let own_log_id = self.node.log.get_id();
+        let own_log_id = self.attachments.log.get_id();
         self.takeover.read_live_manifest(database_id, Priority::Foreground).await.is_ok_and(|stored| {
             !matches!(stored.manifest.ownership, Ownership::Owned { log_id, .. } if log_id == own_log_id)
         })
@@ -179,6 +181,12 @@ impl StorageEngine {
             let successor = successor.clone();
             attachment.start_shutdown(ShutdownMode::Release { successor, keeps_local_files: true });
         }
-        join_all(attachments.iter().map(|attachment| attachment.wait_for_shutdown())).await;
+        let releases =
+            join_all(attachments.iter().map(|attachment| attachment.wait_for_shutdown()));
+        // An attach or a prefetch stops its own operations when its task is dropped.
+        let gate = self.scope.get_gate();
+        gate.close();
+        let _ =
+            tokio::join!(biased; releases, timeout(CANCELLATION_TIMEOUT, gate.wait_until_empty()));
     }
 }

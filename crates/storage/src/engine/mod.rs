@@ -9,6 +9,9 @@
 //! - Once `scope` is cancelled, no attachment stays active.
 
 mod detach;
+mod housekeeping;
+mod replay;
+mod takeover;
 
 use std::{
     sync::{
@@ -23,24 +26,28 @@ use pagestore_bucket::Bucket;
 use pagestore_commit_log::{CommitLog, LogRecovery};
 use pagestore_lifecycle::{Gate, TaskScope};
 use pagestore_platform::{Disk, Environment};
+use pagestore_scheduler::{Consumer, Resource, Scheduler, WorkClass};
 use pagestore_types::{ApiError, DatabaseId, ServerAddress};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::{runtime::Handle, sync::Semaphore, task::coop::consume_budget, time::timeout};
+use tokio::{runtime::Handle, task::coop::consume_budget, time::timeout};
 
+use self::{
+    housekeeping::run_housekeeping,
+    takeover::{Takeover, create_not_found_error, create_not_owner_error},
+};
 use crate::{
     Attachment, EngineStatistics, HotSet, MemoryReservation, Result, StorageConfig,
-    attachment::ShutdownMode,
-    housekeeping::run_housekeeping,
-    node::{Node, Priority, Resources},
+    attachment::{AttachmentServices, ShutdownMode},
+    cache::BlockCache,
+    files::{DiskCache, FileServices, RemoteStorage},
+    memory_pool::MemoryPool,
     prefetch::prefetch_layers,
-    takeover::{Takeover, create_not_found_error, create_not_owner_error},
+    process::{Priority, Process},
 };
 
 /// More are no faster, and their new connections delay the commit log. See journal/fleet-runs.md.
-const MAX_CONCURRENT_ON_DEMAND_ATTACHES: usize = 128;
-/// The rest of a failover waits here, and not in the store's queues with other databases' commits.
-const MAX_CONCURRENT_ORDERED_ATTACHES: usize = 64;
+const MAX_CONCURRENT_ATTACHES: u64 = 192;
 /// How long a request waits for a release in progress, so that its refusal can name the successor.
 const HANDOVER_WAIT: Duration = Duration::from_millis(250);
 
@@ -95,11 +102,14 @@ impl Slot {
 }
 
 pub struct StorageEngine {
-    pub(crate) node: Arc<Node>,
-    pub(crate) takeover: Takeover,
+    files: Arc<FileServices>,
+    attachments: Arc<AttachmentServices>,
+    scheduler: Scheduler,
+    takeover: Takeover,
     slots: RwLock<FxHashMap<DatabaseId, Arc<Slot>>>,
-    on_demand_permits: Semaphore,
-    ordered_permits: Semaphore,
+    attaches: Resource,
+    /// As of the last scan of housekeeping.
+    layer_count: AtomicU64,
     keeps_released_files: AtomicBool,
     /// Cancelled by [`Self::shut_down`].
     scope: TaskScope,
@@ -107,24 +117,55 @@ pub struct StorageEngine {
 
 impl StorageEngine {
     pub async fn start(config: StorageConfig, services: StorageServices) -> Result<Arc<Self>> {
-        let node = Arc::new(Node::new(config, &services));
-        node.disk_cache.scan_directories().await.map_err(|error| {
+        let StorageServices {
+            environment,
+            server,
+            bucket,
+            background_bucket,
+            disk,
+            log,
+            recovery,
+            foreground,
+            background,
+        } = services;
+        let scheduler = Scheduler::default();
+        let files = Arc::new(FileServices {
+            process: Process::new(environment, log.get_id(), foreground.clone(), background),
+            counters: Default::default(),
+            memory: MemoryPool::new(&config, &scheduler),
+            block_cache: BlockCache::new(&config),
+            disk_cache: DiskCache::new(&config, disk),
+            remote: RemoteStorage::new(&config, &scheduler, bucket, background_bucket),
+            config,
+        });
+        files.disk_cache.scan_directories().await.map_err(|error| {
             ApiError::unavailable(format!("cannot read the local cache directory: {error}"))
         })?;
-        let resources = Arc::new(Resources::new(&services));
-        let StorageServices { recovery, server, foreground, .. } = services;
+        let attachments = Arc::new(AttachmentServices::new(&files.config, &scheduler, log));
         let engine = Arc::new(Self {
-            takeover: Takeover::new(node.clone(), resources, recovery, server),
-            node,
+            takeover: Takeover::new(files.clone(), attachments.clone(), recovery, server),
+            files,
+            attachments,
             slots: RwLock::default(),
-            on_demand_permits: Semaphore::new(MAX_CONCURRENT_ON_DEMAND_ATTACHES),
-            ordered_permits: Semaphore::new(MAX_CONCURRENT_ORDERED_ATTACHES),
+            attaches: scheduler.create_resource("attaches", MAX_CONCURRENT_ATTACHES),
+            scheduler,
+            layer_count: AtomicU64::new(0),
             keeps_released_files: AtomicBool::new(false),
             scope: TaskScope::new(Gate::new()),
         });
         let housekeeping = run_housekeeping(engine.clone());
         engine.scope.spawn(&foreground, "housekeeping", housekeeping).expect("the gate is open");
         Ok(engine)
+    }
+
+    pub fn get_scheduler(&self) -> &Scheduler {
+        &self.scheduler
+    }
+
+    /// Sets whether this is known to be the only process with its server id, which is the default.
+    /// Otherwise it takes over only what a process at its own address has left.
+    pub fn set_exclusive_id(&self, has_exclusive_id: bool) {
+        self.takeover.has_exclusive_id.store(has_exclusive_id, Ordering::Relaxed);
     }
 
     /// Returns the attachment of a database, which may be shutting down.
@@ -196,7 +237,7 @@ impl StorageEngine {
         name: &'static str,
         task: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        let task = self.scope.spawn(self.node.get_runtime(priority), name, task);
+        let task = self.scope.spawn(self.files.process.get_runtime(priority), name, task);
         task.map_err(|_| self.create_stopping_error())?
             .await
             .map_err(|_| self.create_stopping_error())?
@@ -258,11 +299,11 @@ impl StorageEngine {
         if let Some(attachment) = slot.get_settled_attachment().await {
             return Ok(attachment);
         }
-        let _permit = match mode {
-            AttachMode::OnDemand => self.on_demand_permits.acquire().await,
-            AttachMode::Ordered => self.ordered_permits.acquire().await,
-        };
-        let (priority, _foreground_permit) = self.node.select_handover_priority();
+        // A database with a waiting request goes before the rest of a failover.
+        let class =
+            if mode == AttachMode::OnDemand { WorkClass::Read } else { WorkClass::Prefetch };
+        let _permit = self.attaches.acquire(Consumer::new(class, database_id), 1).await;
+        let (priority, _foreground_permit) = self.attachments.select_handover_priority(database_id);
         let engine = self.clone();
         let attach = async move { engine.takeover.attach(database_id, mode, priority).await };
         let attachment = self.run_task(priority, "takeover", attach).await?;
@@ -284,59 +325,47 @@ impl StorageEngine {
         if self.get_attachment(database_id).is_some_and(|attachment| attachment.is_active()) {
             return Ok(());
         }
-        let (node, resources) = (&self.node, &self.takeover.resources);
-        let prefetch = prefetch_layers(
-            node.clone(),
-            resources.clone(),
-            database_id,
-            hot_set,
-            download_timeout,
-        );
-        self.run_task(Priority::Background, "prefetch", prefetch).await
+        let prefetch = prefetch_layers(self.files.clone(), database_id, hot_set, download_timeout);
+        self.run_task(Priority::Prefetch, "prefetch", prefetch).await
     }
 
     /// Reserves memory for one part of a commit that is still arriving.
-    pub fn reserve_memory(&self, byte_count: u64) -> Result<MemoryReservation> {
-        let node = &self.node;
-        let reservation =
-            node.partial_commit_memory.try_reserve(byte_count, node.config.max_commit_bytes);
-        let in_use_bytes =
-            node.partial_commit_memory.get_used_bytes() + node.unflushed_memory.get_used_bytes();
-        reservation.filter(|_| in_use_bytes <= node.config.shared_memory_bytes).ok_or_else(|| {
-            ApiError::throttled("the server's memory for large commits is full")
-                .with_retry_after_ms(200)
-        })
+    pub fn reserve_memory(
+        &self,
+        database_id: DatabaseId,
+        byte_count: u64,
+    ) -> Result<MemoryReservation> {
+        let resource = &self.files.memory.large_commits;
+        let permit =
+            resource.try_acquire(Consumer::new(WorkClass::Commit, database_id), byte_count);
+        self.files.memory.pressure.notify_one();
+        permit.ok_or_else(|| ApiError::from(resource.record_refusal()).with_retry_after_ms(200))
     }
 
-    /// Returns the memory that caches and unflushed commits occupy.
+    /// Returns the memory that caches, commits and jobs occupy.
     pub fn get_used_memory_bytes(&self) -> u64 {
-        let node = &self.node;
-        node.get_cache_bytes() + node.unflushed_memory.get_used_bytes()
+        self.files.block_cache.get_used_bytes() + self.files.memory.get_borrowed_bytes()
     }
 
     /// Makes the cache smaller than its share by `byte_count`, for a process that is near its limit.
     pub fn withhold_cache_memory(&self, byte_count: u64) {
-        let node = &self.node;
-        if node.withheld_cache_bytes.swap(byte_count, Ordering::Relaxed) < byte_count {
-            node.memory_pressure.notify_one();
-        }
+        self.files.memory.set_withheld_bytes(byte_count);
     }
 
     /// Returns the keys of up to `max_count` layer objects that are corrupt or missing.
     pub fn list_damaged_objects(&self, max_count: usize) -> Vec<String> {
-        self.node.damaged_keys.lock().iter().take(max_count).cloned().collect()
+        self.files.remote.damaged_keys.lock().iter().take(max_count).cloned().collect()
     }
 
     pub fn get_statistics(&self) -> EngineStatistics {
-        let node = &self.node;
+        let FileServices { memory, block_cache, disk_cache, counters, .. } = &*self.files;
         EngineStatistics {
-            attachment_count: node.active_attachment_count.load(Ordering::Relaxed),
-            layer_count: node.layer_count.load(Ordering::Relaxed),
-            unflushed_bytes: node.unflushed_memory.get_used_bytes(),
-            cache_bytes: node.get_cache_bytes(),
-            ingest_limit_bytes_per_second: node.ingest_pacer.get_limit(),
-            local_disk_bytes: node.disk_cache.get_used_bytes(),
-            ..node.counters.take_snapshot()
+            attachment_count: self.attachments.active_count.load(Ordering::Relaxed),
+            layer_count: self.layer_count.load(Ordering::Relaxed),
+            unflushed_bytes: memory.unflushed.get_usage() + memory.large_commits.get_usage(),
+            cache_bytes: block_cache.get_used_bytes() + memory.new_files.get_usage(),
+            local_disk_bytes: disk_cache.get_used_bytes(),
+            ..counters.take_snapshot()
         }
     }
 }

@@ -4,6 +4,7 @@
 //! that fails a checksum is an error, never a page.
 
 use std::{
+    io::ErrorKind,
     ops::Range,
     sync::{Arc, atomic::Ordering},
 };
@@ -13,11 +14,11 @@ use pagestore_bucket::BucketError;
 use pagestore_layers::{Block, BlockAddress, BlockKind, LayerHandle};
 use pagestore_manifest::read_existing_manifest;
 use pagestore_platform::is_disk_unavailable;
+use pagestore_scheduler::READ_QUEUE_TIMEOUT;
 use pagestore_types::{ApiError, envelope::FormatError};
-use tokio::time::Instant;
 
 use super::{Layer, shared_window::WindowRole};
-use crate::{Result, cache::PageAdmission, node::Priority};
+use crate::{Result, process::Priority};
 
 /// Reading this much from object storage costs about as much as reading one block.
 const REQUEST_EQUIVALENT_BYTES: u64 = 256 * 1024;
@@ -26,56 +27,78 @@ const READS_BEFORE_DOWNLOAD: u32 = 4;
 /// A download evicts layers only if they are read this many times less often.
 const MIN_READ_RATE_RATIO: u32 = 4;
 
+/// A client's read that the disk has refused takes this share of the store's reads. A read from the
+/// store costs ten times the CPU, so the overflow of a fast disk must be refused, not redirected.
+const OVERFLOW_SHARE_DIVISOR: u64 = 32;
+
+/// Why the local file cannot supply a block.
+#[derive(PartialEq, Eq)]
+pub(super) enum LocalMiss {
+    /// There is no local file, it was bad, or the disk is stalled.
+    Unreadable,
+    Overloaded,
+}
+
 impl Layer {
     /// Fetches a block that the cache does not have, and caches it.
-    pub async fn fetch_block(self: &Arc<Self>, address: BlockAddress) -> Result<Block> {
+    pub async fn fetch_block(
+        self: &Arc<Self>,
+        priority: Priority,
+        address: BlockAddress,
+    ) -> Result<Block> {
         let store = &self.store;
         let decode =
             |stored: Bytes| Ok((Block::decode(address, &stored, &self.get_identity())?, stored));
-        let start_time = Instant::now();
-        let (block, stored) = match self.read_local(address.extent.get_range(), decode).await {
-            Some((block, stored)) => {
-                store.node.counters.disk_block_reads.add(1);
-                store
-                    .node
-                    .ingest_pacer
-                    .record_disk_read(&store.slow_read_marker, start_time.elapsed());
-                (block, Some(stored))
-            }
-            None => {
-                let fetch = self.clone().fetch_remote_block(address);
-                let task = store.run_task(&store.scope, Priority::Foreground, "remote read", fetch);
-                (Box::pin(task).await?, None)
-            }
-        };
-        store.node.block_cache.insert(
-            self.get_cache_id(),
-            address,
-            block.clone(),
-            stored.as_deref(),
-        );
+        let (block, stored) =
+            match self.read_local(priority, address.extent.get_range(), decode).await {
+                Ok((block, stored)) => {
+                    store.counters.disk_block_reads.add(1);
+                    (block, Some(stored))
+                }
+                Err(miss) => {
+                    let (reads, mut _overflow_permit) = (&store.remote.reads, None);
+                    if miss == LocalMiss::Overloaded && priority == Priority::Foreground {
+                        let cost = reads.get_capacity() / OVERFLOW_SHARE_DIVISOR;
+                        let permit = reads.try_acquire(store.get_consumer(priority), cost);
+                        _overflow_permit = Some(permit.ok_or_else(|| reads.record_refusal())?);
+                    }
+                    let fetch = self.clone().fetch_remote_block(priority, address);
+                    (
+                        Box::pin(store.run_task(&store.scope, priority, "remote read", fetch))
+                            .await?,
+                        None,
+                    )
+                }
+            };
+        self.cache_block(address, block.clone(), stored.as_deref());
         Ok(block)
     }
 
-    /// Returns `None` if there is no local file, or it is bad.
     pub(super) async fn read_local<T>(
         &self,
+        priority: Priority,
         range: Range<u64>,
         decode: impl FnOnce(Bytes) -> Result<T, FormatError>,
-    ) -> Option<T> {
-        let file = self.local_file.load_full()?;
-        let error = match file.read_range(range).await.map(decode) {
-            Ok(Ok(value)) => return Some(value),
+    ) -> Result<T, LocalMiss> {
+        let file = self.local_file.load_full().ok_or(LocalMiss::Unreadable)?;
+        let error = match file.read_range(priority, range).await.map(decode) {
+            Ok(Ok(value)) => return Ok(value),
             Ok(Err(error)) => error.to_string(),
-            Err(_) if self.store.scope.get_gate().is_closed() => return None,
-            Err(error) if is_disk_unavailable(&error) => return None,
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                return Err(LocalMiss::Overloaded);
+            }
+            Err(error)
+                if is_disk_unavailable(&error) || self.store.scope.get_gate().is_closed() =>
+            {
+                return Err(LocalMiss::Unreadable);
+            }
             Err(error) => error.to_string(),
         };
         tracing::warn!(layer = self.get_key(), error, "dropping a bad local layer file");
-        self.store.node.counters.local_file_errors.add(1);
+        self.store.counters.local_file_errors.add(1);
         self.local_file.compare_and_swap(&Some(file), None);
         self.remote_read_count.store(0, Ordering::Relaxed);
-        None
+        Err(LocalMiss::Unreadable)
     }
 
     /// Reads `range` of the object. A failed checksum is retried once, since the network may have
@@ -90,9 +113,12 @@ impl Layer {
         let mut is_retry = false;
         let problem = loop {
             store.reach_failpoint("download.before_request").await?;
+            let (reads, consumer) = (&store.remote.reads, store.get_consumer(priority));
             let _permit = match priority {
-                Priority::Foreground => Some(store.acquire_remote_read_permit().await),
-                Priority::Background => None,
+                Priority::Foreground => {
+                    reads.acquire_within(consumer, 1, READ_QUEUE_TIMEOUT).await?
+                }
+                _ => reads.acquire(consumer, 1).await,
             };
             let (bucket, _guard) = store.enter_bucket(priority, "read object")?;
             match bucket.get_range(&key, range.clone()).await.map(&decode) {
@@ -111,39 +137,51 @@ impl Layer {
             }
         };
         self.set_damaged(true);
-        store.node.counters.corrupt_objects.add(1);
+        store.counters.corrupt_objects.add(1);
         tracing::error!(key, problem, "a layer object is unusable");
         Err(ApiError::data_corrupt(format!("layer object {key} {problem}")))
     }
 
-    async fn fetch_remote_block(self: Arc<Self>, address: BlockAddress) -> Result<Block> {
-        let node = &self.store.node;
+    async fn fetch_remote_block(
+        self: Arc<Self>,
+        priority: Priority,
+        address: BlockAddress,
+    ) -> Result<Block> {
+        let store = &self.store;
         let (range, byte_count) = (address.extent.get_range(), self.descriptor.byte_count);
         if byte_count <= REQUEST_EQUIVALENT_BYTES {
             let _download = self.download_lock.lock().await;
-            if let Some(block) = node.block_cache.get(self.get_cache_id(), address) {
+            if let Some(block) = store.block_cache.get(self.get_cache_id(), address) {
                 return Ok(block);
             }
             if self.remote_read_count.fetch_add(1, Ordering::Relaxed) == 0 {
-                node.counters.remote_block_reads.add(1);
-                let content =
-                    self.read_whole_object(Priority::Foreground, PageAdmission::Probation).await?;
+                store.counters.remote_block_reads.add(1);
+                let content = self.read_whole_object(priority).await?;
                 let block = self.decode_block(0, &content, address);
-                let layer = self.clone();
-                let write = async move { layer.write_local_file(content.into()).await };
-                self.store.spawn(&self.store.scope, Priority::Background, "download", write)?;
+                // On a full disk, only repeated reads earn a layer a local copy.
+                let consumer = self.store.get_consumer(Priority::Prefetch);
+                if store.disk_cache.estimate_victim_idle_s(byte_count).is_none()
+                    && let Some(memory) = store.memory.new_files.try_acquire(consumer, byte_count)
+                {
+                    let layer = self.clone();
+                    let write = async move {
+                        layer.write_local_file(content.into(), Priority::Prefetch).await;
+                        drop(memory);
+                    };
+                    self.store.spawn(&self.store.scope, Priority::Prefetch, "download", write)?;
+                }
                 if let Ok(block) = block {
                     return Ok(block);
                 }
             }
         }
         self.count_remote_read();
-        node.counters.remote_block_reads.add(1);
+        store.counters.remote_block_reads.add(1);
 
         let decode = |stored: Bytes| Block::decode(address, &stored, &self.get_identity());
         let role = self.shared_windows.enter_window(&range, byte_count);
         if let WindowRole::Follower(window) = &role {
-            let read_window = || self.read_remote(Priority::Foreground, window.range.clone(), Ok);
+            let read_window = || self.read_remote(priority, window.range.clone(), Ok);
             let content = window.content.get_or_init(read_window).await.clone()?;
 
             // A block that fails its checksum is read again by itself.
@@ -152,28 +190,31 @@ impl Layer {
             }
         }
         match address.kind {
-            BlockKind::Summary { .. } => self.fetch_remote_summary(address).await,
-            _ => self.read_remote(Priority::Foreground, range, decode).await,
+            BlockKind::Summary { .. } => self.fetch_remote_summary(priority, address).await,
+            _ => self.read_remote(priority, range, decode).await,
         }
     }
 
     /// Reads the summary together with the index and commit blocks that lie just before it, which
     /// saves a cold read one round trip.
-    async fn fetch_remote_summary(&self, address: BlockAddress) -> Result<Block> {
+    async fn fetch_remote_summary(
+        &self,
+        priority: Priority,
+        address: BlockAddress,
+    ) -> Result<Block> {
         let summary_range = address.extent.get_range();
         let start = summary_range.start.saturating_sub(REQUEST_EQUIVALENT_BYTES);
 
         let decode = |content: Bytes| {
             self.decode_block(start, &content, address).map(|block| (block, content))
         };
-        let (block, content) =
-            self.read_remote(Priority::Foreground, start..summary_range.end, decode).await?;
+        let (block, content) = self.read_remote(priority, start..summary_range.end, decode).await?;
         if let Block::Summary(summary) = &block {
             let index_addresses = summary.index_blocks.iter().map(|block| block.get_address());
             let commit_addresses = summary.commit_blocks.iter().map(|block| block.get_address());
             for address in index_addresses.chain(commit_addresses) {
                 if let Ok(block) = self.decode_block(start, &content, address) {
-                    self.store.node.block_cache.insert(self.get_cache_id(), address, block, None);
+                    self.cache_block(address, block, None);
                 }
             }
         }
@@ -199,7 +240,7 @@ impl Layer {
     /// higher rate than those of the victim. See `journal/disk-eviction.md`.
     fn count_remote_read(self: &Arc<Self>) {
         let byte_count = self.descriptor.byte_count;
-        let (disk_cache, mut threshold) = (&self.store.node.disk_cache, READS_BEFORE_DOWNLOAD);
+        let (disk_cache, mut threshold) = (&self.store.disk_cache, READS_BEFORE_DOWNLOAD);
         if let Some(victim_idle_s) = disk_cache.estimate_victim_idle_s(byte_count) {
             threshold += (byte_count / REQUEST_EQUIVALENT_BYTES) as u32;
             let clock_s = disk_cache.get_clock_s();
@@ -215,14 +256,14 @@ impl Layer {
         {
             self.remote_read_count.store(1, Ordering::Relaxed);
             let (store, layer) = (&self.store, self.clone());
-            let download = async move { layer.download(PageAdmission::FreeSpaceOnly).await };
-            let _ = store.spawn(&store.scope, Priority::Background, "download", download);
+            let download = async move { layer.download().await };
+            let _ = store.spawn(&store.scope, Priority::Prefetch, "download", download);
         }
     }
 
     /// Makes a local copy of the layer unless one exists or is being made.
-    pub async fn download(self: &Arc<Self>, admission: PageAdmission) -> Result<()> {
-        let node = &self.store.node;
+    pub async fn download(self: &Arc<Self>) -> Result<()> {
+        let store = &self.store;
         let Ok(_download) = self.download_lock.try_lock() else { return Ok(()) };
         if self.is_local() {
             return Ok(());
@@ -230,36 +271,28 @@ impl Layer {
         // A reader of a small layer waits for `download_lock`, so it must not wait for permits.
         let _permits = match self.descriptor.byte_count {
             ..=REQUEST_EQUIVALENT_BYTES => None,
-            byte_count => {
-                let download_permit = node.download_permits.acquire().await;
-                Some((download_permit, node.acquire_file_buffer(byte_count).await))
-            }
+            byte_count => Some(
+                store
+                    .memory
+                    .downloads
+                    .acquire(store.get_consumer(Priority::Prefetch), byte_count)
+                    .await,
+            ),
         };
-        let content = self.read_whole_object(Priority::Background, admission).await?;
-        self.write_local_file(content.into()).await;
+        let content = self.read_whole_object(Priority::Prefetch).await?;
+        self.write_local_file(content.into(), Priority::Prefetch).await;
         Ok(())
     }
 
-    async fn read_whole_object(
-        &self,
-        priority: Priority,
-        admission: PageAdmission,
-    ) -> Result<Bytes> {
-        let (node, descriptor) = (&self.store.node, &self.descriptor);
+    async fn read_whole_object(&self, priority: Priority) -> Result<Bytes> {
+        let (store, descriptor) = (&self.store, &self.descriptor);
         let check_length = |content: Bytes| match content.len() as u64 == descriptor.byte_count {
             true => Ok(content),
             false => Err(FormatError::Truncated),
         };
         let content = self.read_remote(priority, 0..descriptor.byte_count, check_length).await?;
-        node.counters.downloaded_bytes.add(descriptor.byte_count);
-        // A corrupt block is reported to the read that needs it. The other blocks stay readable.
-        let _ = node.block_cache.insert_file(
-            self.get_cache_id(),
-            descriptor,
-            &content.clone().into(),
-            &self.get_identity(),
-            admission,
-        );
+        store.counters.downloaded_bytes.add(descriptor.byte_count);
+        self.fill_block_cache(&content.clone().into());
         Ok(content)
     }
 }

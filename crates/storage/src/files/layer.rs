@@ -12,14 +12,21 @@ use std::sync::{
 };
 
 use arc_swap::ArcSwapOption;
-use pagestore_layers::{Block, LayerHandle, LayerIdentity, Summary};
+use pagestore_layers::{Block, BlockAddress, FileContent, LayerHandle, LayerIdentity, Summary};
 use pagestore_manifest::{LayerDescriptor, LayerId, get_layer_prefix};
 
-use super::{LayerStore, buffer::LayerBuffer, local_file::LocalFile, shared_window::SharedWindows};
-use crate::{memory_budget::Reservation, node::Priority};
+use super::{
+    LayerStore,
+    local_file::LocalFile,
+    shared_window::SharedWindows,
+    write_behind::{LayerBuffer, MAX_DELAY_S},
+};
+use crate::{byte_budget::Reservation, process::Priority};
 
-/// A superseded layer that has not been read for this long is obsolete.
-const OBSOLETE_IDLE_S: u32 = 3;
+/// A superseded layer is obsolete once it has not been read for half as long as it was current, and
+/// at least for this long.
+const MIN_OBSOLETE_IDLE_S: u32 = 3;
+const MAX_SUPERSEDED_LAYER_COUNT: usize = 256;
 
 pub(crate) struct Layer {
     pub descriptor: LayerDescriptor,
@@ -40,8 +47,10 @@ pub(crate) struct Layer {
     last_access_s: AtomicU32,
     is_listed: AtomicBool,
     is_damaged: AtomicBool,
-    /// A newer image covers all its pages, so only reads of history need it.
-    is_superseded: AtomicBool,
+    /// The clock when this handle was made.
+    pub(super) creation_s: u32,
+    /// For how long the layer was current before an image covered all its pages, if one has.
+    lifetime_s: OnceLock<u32>,
 }
 
 impl LayerHandle for Layer {
@@ -72,6 +81,7 @@ impl LayerHandle for Layer {
 impl Layer {
     pub fn new(store: &Arc<LayerStore>, descriptor: LayerDescriptor, is_listed: bool) -> Arc<Self> {
         store.objects.lock().live_ids.insert(descriptor.name.id);
+        store.block_cache.set_layer_retired(descriptor.name.id, false);
         Arc::new(Self {
             descriptor,
             summary: OnceLock::new(),
@@ -87,7 +97,8 @@ impl Layer {
             remote_read_start_s: AtomicU32::new(0),
             last_access_s: AtomicU32::new(0),
             is_listed: AtomicBool::new(is_listed),
-            is_superseded: AtomicBool::new(false),
+            creation_s: store.disk_cache.get_clock_s(),
+            lifetime_s: OnceLock::new(),
         })
     }
 
@@ -112,7 +123,7 @@ impl Layer {
 
     pub fn set_damaged(&self, is_damaged: bool) {
         if self.is_damaged.swap(is_damaged, Ordering::Relaxed) != is_damaged {
-            let mut keys = self.store.node.damaged_keys.lock();
+            let mut keys = self.store.remote.damaged_keys.lock();
             if is_damaged {
                 keys.insert(self.get_key())
             } else {
@@ -131,14 +142,51 @@ impl Layer {
         self.local_file.load().is_some() || self.buffer.load().is_some()
     }
 
-    pub fn mark_as_superseded(&self) {
-        self.is_superseded.store(true, Ordering::Relaxed);
+    /// Records that only reads of history need this layer from now on.
+    pub fn mark_as_superseded(self: &Arc<Self>) {
+        let (store, clock_s) = (&self.store, self.store.disk_cache.get_clock_s());
+        if *self.lifetime_s.get_or_init(|| clock_s - self.creation_s) < MAX_DELAY_S {
+            store.short_lifetime_end_s.store(clock_s + MAX_DELAY_S, Ordering::Relaxed);
+        }
+        self.retire_cached_blocks();
+        let mut layers = store.superseded_layers.lock();
+        layers.truncate(MAX_SUPERSEDED_LAYER_COUNT - 1);
+        layers.push_front(Arc::downgrade(self));
+    }
+
+    /// Makes the cached blocks of this layer preferred victims.
+    pub fn retire_cached_blocks(&self) {
+        self.store.block_cache.set_layer_retired(self.get_cache_id(), true);
+    }
+
+    /// Offers the blocks of the whole file to the cache. A corrupt block is reported to the read
+    /// that needs it.
+    pub(super) fn fill_block_cache(&self, content: &FileContent) {
+        let store = &self.store;
+        let _ = store.block_cache.insert_file(
+            self,
+            &self.get_identity(),
+            content,
+            store.get_page_reads_per_s(),
+        );
+    }
+
+    pub(super) fn cache_block(&self, address: BlockAddress, block: Block, stored: Option<&[u8]>) {
+        let store = &self.store;
+        store.block_cache.insert(
+            self.get_cache_id(),
+            address,
+            block,
+            stored,
+            store.get_page_reads_per_s(),
+        );
     }
 
     /// Returns whether the layer is history that nobody is reading.
     pub fn is_obsolete(&self, clock_s: u32) -> bool {
-        self.is_superseded.load(Ordering::Relaxed)
-            && clock_s >= self.get_last_access_s() + OBSOLETE_IDLE_S
+        self.lifetime_s.get().is_some_and(|lifetime_s| {
+            clock_s >= self.get_last_access_s() + (lifetime_s / 2).max(MIN_OBSOLETE_IDLE_S)
+        })
     }
 
     pub fn get_last_access_s(&self) -> u32 {
@@ -157,7 +205,7 @@ impl Layer {
     #[inline]
     pub fn pin_summary(&self, block: &Block) {
         if let Block::Summary(summary) = block
-            && let Some(reservation) = self.store.node.block_cache.reserve_pinned_bytes(block)
+            && let Some(reservation) = self.store.block_cache.reserve_pinned_bytes(block)
         {
             let _ = self.summary.set((summary.clone(), reservation));
             self.is_summary_pinned.store(true, Ordering::Relaxed);
@@ -176,7 +224,7 @@ impl Layer {
 
     pub(super) fn take_local_file(&self) -> Option<Arc<LocalFile>> {
         let file = self.local_file.swap(None)?;
-        self.store.node.counters.evicted_layers.add(1);
+        self.store.counters.evicted_layers.add(1);
         self.remote_read_count.store(0, Ordering::Relaxed);
         Some(file)
     }
@@ -185,7 +233,7 @@ impl Layer {
     pub fn start_eviction(self: Arc<Self>) {
         let store = self.store.clone();
         let eviction = async move { self.evict().await };
-        let _ = store.spawn(&store.scope, Priority::Background, "eviction", eviction);
+        let _ = store.spawn(&store.scope, Priority::Flush, "eviction", eviction);
     }
 }
 

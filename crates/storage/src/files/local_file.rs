@@ -11,20 +11,20 @@ use std::{
     io,
     ops::Range,
     path::PathBuf,
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, Weak, atomic::Ordering},
     time::Duration,
 };
 
 use bytes::Bytes;
-use pagestore_layers::FileContent;
+use pagestore_layers::{FileContent, LayerHandle};
 use pagestore_manifest::ObjectName;
+use pagestore_platform::is_disk_unavailable;
 use tokio::time::timeout;
 
-use super::{Layer, LayerStore};
-use crate::{cache::SpareDirectory, memory_budget::Reservation, node::Priority};
+use super::{Layer, LayerStore, disk_cache::SpareDirectory};
+use crate::{byte_budget::Reservation, process::Priority};
 
 const TEMPORARY_EXTENSION: &str = "tmp";
-/// After this time a flush goes on without a local copy.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct LocalFile {
@@ -40,18 +40,18 @@ impl LocalFile {
         Self { store: store.clone(), copy_id, path, reservation: Some(reservation) }
     }
 
-    pub async fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
-        let open_files = &self.store.node.disk_cache.open_files;
+    pub async fn read_range(&self, priority: Priority, range: Range<u64>) -> io::Result<Bytes> {
+        let open_files = &self.store.disk_cache.open_files;
         let file = match open_files.get(&self.copy_id) {
             Some(file) => file,
             None => {
-                let (disk, guard) = self.store.enter_disk("open file")?;
+                let (disk, guard) = self.store.enter_disk(priority, "open file")?;
                 let file = disk.open_file(&self.path, guard).await?;
                 open_files.insert(self.copy_id, file.clone());
                 file
             }
         };
-        let (_, guard) = self.store.enter_disk("read file")?;
+        let (_, guard) = self.store.enter_disk(priority, "read file")?;
         file.read_range(range.start, (range.end - range.start) as usize, guard).await
     }
 
@@ -64,11 +64,11 @@ impl LocalFile {
 
     fn take_unlink(&mut self) -> Option<impl Future<Output = ()> + use<>> {
         let reservation = self.reservation.take()?;
-        self.store.node.disk_cache.unregister(self.copy_id);
+        self.store.disk_cache.unregister(self.copy_id);
         let (store, path) = (self.store.clone(), std::mem::take(&mut self.path));
         Some(async move {
             let _ = store.reach_failpoint("local_file.before_unlink").await;
-            if let Ok((disk, guard)) = store.enter_disk("unlink file")
+            if let Ok((disk, guard)) = store.enter_disk(Priority::Flush, "unlink file")
                 && let Err(error) = disk.remove_file(&path, guard).await
                 && error.kind() != io::ErrorKind::NotFound
             {
@@ -80,41 +80,50 @@ impl LocalFile {
 }
 
 impl Drop for LocalFile {
-    /// Once the gate is closed the file stays, and shares the fate of its directory.
+    /// Once the gate is closed the file stays, and is kept or removed with its directory.
     fn drop(&mut self) {
         if let Some(unlink) = self.take_unlink() {
-            let _ = self.store.spawn(&self.store.scope, Priority::Background, "unlink", unlink);
+            let _ = self.store.spawn(&self.store.scope, Priority::Flush, "unlink", unlink);
         }
     }
 }
 
 impl Layer {
     fn set_local_file(self: &Arc<Self>, file: LocalFile) {
-        let disk_cache = &self.store.node.disk_cache;
+        let disk_cache = &self.store.disk_cache;
         disk_cache.register(file.copy_id, self);
         self.record_access(disk_cache.get_clock_s());
         self.local_file.store(Some(Arc::new(file)));
     }
 
     /// Stores a local copy if the disk has or can make room. A failure only costs later reads time.
-    pub(super) async fn write_local_file(self: &Arc<Self>, content: FileContent) {
-        let node = &self.store.node;
+    pub(super) async fn write_local_file(
+        self: &Arc<Self>,
+        content: FileContent,
+        priority: Priority,
+    ) {
+        let cache_id = self.get_cache_id();
+        let store = &self.store;
         let byte_count = content.get_byte_count();
         let reusable_file = self.take_reusable_file();
-        let Some(reservation) = node.disk_cache.reserve(byte_count).await else { return };
-        let write =
-            timeout(WRITE_TIMEOUT, self.create_local_file(content, reservation, reusable_file));
+        let Some(reservation) = store.disk_cache.reserve(byte_count).await else { return };
+        let write = timeout(
+            WRITE_TIMEOUT,
+            self.create_local_file(content, reservation, reusable_file, priority),
+        );
         match write.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            // The layer was evicted meanwhile.
+            Ok(_) if self.get_cache_id() != cache_id => {}
             Ok(file) => {
-                node.counters.local_written_bytes.add(byte_count);
+                store.counters.local_written_bytes.add(byte_count);
                 self.set_local_file(file);
             }
-            Err(_) if self.store.scope.is_cancelled() => {}
+            Err(error) if self.store.scope.is_cancelled() || is_disk_unavailable(&error) => {}
             Err(error) => {
                 tracing::warn!(layer = self.get_key(), %error, "cannot write a local layer file");
-                node.counters.local_file_errors.add(1);
+                store.counters.local_file_errors.add(1);
                 if error.kind() == io::ErrorKind::StorageFull {
-                    node.disk_cache.evict_layers(byte_count);
+                    store.disk_cache.evict_layers(byte_count);
                 }
             }
         }
@@ -123,14 +132,14 @@ impl Layer {
     /// Evicts the obsolete layer of this database whose file has the most similar size, if any, and
     /// returns that file unless a read is using it.
     fn take_reusable_file(&self) -> Option<LocalFile> {
-        let (node, byte_count) = (&self.store.node, self.descriptor.byte_count);
-        if !self.store.is_volatile() {
-            return None;
-        }
-        let layers =
-            node.disk_cache.list_obsolete_layers(node.disk_cache.get_clock_s()).into_iter();
-        let layers = layers.filter(|layer| {
-            Arc::ptr_eq(&layer.store, &self.store) && layer.descriptor.byte_count <= 2 * byte_count
+        let (clock_s, byte_count) =
+            (self.store.disk_cache.get_clock_s(), self.descriptor.byte_count);
+        let layers: Vec<_> =
+            self.store.superseded_layers.lock().iter().filter_map(Weak::upgrade).collect();
+        let layers = layers.iter().filter(|layer| {
+            layer.is_obsolete(clock_s)
+                && layer.local_file.load().is_some()
+                && layer.descriptor.byte_count <= 2 * byte_count
         });
         let layer = layers.min_by_key(|layer| layer.descriptor.byte_count.abs_diff(byte_count))?;
         Arc::into_inner(layer.take_local_file()?)
@@ -141,30 +150,31 @@ impl Layer {
         content: FileContent,
         reservation: Reservation,
         reusable_file: Option<LocalFile>,
+        priority: Priority,
     ) -> io::Result<LocalFile> {
         let store = &self.store;
         // Set first, so that shutdown removes the directory even if this task is cancelled.
         store.has_directory.store(true, Ordering::Release);
-        let (disk, guard) = store.enter_disk("create directory")?;
+        let (disk, guard) = store.enter_disk(priority, "create directory")?;
         disk.create_directory(&store.directory, guard).await?;
 
-        let copy_id = store.node.allocate_id().sequence;
-        let suffix = format!("{}-{copy_id}", store.node.log.get_id());
+        let copy_id = store.process.allocate_id().sequence;
+        let suffix = format!("{}-{copy_id}", store.process.log_id);
         let path = store.directory.join(format!("{}.{suffix}", self.descriptor.get_file_name()));
         let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
         let mut file = LocalFile::new(store, copy_id, temporary_path, reservation);
-        let (disk, guard) = store.enter_disk("write file")?;
+        let (disk, guard) = store.enter_disk(priority, "write file")?;
         match reusable_file {
             Some(reusable_file) => {
                 // Dropping `reusable_file` unlinks its old name, which is harmless after the rename.
                 disk.rename(&reusable_file.path, &file.path, guard).await?;
                 drop(reusable_file);
-                let (disk, guard) = store.enter_disk("write file")?;
+                let (disk, guard) = store.enter_disk(priority, "write file")?;
                 disk.overwrite_file(&file.path, content.list_pieces(), guard).await?;
             }
             None => disk.write_file(&file.path, content.list_pieces(), guard).await?,
         }
-        let (disk, guard) = store.enter_disk("rename file")?;
+        let (disk, guard) = store.enter_disk(priority, "rename file")?;
         disk.rename(&file.path, &path, guard).await?;
         file.path = path;
         Ok(file)
@@ -175,7 +185,7 @@ impl LayerStore {
     /// Takes over the spare directory of this database, if any. Files that are not a complete
     /// copy of one of `layers` are removed.
     pub async fn adopt_spare_directory(self: &Arc<Self>, layers: &[Arc<Layer>]) {
-        let disk_cache = &self.node.disk_cache;
+        let disk_cache = &self.disk_cache;
         let Some(spare) = disk_cache.take_spare_directory(self.database_id) else { return };
         if let Err(error) = self.rename_directory(&spare).await {
             tracing::warn!(path = ?spare.path, %error, "cannot reuse a cache directory");
@@ -184,7 +194,7 @@ impl LayerStore {
         let mut layers: BTreeMap<_, _> = layers.iter().map(|l| (l.descriptor.name, l)).collect();
         for entry in &spare.files {
             let reservation = disk_cache.reserve_existing(entry.byte_count);
-            let copy_id = self.node.allocate_id().sequence;
+            let copy_id = self.process.allocate_id().sequence;
             let file = LocalFile::new(self, copy_id, self.directory.join(&entry.name), reservation);
             if !entry.name.ends_with(TEMPORARY_EXTENSION)
                 && let Some(layer) = ObjectName::parse(&entry.name).and_then(|n| layers.remove(&n))
@@ -197,7 +207,7 @@ impl LayerStore {
 
     async fn rename_directory(&self, spare: &SpareDirectory) -> io::Result<()> {
         self.has_directory.store(true, Ordering::Release);
-        let (disk, guard) = self.enter_disk("rename directory")?;
+        let (disk, guard) = self.enter_disk(Priority::Handover, "rename directory")?;
         timeout(WRITE_TIMEOUT, disk.rename(&spare.path, &self.directory, guard)).await?
     }
 }

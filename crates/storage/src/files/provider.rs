@@ -12,12 +12,8 @@ use pagestore_manifest::LayerId;
 
 use rustc_hash::FxHashMap;
 
-use super::Layer;
-use crate::{
-    Result,
-    cache::get_block_key,
-    node::{Node, Priority},
-};
+use super::{Layer, LayerStore};
+use crate::{Result, cache::get_block_key, process::Priority};
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
 const MIN_SCAN_WINDOW_BYTES: u64 = 32 * 1024;
@@ -50,6 +46,24 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
         search(&mut Attempt { provider: self, pinned: None, missing: Vec::new() })
     }
 
+    /// Runs `search` until it ends or needs I/O.
+    fn resolve_from_memory<T: Send>(
+        &self,
+        search: impl Fn(&mut Attempt<Self>) -> Option<T> + Send,
+    ) -> impl Future<Output = Option<T>> + Send {
+        async move {
+            let pinned = PinnedBlocks::default();
+            loop {
+                let mut attempt =
+                    Attempt { provider: self, pinned: Some(&pinned), missing: Vec::new() };
+                match search(&mut attempt) {
+                    None if attempt.missing.is_empty() => tokio::task::yield_now().await,
+                    value => return value,
+                }
+            }
+        }
+    }
+
     /// Runs `search` until it has all the blocks that it needs.
     fn resolve<T: Send>(
         &mut self,
@@ -64,8 +78,10 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
                     return Ok(value);
                 }
                 let missing = attempt.missing;
-                assert!(!missing.is_empty(), "an incomplete search must request a block");
-                self.fetch_blocks(missing, &mut pinned).await?;
+                match missing.is_empty() {
+                    true => tokio::task::yield_now().await,
+                    false => self.fetch_blocks(missing, &mut pinned).await?,
+                }
             }
         }
     }
@@ -103,26 +119,36 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
     }
 }
 
-/// Serves client reads through the shared cache.
-pub(crate) struct CacheProvider<'a>(pub &'a Node);
+/// Serves reads of single pages through the shared cache.
+pub(crate) struct CacheProvider<'a> {
+    pub store: &'a LayerStore,
+    pub priority: Priority,
+}
+
+impl<'a> CacheProvider<'a> {
+    #[inline]
+    pub fn for_client(store: &'a LayerStore) -> Self {
+        Self { store, priority: Priority::Foreground }
+    }
+}
 
 impl BlockProvider for CacheProvider<'_> {
     #[inline]
     fn get_base(&self, file: Option<&Layer>, key: BaseKey) -> Option<Bytes> {
-        file.inspect(|layer| layer.record_access(self.0.disk_cache.get_clock_s()));
-        self.0.block_cache.get_base(key)
+        file.inspect(|layer| layer.record_access(self.store.disk_cache.get_clock_s()));
+        self.store.block_cache.get_base(key)
     }
 
     #[inline]
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
-        layer.record_access(self.0.disk_cache.get_clock_s());
-        let block_cache = &self.0.block_cache;
+        layer.record_access(self.store.disk_cache.get_clock_s());
+        let block_cache = &self.store.block_cache;
         let block = block_cache.get(layer.get_cache_id(), address).or_else(|| {
             // A chunk is cheap to decode again, and unlikely to be read often before it is superseded.
             let is_chunk = matches!(address.kind, BlockKind::Chunk { .. });
             let block = layer.read_buffer(address)?;
             if !is_chunk {
-                block_cache.insert(layer.get_cache_id(), address, block.clone(), None);
+                layer.cache_block(address, block.clone(), None);
             }
             Some(block)
         });
@@ -134,6 +160,8 @@ impl BlockProvider for CacheProvider<'_> {
         mut requests: Vec<BlockRequest>,
         pinned: &mut PinnedBlocks,
     ) -> Result<()> {
+        let priority = self.priority;
+        let fetch_block = move |request| fetch_block(priority, request);
         if requests.len() == 1 {
             pinned.0.extend([fetch_block(requests.remove(0)).await?]);
             return Ok(());
@@ -147,33 +175,37 @@ impl BlockProvider for CacheProvider<'_> {
     }
 
     fn put_base(&self, key: BaseKey, page: &[u8]) {
-        self.0.block_cache.insert_base(key, page);
+        self.store.block_cache.insert_base(key, page, self.store.get_page_reads_per_s());
     }
 }
 
-async fn fetch_block((layer, address): BlockRequest) -> Result<(BaseKey, Block)> {
-    Ok((get_block_key(layer.get_cache_id(), address), layer.fetch_block(address).await?))
+async fn fetch_block(
+    priority: Priority,
+    (layer, address): BlockRequest,
+) -> Result<(BaseKey, Block)> {
+    Ok((get_block_key(layer.get_cache_id(), address), layer.fetch_block(priority, address).await?))
 }
 
 /// Serves a job that reads layers in page order. It reads ahead, and leaves the pages in the
 /// shared cache as they are.
 pub(crate) struct ScanProvider<'a> {
-    node: &'a Node,
+    store: &'a LayerStore,
+    priority: Priority,
     window_bytes: u64,
     /// For each layer, the offset and content of the last range read.
     windows: FxHashMap<LayerId, (u64, Bytes)>,
 }
 
 impl<'a> ScanProvider<'a> {
-    pub fn new(node: &'a Node) -> Self {
-        Self::for_runs(node, 1)
+    pub fn new(store: &'a LayerStore, priority: Priority) -> Self {
+        Self::for_runs(store, priority, 1)
     }
 
     /// Divides the size of one layer among the windows of `run_count` runs.
-    pub fn for_runs(node: &'a Node, run_count: usize) -> Self {
-        let window_bytes = (node.config.compaction.target_layer_bytes / run_count as u64)
+    pub fn for_runs(store: &'a LayerStore, priority: Priority, run_count: usize) -> Self {
+        let window_bytes = (store.config.compaction.target_layer_bytes / run_count as u64)
             .clamp(MIN_SCAN_WINDOW_BYTES, MAX_SCAN_WINDOW_BYTES);
-        Self { node, window_bytes, windows: FxHashMap::default() }
+        Self { store, priority, window_bytes, windows: FxHashMap::default() }
     }
 
     pub fn drop_window(&mut self, layer: &Layer) {
@@ -186,11 +218,11 @@ impl<'a> ScanProvider<'a> {
         let decode = |content: Bytes| {
             layer.decode_block(start, &content, address).map(|block| (block, (start, content)))
         };
-        let (block, window) = match layer.read_local(start..end, decode).await {
-            Some(result) => result,
-            None => layer.read_remote(Priority::Background, start..end, decode).await?,
+        let (block, window) = match layer.read_local(self.priority, start..end, decode).await {
+            Ok(result) => result,
+            Err(_) => layer.read_remote(self.priority, start..end, decode).await?,
         };
-        self.node.counters.scanned_bytes.add(end - start);
+        self.store.counters.scanned_bytes.add(end - start);
         self.windows.insert(layer.get_cache_id(), window);
         Ok(block)
     }
@@ -198,11 +230,11 @@ impl<'a> ScanProvider<'a> {
 
 impl BlockProvider for ScanProvider<'_> {
     fn get_base(&self, _file: Option<&Layer>, key: BaseKey) -> Option<Bytes> {
-        self.node.block_cache.peek_base(key)
+        self.store.block_cache.peek_base(key)
     }
 
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
-        let block = self.node.block_cache.peek(layer.get_cache_id(), address);
+        let block = self.store.block_cache.peek(layer.get_cache_id(), address);
         block.or_else(|| layer.read_buffer(address)).or_else(|| {
             let (offset, content) = self.windows.get(&layer.get_cache_id())?;
             layer.decode_block(*offset, content, address).ok()
@@ -217,7 +249,9 @@ impl BlockProvider for ScanProvider<'_> {
         let is_chunk =
             |(_, address): &mut BlockRequest| matches!(address.kind, BlockKind::Chunk { .. });
         let mut chunk_requests: Vec<_> = requests.extract_if(.., is_chunk).collect();
-        CacheProvider(self.node).fetch_blocks(requests, pinned).await?;
+        CacheProvider { store: self.store, priority: self.priority }
+            .fetch_blocks(requests, pinned)
+            .await?;
         chunk_requests.sort_by_key(|(_, address)| address.extent.offset);
         for (layer, address) in chunk_requests {
             let block = match self.get_cached(&layer, address) {

@@ -12,10 +12,11 @@ use pagestore_types::{Lsn, Operation};
 use super::{
     BlockProvider, CacheProvider, FileMap, Layer, LayerStore, PageChunk, store::UPLOAD_TASK,
 };
-use crate::{Result, node::Priority};
+use crate::{Result, process::Priority};
 
 /// A job yields after writing this much, so that it can be cancelled and shares its thread.
 const YIELD_INTERVAL_BYTES: usize = 256 * 1024;
+const MAX_CONCURRENT_UPLOADS: usize = 64;
 
 #[derive(Clone)]
 pub(crate) struct OutputOptions {
@@ -41,10 +42,10 @@ impl<'a> Uploader<'a> {
     }
 
     pub fn create_file_writer(&self) -> LayerFileWriter {
-        let LayerStore { page_size, node, .. } = &**self.store;
+        let LayerStore { page_size, .. } = &**self.store;
         LayerFileWriter::new(
             *page_size,
-            node.config.is_compression_enabled,
+            self.store.config.is_compression_enabled,
             self.store.get_format_level(),
         )
     }
@@ -55,11 +56,22 @@ impl<'a> Uploader<'a> {
         self.layers.push(layer.clone());
         let upload = upload_layer(layer, content, *priority, *is_cached);
         self.uploads.push_back(self.store.spawn(scope, *priority, UPLOAD_TASK, upload)?);
-        self.wait_for_uploads(self.store.node.get_max_buffered_file_count() - 1).await
+        self.wait_for_uploads(Self::is_memory_full).await
     }
 
-    async fn wait_for_uploads(&mut self, max_remaining_count: usize) -> Result<()> {
-        while self.uploads.len() > max_remaining_count {
+    /// Returns whether the files that are being uploaded leave the job no memory for the next.
+    fn is_memory_full(&self) -> bool {
+        let (config, upload_count) = (&self.store.config, self.uploads.len());
+        let layers = self.layers.iter().rev().take(upload_count);
+        let byte_count: u64 = layers.map(|layer| layer.descriptor.byte_count).sum();
+        let file_count = config.get_max_buffered_file_count();
+        upload_count >= MAX_CONCURRENT_UPLOADS
+            || (upload_count >= file_count
+                && 2 * byte_count >= file_count as u64 * config.compaction.target_layer_bytes)
+    }
+
+    async fn wait_for_uploads(&mut self, must_wait: fn(&Self) -> bool) -> Result<()> {
+        while must_wait(self) {
             let upload = self.uploads.pop_front().expect("the queue is not empty");
             upload.await.map_err(|_| self.store.create_refusal())??;
         }
@@ -73,7 +85,7 @@ impl<'a> Uploader<'a> {
 
     /// Returns the layers once all are in object storage. No manifest lists them yet.
     pub async fn finish(mut self) -> Result<Vec<Arc<Layer>>> {
-        self.wait_for_uploads(0).await?;
+        self.wait_for_uploads(|uploader| !uploader.uploads.is_empty()).await?;
         Ok(self.layers)
     }
 }
@@ -87,7 +99,7 @@ async fn upload_layer(
     let (store, key) = (&layer.store, layer.get_key());
     let upload = async {
         store.put_object(priority, &key, content.list_pieces()).await?;
-        store.node.counters.uploaded_bytes.add(content.get_byte_count());
+        store.counters.uploaded_bytes.add(content.get_byte_count());
         Result::<()>::Ok(())
     };
     let cache = async {
@@ -165,7 +177,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         pages.sort_unstable();
         pages.dedup();
         let byte_count = contents.iter().map(|content| content.get_byte_count()).sum();
-        let policy = &store.node.config.compaction;
+        let policy = &store.config.compaction;
         let planner = PartitionPlanner::for_flush(map, policy, &pages, byte_count);
         let lsn_range = (first_commit.lsn, last_commit.lsn);
         let mut writer = RunWriter::new(map, planner, uploader, lsn_range, commit_table);
@@ -219,7 +231,8 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         if lsn < map.oldest_lsn {
             return;
         }
-        let mut provider = CacheProvider(&self.uploader.store.node);
+        let mut provider =
+            CacheProvider { store: self.uploader.store, priority: self.uploader.options.priority };
         let replayed = self.file.replay_open_chunk().filter(|&(image_lsn, _)| {
             image_lsn >= map.oldest_lsn
                 && provider.try_resolve(|source| map.find_last_shrink(source, page, image_lsn, lsn))
@@ -228,7 +241,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         let image = match replayed {
             Some((_, image)) => Some(image),
             None if self.uploader.options.is_urgent => {
-                provider.try_resolve(|source| map.reconstruct_page(source, page, lsn))
+                provider.resolve_from_memory(|source| map.reconstruct_page(source, page, lsn)).await
             }
             None => provider.resolve(|source| map.reconstruct_page(source, page, lsn)).await.ok(),
         };

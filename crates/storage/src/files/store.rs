@@ -7,11 +7,12 @@
 //!   at that time can therefore not affect a later attachment.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
+    ops::Deref,
     path::PathBuf,
     sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU32, Ordering},
     },
     time::Duration,
 };
@@ -20,16 +21,18 @@ use pagestore_bucket::{Bucket, Payload};
 use pagestore_lifecycle::{Gate, GateGuard, RevocableHandle, TaskHandle, TaskScope};
 use pagestore_manifest::{LayerId, ObjectName};
 use pagestore_platform::{Disk, DiskCaller, OperationGuard};
+use pagestore_scheduler::Consumer;
 use pagestore_types::{ApiError, DatabaseId, Generation, PageSize, envelope::FormatLevel};
 use parking_lot::Mutex;
-use tokio::{sync::SemaphorePermit, time::timeout};
+use tokio::time::timeout;
 
-use super::{FileMap, sweep_schedule::SweepSchedule};
+use super::{DiskCache, FileMap, Layer, RemoteStorage, sweep_schedule::SweepSchedule};
 use crate::{
-    Result,
-    cache::DiskCache,
-    ingest_pacer::SlowReadMarker,
-    node::{Node, Priority, Resources},
+    Result, StorageConfig,
+    cache::BlockCache,
+    memory_pool::MemoryPool,
+    process::{Priority, Process},
+    statistics::Counters,
 };
 
 /// The names of the tasks that store objects.
@@ -56,11 +59,42 @@ pub(crate) struct ObjectTracker {
 struct DiskOperation {
     gate_guard: GateGuard,
     _directory_guard: GateGuard,
+    consumer: Consumer,
 }
 
 impl DiskCaller for DiskOperation {
     fn is_revoked(&self) -> bool {
         self.gate_guard.is_gate_closed()
+    }
+
+    fn get_consumer(&self) -> Consumer {
+        self.consumer
+    }
+}
+
+/// What the layer files of all databases share: the cache hierarchy and the memory behind it.
+pub(crate) struct FileServices {
+    pub config: StorageConfig,
+    pub process: Process,
+    pub counters: Counters,
+    pub memory: MemoryPool,
+    pub block_cache: BlockCache,
+    pub disk_cache: DiskCache,
+    pub remote: RemoteStorage,
+}
+
+/// Stops the tasks and operations of a store that no attachment owns, if its user is cancelled.
+pub(crate) struct CancelGuard<'a>(Option<&'a LayerStore>);
+
+impl CancelGuard<'_> {
+    pub fn disarm(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for CancelGuard<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|store| store.cancel_tasks());
     }
 }
 
@@ -68,7 +102,7 @@ pub(crate) struct LayerStore {
     pub database_id: DatabaseId,
     pub generation: Generation,
     pub page_size: PageSize,
-    pub node: Arc<Node>,
+    services: Arc<FileServices>,
     /// The root of the cancellation tree.
     pub scope: TaskScope,
     pub directory: PathBuf,
@@ -76,17 +110,27 @@ pub(crate) struct LayerStore {
     /// Held by disk operations alone, each until its last system call has returned.
     directory_gate: Gate,
     pub objects: Mutex<ObjectTracker>,
-    pub(super) slow_read_marker: SlowReadMarker,
-    /// Held while a read waits for a permit of the node, so that databases get those in turn.
-    remote_read_queue: tokio::sync::Mutex<()>,
-    is_volatile: AtomicBool,
-    handle: RevocableHandle<Arc<Resources>>,
+    /// The bits of the mean number of reads per second of one page.
+    page_reads_per_s: AtomicU32,
+    /// Until this clock value, new layers are expected to be superseded soon.
+    pub(super) short_lifetime_end_s: AtomicU32,
+    /// The layers that were superseded last, whose local files new layers may overwrite.
+    pub(super) superseded_layers: Mutex<VecDeque<Weak<Layer>>>,
+    handle: RevocableHandle<Arc<FileServices>>,
+}
+
+impl Deref for LayerStore {
+    type Target = FileServices;
+
+    #[inline]
+    fn deref(&self) -> &FileServices {
+        &self.services
+    }
 }
 
 impl LayerStore {
     pub fn new(
-        node: Arc<Node>,
-        resources: Arc<Resources>,
+        services: Arc<FileServices>,
         database_id: DatabaseId,
         generation: Generation,
         page_size: PageSize,
@@ -97,34 +141,41 @@ impl LayerStore {
             generation,
             page_size,
             scope: TaskScope::new(gate.clone()),
-            directory: DiskCache::get_directory_path(database_id, node.allocate_id()),
+            directory: DiskCache::get_directory_path(database_id, services.process.allocate_id()),
             has_directory: AtomicBool::new(false),
             directory_gate: Gate::new(),
             objects: Mutex::new(ObjectTracker {
                 live_ids: BTreeSet::new(),
                 deletable_keys: Vec::new(),
-                sweeps: SweepSchedule::new(Duration::MAX, &node.environment),
+                sweeps: SweepSchedule::new(Duration::MAX, &services.process.environment),
                 has_unfinished_update: false,
             }),
-            slow_read_marker: SlowReadMarker::default(),
-            remote_read_queue: tokio::sync::Mutex::new(()),
-            is_volatile: AtomicBool::new(false),
-            handle: RevocableHandle::new(gate, resources),
-            node,
+            page_reads_per_s: AtomicU32::new(0),
+            short_lifetime_end_s: AtomicU32::new(0),
+            superseded_layers: Mutex::default(),
+            handle: RevocableHandle::new(gate, services.clone()),
+            services,
         })
     }
 
     pub fn allocate_name(&self) -> ObjectName {
-        ObjectName { generation: self.generation, id: self.node.allocate_id() }
+        ObjectName { generation: self.generation, id: self.process.allocate_id() }
     }
 
-    /// Returns whether the database rewrites itself so quickly that its new files are soon superseded.
-    pub fn is_volatile(&self) -> bool {
-        self.is_volatile.load(Ordering::Relaxed)
+    pub fn get_consumer(&self, priority: Priority) -> Consumer {
+        Consumer::new(priority.get_class(), self.database_id)
     }
 
-    pub fn set_volatile(&self, is_volatile: bool) {
-        self.is_volatile.store(is_volatile, Ordering::Relaxed);
+    pub fn get_page_reads_per_s(&self) -> f32 {
+        f32::from_bits(self.page_reads_per_s.load(Ordering::Relaxed))
+    }
+
+    pub fn set_page_reads_per_s(&self, rate: f32) {
+        self.page_reads_per_s.store(rate.to_bits(), Ordering::Relaxed);
+    }
+
+    pub(super) fn has_short_lived_layers(&self) -> bool {
+        self.disk_cache.get_clock_s() < self.short_lifetime_end_s.load(Ordering::Relaxed)
     }
 
     pub fn create_refusal(&self) -> ApiError {
@@ -134,10 +185,8 @@ impl LayerStore {
         ))
     }
 
-    /// After shutdown nothing is stored, so any level is right.
     pub fn get_format_level(&self) -> FormatLevel {
-        let entry = self.enter_bucket(Priority::Foreground, "get format level");
-        entry.map_or(FormatLevel::V1, |(bucket, _)| bucket.get_format_level())
+        self.remote.get_bucket(Priority::Foreground).get_format_level()
     }
 
     pub fn enter_bucket(
@@ -145,15 +194,8 @@ impl LayerStore {
         priority: Priority,
         operation: &'static str,
     ) -> Result<(&Bucket, GateGuard)> {
-        let (resources, guard) = self.handle.enter(operation).map_err(|_| self.create_refusal())?;
-        Ok((resources.get_bucket(priority), guard))
-    }
-
-    /// Waits until a client's read may go to object storage. It waits behind at most one read of
-    /// each other database, however many those have queued.
-    pub(super) async fn acquire_remote_read_permit(&self) -> SemaphorePermit<'_> {
-        let _queue_head = self.remote_read_queue.lock().await;
-        self.node.remote_read_permits.acquire().await.expect("it is never closed")
+        let (services, guard) = self.handle.enter(operation).map_err(|_| self.create_refusal())?;
+        Ok((services.remote.get_bucket(priority), guard))
     }
 
     /// Uploads an immutable object. An attempt that failed can still land, even after the object
@@ -175,8 +217,8 @@ impl LayerStore {
     }
 
     pub fn schedule_orphan_sweep(&self) {
-        let interval = self.node.config.orphan_sweep_delay * 2;
-        self.objects.lock().sweeps = SweepSchedule::new(interval, &self.node.environment);
+        let interval = self.config.orphan_sweep_delay * 2;
+        self.objects.lock().sweeps = SweepSchedule::new(interval, &self.process.environment);
     }
 
     pub fn is_orphan_sweep_due(&self) -> bool {
@@ -185,18 +227,25 @@ impl LayerStore {
 
     /// Returns whether a due sweep may start now. Otherwise it becomes due again later.
     pub fn claim_sweep(&self) -> bool {
-        self.objects.lock().sweeps.reserve_time(&mut self.node.next_sweep_time.lock())
+        self.objects.lock().sweeps.reserve_time(&mut self.remote.next_sweep_time.lock())
     }
 
     pub fn enter_disk(
         &self,
+        priority: Priority,
         operation: &'static str,
     ) -> std::io::Result<(&dyn Disk, OperationGuard)> {
         let _directory_guard =
             self.directory_gate.enter(operation).map_err(std::io::Error::other)?;
-        let (resources, gate_guard) =
-            self.handle.enter(operation).map_err(std::io::Error::other)?;
-        Ok((&*resources.disk, Box::new(DiskOperation { gate_guard, _directory_guard })))
+        let (services, gate_guard) = self.handle.enter(operation).map_err(std::io::Error::other)?;
+        Ok((
+            &*services.disk_cache.disk,
+            Box::new(DiskOperation {
+                gate_guard,
+                _directory_guard,
+                consumer: self.get_consumer(priority),
+            }),
+        ))
     }
 
     /// Spawns a task in `scope`, which must be part of this store's cancellation tree.
@@ -207,7 +256,9 @@ impl LayerStore {
         name: &'static str,
         task: impl Future<Output = T> + Send + 'static,
     ) -> Result<TaskHandle<T>> {
-        scope.spawn(self.node.get_runtime(priority), name, task).map_err(|_| self.create_refusal())
+        scope
+            .spawn(self.process.get_runtime(priority), name, task)
+            .map_err(|_| self.create_refusal())
     }
 
     /// Runs `task` to completion even if the caller stops polling, and returns its result.
@@ -228,7 +279,8 @@ impl LayerStore {
     }
 
     pub async fn reach_failpoint(&self, name: &'static str) -> Result<()> {
-        self.node.reach_failpoint(name, self.database_id).await
+        let outcome = self.process.environment.failpoints.reach(name, Some(self.database_id)).await;
+        outcome.map_err(|failure| ApiError::unavailable(failure.to_string()))
     }
 
     /// Returns whether objects may remain that a manifest with the files of `map` does not list.
@@ -244,12 +296,20 @@ impl LayerStore {
             || self.scope.get_gate().list_holders().iter().any(is_writing)
     }
 
+    pub fn cancel_on_drop(&self) -> CancelGuard<'_> {
+        CancelGuard(Some(self))
+    }
+
+    fn cancel_tasks(&self) {
+        self.scope.get_gate().close();
+        self.scope.cancel();
+    }
+
     /// Cancels every task, waits a bounded time for them, and revokes the handle. Returns the
     /// names of what is still running.
     pub async fn close(&self) -> Vec<(&'static str, usize)> {
         let gate = self.scope.get_gate();
-        gate.close();
-        self.scope.cancel();
+        self.cancel_tasks();
         let _ = timeout(GATE_TIMEOUT, gate.wait_until_empty()).await;
         self.handle.revoke();
         gate.list_holders()
@@ -260,7 +320,7 @@ impl LayerStore {
         if !self.has_directory.load(Ordering::Acquire) {
             return;
         }
-        let (disk_cache, path) = (&self.node.disk_cache, self.directory.clone());
+        let (disk_cache, path) = (&self.disk_cache, self.directory.clone());
         if self.directory_gate.list_holders().is_empty() {
             disk_cache.dispose_of_directory(path, is_kept.then_some(self.database_id)).await;
         } else {

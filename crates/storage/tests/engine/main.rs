@@ -14,7 +14,7 @@ mod ownership_races;
 mod panics;
 mod random_histories;
 mod retention;
+mod short_lived_layers;
 mod shutdown_races;
 mod support;
-mod volatile_databases;
 mod writers;

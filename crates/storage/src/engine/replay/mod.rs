@@ -16,9 +16,9 @@ use pagestore_types::{Commit, CommitInfo, Lsn, RecordBatch, Timestamp, WriterEpo
 use self::large_commit::LargeCommit;
 use crate::{
     attachment::record_writer_epoch,
+    engine::takeover::AttemptError,
     files::{FileMap, Layer, LayerStore, OutputOptions, RunWriter, Uploader},
-    node::Priority,
-    takeover::AttemptError,
+    process::Priority,
 };
 
 /// Each run adds a layer that reads must search until the next compaction, so a log is divided
@@ -43,17 +43,20 @@ impl Replay {
         priority: Priority,
         reader: EntryReader,
     ) -> Result<Self> {
-        let node = &store.node;
         let (log_bytes, max_run_bytes) =
-            (reader.get_byte_count(), node.config.compaction.target_layer_bytes);
+            (reader.get_byte_count(), store.config.compaction.target_layer_bytes);
         let batch_bytes = max_run_bytes / 4;
         let run_bytes = log_bytes.div_ceil(PREFERRED_RUN_COUNT).clamp(batch_bytes, max_run_bytes);
         // One run is indexed, one commit is incomplete, and the others are being uploaded.
-        let run_count = node.get_max_buffered_file_count() as u64 + 2;
+        let run_count = store.config.get_max_buffered_file_count() as u64 + 2;
         let layer_bytes = (run_count * run_bytes).min(MemoryLayer::MAX_EXPANSION * log_bytes);
-        let _memory = node
-            .acquire_replay_memory(reader.estimate_buffer_bytes(batch_bytes) + layer_bytes)
+        let memory_bytes = reader.estimate_buffer_bytes(batch_bytes) + layer_bytes;
+        let _memory = store
+            .memory
+            .replays
+            .acquire(store.get_consumer(Priority::Handover), memory_bytes)
             .await;
+        store.memory.pressure.notify_one();
 
         let mut writer = ReplayWriter {
             store,
@@ -129,7 +132,7 @@ impl ReplayWriter<'_> {
             )));
         }
         for batch in std::mem::take(&mut commit.batches) {
-            if self.slice.1 >= self.store.node.config.compaction.target_layer_bytes {
+            if self.slice.1 >= self.store.config.compaction.target_layer_bytes {
                 self.store_slice(&commit, time).await?;
             }
             let part = Commit { batches: vec![batch], ..commit };
@@ -165,12 +168,12 @@ impl ReplayWriter<'_> {
             );
             return Ok(());
         }
-        let (node, map) = (&self.store.node, &self.replay.map);
+        let (store, map) = (&self.store, &self.replay.map);
         let create_layer =
-            || Arc::new(MemoryLayer::new(node.allocate_id(), map.page_size, map.flushed));
+            || Arc::new(MemoryLayer::new(store.process.allocate_id(), map.page_size, map.flushed));
         let layer = self.open_layer.get_or_insert_with(create_layer);
         let commit = Commit { batches: std::mem::take(&mut self.slice).0, ..header };
-        let now = node.environment.get_cluster_time().latest;
+        let now = store.process.environment.get_cluster_time().latest;
         if layer.append(&commit, time, now).byte_count >= self.run_bytes {
             self.start_run().await?;
         }
@@ -180,7 +183,7 @@ impl ReplayWriter<'_> {
     /// Adds the files of the open layer to the map, and starts their uploads.
     async fn start_run(&mut self) -> Result<()> {
         let Some(layer) = self.open_layer.take() else { return Ok(()) };
-        if self.uploaders.len() == self.store.node.get_max_buffered_file_count() {
+        if self.uploaders.len() == self.store.config.get_max_buffered_file_count() {
             self.uploaders.pop_front().expect("the queue is full").finish().await?;
         }
         let (map, content) = (&mut self.replay.map, layer.get_frozen_content());

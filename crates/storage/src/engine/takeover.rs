@@ -4,7 +4,10 @@
 //! flushed, or its whole commit log is sealed and is replayed here. The manifest CAS at the end
 //! decides between competing attaches, and any conflict starts the protocol again.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use pagestore_commit_log::{Coverage, EntryReader, LogError, LogRecovery, LogState};
 use pagestore_layers::validate_descriptors;
@@ -14,12 +17,12 @@ use pagestore_manifest::{
 };
 use pagestore_types::{ApiError, DatabaseId, LogId, ServerAddress};
 
+use super::replay::Replay;
 use crate::{
     AttachMode, Attachment, Result,
-    attachment::{CommittedManifest, get_coverage},
-    files::{FileMap, Layer, LayerStore},
-    node::{Node, Priority, Resources},
-    replay::Replay,
+    attachment::{AttachmentServices, CommittedManifest, expire_whole_files, get_coverage},
+    files::{FileMap, FileServices, Layer, LayerStore},
+    process::Priority,
 };
 
 /// Attaches that lose this many races in a row fail with a retryable error.
@@ -77,29 +80,44 @@ impl From<ManifestError> for AttemptError {
 }
 
 pub(crate) struct Takeover {
-    node: Arc<Node>,
-    pub resources: Arc<Resources>,
+    files: Arc<FileServices>,
+    attachments: Arc<AttachmentServices>,
     pub server: ServerAddress,
+    pub has_exclusive_id: AtomicBool,
     foreground_recovery: LogRecovery,
     background_recovery: LogRecovery,
 }
 
 impl Takeover {
     pub fn new(
-        node: Arc<Node>,
-        resources: Arc<Resources>,
+        files: Arc<FileServices>,
+        attachments: Arc<AttachmentServices>,
         recovery: LogRecovery,
         server: ServerAddress,
     ) -> Self {
         let background_recovery =
-            recovery.with_bucket(resources.get_bucket(Priority::Background).clone());
-        Self { node, resources, server, foreground_recovery: recovery, background_recovery }
+            recovery.with_bucket(files.remote.get_bucket(Priority::Handover).clone());
+        Self {
+            files,
+            attachments,
+            server,
+            has_exclusive_id: AtomicBool::new(true),
+            foreground_recovery: recovery,
+            background_recovery,
+        }
+    }
+
+    /// Returns whether `server` is this process or one that it has replaced.
+    pub fn is_this_server(&self, server: &ServerAddress) -> bool {
+        server.id == self.server.id
+            && (server.address == self.server.address
+                || self.has_exclusive_id.load(Ordering::Relaxed))
     }
 
     fn get_recovery(&self, priority: Priority) -> &LogRecovery {
         match priority {
             Priority::Foreground => &self.foreground_recovery,
-            Priority::Background => &self.background_recovery,
+            _ => &self.background_recovery,
         }
     }
 
@@ -109,16 +127,17 @@ impl Takeover {
         database_id: DatabaseId,
         priority: Priority,
     ) -> Result<StoredManifest> {
-        let bucket = self.resources.get_bucket(priority);
-        let known_version = self.node.abandoned_versions.lock().get(&database_id).copied();
+        let bucket = self.files.remote.get_bucket(priority);
+        let known_version =
+            self.attachments.failures.manifest_versions.lock().get(&database_id).copied();
         let stored = read_existing_manifest(bucket, database_id).await?;
         if let Some(known_version) = known_version {
             stored.check_version(known_version)?;
-            self.node.abandoned_versions.lock().remove(&database_id);
+            self.attachments.failures.manifest_versions.lock().remove(&database_id);
         }
         let manifest = &stored.manifest;
         // An earlier attachment here may have ended without knowing the outcome of its last CAS.
-        let log = &self.node.log;
+        let log = &self.attachments.log;
         match manifest.ownership {
             Ownership::Owned { log_id, .. } if log_id == log.get_id() => {
                 log.mark_covered(database_id, manifest.generation, get_coverage(manifest));
@@ -139,19 +158,22 @@ impl Takeover {
         mode: AttachMode,
         priority: Priority,
     ) -> Result<Arc<Attachment>> {
-        let mut suspicion = None;
+        let mut suspect_version = None;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let stored = self.read_live_manifest(database_id, priority).await?;
             let manifest = &stored.manifest;
             let named_server = manifest.ownership.get_server();
-            if mode == AttachMode::OnDemand && named_server.is_none_or(|s| s.id != self.server.id) {
+            if mode == AttachMode::OnDemand && named_server.is_none_or(|s| !self.is_this_server(s))
+            {
                 return Err(create_not_owner_error(database_id, named_server.cloned()));
             }
-            let (node, resources) = (self.node.clone(), self.resources.clone());
             let generation = manifest.generation.next();
             let store =
-                LayerStore::new(node, resources, database_id, generation, manifest.page_size);
-            let error = match self.try_attach(&store, &stored, priority).await {
+                LayerStore::new(self.files.clone(), database_id, generation, manifest.page_size);
+            let cancel_guard = store.cancel_on_drop();
+            let outcome = self.try_attach(&store, &stored, priority).await;
+            cancel_guard.disarm();
+            let error = match outcome {
                 Ok(attachment) => return Ok(attachment),
                 Err(error) => error,
             };
@@ -159,12 +181,12 @@ impl Takeover {
             store.dispose_of_directory(true).await;
             // No CAS has named these layers. If a late release has won, no sweep would find them.
             let unused_keys = std::mem::take(&mut store.objects.lock().deletable_keys);
-            self.resources.get_bucket(priority).delete(&unused_keys).await?;
+            self.files.remote.get_bucket(priority).delete(&unused_keys).await?;
             match error {
                 AttemptError::Conflict => {}
                 AttemptError::Failed(error) => return Err(error),
                 AttemptError::Suspect(problem) => {
-                    if suspicion.replace(manifest.version) == Some(manifest.version) {
+                    if suspect_version.replace(manifest.version) == Some(manifest.version) {
                         let message = format!("cannot attach database {database_id}: {problem}");
                         return Err(ApiError::data_corrupt(message));
                     }
@@ -180,7 +202,7 @@ impl Takeover {
         current: &StoredManifest,
         priority: Priority,
     ) -> Result<Arc<Attachment>, AttemptError> {
-        let bucket = self.resources.get_bucket(priority);
+        let bucket = self.files.remote.get_bucket(priority);
         let previous = &current.manifest;
         let load_catalog = async { Ok(LayerCatalog::load(bucket, previous).await?) };
         let (catalog, reader) =
@@ -198,11 +220,16 @@ impl Takeover {
         let mut manifest = previous.clone();
         manifest.generation = store.generation;
         manifest.ownership =
-            Ownership::Owned { server: self.server.clone(), log_id: self.node.log.get_id() };
+            Ownership::Owned { server: self.server.clone(), log_id: self.attachments.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
-        let Replay { map, writer_epochs, new_layers } =
+        let Replay { mut map, writer_epochs, new_layers } =
             self.replay_log(store, previous, map, reader, priority).await?;
         (manifest.flushed, manifest.writer_epochs) = (map.flushed, writer_epochs);
+        expire_whole_files(
+            &mut manifest,
+            &mut map,
+            store.process.environment.get_cluster_time().earliest,
+        );
         for layer in new_layers {
             layer.set_listed(true);
             manifest.layers.push(Arc::new(layer.descriptor.clone()));
@@ -227,13 +254,17 @@ impl Takeover {
                 return Err(AttemptError::Conflict);
             }
         };
-        self.node.log.mark_covered(store.database_id, previous.generation, Coverage::All);
-        self.node.counters.attaches.add(1);
-        self.node.active_attachment_count.fetch_add(1, Ordering::Relaxed);
+        self.attachments.log.mark_covered(store.database_id, previous.generation, Coverage::All);
+        self.files.counters.attaches.add(1);
         if stored.manifest.may_have_orphans {
             store.schedule_orphan_sweep();
         }
-        Ok(Attachment::new(store.clone(), CommittedManifest { stored, catalog }, map))
+        Ok(Attachment::new(
+            store.clone(),
+            self.attachments.clone(),
+            CommittedManifest { stored, catalog },
+            map,
+        ))
     }
 
     /// Seals `log_id` if it belongs to an earlier process of this server. Whether the log of
@@ -244,9 +275,9 @@ impl Takeover {
         log_id: LogId,
         priority: Priority,
     ) -> Result<(), LogError> {
-        if owner.id == self.server.id {
+        if self.is_this_server(owner) {
             // If it is this process that has been replaced, it must not fence its replacement.
-            self.node.log.confirm_ownership().await?;
+            self.attachments.log.confirm_ownership().await?;
             self.get_recovery(priority).seal(log_id).await?;
         }
         Ok(())
@@ -264,7 +295,7 @@ impl Takeover {
             let header = self.foreground_recovery.get_header(log_id).await?;
             Ok(matches!(header.state, LogState::Sealed { .. }))
         };
-        if log_id == self.node.log.get_id() || is_stopped.await.map_err(create_log_error)? {
+        if log_id == self.attachments.log.get_id() || is_stopped.await.map_err(create_log_error)? {
             return Ok(());
         }
         Err(create_not_owner_error(database_id, Some(owner)))
@@ -278,11 +309,12 @@ impl Takeover {
     ) -> Result<Option<EntryReader>, AttemptError> {
         let &Manifest { database_id, generation, flushed, .. } = manifest;
         let (server, log_id) = match &manifest.ownership {
-            Ownership::Owned { server, log_id } if *log_id != self.node.log.get_id() => {
+            Ownership::Owned { server, log_id } if *log_id != self.attachments.log.get_id() => {
                 (server, *log_id)
             }
             Ownership::Owned { .. } => {
-                let reader = self.node.log.find_own_entries(database_id, generation, flushed.lsn);
+                let reader =
+                    self.attachments.log.find_own_entries(database_id, generation, flushed.lsn);
                 return Ok(Some(reader.await?));
             }
             _ => return Ok(None),
@@ -314,7 +346,7 @@ impl Takeover {
         let Some(reader) = reader else { return Ok(replay) };
         let priority = match reader.get_byte_count() {
             ..=MAX_FOREGROUND_REPLAY_BYTES => priority,
-            _ => Priority::Background,
+            _ => Priority::Handover,
         };
         let reader = reader.with_recovery(self.get_recovery(priority).clone());
         let task_store = store.clone();

@@ -36,34 +36,20 @@ impl ByteBudget {
 /// Bytes that count against a server-wide limit until this value is dropped.
 #[derive(Debug)]
 #[must_use = "the bytes are returned when the reservation is dropped"]
-pub struct Reservation {
+pub(crate) struct Reservation {
     budget: Arc<ByteBudget>,
     byte_count: u64,
 }
-
-pub type MemoryReservation = Reservation;
 
 impl Reservation {
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count
     }
-
-    pub(crate) fn grow(&mut self, byte_count: u64) {
-        self.budget.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
-        self.byte_count += byte_count;
-    }
-
-    /// Returns up to `byte_count` bytes to the budget.
-    pub(crate) fn shrink(&mut self, byte_count: u64) {
-        let byte_count = byte_count.min(self.byte_count);
-        self.byte_count -= byte_count;
-        self.budget.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
-        self.budget.released.notify_waiters();
-    }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.shrink(self.byte_count);
+        self.budget.used_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+        self.budget.released.notify_waiters();
     }
 }

@@ -42,8 +42,8 @@ impl<'a> LargeCommit<'a> {
     /// Stores `slice`, which has the header of the commit and its next records.
     pub async fn add_slice(&mut self, slice: Commit, time: Timestamp) -> Result<()> {
         let (store, map) = (self.store, &self.empty_map);
-        let layer = MemoryLayer::new(store.node.allocate_id(), map.page_size, map.flushed);
-        layer.append(&slice, time, store.node.environment.get_cluster_time().latest);
+        let layer = MemoryLayer::new(store.process.allocate_id(), map.page_size, map.flushed);
+        layer.append(&slice, time, store.process.environment.get_cluster_time().latest);
         let content = layer.get_frozen_content();
         self.commit_table = content.get_commit_table().clone();
         let layers =
@@ -55,14 +55,14 @@ impl<'a> LargeCommit<'a> {
     /// Writes the deltas of the whole commit, to be added to `map`.
     pub async fn merge_slices(self, map: &FileMap) -> Result<Vec<Arc<Layer>>> {
         let Self { store, options, empty_map, commit_table, temporary_layers } = self;
-        let (node, lsn) = (&*store.node, commit_table.commits[1].lsn);
-        let planner = PartitionPlanner::for_merge(map, &node.config.compaction, map.flushed.lsn);
+        let (priority, lsn) = (options.priority, commit_table.commits[1].lsn);
+        let planner = PartitionPlanner::for_merge(map, &store.config.compaction, map.flushed.lsn);
         let uploader = Uploader::new(store, options);
         let mut writer =
             RunWriter::new(&empty_map, planner, uploader, (map.flushed.lsn, lsn), commit_table);
-        let provider = ScanProvider::for_runs(node, temporary_layers.len());
+        let provider = ScanProvider::for_runs(store, priority, temporary_layers.len());
         let mut merger = ChunkMerger::new(provider, &temporary_layers);
-        let mut base_provider = ScanProvider::new(node);
+        let mut base_provider = ScanProvider::new(store, priority);
         let mut next_chunk = merger.read_chunk().await?;
         while let Some(page) = next_chunk.as_ref().map(|chunk| chunk.page) {
             let mut change = PageChange::default();

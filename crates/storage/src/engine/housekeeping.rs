@@ -8,17 +8,14 @@ use std::{
     time::Duration,
 };
 
+use pagestore_scheduler::WorkClass;
 use pagestore_types::ErrorCode;
 use tokio::{
     task::coop::consume_budget,
     time::{Instant, sleep, timeout},
 };
 
-use crate::{
-    Attachment, StorageEngine,
-    ingest_pacer::PACING_INTERVAL,
-    node::{Node, Priority},
-};
+use crate::{Attachment, StorageEngine, files::FileServices, process::Priority};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -28,30 +25,20 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SPARE_CHECKS_PER_SCAN: usize = 32;
 
 pub(crate) async fn run_housekeeping(engine: Arc<StorageEngine>) {
-    let node = &engine.node;
-    tokio::join!(biased; manage_databases(&engine), manage_disk(node), pace_ingest(node), remove_deleted_spares(&engine));
+    let files = &engine.files;
+    tokio::join!(biased; manage_memory(&engine), manage_databases(&engine), manage_disk(files), remove_deleted_spares(&engine));
 }
 
-async fn pace_ingest(node: &Node) {
+async fn manage_disk(files: &FileServices) {
     loop {
-        sleep(PACING_INTERVAL).await;
-        node.ingest_pacer.adjust_limit();
-    }
-}
-
-async fn manage_disk(node: &Node) {
-    let start_time = Instant::now();
-    loop {
-        node.disk_cache.set_clock_s(start_time.elapsed().as_secs() as u32);
-        node.buffer_cache.free_space(node.disk_cache.get_clock_s());
-        node.disk_cache.free_space().await;
+        files.disk_cache.free_space().await;
         sleep(SCAN_INTERVAL / 4).await;
     }
 }
 
 /// Removes the spare directories of databases that were deleted through another server.
 async fn remove_deleted_spares(engine: &StorageEngine) {
-    let disk_cache = &engine.node.disk_cache;
+    let disk_cache = &engine.files.disk_cache;
     loop {
         for database_id in disk_cache.select_spares_to_check(MAX_SPARE_CHECKS_PER_SCAN) {
             let result =
@@ -64,43 +51,54 @@ async fn remove_deleted_spares(engine: &StorageEngine) {
     }
 }
 
-async fn manage_databases(engine: &Arc<StorageEngine>) {
-    let node = &engine.node;
-    let mut next_scan_time = Instant::now();
+async fn manage_memory(engine: &StorageEngine) {
+    let FileServices { config, memory, block_cache, disk_cache, .. } = &*engine.files;
+    let start_time = Instant::now();
     loop {
-        let unflushed_bytes = node.unflushed_memory.get_used_bytes();
-        let is_scan_due = Instant::now() >= next_scan_time;
-        if is_scan_due || unflushed_bytes > node.config.max_open_layer_bytes {
+        block_cache.set_clock(start_time.elapsed());
+        disk_cache.set_clock_s(start_time.elapsed().as_secs() as u32);
+        disk_cache
+            .delayed_layers
+            .start_due_writes(disk_cache.get_clock_s(), config.buffer_cache_bytes);
+        let unflushed_bytes = memory.unflushed.get_usage();
+        engine.scheduler.set_backlog(
+            WorkClass::Flush,
+            unflushed_bytes as f64 / config.max_unflushed_bytes as f64,
+        );
+        if unflushed_bytes + memory.large_commits.get_usage() > config.max_open_layer_bytes {
             start_flushes(engine).await;
-            if is_scan_due {
-                next_scan_time = Instant::now() + SCAN_INTERVAL;
-                check_attachments(engine).await;
-                engine.recover_failed_databases();
-                engine.remove_unused_slots().await;
-            }
         }
-        // The cache always leaves room for the usual memory layers: the scattered blocks that it
-        // would free on demand are of little use to an allocator.
-        let reserved_bytes = unflushed_bytes.max(node.config.max_unflushed_bytes)
-            + node.buffer_cache.get_used_bytes()
-            + node.withheld_cache_bytes.load(Ordering::Relaxed)
-            + node.partial_commit_memory.get_used_bytes();
-        node.block_cache
-            .set_capacity(node.config.shared_memory_bytes.saturating_sub(reserved_bytes));
+        block_cache.set_capacity(memory.update_cache_capacity()).await;
 
         sleep(MIN_TICK_INTERVAL).await;
-        let _ = timeout(TICK_INTERVAL, node.memory_pressure.notified()).await;
+        let _ = timeout(TICK_INTERVAL - MIN_TICK_INTERVAL, memory.pressure.notified()).await;
+    }
+}
+
+async fn manage_databases(engine: &Arc<StorageEngine>) {
+    loop {
+        start_flushes(engine).await;
+        check_attachments(engine).await;
+        engine.recover_failed_databases();
+        engine.remove_unused_slots().await;
+        sleep(SCAN_INTERVAL).await;
     }
 }
 
 async fn check_attachments(engine: &StorageEngine) {
-    let mut layer_count = 0;
+    let (mut layer_count, mut read_depth) = (0, 0);
     let check = |attachment: &Arc<Attachment>| {
         attachment.check_maintenance();
-        layer_count += attachment.load_map().map_or(0, |map| map.iter_files().len() as u64);
+        attachment.sample_read_rate(SCAN_INTERVAL);
+        if let Ok(map) = attachment.load_map() {
+            layer_count += map.iter_files().len() as u64;
+            read_depth = map.get_read_depth().max(read_depth);
+        }
     };
     engine.visit_attachments(check).await;
-    engine.node.layer_count.store(layer_count, Ordering::Relaxed);
+    engine.layer_count.store(layer_count, Ordering::Relaxed);
+    let backlog = read_depth as f64 / engine.files.config.compaction.get_max_read_depth() as f64;
+    engine.scheduler.set_backlog(WorkClass::Compaction, backlog);
 }
 
 /// Flushes the open layers that are too old, and then more until the rest fit their budget.
@@ -120,7 +118,7 @@ async fn start_flushes(engine: &StorageEngine) {
         None => {}
     };
     engine.visit_attachments(inspect).await;
-    let limit_bytes = engine.node.config.max_open_layer_bytes;
+    let limit_bytes = engine.files.config.max_open_layer_bytes;
     if open_bytes <= limit_bytes {
         return;
     }

@@ -29,18 +29,16 @@ use quick_cache::{
 use rustc_hash::FxBuildHasher;
 use tokio::time::{Instant, timeout};
 
+use super::{Layer, write_behind::DelayedLayers};
 use crate::{
     StorageConfig,
-    files::Layer,
-    memory_budget::{ByteBudget, Reservation},
+    byte_budget::{ByteBudget, Reservation},
 };
 
 const ROOT_DIRECTORY: &str = "attachments";
 const FILE_BLOCK_BYTES: u64 = 4096;
 /// How long a writer waits for eviction before it does without a local copy.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long the file of an obsolete layer is kept for a new layer to overwrite.
-const REUSE_PERIOD_S: u32 = 15;
 /// How long a shutdown waits for the disk to remove or list its directory.
 const DISPOSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SPARE_AGE: Duration = Duration::from_secs(600);
@@ -58,13 +56,12 @@ pub(crate) struct SpareDirectory {
 }
 
 pub(crate) struct DiskCache {
-    disk: Arc<dyn Disk>,
+    pub(super) disk: Arc<dyn Disk>,
     limit_bytes: u64,
     budget: Arc<ByteBudget>,
     /// Keyed by the id of the local copy.
     resident_layers: Mutex<BTreeMap<u64, Weak<Layer>>>,
-    /// Those of them that were written for a volatile database.
-    volatile_layers: Mutex<BTreeMap<u64, Weak<Layer>>>,
+    pub delayed_layers: DelayedLayers,
     spare_directories: Mutex<BTreeMap<DatabaseId, SpareDirectory>>,
     /// Each with the gate that the unfinished operations in it hold.
     deferred_removals: Mutex<Vec<(PathBuf, Gate)>>,
@@ -85,7 +82,7 @@ impl DiskCache {
             limit_bytes: config.local_disk_bytes - config.local_disk_bytes / 50,
             budget: Arc::default(),
             resident_layers: Mutex::default(),
-            volatile_layers: Mutex::default(),
+            delayed_layers: DelayedLayers::default(),
             spare_directories: Mutex::default(),
             deferred_removals: Mutex::default(),
             open_files: Cache::with(
@@ -163,14 +160,10 @@ impl DiskCache {
 
     pub fn register(&self, copy_id: u64, layer: &Arc<Layer>) {
         self.resident_layers.lock().insert(copy_id, Arc::downgrade(layer));
-        if layer.store.is_volatile() {
-            self.volatile_layers.lock().insert(copy_id, Arc::downgrade(layer));
-        }
     }
 
     pub fn unregister(&self, copy_id: u64) {
         self.resident_layers.lock().remove(&copy_id);
-        self.volatile_layers.lock().remove(&copy_id);
         self.open_files.remove(&copy_id);
     }
 
@@ -178,7 +171,8 @@ impl DiskCache {
     fn select_victims(&self, byte_count: u64) -> Vec<Arc<Layer>> {
         let layers: Vec<_> = self.resident_layers.lock().values().cloned().collect();
         let mut layers: Vec<_> = layers.iter().filter_map(Weak::upgrade).collect();
-        layers.sort_by_cached_key(|layer| layer.get_last_access_s());
+        let clock_s = self.get_clock_s();
+        layers.sort_by_cached_key(|layer| (!layer.is_obsolete(clock_s), layer.get_last_access_s()));
         let mut selected_bytes = 0;
         layers.retain(|layer| {
             let is_selected = selected_bytes < byte_count;
@@ -196,13 +190,6 @@ impl DiskCache {
         }
     }
 
-    /// Returns the layers of volatile databases that have been obsolete since `clock_s`. They would
-    /// fill any disk within minutes, and displace the files that other databases are reading.
-    pub fn list_obsolete_layers(&self, clock_s: u32) -> Vec<Arc<Layer>> {
-        let layers: Vec<_> = self.volatile_layers.lock().values().cloned().collect();
-        layers.iter().filter_map(Weak::upgrade).filter(|layer| layer.is_obsolete(clock_s)).collect()
-    }
-
     /// Removes old spare directories, and keeps some space free so that writers need not wait.
     pub async fn free_space(&self) {
         let is_unused = |(_, gate): &mut (_, Gate)| gate.list_holders().is_empty();
@@ -210,9 +197,6 @@ impl DiskCache {
         for (path, _) in removals {
             self.remove_directory(&path).await;
         }
-        let obsolete_layers =
-            self.list_obsolete_layers(self.get_clock_s().saturating_sub(REUSE_PERIOD_S));
-        obsolete_layers.into_iter().for_each(Layer::start_eviction);
         loop {
             let is_full = !self.has_free_space(0);
             let is_removable = |_: &_, spare: &mut SpareDirectory| {

@@ -1,0 +1,60 @@
+//! What the attachments of a server share, apart from their files.
+
+use std::{collections::BTreeMap, sync::atomic::AtomicU64};
+
+use pagestore_commit_log::CommitLog;
+use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
+use pagestore_types::DatabaseId;
+use parking_lot::Mutex;
+
+use super::panic_backoff::PanicBackoffs;
+use crate::{StorageConfig, process::Priority};
+
+/// More would fill the foreground run queue, in which the commit log and ingest wait too.
+const MAX_FOREGROUND_HANDOVER_COUNT: u64 = 16;
+/// Bounds the connections to object storage when thousands of databases are released at once.
+const MAX_CONCURRENT_RELEASES: u64 = 256;
+
+pub(crate) struct AttachmentServices {
+    pub log: CommitLog,
+    pub active_count: AtomicU64,
+    pub failures: Failures,
+    pub(super) compactions: Resource,
+    pub(super) releases: Resource,
+    foreground_handovers: Resource,
+}
+
+/// What an attachment that ended without a handover leaves for the next one.
+#[derive(Default)]
+pub(crate) struct Failures {
+    /// The databases that were abandoned after a panic, and are to be attached again.
+    pub database_ids: Mutex<Vec<DatabaseId>>,
+    /// The last known manifest version, until the manifest has been read again.
+    pub manifest_versions: Mutex<BTreeMap<DatabaseId, u64>>,
+    pub(super) panic_backoffs: PanicBackoffs,
+}
+
+impl AttachmentServices {
+    pub fn new(config: &StorageConfig, scheduler: &Scheduler, log: CommitLog) -> Self {
+        Self {
+            log,
+            active_count: AtomicU64::new(0),
+            failures: Failures::default(),
+            compactions: scheduler
+                .create_resource("compactions", config.max_concurrent_compactions.max(1) as u64),
+            releases: scheduler.create_resource("releases", MAX_CONCURRENT_RELEASES),
+            foreground_handovers: Resource::new(
+                "foreground_handovers",
+                MAX_FOREGROUND_HANDOVER_COUNT,
+            ),
+        }
+    }
+
+    /// Selects the runtime of an attach or a release, which holds the permit until it ends. The
+    /// excess of a burst runs in the background.
+    pub fn select_handover_priority(&self, database_id: DatabaseId) -> (Priority, Option<Permit>) {
+        let permit =
+            self.foreground_handovers.try_acquire(Consumer::new(WorkClass::Commit, database_id), 1);
+        (if permit.is_some() { Priority::Foreground } else { Priority::Handover }, permit)
+    }
+}

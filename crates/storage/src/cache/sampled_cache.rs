@@ -1,0 +1,295 @@
+//! A concurrent cache that keeps the entries with the most expected reads per byte.
+//!
+//! Every miss costs one disk read whatever the entry's size, so that order minimizes disk reads. An
+//! entry's read rate starts at an estimate from its caller and then follows its hits. The victim is
+//! the worst of a few entries. See `journal/read-cache.md`.
+//!
+//! Invariants:
+//! - `used_bytes` is the sum of the sizes of all entries whenever no shard is locked for writing.
+//! - Nothing waits for a shard's lock, whose holder may have been preempted. A lookup misses and an
+//!   insertion is skipped instead, which costs one read an I/O and does not stall its thread.
+
+use std::{
+    hash::{BuildHasher, Hash},
+    sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use hashbrown::HashTable;
+use parking_lot::RwLock;
+use rustc_hash::FxBuildHasher;
+
+const SAMPLE_LENGTH: usize = 16;
+/// The caller's estimate of a read rate counts as much as this many hits.
+const PRIOR_HIT_COUNT: f32 = 0.5;
+/// An entry is unlikely to miss more than this many of its expected reads in a row, so idle time
+/// bounds its rate however often it was read before.
+const MAX_SKIPPED_READ_COUNT: f32 = 3.0;
+const TICK_S: f32 = 0.1;
+const MAX_EVICTIONS_PER_INSERTION: usize = 8;
+const RETIRED_GROUP_SLOT_COUNT: usize = 1 << 14;
+/// The share of its reads that an entry of a retired group is expected to keep.
+const RETIRED_RATE_FACTOR: f32 = 1.0 / 16.0;
+
+pub(super) trait CacheKey: Copy + Eq + Hash {
+    /// Identifies the entries that lose their readers together.
+    fn get_group_hash(&self) -> u64;
+}
+
+/// The size of a new entry, and how often it is expected to be read.
+#[derive(Clone, Copy)]
+pub(super) struct Estimate {
+    pub byte_count: u32,
+    pub reads_per_s: f32,
+}
+
+struct Slot<K, V> {
+    key: K,
+    value: V,
+    estimate: Estimate,
+    insertion_tick: u32,
+    last_read_tick: AtomicU32,
+    hit_count: AtomicU32,
+}
+
+impl<K, V> Slot<K, V> {
+    fn estimate_reads_per_s(&self, tick: u32) -> f32 {
+        let get_elapsed_s = |start_tick| tick.saturating_sub(start_tick) as f32 * TICK_S;
+        let (hit_count, idle_s) = (
+            self.hit_count.load(Relaxed),
+            get_elapsed_s(self.last_read_tick.load(Relaxed)) + TICK_S,
+        );
+        let observed_s =
+            get_elapsed_s(self.insertion_tick) + PRIOR_HIT_COUNT / self.estimate.reads_per_s;
+        let mean_rate = (hit_count as f32 + PRIOR_HIT_COUNT) / observed_s;
+        // An entry that was idle for long and is now read again gets time to show its new rate.
+        let min_rate = hit_count.min(2) as f32 * PRIOR_HIT_COUNT / idle_s;
+        mean_rate.clamp(min_rate, MAX_SKIPPED_READ_COUNT / idle_s)
+    }
+}
+
+/// Aligned so that the locks of two shards share no CPU cache line.
+#[repr(align(64))]
+struct Shard<K, V>(RwLock<Table<K, V>>);
+
+struct Table<K, V> {
+    slots: HashTable<Slot<K, V>>,
+    /// Where the next sample starts. Adjacent buckets hold unrelated keys.
+    next_bucket_index: usize,
+}
+
+pub(super) struct SampledCache<K, V> {
+    shards: Box<[Shard<K, V>]>,
+    tick: AtomicU32,
+    /// The hashes of recently retired groups. A collision only forgets a retirement.
+    retired_groups: Box<[AtomicU64]>,
+    /// Boxed, since lookups read the other fields and insertions write these.
+    usage: Box<Usage>,
+}
+
+#[derive(Default)]
+struct Usage {
+    capacity_bytes: AtomicU64,
+    used_bytes: AtomicU64,
+    /// The bits of the moving average of the victims' reads per second and byte.
+    victim_score: AtomicU32,
+}
+
+impl<K: CacheKey, V: Clone> SampledCache<K, V> {
+    pub fn new(capacity_bytes: u64) -> Self {
+        let shard_count = (capacity_bytes >> 21).clamp(1, 1024).next_power_of_two();
+        let create_shard =
+            |_| Shard(RwLock::new(Table { slots: HashTable::new(), next_bucket_index: 0 }));
+        Self {
+            shards: (0..shard_count).map(create_shard).collect(),
+            tick: AtomicU32::new(0),
+            retired_groups: (0..RETIRED_GROUP_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
+            usage: Box::new(Usage { capacity_bytes: capacity_bytes.into(), ..Usage::default() }),
+        }
+    }
+
+    #[inline]
+    fn find_shard(&self, key: &K) -> (&RwLock<Table<K, V>>, u64) {
+        let hash = FxBuildHasher.hash_one(key);
+        // A table uses the lowest bits and the highest seven.
+        (&self.shards[(hash >> 40) as usize & (self.shards.len() - 1)].0, hash)
+    }
+
+    #[inline]
+    pub fn get(&self, key: &K, counts_as_read: bool) -> Option<V> {
+        let (shard, hash) = self.find_shard(key);
+        let table = shard.try_read()?;
+        let slot = table.slots.find(hash, |slot| slot.key == *key)?;
+        if counts_as_read {
+            // Concurrent hits may count as one.
+            slot.hit_count.store(slot.hit_count.load(Relaxed).saturating_add(1), Relaxed);
+            slot.last_read_tick.store(self.tick.load(Relaxed), Relaxed);
+        }
+        Some(slot.value.clone())
+    }
+
+    /// Returns whether an entry fits, or is worth more than the entries that are being evicted.
+    pub fn is_worth_inserting(&self, Estimate { byte_count, reads_per_s }: Estimate) -> bool {
+        !self.is_over_capacity(byte_count)
+            || reads_per_s / byte_count as f32
+                > f32::from_bits(self.usage.victim_score.load(Relaxed))
+    }
+
+    /// Does nothing if `key` is present, since a key always has the same content.
+    pub fn insert(&self, key: K, value: V, estimate: Estimate) {
+        if u64::from(estimate.byte_count) > self.usage.capacity_bytes.load(Relaxed) / 4 {
+            return;
+        }
+        // Declared before the guard, so that they are freed after the lock is released.
+        let mut victims = [const { None }; MAX_EVICTIONS_PER_INSERTION];
+        let (shard, hash) = self.find_shard(&key);
+        let Some(mut table) = shard.try_write() else { return };
+        if table.slots.find(hash, |slot| slot.key == key).is_some() {
+            return;
+        }
+        for victim in victims.iter_mut().take_while(|_| self.is_over_capacity(estimate.byte_count))
+        {
+            *victim = self.evict_entry(&mut table);
+        }
+        let tick = self.tick.load(Relaxed);
+        let slot = Slot {
+            key,
+            value,
+            estimate,
+            insertion_tick: tick,
+            last_read_tick: tick.into(),
+            hit_count: 0.into(),
+        };
+        table.slots.insert_unique(hash, slot, |slot| FxBuildHasher.hash_one(slot.key));
+        self.usage.used_bytes.fetch_add(estimate.byte_count.into(), Relaxed);
+    }
+
+    fn is_over_capacity(&self, added_bytes: u32) -> bool {
+        self.get_used_bytes() + u64::from(added_bytes) > self.usage.capacity_bytes.load(Relaxed)
+    }
+
+    fn evict_entry(&self, table: &mut Table<K, V>) -> Option<V> {
+        let (tick, bucket_count) = (self.tick.load(Relaxed), table.slots.num_buckets());
+        let start = table.next_bucket_index;
+        let (victim_index, score) = (start..start + bucket_count)
+            .map(|index| index & (bucket_count - 1))
+            .filter_map(|index| {
+                Some((index, self.compute_score(table.slots.get_bucket(index)?, tick)))
+            })
+            .take(SAMPLE_LENGTH)
+            .inspect(|(index, _)| table.next_bucket_index = index + 1)
+            .min_by(|(_, a), (_, b)| a.total_cmp(b))?;
+        let (victim, _) = table.slots.get_bucket_entry(victim_index).ok()?.remove();
+        self.usage.used_bytes.fetch_sub(victim.estimate.byte_count.into(), Relaxed);
+        self.record_victim_score(score);
+        Some(victim.value)
+    }
+
+    fn record_victim_score(&self, score: f32) {
+        let average = f32::from_bits(self.usage.victim_score.load(Relaxed));
+        self.usage.victim_score.store((average + (score - average) / 32.0).to_bits(), Relaxed);
+    }
+
+    fn compute_score(&self, slot: &Slot<K, V>, tick: u32) -> f32 {
+        let group_hash = slot.key.get_group_hash();
+        let is_retired = self.find_group_slot(group_hash).load(Relaxed) == group_hash;
+        let factor = if is_retired { RETIRED_RATE_FACTOR } else { 1.0 };
+        factor * slot.estimate_reads_per_s(tick) / slot.estimate.byte_count as f32
+    }
+
+    fn find_group_slot(&self, group_hash: u64) -> &AtomicU64 {
+        &self.retired_groups[group_hash as usize % RETIRED_GROUP_SLOT_COUNT]
+    }
+
+    /// Makes the entries of a group preferred victims, or reverts that.
+    pub fn set_group_retired(&self, group_hash: u64, is_retired: bool) {
+        let slot = self.find_group_slot(group_hash);
+        match is_retired {
+            true => slot.store(group_hash, Relaxed),
+            false => _ = slot.compare_exchange(group_hash, 0, Relaxed, Relaxed),
+        }
+    }
+
+    /// Sets the time since the start, at least every [`TICK_S`].
+    pub fn set_clock(&self, elapsed: Duration) {
+        let tick = (elapsed.as_secs_f64() / f64::from(TICK_S)) as u32;
+        if self.tick.swap(tick, Relaxed) != tick {
+            // Entries lose worth over time, also while none is evicted.
+            self.record_victim_score(0.0);
+        }
+    }
+
+    /// Evicts entries until they fit `capacity_bytes`, and yields in between.
+    pub async fn set_capacity(&self, capacity_bytes: u64) {
+        self.usage.capacity_bytes.store(capacity_bytes, Relaxed);
+        let first_index = self.tick.load(Relaxed) as usize % self.shards.len();
+        let shards = self.shards.iter().cycle().skip(first_index);
+        for Shard(shard) in
+            shards.take_while(|_| self.get_used_bytes() > capacity_bytes + capacity_bytes / 256)
+        {
+            drop(shard.try_write().and_then(|mut table| self.evict_entry(&mut table)));
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.usage.used_bytes.load(Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    impl CacheKey for u64 {
+        fn get_group_hash(&self) -> u64 {
+            1 + self / 100
+        }
+    }
+
+    fn insert_entries(cache: &SampledCache<u64, ()>, keys: Range<u64>, byte_count: u32) {
+        keys.for_each(|key| cache.insert(key, (), Estimate { byte_count, reads_per_s: 0.1 }));
+    }
+
+    fn count_entries(
+        cache: &SampledCache<u64, ()>,
+        keys: Range<u64>,
+        counts_as_read: bool,
+    ) -> usize {
+        keys.filter_map(|key| cache.get(&key, counts_as_read)).count()
+    }
+
+    #[test]
+    fn a_scan_displaces_neither_entries_that_are_read_nor_small_ones() {
+        let cache = SampledCache::new(1_000_000);
+        insert_entries(&cache, 0..100, 1000);
+        insert_entries(&cache, 100..200, 100);
+        count_entries(&cache, 0..100, true);
+        insert_entries(&cache, 1000..20_000, 1000);
+        assert_eq!(count_entries(&cache, 0..200, false), 200);
+        assert_eq!(cache.get_used_bytes(), 1_000_000);
+        assert!(!cache.is_worth_inserting(Estimate { byte_count: 1000, reads_per_s: 0.05 }));
+        assert!(cache.is_worth_inserting(Estimate { byte_count: 100, reads_per_s: 0.05 }));
+    }
+
+    #[test]
+    fn entries_that_are_no_longer_read_give_way_however_often_they_were() {
+        let cache = SampledCache::new(100_000);
+        insert_entries(&cache, 0..100, 1000);
+        (0..1000).for_each(|_| _ = count_entries(&cache, 0..100, true));
+        cache.set_clock(Duration::from_secs(60));
+        insert_entries(&cache, 100..300, 1000);
+        assert_eq!(count_entries(&cache, 0..100, false), 0);
+    }
+
+    #[tokio::test]
+    async fn a_lower_capacity_evicts_retired_groups_first() {
+        let cache = SampledCache::new(1_000_000);
+        insert_entries(&cache, 0..1000, 1000);
+        cache.set_group_retired(0.get_group_hash(), true);
+        cache.set_capacity(600_000).await;
+        assert_eq!((count_entries(&cache, 0..100, false), cache.get_used_bytes()), (0, 602_000));
+    }
+}

@@ -1,0 +1,97 @@
+//! The memory of the engine. Commits and jobs borrow from it, and the block cache has the rest.
+//!
+//! Each use is a resource of its own, so that a flush never waits for the memory that it will free.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler};
+use tokio::sync::Notify;
+
+use crate::StorageConfig;
+
+/// Each update returns one part in this many of the recent peak to the cache.
+const PEAK_DECAY_DIVISOR: u64 = 32;
+
+pub(crate) struct MemoryPool {
+    total_bytes: u64,
+    /// Commits from their admission until their flush.
+    pub unflushed: Resource,
+    /// Commits that are arriving in parts, or are too large for `unflushed`.
+    pub large_commits: Resource,
+    /// Layer files that are being built and uploaded.
+    pub file_buffers: Resource,
+    /// Layer files that have not been written to the local disk yet.
+    pub new_files: Resource,
+    pub downloads: Resource,
+    pub replays: Resource,
+    /// Asks housekeeping to flush layers and shrink the cache before its next tick.
+    pub pressure: Notify,
+    /// Notified when a flush has returned memory.
+    pub flushed: Notify,
+    withheld_bytes: AtomicU64,
+    peak_borrowed_bytes: AtomicU64,
+}
+
+impl MemoryPool {
+    pub fn new(config: &StorageConfig, scheduler: &Scheduler) -> Self {
+        let &StorageConfig { shared_memory_bytes, file_buffer_bytes, .. } = config;
+        let create_resource = |name, capacity| scheduler.create_resource(name, capacity);
+        Self {
+            total_bytes: shared_memory_bytes,
+            unflushed: create_resource("unflushed_bytes", config.max_unflushed_bytes),
+            large_commits: create_resource(
+                "large_commit_bytes",
+                config.get_max_commit_memory_bytes(),
+            ),
+            file_buffers: create_resource("file_buffer_bytes", file_buffer_bytes),
+            // One database may hold only four fifths of a resource.
+            new_files: create_resource(
+                "new_file_bytes",
+                file_buffer_bytes + config.buffer_cache_bytes / 4 * 5,
+            ),
+            downloads: create_resource("download_bytes", file_buffer_bytes / 4),
+            replays: create_resource(
+                "replay_bytes",
+                (shared_memory_bytes / 6).max(file_buffer_bytes),
+            ),
+            pressure: Notify::new(),
+            flushed: Notify::new(),
+            withheld_bytes: AtomicU64::new(0),
+            peak_borrowed_bytes: AtomicU64::new(0),
+        }
+    }
+
+    /// Waits until a job may hold `byte_count` bytes of layer files. One job gets at most a third
+    /// of the buffers, so that a stuck job leaves enough for the others.
+    pub async fn acquire_file_buffer(&self, consumer: Consumer, byte_count: u64) -> Permit {
+        self.file_buffers
+            .acquire(consumer, byte_count.min(self.file_buffers.get_capacity() / 3))
+            .await
+    }
+
+    pub fn get_borrowed_bytes(&self) -> u64 {
+        let Self { unflushed, large_commits, file_buffers, new_files, downloads, replays, .. } =
+            self;
+        [unflushed, large_commits, file_buffers, new_files, downloads, replays]
+            .into_iter()
+            .map(Resource::get_usage)
+            .sum()
+    }
+
+    /// Makes the cache smaller by `byte_count`, for a process that is near its limit.
+    pub fn set_withheld_bytes(&self, byte_count: u64) {
+        if self.withheld_bytes.swap(byte_count, Relaxed) < byte_count {
+            self.pressure.notify_one();
+        }
+    }
+
+    /// Returns what is left for the cache. It leaves room for the recent peak of the borrowers,
+    /// because the scattered blocks that it would free on demand are of little use to an allocator.
+    pub fn update_cache_capacity(&self) -> u64 {
+        let peak_bytes = self.peak_borrowed_bytes.load(Relaxed);
+        let peak_bytes =
+            (peak_bytes - peak_bytes.div_ceil(PEAK_DECAY_DIVISOR)).max(self.get_borrowed_bytes());
+        self.peak_borrowed_bytes.store(peak_bytes, Relaxed);
+        self.total_bytes.saturating_sub(peak_bytes + self.withheld_bytes.load(Relaxed))
+    }
+}
