@@ -32,7 +32,10 @@ pub use checksum::ChecksumKind;
 pub use compaction_policy::{CompactionJob, CompactionPolicy, PartitionPlanner};
 pub use file_content::FileContent;
 pub use file_writer::{CommitTable, LayerFileWriter};
-pub use layer_file::{LayerFileDescription, describe_layer_file, rebuild_descriptor, visit_blocks};
+pub use layer_file::{
+    LayerFileDescription, describe_layer_file, find_last_commit_lsn, rebuild_descriptor,
+    visit_blocks,
+};
 pub use layer_map::{LayerHandle, LayerMap};
 pub use memory_layer::{AppendOutcome, MemoryContent, MemoryLayer};
 pub use source::{BaseKey, BlockSource};

@@ -269,8 +269,9 @@ impl MemoryLayer {
             *max_delay_us = durable_time.0.saturating_sub(time.0).max(*max_delay_us);
             content.byte_count += Self::estimate_bytes(commit, record_count);
             content.record_count += record_count;
-            let excess_bytes = (content.index.get_byte_count() as u64)
-                .saturating_sub(content.record_count.max(MIN_ESTIMATED_RECORD_COUNT) * BYTES_PER_RECORD);
+            let excess_bytes = (content.index.get_byte_count() as u64).saturating_sub(
+                content.record_count.max(MIN_ESTIMATED_RECORD_COUNT) * BYTES_PER_RECORD,
+            );
             let added_memory_bytes =
                 (content.byte_count + excess_bytes).saturating_sub(content.memory_bytes);
             content.memory_bytes += added_memory_bytes;

@@ -78,6 +78,11 @@ impl StorageConfig {
 
     /// Returns the most memory that one commit and its index may occupy.
     pub(crate) fn get_max_commit_memory_bytes(&self) -> u64 {
+        self.get_large_commit_bytes().max(self.shared_memory_bytes / 2)
+    }
+
+    /// Returns the memory that several large commits may occupy together.
+    pub(crate) fn get_large_commit_bytes(&self) -> u64 {
         self.max_commit_bytes / 3 * 4
     }
 

@@ -39,10 +39,7 @@ impl MemoryPool {
         Self {
             total_bytes: shared_memory_bytes,
             unflushed: create_resource("unflushed_bytes", config.max_unflushed_bytes),
-            large_commits: create_resource(
-                "large_commit_bytes",
-                config.get_max_commit_memory_bytes(),
-            ),
+            large_commits: create_resource("large_commit_bytes", config.get_large_commit_bytes()),
             file_buffers: create_resource("file_buffer_bytes", file_buffer_bytes),
             // One database may hold only four fifths of a resource.
             new_files: create_resource(

@@ -116,3 +116,19 @@ async fn shutdown_during_an_outage_meets_its_deadline_and_loses_nothing() {
         assert_pages(client.call(create_read(id, 1, 0..2)).await, 1, 0..2);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_cannot_confirm_its_ownership_reports_no_durable_lsn() {
+    let node = TestServer::start(|_| {}).await;
+    let id = node.create_database(1).await;
+    node.store.set_outage(true);
+    for message in [
+        r#"{"type": "describe"}"#,
+        r#"{"type": "reserve_commit", "holder_id": 1, "previous_lsn": 1, "duration_ms": 100}"#,
+    ] {
+        let mut client = node.connect().await;
+        let call = client.call(create_control(id, serde_json::from_str(message).unwrap()));
+        let outcome = tokio::time::timeout(std::time::Duration::from_secs(10), call).await;
+        assert!(!matches!(outcome, Ok(Ok(_))), "{message}");
+    }
+}

@@ -21,7 +21,6 @@ mod maintenance;
 mod manifest_update;
 mod panic_backoff;
 mod read;
-mod reservation;
 mod services;
 mod shutdown;
 mod tasks;
@@ -85,7 +84,6 @@ pub struct Attachment {
     durable: watch::Sender<DurableState>,
     lsn_waiters: lsn_waiters::LsnWaiters,
     admission: Mutex<AdmissionState>,
-    commit_reservation: Mutex<Option<reservation::CommitReservation>>,
     applied: Mutex<AppliedState>,
     manifest: ArcSwap<CommittedManifest>,
     /// Held from the choice of the next manifest until its layer map is published.
@@ -131,7 +129,6 @@ impl Attachment {
             map_lock: Mutex::new(()),
             durable_lsn: AtomicU64::new(durable.commit.lsn.0),
             admission: Mutex::new(AdmissionState::new(&store, &durable)),
-            commit_reservation: Mutex::default(),
             applied: Mutex::new(AppliedState::new(&durable)),
             durable: watch::Sender::new(durable),
             maintenance: MaintenanceState::new(manifest),

@@ -10,6 +10,7 @@
 
 mod detach;
 mod housekeeping;
+mod manifest_check;
 mod replay;
 mod takeover;
 
@@ -339,7 +340,10 @@ impl StorageEngine {
         let permit =
             resource.try_acquire(Consumer::new(WorkClass::Commit, database_id), byte_count);
         self.files.memory.pressure.notify_one();
-        permit.ok_or_else(|| ApiError::from(resource.record_refusal()).with_retry_after_ms(200))
+        permit.ok_or_else(|| {
+            ApiError::throttled(format!("no memory for the commit: {}", resource.record_refusal()))
+                .with_retry_after_ms(200)
+        })
     }
 
     /// Returns the memory that caches, commits and jobs occupy.

@@ -9,6 +9,11 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use pagestore_bucket::ListedObject;
 use pagestore_commit_log::{Coverage, EntryReader, LogError, LogRecovery, LogState};
 use pagestore_layers::validate_descriptors;
 use pagestore_manifest::{
@@ -17,7 +22,7 @@ use pagestore_manifest::{
 };
 use pagestore_types::{ApiError, DatabaseId, LogId, ServerAddress};
 
-use super::replay::Replay;
+use super::{manifest_check::check_manifest_is_current, replay::Replay};
 use crate::{
     AttachMode, Attachment, Result,
     attachment::{AttachmentServices, CommittedManifest, expire_whole_files, get_coverage},
@@ -43,6 +48,9 @@ pub(crate) fn create_not_owner_error(
 fn create_log_error(error: LogError) -> ApiError {
     ApiError::unavailable(format!("cannot read the previous owner's commit log: {error}"))
 }
+
+/// The layer objects of a database.
+type Listing<'a> = Shared<BoxFuture<'a, Result<Vec<ListedObject>>>>;
 
 /// Why one attempt did not attach.
 pub(crate) enum AttemptError {
@@ -160,7 +168,16 @@ impl Takeover {
     ) -> Result<Arc<Attachment>> {
         let mut suspect_version = None;
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let stored = self.read_live_manifest(database_id, priority).await?;
+            let bucket = self.files.remote.get_bucket(priority);
+            let listing = async move { Ok(bucket.list(&get_layer_prefix(database_id)).await?) }
+                .boxed()
+                .shared();
+            // The listing runs beside the read, so that it adds no round trip.
+            let stored = tokio::select! {
+                biased;
+                stored = self.read_live_manifest(database_id, priority) => stored?,
+                never = listing.clone().then(|_| std::future::pending()) => never,
+            };
             let manifest = &stored.manifest;
             let named_server = manifest.ownership.get_server();
             if mode == AttachMode::OnDemand && named_server.is_none_or(|s| !self.is_this_server(s))
@@ -171,7 +188,7 @@ impl Takeover {
             let store =
                 LayerStore::new(self.files.clone(), database_id, generation, manifest.page_size);
             let cancel_guard = store.cancel_on_drop();
-            let outcome = self.try_attach(&store, &stored, priority).await;
+            let outcome = self.try_attach(&store, &stored, listing, priority).await;
             cancel_guard.disarm();
             let error = match outcome {
                 Ok(attachment) => return Ok(attachment),
@@ -200,6 +217,7 @@ impl Takeover {
         &self,
         store: &Arc<LayerStore>,
         current: &StoredManifest,
+        listing: Listing<'_>,
         priority: Priority,
     ) -> Result<Arc<Attachment>, AttemptError> {
         let bucket = self.files.remote.get_bucket(priority);
@@ -224,6 +242,7 @@ impl Takeover {
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
         let Replay { mut map, writer_epochs, new_layers } =
             self.replay_log(store, previous, map, reader, priority).await?;
+        check_manifest_is_current(bucket, previous, &map, listing.await?).await?;
         (manifest.flushed, manifest.writer_epochs) = (map.flushed, writer_epochs);
         expire_whole_files(
             &mut manifest,

@@ -41,10 +41,7 @@ impl Layer {
         };
         self.record_access(store.disk_cache.get_clock_s());
         self.buffer.store(Some(Arc::new(LayerBuffer { content, _memory })));
-        // Small files are merged soon, and cost the disk little.
-        let delayed_sizes =
-            store.config.compaction.target_layer_bytes / 8..store.config.buffer_cache_bytes;
-        if delayed_sizes.contains(&byte_count) && store.has_short_lived_layers() {
+        if byte_count <= store.config.buffer_cache_bytes && store.has_short_lived_layers() {
             store.disk_cache.delayed_layers.0.lock().push(Arc::downgrade(self));
         } else {
             self.clone().start_write();

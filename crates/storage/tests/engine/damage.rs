@@ -154,3 +154,22 @@ async fn failing_deletes_delay_neither_compaction_nor_commits() {
         database.attachment.describe().layer_count
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_that_goes_back_while_nobody_owns_it_is_an_error_and_deletes_nothing() {
+    let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(1).await;
+    database.move_between(&a, &b).await;
+    let key = get_manifest_key(database.id);
+    let older_content = cluster.store.get_object(&key).unwrap();
+    database.create_deltas(2).await;
+    wait_for_background_work().await;
+    let (content, server) =
+        (cluster.store.get_object(&key).unwrap(), cluster.crash_and_restart(&b, false).await);
+
+    cluster.store.set_object(&key, older_content);
+    assert_damage(server.engine.attach(database.id, AttachMode::OnDemand).await, &key);
+    wait_for_background_work().await;
+    cluster.store.set_object(&key, content);
+    cluster.verify_after_crash(&server, &mut database).await;
+}

@@ -6,7 +6,7 @@ use pagestore_storage::{ChangeQuery, WriterCondition};
 use pagestore_types::{ApiError, ErrorCode, Lsn, WriterEpoch, WriterToken};
 
 use crate::support::{
-    Database, assert_retryable, create_additions, create_small_config, encode_commit, start_cluster,
+    Database, create_additions, create_small_config, encode_commit, start_cluster,
 };
 
 async fn submit(
@@ -89,31 +89,6 @@ async fn an_invalid_commit_changes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_reservation_ends_with_its_commit_its_release_or_its_duration() {
-    let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
-    let attachment = database.attachment.clone();
-    let reserve_commit = async |holder_id, previous_lsn, duration_s| {
-        let duration = Duration::from_secs(duration_s);
-        attachment
-            .reserve_commit(holder_id, Lsn(previous_lsn), duration)
-            .await
-            .map(|o| o.is_granted)
-    };
-    assert_eq!(reserve_commit(1, 0, 3).await, Ok(true));
-    assert_eq!(reserve_commit(2, 0, 0).await, Ok(false));
-    assert_eq!(reserve_commit(2, 0, 3).await, Ok(false));
-    assert_eq!(reserve_commit(1, 0, 0).await, Ok(true));
-    assert_eq!(reserve_commit(2, 0, 3).await, Ok(true));
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    assert_eq!(reserve_commit(1, 0, 3).await, Ok(true));
-
-    database.commit(create_additions(10, 1, [0])).await;
-    assert_eq!(reserve_commit(1, 0, 3).await, Ok(false));
-    assert_eq!(reserve_commit(2, 10, 3).await, Ok(true));
-    assert_eq!(reserve_commit(2, 10, 61).await.unwrap_err().code, ErrorCode::InvalidArgument);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_commit_into_expired_history_is_never_acknowledged() {
     let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
     for lsn in [10, 20, 30] {
@@ -124,15 +99,6 @@ async fn a_commit_into_expired_history_is_never_acknowledged() {
         let error = submit(&database, database.epoch, previous_lsn, lsn).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::LsnExpired);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_former_owner_refuses_a_reservation() {
-    let (cluster, former_owner, owner, mut database) = start_cluster(create_small_config()).await;
-    let former_attachment = database.attachment.clone();
-    cluster.fail_over(&mut database, &former_owner, &owner).await;
-    database.commit_additions(1).await;
-    assert_retryable(former_attachment.reserve_commit(1, Lsn(0), Duration::from_secs(1)).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,57 @@
+//! Detects a manifest that the store has replaced by an older version while nobody owned it.
+//!
+//! Only durable commits are ever written to a layer. So no layer, not even an orphan, can end above
+//! the last commit of a current manifest and its log.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_bucket::{Bucket, BucketError, ListedObject};
+use pagestore_layers::{LayerIdentity, find_last_commit_lsn};
+use pagestore_manifest::{Manifest, ObjectName, get_manifest_key};
+use pagestore_types::ApiError;
+
+use super::takeover::AttemptError;
+use crate::files::FileMap;
+
+/// Enough for the summary and the last commit block of a layer of the target size.
+const TAIL_BYTES: u64 = 1 << 20;
+const MAX_CONCURRENT_READS: usize = 16;
+
+/// Fails if one of `objects` has a commit above those of `map`, which was built from `manifest`.
+pub(super) async fn check_manifest_is_current(
+    bucket: &Bucket,
+    manifest: &Manifest,
+    map: &FileMap,
+    objects: Vec<ListedObject>,
+) -> Result<(), AttemptError> {
+    let (&Manifest { database_id, page_size, .. }, end_lsn) = (manifest, map.flushed.lsn);
+    let listed_names: BTreeSet<_> = map.iter_files().map(|layer| layer.descriptor.name).collect();
+    let candidates: Vec<_> = (objects.into_iter())
+        .filter(|object| object.key.ends_with(".delta"))
+        .filter_map(|object| Some((ObjectName::parse(&object.key)?, object)))
+        .filter(|(name, _)| name.generation >= manifest.generation && !listed_names.contains(name))
+        .collect();
+    let check_object = |(name, ListedObject { key, byte_count, .. })| async move {
+        let tail =
+            match bucket.get_range(&key, byte_count.saturating_sub(TAIL_BYTES)..byte_count).await {
+                Err(BucketError::NotFound { .. }) => return Ok(()),
+                result => result.map_err(ApiError::from)?,
+            };
+        match find_last_commit_lsn(
+            &tail,
+            byte_count,
+            &LayerIdentity { database_id, name, page_size },
+        ) {
+            Some(lsn) if lsn > end_lsn => Err(AttemptError::Suspect(format!(
+                "object {} or its log is out of date: they end at lsn {end_lsn}, but {key} has lsn {lsn}",
+                get_manifest_key(database_id)
+            ))),
+            _ => Ok(()),
+        }
+    };
+    stream::iter(candidates)
+        .map(Ok)
+        .try_for_each_concurrent(MAX_CONCURRENT_READS, check_object)
+        .await
+}
