@@ -22,6 +22,9 @@ favors the last holder. A move dropped the lock, and 20 moves under three writer
   up, so the abandoned request would get the lock.
 - **A statement that is not read-only does not always write.** `CREATE TABLE IF NOT EXISTS` claims to, and `INSERT INTO temp.t SELECT`
   only reads the main database. The prediction therefore also uses the first keyword and the list of databases.
+- **The next holder's epoch is opened when the commit is admitted**, not when it is durable, so the two log writes of a handoff
+  overlap. In three alternating runs, eight writers made 276, 158 and 172 commits/s before, and 391, 280 and 133 after. That was a debug
+  build at a load average of 45, so the gain is within the noise. In each run, the writers' counts differed by at most 2.
 - **A move hands the reservation to the destination** before the release, and only if it is held. A grace period after each attach
   would delay every first write. Waiting for the holder would let a client delay a move. A field in the manifest would need a new
   format.
@@ -32,5 +35,3 @@ favors the last holder. A move dropped the lock, and 20 moves under three writer
   or to expire, so one paused reader would stall all writers, and a failover would depend on clocks. Nothing else does.
 - **Locking early for a transaction that read and then wrote last time** would avoid `SQLITE_BUSY_SNAPSHOT`, but a reader would
   block writers, which WAL mode promises not to do.
-- **Opening the next holder's epoch when the commit is admitted**, not when it is durable, would overlap the two log writes of a
-  handoff. It is the next step if the commit rate of several writers matters.

@@ -3,6 +3,8 @@
 //! Invariants:
 //! - A database has at most one holder. Its reservation ends with the next commit, its release or
 //!   its duration. While a request waits, only the first one can become the holder.
+//! - A commit ends it when it is admitted, so that the next holder's epoch is logged beside it. That
+//!   holder is answered only once both are durable.
 //! - Commits do not check it: writer epochs and `previous_lsn` keep the log correct without it.
 //! - It is held in memory. A move hands it to the destination before that can serve the database,
 //!   and a failover drops it.
@@ -117,6 +119,11 @@ impl Reservations {
             Some(transaction) => open_epoch(attachment, previous_lsn, transaction).await?,
             None => None,
         };
+        if is_holder {
+            let admitted_lsn = attachment.get_admitted_lsn();
+            let max_wait = get_wait_timeout(u32::MAX);
+            attachment.wait_for_lsn(&[], admitted_lsn, None, max_wait).await?;
+        }
         let query = ChangeQuery {
             after_lsn: transaction.map_or(attachment.get_durable_lsn(), |_| previous_lsn),
             after_epoch: transaction.and_then(|transaction| transaction.previous_epoch),
@@ -161,13 +168,13 @@ impl Reservations {
         });
         loop {
             let (is_holder, position, holder) = self.update_open_queue(database_id, |queue| {
-                let durable_lsn = attachment.get_durable_lsn();
+                let admitted_lsn = attachment.get_admitted_lsn();
                 let position =
-                    queue.find_waiter(&signal).filter(|_| request.accepts_lsn(durable_lsn));
+                    queue.find_waiter(&signal).filter(|_| request.accepts_lsn(admitted_lsn));
                 let is_holder = position.is_some()
                     && attachment.is_active()
-                    && queue.start_request(request.holder_id, duration, durable_lsn);
-                (is_holder, position, queue.get_holder(durable_lsn))
+                    && queue.start_request(request.holder_id, duration, admitted_lsn);
+                (is_holder, position, queue.get_holder(admitted_lsn))
             })?;
             if is_holder
                 || position.is_none()
@@ -180,17 +187,12 @@ impl Reservations {
             let holder = holder.filter(|holder| position == Some(0) && !holder.is_starting);
             let expiration_time = (holder.filter(|holder| holder.request_count == 0))
                 .map_or(deadline, |holder| holder.expiration_time.min(deadline));
-            let next_lsn =
-                holder.map_or(Lsn::MAX, |holder| Lsn(holder.previous_lsn.0.saturating_add(1)));
+            let reserved_lsn = holder.map_or(Lsn::MAX, |holder| holder.previous_lsn);
             tokio::select! {
                 biased;
                 () = signal.notified() => {}
                 () = sleep_until(expiration_time) => {}
-                result = attachment.wait_for_lsn(&[], next_lsn, None, max_wait), if holder.is_some() => {
-                    if result.as_ref().is_err_and(|error| error.code != ErrorCode::LsnNotDurable) {
-                        result?;
-                    }
-                }
+                result = attachment.wait_for_admission(reserved_lsn), if holder.is_some() => result?,
             }
         }
     }
@@ -204,11 +206,11 @@ impl Reservations {
         successor: Option<ServerAddress>,
     ) -> Result<(), ApiError> {
         let attachment = engine.get_attachment(database_id);
-        let durable_lsn = attachment.map_or(Lsn::ZERO, |attachment| attachment.get_durable_lsn());
+        let admitted_lsn = attachment.map_or(Lsn::ZERO, |attachment| attachment.get_admitted_lsn());
         let holder = self.update_queue(database_id, |queue| {
             queue.release_count += 1;
             queue.wake_first_waiter();
-            queue.get_holder(durable_lsn)
+            queue.get_holder(admitted_lsn)
         });
         let _release = self.update_on_drop(database_id, |queue| queue.release_count -= 1);
         if let (Some(holder), Some(successor)) = (holder, &successor) {

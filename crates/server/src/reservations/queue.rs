@@ -27,9 +27,9 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    pub fn get_holder(&self, durable_lsn: Lsn) -> Option<Holder> {
+    pub fn get_holder(&self, admitted_lsn: Lsn) -> Option<Holder> {
         self.holder.filter(|holder| {
-            (holder.is_starting || holder.previous_lsn >= durable_lsn)
+            (holder.is_starting || holder.previous_lsn >= admitted_lsn)
                 && (holder.request_count > 0 || holder.expiration_time > Instant::now())
         })
     }
@@ -39,19 +39,19 @@ impl Queue {
     }
 
     /// Makes `id` the holder, with one more unanswered request, unless another has or awaits that.
-    pub fn start_request(&mut self, id: u64, duration: Duration, durable_lsn: Lsn) -> bool {
+    pub fn start_request(&mut self, id: u64, duration: Duration, admitted_lsn: Lsn) -> bool {
         if let Some(holder) = &mut self.holder {
             // The duration of an adopted reservation starts with the database's first request.
             holder.expiration_time = holder.expiration_time.min(Instant::now() + holder.duration);
         }
-        let holder = self.get_holder(durable_lsn);
+        let holder = self.get_holder(admitted_lsn);
         let first_id = holder.map(|holder| holder.id).or(self.waiters.front().map(|(id, _)| *id));
         if first_id.is_some_and(|first_id| first_id != id) {
             return false;
         }
         self.holder = Some(Holder {
             id,
-            previous_lsn: durable_lsn,
+            previous_lsn: admitted_lsn,
             duration,
             expiration_time: Instant::now(),
             request_count: holder.map_or(0, |holder| holder.request_count) + 1,

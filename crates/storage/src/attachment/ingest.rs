@@ -74,6 +74,8 @@ pub(super) struct AdmissionState {
     pub is_closed: bool,
     pub has_opened_writer: bool,
     pub last_lsn: Lsn,
+    /// Is dropped when `last_lsn` rises. It exists only while something waits for that.
+    pub commit_signal: Option<tokio::sync::watch::Sender<()>>,
     pub last_time: Timestamp,
     pub writer_epochs: Arc<Vec<WriterEpochStart>>,
     /// Covers the queue and the memory layers.
@@ -88,6 +90,7 @@ impl AdmissionState {
             is_closed: false,
             has_opened_writer: false,
             last_lsn: durable.commit.lsn,
+            commit_signal: None,
             last_time: durable.commit.time,
             writer_epochs: durable.writer_epochs.clone(),
             memory: UnflushedMemory::new(store),

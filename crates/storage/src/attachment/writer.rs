@@ -155,6 +155,26 @@ impl Attachment {
         durable.check_epoch(epoch).map(|_| (epoch, durable.commit.lsn))
     }
 
+    /// Returns the LSN of the last admitted commit, which may never become durable.
+    pub fn get_admitted_lsn(&self) -> Lsn {
+        self.admission.lock().last_lsn
+    }
+
+    /// Waits until a commit above `lsn` has been admitted.
+    pub async fn wait_for_admission(&self, lsn: Lsn) -> Result<()> {
+        loop {
+            let mut signal = match &mut *self.admission.lock() {
+                admission if admission.last_lsn > lsn => return Ok(()),
+                admission => admission.commit_signal.get_or_insert_default().subscribe(),
+            };
+            tokio::select! {
+                biased;
+                () = self.scopes.requests.cancelled() => return Err(self.store.create_refusal()),
+                _ = signal.changed() => {}
+            }
+        }
+    }
+
     /// Admits a commit. Calls are ordered as they are made, not as their tickets are polled.
     pub fn submit_commit(
         self: &Arc<Self>,
@@ -216,6 +236,7 @@ impl Attachment {
         let time = admission.last_time.max(wall_time);
         admission.last_lsn = commit.lsn;
         admission.last_time = time;
+        admission.commit_signal = None;
         let payload = LogPayload::Commit { commit: Arc::new(commit), time };
         Ok(self.enqueue(&mut admission, Some((payload, peak_bytes))))
     }
