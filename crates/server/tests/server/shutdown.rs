@@ -119,7 +119,7 @@ async fn shutdown_during_an_outage_meets_its_deadline_and_loses_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_server_that_cannot_confirm_its_ownership_reports_no_durable_lsn() {
-    let node = TestServer::start(|_| {}).await;
+    let node = TestServer::start_simulated(|_| {}).await;
     let id = node.create_database(1).await;
     node.store.set_outage(true);
     for message in [

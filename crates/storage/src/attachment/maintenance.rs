@@ -166,9 +166,10 @@ impl Attachment {
                 Job::Compaction => self.run_compaction_steps(None).await,
                 Job::Cleanup => self.clean_up_objects(false).await,
             };
+            // A layer may have been found damaged, by this job or by a read.
+            self.update_read_depth();
             if let Err(error) = outcome {
                 self.record_background_error(job.get_name(), &error);
-                self.update_read_depth();
                 state.is_requested.store(true, Ordering::SeqCst);
                 backoff.sleep().await;
             }

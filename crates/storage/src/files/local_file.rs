@@ -189,6 +189,7 @@ impl LayerStore {
         let Some(spare) = disk_cache.take_spare_directory(self.database_id) else { return };
         if let Err(error) = self.rename_directory(&spare).await {
             tracing::warn!(path = ?spare.path, %error, "cannot reuse a cache directory");
+            disk_cache.defer_removal(spare.path, pagestore_lifecycle::Gate::new());
             return;
         }
         let mut layers: BTreeMap<_, _> = layers.iter().map(|l| (l.descriptor.name, l)).collect();

@@ -49,9 +49,9 @@ async fn an_image_in_the_memory_layer_does_not_survive_a_shrink() {
 #[tokio::test(start_paused = true)]
 async fn a_read_of_a_page_with_very_many_records_in_one_commit_yields_its_thread() {
     let config = pagestore_storage::StorageConfig::new(1 << 30, 0);
-    let (_cluster, server, _, mut database) = crate::support::start_cluster(config).await;
+    let (_cluster, server, _, mut database) = start_cluster(config).await;
     let _flush = server.pause_at("flush.before_upload", &database);
-    database.commit(crate::support::create_additions(1, 1, vec![0; 300_000])).await;
-    assert_eq!(database.attachment.try_read_page(0, pagestore_types::Lsn(1)), Ok(None));
+    database.commit(create_additions(1, 1, vec![0; 300_000])).await;
+    assert_eq!(database.attachment.try_read_page(0, Lsn(1)), Ok(None));
     database.verify(&[0]).await;
 }
