@@ -16,8 +16,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use hdrhistogram::Histogram;
 use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_commit_log::{
-    BackgroundServices, CommitLog, Coverage, DurabilityTicket, LogConfig, LogEntry, LogError,
-    LogPayload, LogRecovery,
+    BackgroundServices, CommitLog, CommitPart, Coverage, DurabilityTicket, LogConfig, LogEntry,
+    LogError, LogPayload, LogRecovery, RecoveredEntry,
 };
 use pagestore_object_server::{FaultAction, FaultRule, ObjectServer, ObjectServerConfig};
 use pagestore_platform::Environment;
@@ -190,8 +190,11 @@ async fn recover_databases(
     recovery.seal(log_id).await?;
     let recover_database = |Database { id, lsn, flushed_lsn }| async move {
         let mut recovered_lsn = flushed_lsn;
-        for payload in recovery.read_entries(log_id, id, GENERATION, flushed_lsn).await? {
-            let LogPayload::Commit { commit, .. } = payload else { panic!("unexpected epoch") };
+        let reader = recovery.find_entries(log_id, id, GENERATION, flushed_lsn).await?;
+        for entry in reader.read_parts(u64::MAX).try_concat().await? {
+            let RecoveredEntry::CommitPart(CommitPart { commit, .. }) = entry else {
+                panic!("unexpected epoch")
+            };
             assert_eq!(commit.previous_lsn, recovered_lsn);
             recovered_lsn = commit.lsn;
         }

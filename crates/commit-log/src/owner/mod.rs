@@ -47,8 +47,7 @@ pub use self::{
     ticket::DurabilityTicket,
 };
 use crate::{
-    Coverage, EntryReader, LogClosed, LogConfig, LogEntry, LogError, LogHeader, LogPayload,
-    LogRecovery,
+    Coverage, EntryReader, LogClosed, LogConfig, LogEntry, LogError, LogHeader, LogRecovery,
     format::{HeaderCas, StoredHeader, StreamId},
     recovery::{RunSource, discard_sealed_log},
 };
@@ -167,17 +166,6 @@ impl CommitLog {
             shared.update_batcher(|batcher| batcher.mark_covered(stream));
         }
         shared.ledger.lock().remove_covered_runs(stream, coverage);
-    }
-
-    /// Reads all that [`Self::find_own_entries`] locates above the manifest's flushed LSN.
-    pub async fn read_own_entries(
-        &self,
-        database_id: DatabaseId,
-        generation: Generation,
-    ) -> Result<Vec<LogPayload>, LogError> {
-        let stored = pagestore_manifest::read_manifest(&self.0.shared.bucket, database_id).await?;
-        let above_lsn = stored.map_or(Lsn::ZERO, |stored| stored.manifest.flushed.lsn);
-        self.find_own_entries(database_id, generation, above_lsn).await?.read_all().await
     }
 
     /// Waits until the appended entries of a generation are durable, and then is like

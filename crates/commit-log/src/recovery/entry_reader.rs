@@ -10,7 +10,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{LogRecovery, sealed_log::SealedLog};
 use crate::{
-    Coverage, LogClosed, LogError, LogPayload, RecoveredEntry,
+    Coverage, LogClosed, LogError, RecoveredEntry,
     format::{EntryDecoder, Run, get_log_prefix},
 };
 
@@ -88,32 +88,6 @@ impl EntryReader {
         stream::try_unfold(parts, |mut parts| async move {
             Ok(parts.read_batch().await?.map(|entries| (entries, parts)))
         })
-    }
-
-    /// Like [`Self::read_parts`], but joins the parts of each commit, whatever its size.
-    pub fn read_batches(
-        self,
-        batch_bytes: u64,
-    ) -> impl Stream<Item = Result<Vec<LogPayload>, LogError>> + Send {
-        let mut batches = Vec::new();
-        self.read_parts(batch_bytes).map_ok(move |entries| {
-            let join_part = |entry| match entry {
-                RecoveredEntry::WriterEpoch(start) => Some(LogPayload::WriterEpoch(start)),
-                RecoveredEntry::CommitPart(mut part) => {
-                    batches.append(&mut part.commit.batches);
-                    part.is_last.then(|| {
-                        part.commit.batches = std::mem::take(&mut batches);
-                        LogPayload::Commit { commit: Arc::new(part.commit), time: part.time }
-                    })
-                }
-            };
-            entries.into_iter().filter_map(join_part).collect()
-        })
-    }
-
-    /// Reads the whole stream into memory.
-    pub async fn read_all(self) -> Result<Vec<LogPayload>, LogError> {
-        self.read_batches(u64::MAX).try_concat().await
     }
 }
 

@@ -30,7 +30,7 @@ use self::{
     window_cache::MAX_WINDOW_COUNT,
 };
 use crate::{
-    LogError, LogHeader, LogPayload,
+    LogError, LogHeader,
     fetch::RunFetcher,
     format::{StoredHeader, StreamId},
 };
@@ -108,17 +108,6 @@ impl LogRecovery {
         let runs = log.runs.iter_stream_runs(StreamId { database_id, generation });
         let source = RunSource::SealedLog(log.clone());
         Ok(EntryReader::new(self.clone(), log_id, source, runs, above_lsn))
-    }
-
-    /// Reads all that [`Self::find_entries`] locates.
-    pub async fn read_entries(
-        &self,
-        log_id: LogId,
-        database_id: DatabaseId,
-        generation: Generation,
-        above_lsn: Lsn,
-    ) -> Result<Vec<LogPayload>, LogError> {
-        self.find_entries(log_id, database_id, generation, above_lsn).await?.read_all().await
     }
 
     /// Returns the sorted generations of databases that have entries in a sealed log.

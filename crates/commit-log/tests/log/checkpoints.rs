@@ -169,7 +169,7 @@ async fn recovery_cost_is_logarithmic_when_no_database_flushes() {
     let (recovery, log_id) = (fixture.create_recovery(), fixture.log.get_id());
     recovery.seal(log_id).await.unwrap();
     fixture.store.take_requests();
-    let reads = database_ids().map(|id| recovery.read_entries(log_id, id, GENERATION, Lsn::ZERO));
+    let reads = database_ids().map(|id| read_entries(&recovery, log_id, id, GENERATION, Lsn::ZERO));
     let expected = create_small_commits(1..=COMMIT_COUNT);
     assert!(try_join_all(reads).await.unwrap().iter().all(|payloads| *payloads == expected));
     let requests = fixture.store.take_requests();

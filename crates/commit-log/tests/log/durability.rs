@@ -29,7 +29,7 @@ async fn every_kind_of_entry_is_recovered_in_order() {
     assert_eq!(fixture.recover(SECOND, 0).await.unwrap(), []);
     let recovery = fixture.create_recovery();
     let other_generation =
-        recovery.read_entries(fixture.log.get_id(), FIRST, Generation(2), Lsn(0));
+        read_entries(&recovery, fixture.log.get_id(), FIRST, Generation(2), Lsn(0));
     assert_eq!(other_generation.await.unwrap(), []);
 }
 

@@ -2,17 +2,19 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
+use futures::TryStreamExt;
 use pagestore_bucket::{
     Bucket, Interception, InterceptionHandle, MemoryFaults, MemoryStore, RequestFilter,
     RequestKind, create_cluster_at_level,
 };
 use pagestore_commit_log::{
-    CommitLog, Coverage, DurabilityTicket, LogConfig, LogEntry, LogError, LogPayload, LogRecovery,
+    CommitLog, Coverage, DurabilityTicket, EntryReader, LogConfig, LogEntry, LogError, LogPayload,
+    LogRecovery, RecoveredEntry,
 };
 use pagestore_manifest::{Manifest, Ownership, get_manifest_key};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_types::{
-    Commit, DatabaseId, Generation, Lsn, PageSize, RecordBatch, ServerAddress, Timestamp,
+    Commit, DatabaseId, Generation, LogId, Lsn, PageSize, RecordBatch, ServerAddress, Timestamp,
     WriterEpoch, WriterEpochStart, WriterToken,
     envelope::{FormatLevel, StoredFormat},
 };
@@ -50,6 +52,35 @@ pub fn create_epoch_start(epoch: u64) -> WriterEpochStart {
 /// Lets all checkpoints, merges and retries finish.
 pub async fn advance_until_idle() {
     sleep(Duration::from_secs(60)).await;
+}
+
+/// Reads a stream in four batches, and joins the parts of its commits.
+pub async fn read_payloads(reader: EntryReader) -> Result<Vec<LogPayload>, LogError> {
+    let (batch_bytes, mut batches) = (reader.get_byte_count() / 4, Vec::new());
+    let join_part = |entry| match entry {
+        RecoveredEntry::WriterEpoch(start) => Some(LogPayload::WriterEpoch(start)),
+        RecoveredEntry::CommitPart(mut part) => {
+            batches.append(&mut part.commit.batches);
+            part.is_last.then(|| {
+                part.commit.batches = std::mem::take(&mut batches);
+                LogPayload::Commit { commit: Arc::new(part.commit), time: part.time }
+            })
+        }
+    };
+    let entries = reader.read_parts(batch_bytes).try_concat().await?;
+    let payloads = entries.into_iter().filter_map(join_part).collect();
+    assert!(batches.is_empty(), "the stream ended inside a commit");
+    Ok(payloads)
+}
+
+pub async fn read_entries(
+    recovery: &LogRecovery,
+    log_id: LogId,
+    database_id: DatabaseId,
+    generation: Generation,
+    above_lsn: Lsn,
+) -> Result<Vec<LogPayload>, LogError> {
+    read_payloads(recovery.find_entries(log_id, database_id, generation, above_lsn).await?).await
 }
 
 pub struct Fixture {
@@ -120,7 +151,7 @@ impl Fixture {
     ) -> Result<Vec<LogPayload>, LogError> {
         let (recovery, log_id) = (self.create_recovery(), self.log.get_id());
         recovery.seal(log_id).await?;
-        recovery.read_entries(log_id, database_id, GENERATION, Lsn(above_lsn)).await
+        read_entries(&recovery, log_id, database_id, GENERATION, Lsn(above_lsn)).await
     }
 
     pub async fn read_own_entries(
@@ -128,7 +159,8 @@ impl Fixture {
         database_id: DatabaseId,
         above_lsn: u64,
     ) -> Result<Vec<LogPayload>, LogError> {
-        self.log.find_own_entries(database_id, GENERATION, Lsn(above_lsn)).await?.read_all().await
+        read_payloads(self.log.find_own_entries(database_id, GENERATION, Lsn(above_lsn)).await?)
+            .await
     }
 
     pub fn intercept_owner_puts(&self, key: &str, action: Interception) -> InterceptionHandle {

@@ -89,7 +89,7 @@ async fn packs_of_an_own_reader_are_deleted_only_after_it_ends() {
     let reader = fixture.log.find_own_entries(FIRST, GENERATION, Lsn::ZERO).await.unwrap();
     fixture.mark_flushed(FIRST, 1, 0);
     advance_until_idle().await;
-    assert_eq!(reader.read_all().await.unwrap(), [payload]);
+    assert_eq!(read_payloads(reader).await.unwrap(), [payload]);
     advance_until_idle().await;
     assert!(fixture.list_keys(".pack").is_empty());
 }
@@ -109,7 +109,7 @@ async fn scan_does_not_keep_a_long_tail_in_memory() {
     }
     let reader = find_sealed_entries(&fixture).await;
     fixture.store.take_requests();
-    assert_eq!(reader.read_all().await.unwrap(), payloads);
+    assert_eq!(read_payloads(reader).await.unwrap(), payloads);
     let cached_segment_count = payloads.len() - count_reads(&fixture, ".segment");
     assert!((1..=(64 << 10) / 500).contains(&cached_segment_count), "{cached_segment_count}");
 }

@@ -22,7 +22,7 @@ async fn open_log_cannot_be_read() {
     let fixture = Fixture::new().await;
     let (recovery, log_id) = (fixture.create_recovery(), fixture.log.get_id());
     assert_eq!(recovery.list_logs().await.unwrap(), [log_id]);
-    let read = || recovery.read_entries(log_id, FIRST, GENERATION, Lsn::ZERO);
+    let read = || read_entries(&recovery, log_id, FIRST, GENERATION, Lsn::ZERO);
     assert_eq!(read().await, Err(LogError::NotSealed(log_id)));
     assert_eq!(recovery.trim_sealed_log(log_id).await, Err(LogError::NotSealed(log_id)));
     recovery.seal(log_id).await.unwrap();
@@ -171,7 +171,7 @@ async fn sealed_log_is_trimmed_only_when_manifests_cover_every_entry() {
     });
     assert!(fixture.create_recovery().trim_sealed_log(log_id).await.unwrap());
     fixture.assert_only_fences_remain().await;
-    let stale_read = recovery.read_entries(log_id, SECOND, GENERATION, Lsn::ZERO);
+    let stale_read = read_entries(&recovery, log_id, SECOND, GENERATION, Lsn::ZERO);
     assert_eq!(stale_read.await, Err(LogError::Changed(log_id)));
 }
 

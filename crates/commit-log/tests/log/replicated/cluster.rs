@@ -175,6 +175,6 @@ impl Cluster {
     ) -> Result<Vec<LogPayload>, LogError> {
         let (sealer, log_id) = (self.create_sealer(), self.log.get_id());
         sealer.seal(log_id).await?;
-        sealer.read_entries(log_id, database_id, GENERATION, Lsn::ZERO).await
+        read_entries(&sealer, log_id, database_id, GENERATION, Lsn::ZERO).await
     }
 }

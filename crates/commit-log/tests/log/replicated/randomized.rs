@@ -20,7 +20,7 @@ use tokio::{
 
 use super::cluster::*;
 use crate::{
-    fixture::GENERATION,
+    fixture::{GENERATION, read_entries},
     randomized::{History, generate_config, generate_faults, get_seed_count},
 };
 
@@ -113,7 +113,7 @@ async fn run_history(seed: u64) -> (u64, bool) {
 
     for (index, history) in histories.iter().enumerate() {
         let (database_id, above_lsn) = (DatabaseId(index as u128), Lsn(history.flushed_lsn));
-        let payloads = sealer.read_entries(log_id, database_id, GENERATION, above_lsn).await;
+        let payloads = read_entries(&sealer, log_id, database_id, GENERATION, above_lsn).await;
         history
             .verify_recovery(payloads.unwrap_or_else(|error| panic!("seed {seed}: {error}")), seed);
     }
