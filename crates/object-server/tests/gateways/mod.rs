@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, stream};
 use hyper::{Method, header::HeaderValue};
 use pagestore_bucket::{Bucket, BucketConfig, RetryPolicy, verify_cluster, wait_for_cluster};
 use pagestore_platform::Environment;
@@ -113,6 +114,10 @@ async fn truncated_listing_without_a_token_is_continued() {
         })
     });
     let bucket = Bucket::connect(&config.await).unwrap();
+    let (keys, writer) = ((0..1001).map(|index| index.to_string()), &server.connect());
+    let write_key = async |key: String| writer.put(&key, "").await.unwrap();
+    stream::iter(keys).for_each_concurrent(16, write_key).await;
+    assert_eq!(bucket.list("").await.unwrap().len(), 1001);
     // The start-up check lists objects and directories in pages of one key.
     verify_cluster(&bucket, &Environment::system()).await.unwrap();
 }
