@@ -9,6 +9,7 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 use axum::Router;
 use pagestore_bucket::Bucket;
 use pagestore_controller::{ControllerConfig, ControllerServices};
+use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
 use pagestore_platform::{Environment, MemoryDisk};
 use pagestore_protocol::Authenticator;
 use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
@@ -24,6 +25,7 @@ use tokio::{
 use crate::{context::Context, damage::accept_damage_report, monitor::SHUTDOWN_TIMEOUT};
 
 pub(crate) const ADMIN_TOKEN: &str = "the-admin-token-of-the-simulated-cluster";
+const FENCED_EVENT: &str = "server fenced";
 const PORT: u16 = 6400;
 /// The delay before a process that has ended by itself starts again.
 const RESTART_DELAY: Duration = Duration::from_millis(50);
@@ -65,25 +67,34 @@ pub(crate) struct StopRequest {
     pub downtime: Duration,
 }
 
-/// One run of a server or controller, from its start to its exit.
+/// One run of a node, from its start to its exit.
 pub(crate) struct Process {
     /// `<host>#<restart count>`, which is also its client name in the object store.
     pub name: String,
     pub environment: Environment,
     pub disk: MemoryDisk,
+    pub journal: Arc<SimulatedJournalDisk>,
     /// Present while a server is running.
     pub engine: RefCell<Option<Arc<StorageEngine>>>,
     stop_request: watch::Sender<Option<StopRequest>>,
 }
 
 impl Process {
-    fn new(context: &Context, host: &str, restart_count: usize, disk: MemoryDisk) -> Rc<Self> {
+    fn new(
+        context: &Context,
+        host: &str,
+        restart_count: usize,
+        disk: MemoryDisk,
+        journal: SimulatedJournalDisk,
+    ) -> Rc<Self> {
+        journal.set_sync_latency(context.scenario.disk_latency);
         disk.set_latency(context.scenario.disk_latency);
         disk.start_operation_log();
         Rc::new(Self {
             name: format!("{host}#{restart_count}"),
             environment: Environment::simulated(&context.network, host),
             disk,
+            journal: Arc::new(journal),
             engine: RefCell::default(),
             stop_request: watch::Sender::default(),
         })
@@ -106,18 +117,22 @@ impl Process {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Server,
+    Controller,
+    LogServer,
+}
+
 pub(crate) struct Host {
     pub name: String,
-    /// `None` for a controller.
-    server_id: Option<ServerId>,
+    pub role: Role,
+    /// The commit log survives the loss of one replica, so one log server has an unreliable disk.
+    pub has_unreliable_journal: bool,
     process: RefCell<Rc<Process>>,
 }
 
 impl Host {
-    pub fn is_server(&self) -> bool {
-        self.server_id.is_some()
-    }
-
     /// Returns the running process, or the last one while the host is down.
     pub fn get_process(&self) -> Rc<Process> {
         self.process.borrow().clone()
@@ -131,40 +146,53 @@ impl Host {
 pub(crate) struct Cluster {
     pub servers: Vec<Rc<Host>>,
     pub controllers: Vec<Rc<Host>>,
+    pub log_servers: Vec<Rc<Host>>,
 }
 
 impl Cluster {
     pub fn start(context: &Rc<Context>) -> Rc<Self> {
-        let start_host = |name: String, server_id| {
-            let process = RefCell::new(Process::new(context, &name, 0, MemoryDisk::new()));
-            let host = Rc::new(Host { name, server_id, process });
-            spawn_local(supervise_host(context.clone(), host.clone()));
-            host
+        let start_hosts = |role, prefix: &str, count: usize| {
+            let start_host = |index| {
+                let name = format!("{prefix}-{index}");
+                let (disk, journal) = Default::default();
+                let process = RefCell::new(Process::new(context, &name, 0, disk, journal));
+                let host =
+                    Rc::new(Host { name, role, has_unreliable_journal: index == 0, process });
+                spawn_local(supervise_host(context.clone(), host.clone()));
+                host
+            };
+            (0..count).map(start_host).collect()
         };
-        let server_ids = (0..context.scenario.server_count).map(get_server_id);
+        let scenario = &context.scenario;
         Rc::new(Self {
-            servers: server_ids.map(|id| start_host(id.to_string(), Some(id))).collect(),
-            controllers: (0..context.scenario.controller_count)
-                .map(|index| start_host(format!("controller-{index}"), None))
-                .collect(),
+            servers: start_hosts(Role::Server, "server", scenario.server_count),
+            controllers: start_hosts(Role::Controller, "controller", scenario.controller_count),
+            log_servers: start_hosts(Role::LogServer, "log-server", scenario.log_server_count),
         })
     }
 
     pub fn iter_hosts(&self) -> impl Iterator<Item = &Rc<Host>> {
-        self.servers.iter().chain(&self.controllers)
+        self.servers.iter().chain(&self.controllers).chain(&self.log_servers)
     }
 }
 
 async fn supervise_host(context: Rc<Context>, host: Rc<Host>) {
     let mut old_disks = vec![MemoryDisk::new()];
+    let mut old_journals = vec![Rc::new(SimulatedJournalDisk::default())];
+    let mut inherited_cluster_id = None;
     for restart_count in 1.. {
         let process = host.get_process();
         let (bucket, address) =
             (context.store.connect_as(&process.name), format!("{}:{PORT}", host.name));
+        if let Some(cluster_id) = inherited_cluster_id {
+            bucket.bind_to_cluster(cluster_id);
+        }
         let mut execution = Box::pin(async {
-            match &host.server_id {
-                Some(id) => run_server(&context, &process, id, &address, bucket).await,
-                None => run_controller(&context, &process, &address, bucket).await,
+            let (id, bucket) = (host.name.parse().expect("the id is valid"), bucket.clone());
+            match host.role {
+                Role::Server => run_server(&context, &process, &id, &address, bucket).await,
+                Role::Controller => run_controller(&context, &process, &address, bucket).await,
+                Role::LogServer => run_log_server(&context, &process, &id, &address, bucket).await,
             }
         });
         let result = tokio::select! {
@@ -176,7 +204,10 @@ async fn supervise_host(context: Rc<Context>, host: Rc<Host>) {
         context.network.crash_host(&host.name);
         context.store.set_disconnected(&process.name, true);
         old_disks.push(process.disk.create_snapshot());
+        old_journals.push(Rc::new(process.journal.create_snapshot()));
         drop(execution);
+        inherited_cluster_id =
+            bucket.get_cluster_id().filter(|_| matches!(result, Ok(FENCED_EVENT)));
         process.record_engine_counters(&context);
         match result {
             Ok(kind) => context.recorder.record_event(kind, format_args!("{}", process.name)),
@@ -189,12 +220,14 @@ async fn supervise_host(context: Rc<Context>, host: Rc<Host>) {
 
         let request = *process.stop_request.borrow();
         sleep(request.map_or(RESTART_DELAY, |request| request.downtime)).await;
-        let disk = recover_disk(
-            &context,
-            &old_disks,
-            request.map_or(DiskOutcome::Intact, |request| request.disk),
-        );
-        host.process.replace(Process::new(&context, &host.name, restart_count, disk));
+        let outcome = request.map_or(DiskOutcome::Intact, |request| request.disk);
+        let disk = recover_disk(&context, &old_disks, outcome);
+        let journal = match (outcome, host.has_unreliable_journal) {
+            (DiskOutcome::Empty, true) => SimulatedJournalDisk::default(),
+            (DiskOutcome::Old, true) => context.random.choose_one(&old_journals).create_snapshot(),
+            _ => old_journals[old_journals.len() - 1].create_snapshot(),
+        };
+        host.process.replace(Process::new(&context, &host.name, restart_count, disk, journal));
     }
 }
 
@@ -247,10 +280,18 @@ async fn run_server(
     process.engine.replace(Some(server.get_engine().clone()));
     tokio::select! {
         biased;
-        () = server.wait_until_fenced() => return Ok("server fenced"),
+        () = server.wait_until_fenced() => return Ok(FENCED_EVENT),
         () = process.wait_for_stop(StopMode::Terminate) => {}
     }
-    let result = timeout(SHUTDOWN_TIMEOUT, server.shut_down()).await;
+    check_shutdown(context, process, server.shut_down()).await
+}
+
+async fn check_shutdown(
+    context: &Context,
+    process: &Process,
+    shutdown: impl Future<Output = ()>,
+) -> ExitResult {
+    let result = timeout(SHUTDOWN_TIMEOUT, shutdown).await;
     let violation =
         |_| format!("P4: the process has not exited {SHUTDOWN_TIMEOUT:?} after SIGTERM");
     context.recorder.check_result(&process.name, result.map_err(violation));
@@ -277,4 +318,31 @@ async fn run_controller(
     let controller = pagestore_controller::start(config, services, |_| Router::new()).await?;
     controller.run_until(process.wait_for_stop(StopMode::Terminate)).await?;
     Ok("process terminated")
+}
+
+async fn run_log_server(
+    context: &Context,
+    process: &Process,
+    id: &ServerId,
+    address: &str,
+    bucket: Bucket,
+) -> ExitResult {
+    let settings = LogServerSettings {
+        controller_addresses: list_controller_addresses(context),
+        ..LogServerSettings::new(id.clone(), address)
+    };
+    let services = LogServerServices {
+        environment: process.environment.clone(),
+        authenticator: Authenticator::parse(ADMIN_TOKEN)?,
+        bucket,
+        disk: process.journal.clone(),
+        journal_runtime: Handle::current(),
+    };
+    let server = LogServer::start(settings, services).await?;
+    process.wait_for_stop(StopMode::Terminate).await;
+    let metrics = server.encode_metrics();
+    let segment_count = (metrics.lines())
+        .find_map(|line| line.strip_prefix("pagestore_log_server_segments_total ")?.parse().ok());
+    context.recorder.add_to_count("segments on log servers", segment_count.unwrap_or(0));
+    check_shutdown(context, process, server.shut_down()).await
 }

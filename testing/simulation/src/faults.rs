@@ -11,7 +11,7 @@ use tokio::{
 };
 
 use crate::{
-    cluster::{Cluster, DiskOutcome, Host, StopMode, StopRequest},
+    cluster::{Cluster, DiskOutcome, Host, Role, StopMode, StopRequest},
     context::Context,
     damage::corrupt_store_writes,
     scenario::create_store_faults,
@@ -145,7 +145,9 @@ pub(crate) async fn inject_faults(context: &Rc<Context>, cluster: &Rc<Cluster>, 
 
 async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
     let Context { random, network, store, recorder, scenario, .. } = context;
-    let host = random.choose_one(if random.generate_bool(0.75) {
+    let host = random.choose_one(if scenario.log_server_count > 0 && random.generate_bool(0.5) {
+        &cluster.log_servers
+    } else if random.generate_bool(0.75) {
         &cluster.servers
     } else {
         &cluster.controllers
@@ -251,15 +253,22 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
         }
         Fault::DiskFull => {
             process.disk.set_capacity(Some(process.disk.get_used_bytes()));
+            process.journal.set_capacity(Some(process.journal.count_bytes()));
             sleep(duration).await;
+            process.journal.set_capacity(None);
             process.disk.set_capacity(None);
         }
         Fault::DiskErrors => {
             process.disk.set_failing(true);
+            process.journal.set_sync_failure(true);
             sleep(duration).await;
+            process.journal.set_sync_failure(false);
             process.disk.set_failing(false);
         }
         Fault::DiskBitFlips => {
+            if host.has_unreliable_journal {
+                process.journal.corrupt_blocks(|_, _| random.generate_bool(0.1));
+            }
             for (path, _) in process.disk.list_files() {
                 // An empty file has no bit to flip.
                 let _ = process.disk.flip_bit(&path, random.generate_u64());
@@ -286,7 +295,7 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
 }
 
 fn arm_failpoints(context: &Context, host: &Host, action: FailpointAction) -> [FailpointHandle; 3] {
-    let options = if host.is_server() { SERVER_FAILPOINTS } else { CONTROLLER_FAILPOINTS };
+    let options = if host.role == Role::Server { SERVER_FAILPOINTS } else { CONTROLLER_FAILPOINTS };
     let names = [(); 3].map(|()| context.random.choose_one(options));
     context.recorder.record_event("failpoints armed", format_args!("{names:?}"));
     names.map(|name| host.get_process().environment.failpoints.arm(name, None, action))

@@ -47,13 +47,18 @@ async fn find_leak(
     ensure!(info.operation_count == 0, "operations are unfinished: {:?}", info.operations);
     ensure!(info.retired_log_count == 0, "{} retired logs are not trimmed", info.retired_log_count);
 
-    // An ended log keeps its header and its final seal.
+    // An ended log keeps its header, and its final seal unless it ended on log servers.
     let log_keys = context.store.list_keys("logs/");
     let get_directory = |key: &str| key.rsplit_once('/').map(|(directory, _)| directory.to_owned());
     for keys in log_keys.chunk_by(|left, right| get_directory(left) == get_directory(right)) {
         let is_live =
             info.servers.iter().any(|server| keys[0].contains(&server.log_id.to_string()));
-        ensure!(is_live || keys.len() == 2, "an ended log has the objects {keys:?}");
+        let is_trimmed = match keys {
+            [seal, header] => seal.ends_with(".segment") && header.ends_with("/header"),
+            [header] => header.ends_with("/header") && !cluster.log_servers.is_empty(),
+            _ => false,
+        };
+        ensure!(is_live || is_trimmed, "an ended log has the objects {keys:?}");
     }
 
     let mut attached_ids = BTreeSet::new();

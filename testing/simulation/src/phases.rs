@@ -58,7 +58,9 @@ pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
     if context.random.generate_bool(0.5) && context.store.list_damaged_keys().is_empty() {
         let includes_live = context.random.generate_bool(0.3);
         run_check(context, "deletions finish", workload.delete_databases(includes_live)).await?;
-        run_check(context, "nothing leaks", wait_for_cleanup(context, &cluster, &workload)).await?;
+        let result = wait_for_cleanup(context, &cluster, &workload).await;
+        result.map_err(|violation| format!("nothing leaks: {violation}"))?;
+        context.recorder.add_to_count("cleanup verified", 1);
     }
     cluster.servers.iter().for_each(|host| host.get_process().record_engine_counters(context));
     Ok(())

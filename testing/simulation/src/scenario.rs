@@ -23,12 +23,15 @@ pub enum Profile {
     Realistic,
     /// Like `small`, and the object store silently loses and misplaces writes
     Damage,
+    /// Like `small`, with the commit logs on log servers
+    Replicated,
 }
 
 #[derive(Debug)]
 pub(crate) struct Scenario {
     pub server_count: usize,
     pub controller_count: usize,
+    pub log_server_count: usize,
     pub database_count: usize,
     pub writer_count: usize,
     pub page_size: PageSize,
@@ -75,6 +78,9 @@ impl Scenario {
                 ),
                 ..small
             },
+            Profile::Replicated => {
+                Self { log_server_count: random.choose_one(&[3, 3, 4, 5]), ..small }
+            }
             Profile::Damage => {
                 let write_faults = vec![Fault::StoreWriteFaults; small.faults.len() / 2 + 1];
                 Self { faults: [&small.faults[..], &write_faults].concat(), ..small }
@@ -88,6 +94,7 @@ impl Scenario {
         Self {
             server_count: random.choose_one(&[1, 2, 2, 3, 3, 3]),
             controller_count: random.generate_in_range(1..=2),
+            log_server_count: 0,
             database_count: random.generate_in_range(1..=3),
             writer_count: random.generate_in_range(1..=2),
             page_size: PageSize::try_from(random.choose_one(&[512, 512, 512, 2048]))

@@ -6,6 +6,7 @@ use pagestore_simulation::{Profile, run_seed};
 
 /// Without these, a passing run would show little.
 const REQUIRED_EVENTS: &[&str] = &[
+    "cleanup verified",
     "commit acknowledged",
     "database deleted",
     "evicted_layers",
@@ -41,7 +42,21 @@ fn promises_hold_under_faults() {
 
 #[test]
 fn promises_hold_with_default_settings_and_realistic_databases() {
-    check_seeds(Profile::Realistic, 8, &["database deleted", "flushes", "move", "read verified"]);
+    check_seeds(
+        Profile::Realistic,
+        8,
+        &["cleanup verified", "database deleted", "flushes", "move", "read verified"],
+    );
+}
+
+#[test]
+fn promises_hold_with_log_servers() {
+    check_seeds(Profile::Replicated, 24, &["read verified", "segments on log servers"]);
+}
+
+#[test]
+fn damaged_store_gives_the_right_answer_or_an_error_that_names_the_object() {
+    check_seeds(Profile::Damage, 48, &["damage reported", "read verified"]);
 }
 
 #[test]
