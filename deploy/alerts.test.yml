@@ -40,15 +40,16 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations: { summary: "No controller is active, so there is no failover and new clients cannot connect." }
 
+  # Real scrapes are not aligned with evaluations.
   - name: a backlog without new segments
-    interval: 1m
+    interval: 61s
     input_series:
       - { series: 'pagestore_server_log_backlog_bytes{instance="a"}', values: "100x20" }
       - { series: 'pagestore_server_log_segments_total{instance="a"}', values: "0+50x9 450x10" }
     alert_rule_test:
       - { alertname: PagestoreCommitsStalled, eval_time: 9m }
       - alertname: PagestoreCommitsStalled
-        eval_time: 12m
+        eval_time: 13m
         exp_alerts:
           - exp_labels: { severity: page, instance: a }
             exp_annotations: { summary: "Commits on a are not becoming durable. Check the object store." }

@@ -60,9 +60,15 @@ class Database:
         """Return what changed after `after_lsn`, waiting up to `timeout_s` for a later commit."""
         return parse_model(ChangeSet, json.loads(self._database.read_changes(after_lsn, timeout_s)))
 
-    def open_writer(self) -> Writer:
-        """Start a new writer epoch, which fences every earlier writer."""
-        return Writer(self._database.open_writer())
+    def open_writer(
+        self, *, expected_epoch: int | None = None, expected_lsn: int | None = None
+    ) -> Writer:
+        """Start a new writer epoch, which fences every earlier writer.
+
+        Nobody is fenced if the current epoch is not `expected_epoch` (`WriterFencedError`), or if
+        the log does not end at `expected_lsn` (`LsnConflictError`).
+        """
+        return Writer(self._database.open_writer(expected_epoch, expected_lsn))
 
     def set_retention(self, retention_s: int | None) -> None:
         """Set how long past versions stay readable. `None` keeps all of them."""

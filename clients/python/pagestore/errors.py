@@ -4,7 +4,7 @@ from typing import ClassVar
 
 
 class PagestoreError(Exception):
-    """A failed call. The client raises a retryable error only after its timeout."""
+    """A failed call. A retryable error follows its timeout, or an overload."""
 
     code: ClassVar[str] = "unknown"
     is_retryable: ClassVar[bool] = False
@@ -25,7 +25,7 @@ class LsnNotDurableError(PagestoreError):
 
 
 class ThrottledError(PagestoreError):
-    """Backpressure or a rate limit lasted for the whole timeout."""
+    """The server is overloaded, or backpressure lasted for the whole timeout."""
 
     code = "throttled"
     is_retryable = True

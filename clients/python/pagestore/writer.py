@@ -60,8 +60,9 @@ class Writer:
     def commit(self, records: Records, *, page_count: int, lsn: int | None = None) -> int:
         """Submit a commit, wait until it is durable, and return its LSN.
 
-        After `LsnNotDurableError` the commit is still queued. Call `wait_until_durable`, because a
-        repeated `commit` would apply `records` twice.
+        After `LsnNotDurableError` or `UnauthenticatedError`, the commit is still queued if
+        `submitted_lsn` has advanced. Then call `wait_until_durable`, because a repeated `commit`
+        would apply `records` twice.
         """
         lsn = self.submit_commit(records, page_count=page_count, lsn=lsn)
         self.wait_until_durable(lsn)
@@ -82,3 +83,14 @@ class Writer:
         if self._finalizer.awaited_lsn < lsn <= submitted_lsn:
             self._finalizer.awaited_lsn = lsn
         self._writer.wait_until_durable(lsn)
+
+    def check_epoch(self) -> None:
+        """Raise `WriterFencedError` if a later writer was opened before the call."""
+        self._writer.check_epoch()
+
+    def wait_until_fenced(self, timeout_s: float | None = None) -> bool:
+        """Return `True` within a second after a later writer is opened, also if this one is idle.
+
+        Return `False` if this writer is still the current one after `timeout_s`.
+        """
+        return self._writer.wait_until_fenced(timeout_s)

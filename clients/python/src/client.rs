@@ -42,7 +42,11 @@ impl Client {
         Ok(Self {
             client: executor.run_future(python, api::Client::connect(config.clone()))?,
             executor,
-            read_client: api::Client::new(config)?,
+            // No timer runs between its calls, so it cannot close a connection later.
+            read_client: api::Client::new(api::ClientConfig {
+                controller_idle_timeout: Duration::ZERO,
+                ..config
+            })?,
             read_executor: Executor::create_inline().map_err(PyErr::from)?,
             request_timeout,
         })

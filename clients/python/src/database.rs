@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_client::{
-    self as api, Lsn, MAX_PAGES_PER_READ, ReadOptions, Timestamp, VersionQuery,
+    self as api, Lsn, MAX_PAGES_PER_READ, ReadOptions, Timestamp, VersionQuery, WriterCondition,
+    WriterEpoch,
 };
 use pyo3::{prelude::*, types::PyBytes};
 
@@ -116,8 +117,21 @@ impl Database {
         self.executor.run_future(python, changes).map(encode_json)
     }
 
-    fn open_writer(&self, python: Python<'_>) -> Result<Writer> {
-        let writer = self.executor.run_future(python, self.database.open_writer())?;
+    fn open_writer(
+        &self,
+        python: Python<'_>,
+        expected_epoch: Option<u64>,
+        expected_lsn: Option<u64>,
+    ) -> Result<Writer> {
+        let condition = WriterCondition {
+            expected_epoch: expected_epoch.map(WriterEpoch),
+            expected_lsn: expected_lsn.map(Lsn),
+        };
+        let writer = if condition == WriterCondition::default() {
+            self.executor.run_future(python, self.database.open_writer())?
+        } else {
+            self.executor.run_future(python, self.database.open_writer_if(condition))?
+        };
         Ok(Writer::new(writer, self.executor.clone(), self.request_timeout))
     }
 

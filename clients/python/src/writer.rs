@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use pagestore_client::{self as api, ApiError, ErrorCode, Lsn};
 use pyo3::prelude::*;
 
-use crate::{error::Result, executor::Executor, records::Records};
+use crate::{client::parse_duration, error::Result, executor::Executor, records::Records};
 
 #[pyclass(frozen, module = "pagestore._native")]
 pub struct Writer {
@@ -65,6 +65,26 @@ impl Writer {
                 result => return Ok(result.map(|_| lsn.0)?),
             }
         }
+    }
+
+    fn check_epoch(&self, python: Python<'_>) -> Result<()> {
+        self.executor.run_future(python, self.writer.check_epoch())
+    }
+
+    fn wait_until_fenced(&self, python: Python<'_>, timeout_s: Option<f64>) -> Result<bool> {
+        let timeout =
+            timeout_s.map_or(Ok(Duration::MAX), |value| parse_duration("timeout_s", value))?;
+        self.executor.run_future(python, async {
+            if let Ok(result) = tokio::time::timeout(timeout, self.writer.wait_until_fenced()).await
+            {
+                return result.map(|()| true);
+            }
+            // `false` must mean that the epoch was confirmed, and not that no answer came in time.
+            match self.writer.check_epoch().await {
+                Err(error) if error.code == ErrorCode::WriterFenced => Ok(true),
+                result => result.map(|()| false),
+            }
+        })
     }
 
     fn wait_until_durable(&self, python: Python<'_>, lsn: u64) -> Result<()> {

@@ -4,6 +4,7 @@ import multiprocessing
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
@@ -165,3 +166,41 @@ for _ in range(20_000):
 """
     subprocess.run([sys.executable, "-c", program], check=True)
     assert database.get_status().durable_lsn == 20_000
+
+
+def test_idle_writer_learns_of_its_fence(database):
+    writer = database.open_writer()
+    writer.check_epoch()
+    assert not writer.wait_until_fenced(timeout_s=0)
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(writer.wait_until_fenced)
+        database.open_writer()
+        assert future.result()
+    assert writer.wait_until_fenced(timeout_s=0)
+    with pytest.raises(errors.WriterFencedError):
+        writer.check_epoch()
+
+
+def test_conditional_open_fences_nobody_unless_its_condition_holds(database):
+    former = database.open_writer(expected_epoch=0)
+    current = database.open_writer(expected_epoch=former.epoch, expected_lsn=0)
+    current.commit(INCREMENT, page_count=1)
+    with pytest.raises(errors.WriterFencedError):
+        database.open_writer(expected_epoch=former.epoch)
+    with pytest.raises(errors.LsnConflictError):
+        database.open_writer(expected_lsn=0)
+    assert current.commit(INCREMENT, page_count=1) == 2
+
+
+def test_new_token_resumes_a_writer_whose_token_expired(client, database):
+    restricted_client = Client(token=client.issue_token(database, can_write=True))
+    writer = restricted_client.open_database(database.name).open_writer()
+    restricted_client.set_token(client.issue_token(database, can_write=True, ttl_s=1))
+    # The connection to the next server presents the expired token.
+    client.move_database(database, "server-1")
+    time.sleep(1.5)
+    with pytest.raises(errors.UnauthenticatedError):
+        writer.commit(INCREMENT, page_count=1)
+    restricted_client.set_token(client.issue_token(database, can_write=True))
+    writer.wait_until_durable()
+    assert read_counter(database, writer.commit(INCREMENT, page_count=1)) == 2

@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use pagestore_protocol::{
-    Access, Request,
+    Access, ControllerLink, Request,
     control::{
         ClusterInfo, ControllerRequest, CreateOptions, DatabaseInfo, DatabaseList,
         DatabaseSelector, DatabaseUpdate, FinalizationResult, IssuedToken, LogServerInfo,
@@ -17,16 +17,17 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    ClientConfig, Database,
-    controller_link::ControllerLink,
-    endpoint::{Connector, EndpointPool},
-    retry::Retry,
-    route::Route,
+    ClientConfig, Database, endpoint_pool::EndpointPool, known_databases::KnownDatabases,
+    retry::Retry, route::Route,
 };
+
+/// A lookup costs less than the owner's confirmation, so it has this long to answer alone.
+const LOOKUP_HEDGE_DELAY: Duration = Duration::from_millis(20);
 
 struct Shared {
     config: Arc<ClientConfig>,
     controller: Arc<ControllerLink>,
+    known_databases: Arc<Mutex<KnownDatabases>>,
     /// The pool for the next database. Each database in it holds one reference.
     open_pool: Mutex<Arc<EndpointPool>>,
 }
@@ -40,15 +41,17 @@ impl Client {
     /// Creates a client without any I/O. Connections are opened on first use.
     pub fn new(config: ClientConfig) -> Result<Self, ApiError> {
         let addresses = config.parse_controller_addresses()?;
-        let token = Mutex::new(config.token.clone());
-        let connector = Connector {
-            environment: config.environment.clone(),
+        let (environment, token) = (config.environment.clone(), config.token.clone());
+        let controller = ControllerLink::for_client(
+            environment,
             token,
-            controller_id: Mutex::new(None),
-        };
+            addresses,
+            config.controller_idle_timeout,
+        );
         Ok(Self(Arc::new(Shared {
             config: Arc::new(config),
-            controller: Arc::new(ControllerLink::new(connector, addresses)),
+            controller: Arc::new(controller),
+            known_databases: Arc::default(),
             open_pool: Mutex::default(),
         })))
     }
@@ -58,28 +61,49 @@ impl Client {
     pub async fn connect(config: ClientConfig) -> Result<Self, ApiError> {
         let client = Self::new(config)?;
         let mut retry = client.create_retry(client.0.config.request_timeout);
-        client.0.controller.try_each_controller(&Request::Ping, &mut retry).await?;
+        retry.try_each_controller(&client.0.controller, &Request::Ping).await?;
         Ok(client)
     }
 
-    /// Replaces the token, for example before it expires. Open databases and writers reconnect
+    /// Replaces the token, before or after it expires. Open databases and writers reconnect
     /// with it when a server refuses the old one.
     pub fn set_token(&self, token: Secret) {
-        *self.0.controller.connector.token.lock() = token;
+        self.0.controller.connector.set_token(token);
     }
 
-    /// Looks a database up and opens it. With an id, this works during an object store outage: if
-    /// no controller has the lease, the database is opened at its last known server.
+    /// Looks a database up and opens it.
+    ///
+    /// A database that this client has opened before needs no controller: its owner can confirm
+    /// that it still exists. With an id, the call also works during an object store outage: if no
+    /// controller has the lease, the database is opened at its last known server.
     pub async fn open_database(
         &self,
         database: impl Into<DatabaseSelector>,
     ) -> Result<Database, ApiError> {
-        let database = database.into();
+        let selector = database.into();
+        tokio::select! {
+            biased;
+            result = self.open_through_controller(selector.clone()) => result,
+            Some(database) = self.open_known_database(&selector) => Ok(database),
+        }
+    }
+
+    async fn open_known_database(&self, selector: &DatabaseSelector) -> Option<Database> {
+        let info = self.0.known_databases.lock().find_database(selector)?;
+        tokio::time::sleep(LOOKUP_HEDGE_DELAY).await;
+        let database = self.open_database_at(info.id, info.page_size, info.server);
+        database.get_status().await.is_ok().then_some(database)
+    }
+
+    async fn open_through_controller(
+        &self,
+        database: DatabaseSelector,
+    ) -> Result<Database, ApiError> {
         let id = database.id;
         let mut retry = self.create_retry(self.0.config.request_timeout);
-        let lookup = self.0.controller.call_with_retry_condition(
+        let lookup = retry.call_controller(
+            &self.0.controller,
             ControllerRequest::GetDatabase { database },
-            &mut retry,
             |error| error.is_retryable() && error.page_size.is_none(),
         );
         match (lookup.await, id) {
@@ -92,6 +116,7 @@ impl Client {
 
     /// Opens a database without a lookup. `info.server` may be out of date.
     pub fn open_database_from_info(&self, info: DatabaseInfo) -> Database {
+        self.0.known_databases.lock().insert_database(&info);
         self.open_database_at(info.id, info.page_size, info.server)
     }
 
@@ -111,7 +136,9 @@ impl Client {
         if database_count >= self.0.config.databases_per_connection {
             *pool = Arc::default();
         }
-        let route = Route::new(id, server, self.0.controller.clone(), pool.clone());
+        let Shared { controller, known_databases, .. } = &*self.0;
+        let route =
+            Route::new(id, server, controller.clone(), pool.clone(), known_databases.clone());
         Database::new(page_size, route, self.0.config.clone())
     }
 
@@ -197,12 +224,12 @@ impl Client {
             Err(error) if error.code == ErrorCode::DatabaseNotFound && database.id.is_none() => {
                 let request =
                     Request::Controller(ControllerRequest::DeleteDatabase { database }.into());
-                return controller.try_each_controller(&request, &mut retry).await?.decode_json();
+                return retry.try_each_controller(controller, &request).await?.decode_json();
             }
             Err(error) => return Err(error),
         }
         let request = ControllerRequest::DeleteDatabase { database };
-        match controller.call(request, &mut retry).await {
+        match retry.call_controller(controller, request, ApiError::is_retryable).await {
             // An attempt whose response was lost may have deleted it.
             Err(error) if error.code == ErrorCode::DatabaseNotFound && retry.failure_count > 0 => {
                 Ok(())
@@ -290,7 +317,9 @@ impl Client {
         request: ControllerRequest,
         timeout: Duration,
     ) -> Result<T, ApiError> {
-        self.0.controller.call(request, &mut self.create_retry(timeout)).await
+        self.create_retry(timeout)
+            .call_controller(&self.0.controller, request, ApiError::is_retryable)
+            .await
     }
 
     fn create_retry(&self, timeout: Duration) -> Retry {

@@ -17,7 +17,7 @@ use std::{
 
 use pagestore_protocol::{MAX_REQUEST_FRAME_BYTES, Response};
 use pagestore_types::{
-    ApiError, Commit, ErrorCode, Lsn, PageSize, Record, RecordBatch, RecordBatchBuilder,
+    ApiError, Commit, ErrorCode, Lsn, PageSize, Record, RecordBatch, RecordBatchBuilder, Secret,
 };
 use tokio::{sync::oneshot, time::Instant};
 
@@ -55,6 +55,7 @@ pub(crate) fn decode_acknowledgement(response: Response, lsn: Lsn) -> Result<Lsn
 /// | Error | The commit |
 /// |---|---|
 /// | retryable | is still being resent after `request_timeout`, until the writer is dropped |
+/// | `unauthenticated` | is resent once the client has a new token, unless the writer is dropped first |
 /// | `writer_fenced` with `final_lsn` | is not stored and never will be |
 /// | any other | may be stored; a new writer's durable LSN tells |
 #[derive(Debug)]
@@ -96,6 +97,8 @@ pub(crate) struct CommitQueue {
     pub submitted_lsn: Lsn,
     /// The error that ended the writer.
     pub failure: Option<ApiError>,
+    /// The token that a server refused last, and its error.
+    pub token_refusal: Option<(Secret, ApiError)>,
     /// The last retryable error since the last acknowledgement.
     pub last_error: Option<ApiError>,
     /// Whether the `Writer` has been dropped.
@@ -110,6 +113,7 @@ impl CommitQueue {
             durable_lsn,
             submitted_lsn: durable_lsn,
             failure: None,
+            token_refusal: None,
             last_error: None,
             is_closed: false,
         }
@@ -164,6 +168,12 @@ impl CommitQueue {
             entry.deliver_result(Err(error.clone()));
         }
         self.buffered_bytes = 0;
+    }
+
+    /// Fails all acknowledgements, and keeps their commits for the next token.
+    pub fn record_token_refusal(&mut self, token: Secret, error: ApiError) {
+        self.entries.iter_mut().for_each(|entry| entry.deliver_result(Err(error.clone())));
+        self.token_refusal = Some((token, error));
     }
 
     /// Fails the acknowledgements that are older than `timeout`. Returns when the next one expires.

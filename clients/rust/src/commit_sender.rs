@@ -9,7 +9,7 @@
 use std::{collections::VecDeque, future::poll_fn, sync::Arc};
 
 use pagestore_protocol::{CommitRequest, Connection, PendingResponse, Request, WriterState};
-use pagestore_types::{ApiError, Commit, ErrorCode, Lsn, WriterEpoch};
+use pagestore_types::{ApiError, Commit, ErrorCode, Lsn, Secret, WriterEpoch};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -93,6 +93,7 @@ impl CommitSender {
         while self.wait_for_commit().await {
             let mut retry = Retry::new(MAX_TIMEOUT, MAX_TIMEOUT);
             loop {
+                let token = route.controller.connector.get_token();
                 let (round, connection) = route.get_connection(&retry).await;
                 let result = match connection {
                     Ok(connection) => self.drain_queue(&connection, &mut retry).await,
@@ -103,13 +104,47 @@ impl CommitSender {
                 let is_outcome_unknown =
                     error.code == ErrorCode::Unavailable && error.owner.is_none();
                 self.queue.lock().last_error = Some(error.clone()).filter(ApiError::is_retryable);
-                Box::pin(route.prepare_retry(round, error, &mut retry)).await?;
+                match Box::pin(route.prepare_retry(round, error, &mut retry)).await {
+                    Err(error) if error.code == ErrorCode::Unauthenticated => {
+                        self.wait_for_new_token(token, error).await?;
+                    }
+                    result => result?,
+                }
                 if is_outcome_unknown {
                     Box::pin(self.skip_durable_commits()).await;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Fails if the writer has ended, or if its token has been refused and not replaced.
+    pub fn check_usable(&self, queue: &CommitQueue) -> Result<(), ApiError> {
+        let connector = &self.database.get_route().controller.connector;
+        match (&queue.failure, &queue.token_refusal) {
+            (Some(error), _) => Err(error.clone()),
+            (_, Some((token, error))) if *token == connector.get_token() => Err(error.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Reports `error` to the callers. Returns it if the writer is dropped before `refused_token`
+    /// is replaced.
+    async fn wait_for_new_token(
+        &self,
+        refused_token: Secret,
+        error: ApiError,
+    ) -> Result<(), ApiError> {
+        self.update_queue(|queue| queue.record_token_refusal(refused_token.clone(), error.clone()));
+        let connector = &self.database.get_route().controller.connector;
+        while !self.queue.lock().is_closed {
+            tokio::select! {
+                biased;
+                () = self.submission_signal.notified() => {}
+                () = connector.wait_for_other_token(&refused_token) => return Ok(()),
+            }
+        }
+        Err(error)
     }
 
     /// Returns `false` if the queue is empty and will stay so.
@@ -179,7 +214,7 @@ impl CommitSender {
     /// the other databases on the connection.
     fn fill_pipeline(&self, connection: &Connection, pipeline: &mut Pipeline, is_probing: bool) {
         let limits = connection.get_limits();
-        let max_commit_count = limits.max_requests_in_flight / 2;
+        let max_commit_count = limits.get_class_credit() / 2;
         let max_bytes =
             if is_probing { PROBE_WINDOW_BYTES } else { limits.max_bytes_in_flight / 4 * 3 };
         loop {
@@ -215,7 +250,7 @@ impl CommitSender {
         }
     }
 
-    fn update_queue<T>(&self, update: impl FnOnce(&mut CommitQueue) -> T) {
+    pub fn update_queue<T>(&self, update: impl FnOnce(&mut CommitQueue) -> T) {
         let mut queue = self.queue.lock();
         update(&mut queue);
         self.database.record_durable_lsn(queue.durable_lsn);

@@ -19,6 +19,8 @@ pub struct ClientConfig {
     pub request_timeout: Duration,
     /// How long a responsive node may work on a move, drain, flush, compaction or eviction.
     pub operation_timeout: Duration,
+    /// How long a connection to a controller stays open after a call, for the next one.
+    pub controller_idle_timeout: Duration,
     /// How many open databases share one connection to a server.
     pub databases_per_connection: usize,
     /// A writer refuses further commits while its unacknowledged ones hold this much memory.
@@ -35,6 +37,7 @@ impl ClientConfig {
             token: token.into(),
             request_timeout: Duration::from_secs(30),
             operation_timeout: Duration::from_secs(3600),
+            controller_idle_timeout: Duration::from_millis(100),
             databases_per_connection: 64,
             max_writer_buffer_bytes: 256 << 20,
             environment: Environment::system(),

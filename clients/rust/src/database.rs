@@ -9,11 +9,8 @@ use std::{
     time::Duration,
 };
 
-use bytes::{Bytes, BytesMut};
-use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_protocol::{
-    CommitRequest, MAX_PAGES_PER_READ, PageNumbers, Pages, ReadRequest, Request, Response,
-    WriterState,
+    CommitRequest, Request, Response, WriterState,
     control::{ReservationReply, ReservationRequest, ServerRequest},
 };
 use pagestore_types::{
@@ -22,30 +19,16 @@ use pagestore_types::{
     WriterToken,
 };
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 
 use crate::{
     ClientConfig, Writer,
     commit_queue::{decode_acknowledgement, prepare_commit},
     config::MAX_TIMEOUT,
+    read::MAX_SERVER_WAIT_COUNT,
     retry::Retry,
     route::Route,
 };
-
-/// How many requests of one long `read_pages` call are in flight.
-const MAX_CONCURRENT_READS: usize = 8;
-/// A server reduces a longer wait to this, so the read is repeated.
-const MAX_SERVER_WAIT: Duration = Duration::from_secs(300);
-
-/// Optional parameters of a read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ReadOptions {
-    /// The caller's promise that the pages did not change after this LSN through the requested
-    /// one. The server then waits only for this LSN.
-    pub not_modified_since: Option<Lsn>,
-    /// How long the server waits for the LSN before the read fails with `lsn_not_durable`. It is
-    /// added to `request_timeout`. By default the wait takes 90% of `request_timeout`.
-    pub lsn_timeout: Option<Duration>,
-}
 
 /// The parameters of [`Database::query_changes`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,143 +56,77 @@ struct Shared {
     config: Arc<ClientConfig>,
     /// The highest LSN that a server has reported as durable through this handle.
     durable_lsn: AtomicU64,
+    /// One permit for each read that may wait in the server.
+    wait_permits: Semaphore,
 }
 
 /// An open database. It is bound to an id, so it never reaches a later database of the same name.
 /// Clones are cheap and share the route and the connection.
 #[derive(Clone)]
-pub struct Database(Arc<Shared>);
+pub struct Database {
+    shared: Arc<Shared>,
+    pub(crate) uses_retry_budget: bool,
+}
 
 impl Database {
     pub(crate) fn new(page_size: PageSize, route: Route, config: Arc<ClientConfig>) -> Self {
-        Self(Arc::new(Shared { page_size, route: Arc::new(route), config, durable_lsn: 0.into() }))
+        let (route, wait_permits) = (Arc::new(route), Semaphore::new(MAX_SERVER_WAIT_COUNT));
+        let shared = Shared { page_size, route, config, durable_lsn: 0.into(), wait_permits };
+        Self { shared: Arc::new(shared), uses_retry_budget: true }
+    }
+
+    /// Returns a clone whose reads do or do not use the database's retry budget.
+    ///
+    /// With it, which is the default, a read ends with `throttled` at once while more than about a
+    /// tenth of the reads are refused. Without it, a read is retried until its timeout, which suits
+    /// a scan that limits its own concurrency.
+    #[must_use]
+    pub fn with_retry_budget(&self, uses_retry_budget: bool) -> Self {
+        Self { shared: self.shared.clone(), uses_retry_budget }
     }
 
     pub fn get_id(&self) -> DatabaseId {
-        self.0.route.database_id
+        self.shared.route.database_id
     }
 
     pub fn get_page_size(&self) -> PageSize {
-        self.0.page_size
+        self.shared.page_size
     }
 
     /// Returns the server to which the next request will go.
     pub fn get_server(&self) -> ServerAddress {
-        self.0.route.get_server()
+        self.shared.route.get_server()
     }
 
     /// Returns a number that rises whenever requests start to use another network connection.
     pub fn get_connection_count(&self) -> u64 {
-        self.0.route.get_connection_count()
+        self.shared.route.get_connection_count()
     }
 
     /// Returns the highest LSN that this handle has seen reported as durable. It never decreases.
     pub fn get_known_durable_lsn(&self) -> Lsn {
-        Lsn(self.0.durable_lsn.load(Relaxed))
+        Lsn(self.shared.durable_lsn.load(Relaxed))
     }
 
     pub(crate) fn record_durable_lsn(&self, lsn: Lsn) {
-        self.0.durable_lsn.fetch_max(lsn.0, Relaxed);
+        self.shared.durable_lsn.fetch_max(lsn.0, Relaxed);
     }
 
     pub(crate) fn get_route(&self) -> &Arc<Route> {
-        &self.0.route
+        &self.shared.route
+    }
+
+    pub(crate) fn get_wait_permits(&self) -> &Semaphore {
+        &self.shared.wait_permits
     }
 
     pub(crate) fn get_config(&self) -> &ClientConfig {
-        &self.0.config
+        &self.shared.config
     }
 
     /// Connects to the owner now, so that the first request does not include a handshake.
     pub async fn connect(&self) -> Result<(), ApiError> {
         self.send_request(&Request::Ping).await.map(drop)
-    }
-
-    /// Returns a page as of `lsn`. It waits for `lsn` to become durable.
-    ///
-    /// The result can share a receive buffer of up to 256 KiB. Copy pages that enter a cache.
-    pub async fn read_page(&self, page: u64, lsn: Lsn) -> Result<Bytes, ApiError> {
-        self.read_batch(&[page], lsn, ReadOptions::default()).await.map(|pages| pages.content)
-    }
-
-    /// Returns one or more pages as of `lsn`, in the order of `pages`.
-    pub async fn read_pages(&self, pages: &[u64], lsn: Lsn) -> Result<Pages, ApiError> {
-        self.read_pages_with_options(pages, lsn, ReadOptions::default()).await
-    }
-
-    pub async fn read_pages_with_options(
-        &self,
-        pages: &[u64],
-        lsn: Lsn,
-        options: ReadOptions,
-    ) -> Result<Pages, ApiError> {
-        if pages.len() <= MAX_PAGES_PER_READ {
-            self.read_batch(pages, lsn, options).await
-        } else {
-            Box::pin(self.read_batches(pages, lsn, options)).await
-        }
-    }
-
-    async fn read_batches(
-        &self,
-        pages: &[u64],
-        lsn: Lsn,
-        options: ReadOptions,
-    ) -> Result<Pages, ApiError> {
-        let page_size = self.get_page_size();
-        let mut batches = stream::iter((0..pages.len()).step_by(MAX_PAGES_PER_READ))
-            .map(|start| {
-                let end = pages.len().min(start + MAX_PAGES_PER_READ);
-                self.read_batch(&pages[start..end], lsn, options)
-            })
-            .buffered(MAX_CONCURRENT_READS);
-        let mut content = BytesMut::with_capacity(pages.len() * page_size.as_usize());
-        let mut lowest_lsn = lsn;
-        while let Some(batch) = batches.try_next().await? {
-            content.extend_from_slice(&batch.content);
-            lowest_lsn = lowest_lsn.min(batch.lsn);
-        }
-        Ok(Pages { lsn: lowest_lsn, page_size, content: content.freeze() })
-    }
-
-    async fn read_batch(
-        &self,
-        pages: &[u64],
-        lsn: Lsn,
-        options: ReadOptions,
-    ) -> Result<Pages, ApiError> {
-        let request_timeout = self.0.config.request_timeout;
-        let (lsn_timeout, timeout) = match options.lsn_timeout {
-            Some(lsn_timeout) => (lsn_timeout, lsn_timeout.saturating_add(request_timeout)),
-            None => (request_timeout - request_timeout / 10, request_timeout),
-        };
-        let create_request = |retry: &Retry| {
-            Request::ReadPages(ReadRequest {
-                database_id: self.get_id(),
-                lsn,
-                not_modified_since: options.not_modified_since,
-                timeout_ms: get_remaining_ms(retry, lsn_timeout),
-                pages: PageNumbers::from_slice(pages),
-            })
-        };
-        let mut retry = Retry::new(timeout, request_timeout);
-        let response = loop {
-            match self.0.route.call(&mut retry, Duration::ZERO, create_request).await {
-                Err(error)
-                    if error.code == ErrorCode::LsnNotDurable
-                        && (MAX_SERVER_WAIT..lsn_timeout).contains(&retry.start_time.elapsed()) => {
-                }
-                result => break result?,
-            }
-        };
-        match response {
-            Response::Pages(response)
-                if response.content.len() == pages.len() * self.get_page_size().as_usize() =>
-            {
-                Ok(response)
-            }
-            _ => Err(Response::create_kind_error("Pages, with the requested page count")),
-        }
     }
 
     /// Returns the current state. Its `durable_lsn` is at least every LSN that was acknowledged
@@ -234,7 +151,8 @@ impl Database {
 
     /// Returns the last commit at or before an LSN or a time.
     pub async fn find_version(&self, query: VersionQuery) -> Result<CommitInfo, ApiError> {
-        self.call_server(ServerRequest::FindVersion { query }, self.0.config.request_timeout).await
+        self.call_server(ServerRequest::FindVersion { query }, self.shared.config.request_timeout)
+            .await
     }
 
     /// Returns what changed after `after_lsn`, including every commit that was acknowledged before
@@ -262,9 +180,9 @@ impl Database {
     pub async fn query_changes(&self, query: ChangeQuery) -> Result<ChangeSet, ApiError> {
         let ChangeQuery { after_lsn, after_epoch, timeout, may_lag } = query;
         let timeout = timeout.min(MAX_TIMEOUT);
-        let request_timeout = self.0.config.request_timeout;
+        let request_timeout = self.shared.config.request_timeout;
         let create_request = |retry: &Retry| {
-            let timeout_ms = get_remaining_ms(retry, timeout);
+            let timeout_ms = retry.get_remaining_ms(timeout);
             self.create_server_request(ServerRequest::ReadChanges {
                 after_epoch,
                 after_lsn,
@@ -273,7 +191,7 @@ impl Database {
             })
         };
         let mut retry = Retry::new(timeout.saturating_add(request_timeout), request_timeout);
-        self.0.route.call(&mut retry, timeout, create_request).await?.decode_json()
+        self.shared.route.call(&mut retry, timeout, create_request).await?.decode_json()
     }
 
     /// Keeps `lsn` readable for `duration`, whatever the retention. A later call with the same
@@ -284,15 +202,16 @@ impl Database {
         lsn: Lsn,
         duration: Duration,
     ) -> Result<(), ApiError> {
-        let request = ServerRequest::HoldVersion { hold_id, lsn, duration_s: duration.as_secs() };
-        self.call_server(request, self.0.config.request_timeout).await
+        let duration_s = duration.as_secs().saturating_add((duration.subsec_nanos() > 0).into());
+        let request = ServerRequest::HoldVersion { hold_id, lsn, duration_s };
+        self.call_server(request, self.shared.config.request_timeout).await
     }
 
     /// Makes every version before the last commit at or before `lsn` unreadable, whatever the
     /// retention. It is refused while one of them is held.
     pub async fn expire_versions(&self, lsn: Lsn) -> Result<(), ApiError> {
         let request = ServerRequest::ExpireVersions { lsn };
-        self.call_server(request, self.0.config.operation_timeout).await
+        self.call_server(request, self.shared.config.operation_timeout).await
     }
 
     /// Takes or renews an advisory lock on the commit after `previous_lsn`, so that writers can
@@ -318,22 +237,29 @@ impl Database {
     ) -> Result<ReservationReply, ApiError> {
         let wait_ms = request.transaction.map_or(0, |transaction| transaction.wait_ms);
         let (max_wait, timeout) =
-            (Duration::from_millis(wait_ms.into()), self.0.config.request_timeout);
+            (Duration::from_millis(wait_ms.into()), self.shared.config.request_timeout);
         let create_request = |retry: &Retry| {
             let mut request = request;
             if let Some(transaction) = &mut request.transaction {
-                transaction.wait_ms = get_remaining_ms(retry, max_wait);
+                transaction.wait_ms = retry.get_remaining_ms(max_wait);
             }
             self.create_server_request(ServerRequest::ReserveCommit(request))
         };
         let mut retry = Retry::new(max_wait.saturating_add(timeout), timeout);
-        self.0.route.call(&mut retry, Duration::ZERO, create_request).await?.decode_json()
+        self.shared.route.call(&mut retry, Duration::ZERO, create_request).await?.decode_json()
     }
 
     /// Starts a new writer epoch, which fences every earlier writer.
     pub async fn open_writer(&self) -> Result<Writer, ApiError> {
-        let token = WriterToken(self.0.config.environment.generate_u128());
+        let token = WriterToken(self.shared.config.environment.generate_u128());
         Ok(Writer::start(self.clone(), self.open_epoch(token).await?))
+    }
+
+    /// Like [`Self::open_writer`], but it fences nobody unless `condition` holds. A server of
+    /// release 0.1.0 refuses it with `invalid_argument`.
+    pub async fn open_writer_if(&self, condition: WriterCondition) -> Result<Writer, ApiError> {
+        let token = WriterToken(self.get_config().environment.generate_u128());
+        Ok(Writer::start(self.clone(), self.open_epoch_if(token, condition).await?))
     }
 
     /// Starts a new writer epoch for [`Self::commit`]. A repeated `token` starts no further one.
@@ -356,7 +282,8 @@ impl Database {
     ) -> Result<WriterState, ApiError> {
         let WriterCondition { expected_epoch, expected_lsn } = condition;
         let request = ServerRequest::OpenWriter { token, expected_epoch, expected_lsn };
-        let state: WriterState = self.call_server(request, self.0.config.request_timeout).await?;
+        let state: WriterState =
+            self.call_server(request, self.shared.config.request_timeout).await?;
         self.record_durable_lsn(state.durable_lsn);
         Ok(state)
     }
@@ -381,40 +308,46 @@ impl Database {
 
     /// Writes all durable commits to layers in object storage.
     pub async fn flush(&self) -> Result<(), ApiError> {
-        self.call_server(ServerRequest::Flush, self.0.config.operation_timeout).await
+        self.call_server(ServerRequest::Flush, self.shared.config.operation_timeout).await
     }
 
     /// Compacts the layers and collects garbage.
     pub async fn compact(&self) -> Result<(), ApiError> {
-        self.call_server(ServerRequest::Compact, self.0.config.operation_timeout).await
+        self.call_server(ServerRequest::Compact, self.shared.config.operation_timeout).await
     }
 
     /// Drops the server's local copies of the layers.
     pub async fn evict(&self) -> Result<(), ApiError> {
-        self.call_server(ServerRequest::Evict, self.0.config.operation_timeout).await
+        self.call_server(ServerRequest::Evict, self.shared.config.operation_timeout).await
     }
 
     /// Sets how long history stays readable. `None` keeps all of it.
     pub async fn set_retention(&self, retention_s: Option<u64>) -> Result<(), ApiError> {
         let request = ServerRequest::SetRetention { retention_s };
-        self.call_server(request, self.0.config.request_timeout).await
+        self.call_server(request, self.shared.config.request_timeout).await
     }
 
     /// Returns the owner's diagnostics and layer map.
     pub async fn describe(&self) -> Result<DatabaseDiagnostics, ApiError> {
-        self.call_server(ServerRequest::Describe { may_lag: false }, self.0.config.request_timeout)
-            .await
+        self.call_server(
+            ServerRequest::Describe { may_lag: false },
+            self.shared.config.request_timeout,
+        )
+        .await
     }
 
     /// Like [`Self::describe`], but it also works during an object store outage or a shutdown. A
     /// former owner may report old LSNs.
     pub async fn describe_unconfirmed(&self) -> Result<DatabaseDiagnostics, ApiError> {
-        self.call_server(ServerRequest::Describe { may_lag: true }, self.0.config.request_timeout)
-            .await
+        self.call_server(
+            ServerRequest::Describe { may_lag: true },
+            self.shared.config.request_timeout,
+        )
+        .await
     }
 
     async fn send_request(&self, request: &Request) -> Result<Response, ApiError> {
-        self.call_with_timeout(request, self.0.config.request_timeout).await
+        self.call_with_timeout(request, self.shared.config.request_timeout).await
     }
 
     async fn call_with_timeout(
@@ -422,8 +355,8 @@ impl Database {
         request: &Request,
         timeout: Duration,
     ) -> Result<Response, ApiError> {
-        let mut retry = Retry::new(timeout, self.0.config.request_timeout);
-        self.0.route.call(&mut retry, Duration::ZERO, |_| request.clone()).await
+        let mut retry = Retry::new(timeout, self.shared.config.request_timeout);
+        self.shared.route.call(&mut retry, Duration::ZERO, |_| request.clone()).await
     }
 
     async fn call_server<T: DeserializeOwned>(
@@ -437,16 +370,6 @@ impl Database {
     fn create_server_request(&self, request: ServerRequest) -> Request {
         Request::Server { database_id: self.get_id(), request: Box::new(request) }
     }
-}
-
-/// Returns what is left of a server-side wait that started with the call.
-#[inline]
-fn get_remaining_ms(retry: &Retry, timeout: Duration) -> u32 {
-    let remaining = match retry.failure_count {
-        0 => timeout,
-        _ => timeout.saturating_sub(retry.start_time.elapsed()),
-    };
-    u32::try_from(remaining.as_millis()).unwrap_or(u32::MAX)
 }
 
 impl fmt::Debug for Database {

@@ -5,16 +5,19 @@
 //! ```
 //!
 //! Every call retries through moves, restarts and failovers. A call returns a retryable error only
-//! when its timeout has elapsed; a write may then still take effect. Tasks run on the runtime that
-//! first needs them, so a thread-per-core program creates one [`Client`] per thread.
+//! when its timeout has elapsed; a write may then still take effect. The exception is overload, in
+//! which excess reads end with `throttled` at once. Tasks run on the runtime that first needs them,
+//! so a thread-per-core program creates one [`Client`] per thread.
 
 mod client;
 mod commit_queue;
 mod commit_sender;
 mod config;
-mod controller_link;
+mod controller_call;
 mod database;
-mod endpoint;
+mod endpoint_pool;
+mod known_databases;
+mod read;
 mod retry;
 mod route;
 mod version;
@@ -23,7 +26,7 @@ mod writer;
 pub use client::Client;
 pub use commit_queue::CommitAcknowledgement;
 pub use config::ClientConfig;
-pub use database::{ChangeQuery, Database, ReadOptions, WriterCondition};
+pub use database::{ChangeQuery, Database, WriterCondition};
 pub use pagestore_protocol::{
     Access, DatabaseGrant, MAX_PAGES_PER_READ, Pages, WriterState,
     control::{
@@ -37,4 +40,5 @@ pub use pagestore_types::{
     Lsn, Operation, PageSize, Record, RecordBatch, RecordBatchBuilder, ReservationOutcome, Secret,
     ServerId, Timestamp, VersionQuery, WriterEpoch, WriterToken,
 };
+pub use read::ReadOptions;
 pub use writer::Writer;

@@ -3,7 +3,10 @@
 //! A delay is a fraction of the time that the failure has lasted. A move that takes 20 ms is thus
 //! noticed within 5 ms of its end, while a long outage costs about one attempt per second.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
 
 use pagestore_platform::Environment;
 use pagestore_types::ApiError;
@@ -34,6 +37,33 @@ pub(crate) fn generate_retry_delay(
     requested_delay + environment.apply_jitter(delay)
 }
 
+/// Limits the retries after `throttled`, which would otherwise multiply an overload.
+///
+/// It follows gRPC's retry throttling. A refusal adds to a deficit, a success subtracts a tenth as
+/// much, and retries stop while the deficit is above half its limit. Rare refusals thus stay
+/// invisible, and frequent ones reach the caller at once.
+#[derive(Default)]
+pub(crate) struct RetryBudget {
+    deficit: AtomicU32,
+}
+
+impl RetryBudget {
+    const REFUSAL_COST: u32 = 10;
+    const MAX_DEFICIT: u32 = 32 * Self::REFUSAL_COST;
+
+    #[inline]
+    pub fn record_success(&self) {
+        let _ = self.deficit.fetch_update(Relaxed, Relaxed, |deficit| deficit.checked_sub(1));
+    }
+
+    /// Returns whether the refused request may be retried.
+    pub fn record_refusal(&self) -> bool {
+        let add_cost = |deficit| Some(Self::MAX_DEFICIT.min(deficit + Self::REFUSAL_COST));
+        let previous_deficit = self.deficit.fetch_update(Relaxed, Relaxed, add_cost);
+        previous_deficit.is_ok_and(|deficit| deficit < Self::MAX_DEFICIT / 2)
+    }
+}
+
 /// The deadline of one call, and its failures so far.
 pub(crate) struct Retry {
     pub start_time: Instant,
@@ -41,7 +71,10 @@ pub(crate) struct Retry {
     /// Failures end the call after this long, even if `deadline` is later.
     failure_timeout: Duration,
     failure_start: Option<Instant>,
+    throttling_start: Option<Instant>,
     pub failure_count: u32,
+    /// Whether the [`RetryBudget`] can end the call.
+    pub uses_budget: bool,
 }
 
 impl Retry {
@@ -49,13 +82,37 @@ impl Retry {
     pub fn new(timeout: Duration, failure_timeout: Duration) -> Self {
         let start_time = Instant::now();
         let deadline = start_time + timeout.min(MAX_TIMEOUT);
-        Self { start_time, deadline, failure_timeout, failure_start: None, failure_count: 0 }
+        Self {
+            start_time,
+            deadline,
+            failure_timeout,
+            failure_start: None,
+            throttling_start: None,
+            failure_count: 0,
+            uses_budget: false,
+        }
     }
 
     /// Returns the time of the first failure.
     pub fn record_failure(&mut self) -> Instant {
         self.failure_count = self.failure_count.saturating_add(1);
         *self.failure_start.get_or_insert_with(Instant::now)
+    }
+
+    /// Returns the time of the first `throttled`. The delays after it start short even if an
+    /// outage came first, because the server is answering again.
+    pub fn record_throttling(&mut self) -> Instant {
+        *self.throttling_start.get_or_insert_with(Instant::now)
+    }
+
+    /// Returns what is left of a server-side wait that started with the call, rounded up.
+    #[inline]
+    pub fn get_remaining_ms(&self, wait: Duration) -> u32 {
+        if wait.is_zero() {
+            return 0;
+        }
+        let remaining = wait.saturating_sub(self.start_time.elapsed());
+        u32::try_from(remaining.as_micros().div_ceil(1000)).unwrap_or(u32::MAX)
     }
 
     /// Runs a step that precedes an attempt. If the call's time ends first, the result is `cause`.

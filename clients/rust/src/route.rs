@@ -18,7 +18,7 @@ use std::{
 };
 
 use pagestore_protocol::{
-    Connection, Request, Response,
+    Connection, ControllerLink, Endpoint, Request, Response,
     control::{ControllerRequest, DatabaseInfo},
 };
 use pagestore_types::{ApiError, DatabaseId, ErrorCode, ServerAddress};
@@ -29,9 +29,9 @@ use tokio::{
 };
 
 use crate::{
-    controller_link::ControllerLink,
-    endpoint::{Endpoint, EndpointPool},
-    retry::{Retry, generate_retry_delay, measure_outage},
+    endpoint_pool::EndpointPool,
+    known_databases::KnownDatabases,
+    retry::{Retry, RetryBudget, generate_retry_delay, measure_outage},
 };
 
 /// Later hints are followed after a delay, because two servers name each other during a move.
@@ -61,6 +61,8 @@ struct State {
     failure_start: Instant,
     is_lookup_running: bool,
     last_lookup_start: Option<Instant>,
+    /// Lower than `MAX_LOOKUP_INTERVAL` if the last refusal said when to ask again.
+    max_lookup_interval: Duration,
     /// Set when the controller answers `database_not_found`. It ends all retries.
     lookup_refusal: Option<ApiError>,
 }
@@ -69,9 +71,11 @@ pub(crate) struct Route {
     pub database_id: DatabaseId,
     pub controller: Arc<ControllerLink>,
     pool: Arc<EndpointPool>,
+    known_databases: Arc<Mutex<KnownDatabases>>,
     state: Mutex<State>,
     /// Whether a request has failed since the last success.
     is_failing: AtomicBool,
+    retry_budget: RetryBudget,
     round_leader: tokio::sync::Mutex<()>,
     /// Signals a new server or a `lookup_refusal`.
     change_signal: Notify,
@@ -83,6 +87,7 @@ impl Route {
         server: ServerAddress,
         controller: Arc<ControllerLink>,
         pool: Arc<EndpointPool>,
+        known_databases: Arc<Mutex<KnownDatabases>>,
     ) -> Self {
         let state = State {
             endpoint: pool.get_endpoint(&server.address),
@@ -94,14 +99,17 @@ impl Route {
             failure_start: Instant::now(),
             is_lookup_running: false,
             last_lookup_start: None,
+            max_lookup_interval: MAX_LOOKUP_INTERVAL,
             lookup_refusal: None,
         };
         Self {
             database_id,
             controller,
             pool,
+            known_databases,
             state: Mutex::new(state),
             is_failing: AtomicBool::new(false),
+            retry_budget: RetryBudget::default(),
             round_leader: tokio::sync::Mutex::new(()),
             change_signal: Notify::new(),
         }
@@ -141,6 +149,7 @@ impl Route {
             match result {
                 Ok(response) => {
                     self.record_success();
+                    self.retry_budget.record_success();
                     return Ok(response);
                 }
                 Err(error) => Box::pin(self.prepare_retry(round, error, retry)).await?,
@@ -230,7 +239,16 @@ impl Route {
         error: ApiError,
         retry: &mut Retry,
     ) -> Result<(), ApiError> {
-        let failure_start = retry.record_failure();
+        let is_budget_exhausted = error.code == ErrorCode::Throttled
+            && retry.uses_budget
+            && !self.retry_budget.record_refusal();
+        if is_budget_exhausted || error.code == ErrorCode::LsnNotDurable {
+            return Err(error);
+        }
+        let mut failure_start = retry.record_failure();
+        if error.code == ErrorCode::Throttled {
+            failure_start = retry.record_throttling();
+        }
         let may_redirect_at_once = retry.failure_count <= MAX_IMMEDIATE_REDIRECTS;
         let step = async {
             match error.code {
@@ -242,19 +260,10 @@ impl Route {
                     Ok(())
                 }
                 ErrorCode::Unauthenticated if self.discard_stale_connection(round) => Ok(()),
-                ErrorCode::LsnNotDurable => {
-                    // A former owner that has not noticed its fence answers this way too.
-                    self.start_lookup(retry.start_time);
-                    Err(error.clone())
-                }
                 _ => Err(error.clone()),
             }
         };
-        if error.is_retryable() && error.code != ErrorCode::LsnNotDurable {
-            retry.run_step(step, &error).await
-        } else {
-            step.await
-        }
+        if error.is_retryable() { retry.run_step(step, &error).await } else { step.await }
     }
 
     /// Returns whether a new attempt would use another connection, with a newer token.
@@ -324,14 +333,16 @@ impl Route {
             state.round.0 += 1;
             self.change_signal.notify_waiters();
         }
+        self.known_databases.lock().set_server(self.database_id, &server);
         state.server = server;
     }
 
     /// Starts a lookup unless one is running or recent. The interval grows with the failure's age.
-    fn start_lookup(self: &Arc<Self>, failure_start: Instant) {
+    pub fn start_lookup(self: &Arc<Self>, failure_start: Instant) {
         let interval = (failure_start.elapsed() / 10 + measure_outage(failure_start) / 4)
             .clamp(MIN_LOOKUP_INTERVAL, MAX_LOOKUP_INTERVAL);
         let mut state = self.state.lock();
+        let interval = interval.min(state.max_lookup_interval);
         if state.is_lookup_running
             || state.last_lookup_start.is_some_and(|start| start.elapsed() < interval)
         {
@@ -348,10 +359,14 @@ impl Route {
         let request = ControllerRequest::GetDatabase { database: self.database_id.into() };
         let request = Request::Controller(Box::new(request));
         let mut retry = Retry::new(LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
-        let response = self.controller.try_each_controller(&request, &mut retry).await;
+        let response = retry.try_each_controller(&self.controller, &request).await;
 
         let mut state = self.state.lock();
         state.is_lookup_running = false;
+        let retry_after_ms = response.as_ref().err().and_then(|error| error.retry_after_ms);
+        state.max_lookup_interval = retry_after_ms.map_or(MAX_LOOKUP_INTERVAL, |delay_ms| {
+            Duration::from_millis(delay_ms.into()).max(MIN_LOOKUP_INTERVAL)
+        });
         let server = match response.and_then(Response::decode_json::<DatabaseInfo>) {
             Err(ApiError { owner: Some(server), page_size: Some(_), .. }) => Ok(*server),
             result => result.map(|info| info.server),

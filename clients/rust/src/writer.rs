@@ -1,9 +1,9 @@
 //! The handle through which one writer epoch submits commits.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use pagestore_protocol::WriterState;
-use pagestore_types::{ApiError, Commit, Lsn, RecordBatch, WriterEpoch};
+use pagestore_types::{ApiError, Commit, ErrorCode, Lsn, RecordBatch, WriterEpoch};
 
 use crate::{
     CommitAcknowledgement, Database,
@@ -11,10 +11,14 @@ use crate::{
     commit_sender::CommitSender,
 };
 
+/// Leaves 600 ms of a second for the confirmation, which can take two object store requests.
+const EPOCH_CHECK_INTERVAL: Duration = Duration::from_millis(400);
+
 /// The writer of one epoch. Commits are pipelined, and resent until they are durable.
 ///
-/// Any error that is not retryable ends the writer; open a new one to continue. After the writer
-/// is dropped, submitted commits are still sent until their `request_timeout`.
+/// After `unauthenticated`, the writer keeps its commits and resumes once the client has a new
+/// token. Any other error that is not retryable ends the writer; open a new one to continue. After
+/// the writer is dropped, submitted commits are still sent until their `request_timeout`.
 pub struct Writer(Arc<CommitSender>);
 
 impl Writer {
@@ -62,9 +66,7 @@ impl Writer {
         commit.validate_lsns()?;
         let commit = prepare_commit(commit, self.0.database.get_page_size())?;
         let mut queue = self.0.queue.lock();
-        if let Some(failure) = &queue.failure {
-            return Err(failure.clone());
-        }
+        self.0.check_usable(&queue)?;
         if !self.has_capacity(&queue) {
             return Err(ApiError::throttled(format!(
                 "the writer holds {} unacknowledged bytes; max_writer_buffer_bytes is {}",
@@ -88,6 +90,40 @@ impl Writer {
         self.wait_until(|queue| queue.durable_lsn >= lsn).await
     }
 
+    /// Succeeds if no later writer had been opened when the call started, so that everything this
+    /// writer has cached was current. Otherwise the error is `writer_fenced`.
+    pub async fn check_epoch(&self) -> Result<(), ApiError> {
+        let (status, epoch) = (self.0.database.get_status().await?, self.0.epoch);
+        if status.writer_epoch == epoch {
+            return Ok(());
+        }
+        let error = ApiError::writer_fenced(format!(
+            "epoch {epoch} is not the current writer epoch, which is {}",
+            status.writer_epoch
+        ));
+        // Unacknowledged commits get their own answers, which say whether they are stored.
+        self.0.update_queue(|queue| {
+            if queue.get_commit(0).is_none() {
+                queue.fail_commits(error.clone());
+            }
+        });
+        Err(error)
+    }
+
+    /// Returns within a second after a later writer is opened, also if this one is idle.
+    ///
+    /// An error means that the epoch cannot be confirmed, as after `request_timeout` in an outage.
+    pub async fn wait_until_fenced(&self) -> Result<(), ApiError> {
+        loop {
+            let interval = tokio::time::sleep(EPOCH_CHECK_INTERVAL);
+            match self.check_epoch().await {
+                Ok(()) => interval.await,
+                Err(error) if error.code == ErrorCode::WriterFenced => return Ok(()),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
     fn has_capacity(&self, queue: &CommitQueue) -> bool {
         queue.get_buffered_bytes() < self.0.database.get_config().max_writer_buffer_bytes.max(1)
     }
@@ -100,9 +136,7 @@ impl Writer {
                 if condition(&queue) {
                     return Ok(());
                 }
-                if let Some(failure) = &queue.failure {
-                    return Err(failure.clone());
-                }
+                self.0.check_usable(&queue)?;
             }
             progress.await;
         }

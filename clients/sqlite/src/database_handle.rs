@@ -234,7 +234,9 @@ impl DatabaseHandle {
         snapshot: Snapshot,
         pages: Vec<u64>,
     ) -> Result<Vec<Page>> {
-        let response = self.remote.read_pages(&pages, snapshot.lsn).await?;
+        // A statement limits its own reads, and a refusal could reach it only as an I/O error.
+        let response =
+            self.remote.with_retry_budget(false).read_pages(&pages, snapshot.lsn).await?;
         // A read names only an LSN, and every restore of the cluster closes the connection.
         while self.remote.get_connection_count() != self.verified_connection_count.load(Relaxed) {
             self.read_changes(Duration::ZERO, true).await?;

@@ -44,7 +44,7 @@ impl HeldVersion {
         };
         let renewal = tokio::spawn(renew_hold(database.clone(), hold_id, commit.lsn));
         let renewal_task = Arc::new(AbortOnDropHandle::new(renewal));
-        Ok(Self { database: database.clone(), commit, hold_id, renewal_task })
+        Ok(Self { database: database.with_retry_budget(false), commit, hold_id, renewal_task })
     }
 
     pub fn get_database(&self) -> &Database {

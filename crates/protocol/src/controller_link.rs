@@ -1,17 +1,79 @@
-//! Sends a node's requests to whichever of the configured controllers is active.
+//! Sends the requests of a client or a node to whichever of the configured controllers is active.
 //!
-//! The client's link is unsuitable for heartbeats: it retries with delays, shares one deadline among
-//! all controllers, and makes a call wait for another call's connection attempt.
+//! A standby refuses a request without a redirect, so the leader is found by trying each controller.
+//! A node keeps its connections. A client's close soon after its last call, because a controller
+//! serves far more clients than it has connections.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, ErrorCode};
+use pagestore_types::{ApiError, ErrorCode, Secret};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{Authenticator, Connection, ControllerSearch, control::ControllerRequest};
+use crate::{
+    Authenticator, Connection, Connector, Endpoint, Request, Response, control::ControllerRequest,
+};
+
+/// How long a call waits for a new connection to a controller that was unreachable, if there are
+/// others to try. The attempt continues in the background.
+const RECONNECT_WAIT: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+struct Controller {
+    address: String,
+    /// Exists while a call, its idle period or a node keeps it open.
+    endpoint: Mutex<Weak<Endpoint>>,
+    was_unreachable: AtomicBool,
+    /// Held by the attempt that runs in the background.
+    reconnect_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Controller {
+    fn get_endpoint(&self) -> Arc<Endpoint> {
+        let mut current = self.endpoint.lock();
+        current.upgrade().unwrap_or_else(|| {
+            let endpoint = Arc::new(Endpoint::new(self.address.clone()));
+            *current = Arc::downgrade(&endpoint);
+            endpoint
+        })
+    }
+
+    async fn open_connection(&self, connector: &Connector) -> Result<Connection, ApiError> {
+        let start_time = Instant::now();
+        let result = self.get_endpoint().open_connection(connector, None).await;
+        // A prompt failure delays no call, so each call reports it.
+        let is_unavailable =
+            result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable);
+        self.was_unreachable
+            .store(is_unavailable && start_time.elapsed() > RECONNECT_WAIT, Relaxed);
+        result
+    }
+
+    async fn reconnect_in_background(
+        self: &Arc<Self>,
+        connector: &Arc<Connector>,
+    ) -> Result<Connection, ApiError> {
+        if let Ok(guard) = self.reconnect_lock.clone().try_lock_owned() {
+            let (controller, connector) = (self.clone(), connector.clone());
+            let attempt = tokio::spawn(async move {
+                let _guard = guard;
+                controller.open_connection(&connector).await
+            });
+            if let Ok(Ok(result)) = timeout(RECONNECT_WAIT, attempt).await {
+                return result;
+            }
+        }
+        Err(ApiError::unavailable(format!("{} did not accept a connection", self.address)))
+    }
+}
 
 /// The outcome of a call that no controller has accepted.
 #[derive(Debug)]
@@ -21,26 +83,62 @@ pub struct CallFailure {
     pub refusal: Option<String>,
 }
 
-/// A node's connection to the active controller.
+/// The connections to the controllers.
 pub struct ControllerLink {
-    environment: Environment,
-    authenticator: Authenticator,
-    addresses: Vec<String>,
-    /// The controller that answered last, by its index in `addresses`.
-    active: Mutex<Option<(usize, Connection)>>,
+    pub connector: Arc<Connector>,
+    controllers: Vec<Arc<Controller>>,
+    /// The controller that answered last, or the one after the last that failed.
+    preferred_index: AtomicUsize,
+    /// How long an endpoint stays open after a call.
+    idle_timeout: Duration,
+    permanent_endpoints: Vec<Arc<Endpoint>>,
 }
 
 impl ControllerLink {
+    /// Creates the link of a node.
     pub fn new(
         environment: Environment,
         authenticator: Authenticator,
         addresses: Vec<String>,
     ) -> Self {
-        Self { environment, authenticator, addresses, active: Mutex::new(None) }
+        let token = authenticator.get_admin_token().clone();
+        let mut link = Self::with_connector(
+            Connector::new(environment, token, Some(authenticator)),
+            addresses,
+        );
+        link.permanent_endpoints =
+            link.controllers.iter().map(|controller| controller.get_endpoint()).collect();
+        link
+    }
+
+    /// Creates the link of a client, which closes a connection `idle_timeout` after its last call.
+    pub fn for_client(
+        environment: Environment,
+        token: Secret,
+        addresses: Vec<String>,
+        idle_timeout: Duration,
+    ) -> Self {
+        Self {
+            idle_timeout,
+            ..Self::with_connector(Connector::new(environment, token, None), addresses)
+        }
+    }
+
+    fn with_connector(connector: Connector, addresses: Vec<String>) -> Self {
+        Self {
+            connector: Arc::new(connector),
+            controllers: addresses
+                .into_iter()
+                .map(|address| Arc::new(Controller { address, ..Controller::default() }))
+                .collect(),
+            preferred_index: AtomicUsize::new(0),
+            idle_timeout: Duration::ZERO,
+            permanent_endpoints: Vec::new(),
+        }
     }
 
     pub fn count_controllers(&self) -> usize {
-        self.addresses.len()
+        self.controllers.len()
     }
 
     /// Tries each controller once, starting with the one that answered last. Each has its own
@@ -62,43 +160,90 @@ impl ControllerLink {
         attempt_timeout: Duration,
     ) -> Result<T, CallFailure> {
         let mut refusal = None;
-        let (first_index, mut connection) = self.active.lock().clone().unzip();
-        let mut search = ControllerSearch::new(self.addresses.len(), first_index.unwrap_or(0));
-        while let Some(index) = search.take_next_index() {
-            let attempt = self.call_at(index, connection.take(), request.clone(), attempt_timeout);
-            match timeout(attempt_timeout, attempt).await {
-                Ok(Ok(reply)) => return Ok(reply),
-                Ok(Err(error)) => {
-                    if error.code == ErrorCode::PermissionDenied || error.owner.is_some() {
-                        refusal = Some(error.message.clone());
-                    }
-                    search.record_failure(error);
-                }
-                Err(_) => search.record_failure(ApiError::unavailable(format!(
-                    "controller {} did not answer within {attempt_timeout:?}",
-                    self.addresses[index]
-                ))),
+        let record_refusal = |error: &ApiError| {
+            if error.code == ErrorCode::PermissionDenied || error.owner.is_some() {
+                refusal = Some(error.message.clone());
             }
-        }
-        Err(CallFailure { error: search.into_error(), refusal })
+            true
+        };
+        let request = Request::Controller(Box::new(request));
+        let get_deadline = || Instant::now() + attempt_timeout;
+        let result = self.try_each_controller(&request, get_deadline, record_refusal).await;
+        result.and_then(Response::decode_json).map_err(|error| CallFailure { error, refusal })
     }
 
-    async fn call_at<T: DeserializeOwned>(
+    /// Sends `request` to one controller after another, for as long as `should_continue` accepts
+    /// their errors. Each attempt ends at `get_deadline()`.
+    pub async fn try_each_controller(
+        &self,
+        request: &Request,
+        get_deadline: impl Fn() -> Instant,
+        mut should_continue: impl FnMut(&ApiError) -> bool,
+    ) -> Result<Response, ApiError> {
+        let (first_index, count) = (self.preferred_index.load(Relaxed), self.count_controllers());
+        let mut errors = Vec::new();
+        for index in (first_index..count).chain(0..first_index) {
+            match self.try_controller(index, request, get_deadline()).await {
+                Err(error) if should_continue(&error) => {
+                    errors.push(error);
+                    let next_index = (index + 1) % count;
+                    let _ =
+                        self.preferred_index.compare_exchange(index, next_index, Relaxed, Relaxed);
+                }
+                result => {
+                    self.preferred_index.store(index, Relaxed);
+                    return result;
+                }
+            }
+        }
+        let error = errors.into_iter().reduce(merge_errors);
+        Err(error.unwrap_or_else(|| ApiError::unavailable("no controller is configured")))
+    }
+
+    async fn try_controller(
         &self,
         index: usize,
-        connection: Option<Connection>,
-        request: ControllerRequest,
-        attempt_timeout: Duration,
-    ) -> Result<T, ApiError> {
-        let connection = match connection.filter(|connection| !connection.is_closed()) {
-            Some(connection) => connection,
-            None => {
-                let address = &self.addresses[index];
-                Connection::connect_as_node(&self.environment, address, &self.authenticator).await?
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<Response, ApiError> {
+        let controller = &self.controllers[index];
+        let endpoint = controller.get_endpoint();
+        let attempt = async {
+            let connection =
+                if self.controllers.len() > 1 && controller.was_unreachable.load(Relaxed) {
+                    controller.reconnect_in_background(&self.connector).await?
+                } else {
+                    controller.open_connection(&self.connector).await?
+                };
+            let result = connection.send(request, deadline).await;
+            if matches!(result, Ok(_) | Err(ApiError { owner: Some(_), .. })) {
+                *self.connector.controller_id.lock() = connection.get_peer_id();
             }
+            result
         };
-        let reply = connection.call_controller(request, attempt_timeout).await?;
-        *self.active.lock() = Some((index, connection));
-        Ok(reply)
+        let result = timeout_at(deadline, attempt).await.unwrap_or_else(|_| {
+            let message =
+                format!("controller {} did not answer before the deadline", endpoint.address);
+            Err(ApiError::unavailable(message))
+        });
+        if !self.idle_timeout.is_zero() {
+            let idle_period = sleep(self.idle_timeout);
+            tokio::spawn(async move {
+                idle_period.await;
+                drop(endpoint);
+            });
+        }
+        result
     }
+}
+
+/// Keeps both messages and any route hint, since the error of a standby does not say why the leader
+/// refused.
+fn merge_errors(previous: ApiError, mut error: ApiError) -> ApiError {
+    error.message = format!("{}; {}", previous.message, error.message);
+    error.retry_after_ms = error.retry_after_ms.max(previous.retry_after_ms);
+    if error.page_size.is_none() {
+        (error.owner, error.page_size) = (previous.owner, previous.page_size);
+    }
+    error
 }

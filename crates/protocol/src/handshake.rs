@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
-    Authenticator, FrameWriter, Principal,
+    Authenticator, FrameWriter, Principal, RequestClass,
     frame::{
         Frame, FrameHeader, HEADER_BYTES, RequestId, create_transport_error, decode_json,
         encode_json, kind,
@@ -33,14 +33,25 @@ pub struct ConnectionLimits {
     pub max_bytes_in_flight: usize,
     /// The most record bytes in one commit.
     pub max_commit_bytes: usize,
+    /// Whether a read may have `deadline_ms`. Release 0.1.0 refuses the field.
+    #[serde(default)]
+    pub accepts_deadlines: bool,
+}
+
+impl ConnectionLimits {
+    /// Returns the part of `max_requests_in_flight` that a client gives to each [`RequestClass`].
+    pub fn get_class_credit(&self) -> usize {
+        (self.max_requests_in_flight / RequestClass::ALL.len()).max(1)
+    }
 }
 
 impl Default for ConnectionLimits {
     fn default() -> Self {
         Self {
-            max_requests_in_flight: 1024,
+            max_requests_in_flight: 4096,
             max_bytes_in_flight: 32 << 20,
             max_commit_bytes: 1 << 30,
+            accepts_deadlines: true,
         }
     }
 }

@@ -7,8 +7,8 @@ mod access;
 mod connection;
 pub mod control;
 mod controller_link;
-mod controller_search;
 mod detection;
+mod endpoint;
 mod frame;
 mod frame_reader;
 mod frame_writer;
@@ -23,8 +23,8 @@ mod token;
 pub use access::{Access, DatabaseGrant, Permission, Principal};
 pub use connection::{Connection, PendingResponse};
 pub use controller_link::{CallFailure, ControllerLink};
-pub use controller_search::ControllerSearch;
 pub use detection::{DetectedProtocol, detect_protocol};
+pub use endpoint::{Connector, Endpoint};
 pub use frame::{Frame, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, RequestId};
 pub use frame_reader::FrameReader;
 pub use frame_writer::FrameWriter;
@@ -32,7 +32,9 @@ pub use handshake::{
     ConnectionLimits, HANDSHAKE_TIMEOUT, PROTOCOL_VERSION, accept_handshake, initiate_handshake,
 };
 pub use node_url::parse_node_url;
-pub use request::{CommitRequest, MAX_PAGES_PER_READ, PageNumbers, ReadRequest, Request};
+pub use request::{
+    CommitRequest, MAX_PAGES_PER_READ, PageNumbers, ReadRequest, Request, RequestClass,
+};
 pub use response::{Pages, Response, WriterState};
 pub use service::serve_requests;
 pub use store_binding::StoreBinding;

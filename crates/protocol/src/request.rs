@@ -56,6 +56,27 @@ pub struct ReadRequest {
     pub timeout_ms: u32,
     /// From 1 to [`MAX_PAGES_PER_READ`] page numbers.
     pub pages: PageNumbers,
+    /// How long the caller still waited for the response when the frame was encoded. A
+    /// [`Connection`](crate::Connection) replaces it with the time until the request's deadline.
+    pub deadline_ms: Option<u32>,
+}
+
+/// What a request may have to wait for. Each class has its own part of a connection's credit
+/// window, so a backlog in one delays no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestClass {
+    /// Pages at an LSN that is durable already.
+    Read,
+    /// A later commit, or a lock.
+    Wait,
+    /// The commit log.
+    Commit,
+    /// Anything else, which usually needs the object store.
+    Control,
+}
+
+impl RequestClass {
+    pub(crate) const ALL: [Self; 4] = [Self::Read, Self::Wait, Self::Commit, Self::Control];
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,6 +121,25 @@ impl Request {
             }
             Self::Server { database_id, request } => request.get_required_permission(*database_id),
             Self::Controller(request) => request.get_required_permission(),
+        }
+    }
+
+    #[inline]
+    pub fn get_class(&self) -> RequestClass {
+        match self {
+            Self::ReadPages(ReadRequest { timeout_ms: 0, .. }) => RequestClass::Read,
+            Self::ReadPages(_) => RequestClass::Wait,
+            Self::CommitPart { .. } | Self::Commit(_) => RequestClass::Commit,
+            Self::Server { request, .. } => match **request {
+                ServerRequest::ReadChanges { timeout_ms: 1.., .. } => RequestClass::Wait,
+                ServerRequest::ReserveCommit(reservation)
+                    if reservation.transaction.is_some_and(|start| start.wait_ms > 0) =>
+                {
+                    RequestClass::Wait
+                }
+                _ => RequestClass::Control,
+            },
+            _ => RequestClass::Control,
         }
     }
 
@@ -176,7 +216,8 @@ fn decode_read(fields: &mut FieldReader<'_>) -> Result<ReadRequest, ApiError> {
     for _ in 0..page_count {
         pages.push(fields.read_u64("pages")?);
     }
-    Ok(ReadRequest { database_id, lsn, not_modified_since, timeout_ms, pages })
+    let deadline_ms = (!fields.0.is_empty()).then(|| fields.read_u32("deadline_ms")).transpose()?;
+    Ok(ReadRequest { database_id, lsn, not_modified_since, timeout_ms, pages, deadline_ms })
 }
 
 fn decode_commit(fields: &mut FieldReader<'_>, payload: &Bytes) -> Result<CommitRequest, ApiError> {
@@ -200,7 +241,7 @@ impl FrameWriter {
     pub fn push_request(&mut self, request_id: RequestId, request: &Request) {
         match request {
             Request::Ping => self.push_frame(kind::PING, request_id, &[], &[]),
-            Request::ReadPages(read) => self.push_read(request_id, read),
+            Request::ReadPages(read) => self.push_read(request_id, read, read.deadline_ms),
             Request::OpenWriter { database_id, token } => {
                 let fields: &[&[u8]] = &[&database_id.0.to_le_bytes(), &token.0.to_le_bytes()];
                 self.push_frame(kind::OPEN_WRITER, request_id, fields, &[]);
@@ -222,7 +263,13 @@ impl FrameWriter {
         }
     }
 
-    fn push_read(&mut self, request_id: RequestId, read: &ReadRequest) {
+    pub(crate) fn push_read(
+        &mut self,
+        request_id: RequestId,
+        read: &ReadRequest,
+        deadline_ms: Option<u32>,
+    ) {
+        let deadline_ms = deadline_ms.map(u32::to_le_bytes);
         let pages: SmallVec<[[u8; 8]; 2]> =
             read.pages.iter().map(|page| page.to_le_bytes()).collect();
         let fields: &[&[u8]] = &[
@@ -232,6 +279,7 @@ impl FrameWriter {
             &read.timeout_ms.to_le_bytes(),
             &(pages.len() as u32).to_le_bytes(),
             pages.as_flattened(),
+            deadline_ms.as_slice().as_flattened(),
         ];
         self.push_frame(kind::READ_PAGES, request_id, fields, &[]);
     }

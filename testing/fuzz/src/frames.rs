@@ -64,6 +64,7 @@ pub(crate) fn encode_requests() -> Bytes {
             lsn,
             not_modified_since: None,
             timeout_ms: 5,
+            deadline_ms: None,
             pages,
         }),
         Request::GetStatus { database_id },

@@ -76,4 +76,57 @@ async fn replaced_token_keeps_a_writer_working_after_the_first_expires() {
     assert_eq!(writer.submit(Lsn(1), 1, vec![]).unwrap().await, Ok(Lsn(1)));
     sleep(Duration::from_secs(60)).await;
     assert_eq!(database.read_page(0, Lsn(1)).await.unwrap_err().code, ErrorCode::Unauthenticated);
+
+    // A token that is replaced only after its expiry resumes the writer, with its queued commit.
+    let error = writer.submit(Lsn(2), 1, vec![]).unwrap().await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unauthenticated);
+    assert_eq!(writer.submit(Lsn(3), 1, vec![]).unwrap_err(), error);
+    assert_eq!(writer.wait_until_durable(Lsn(2)).await, Err(error));
+    client.set_token("wrong".into());
+    let error = writer.wait_until_durable(Lsn(2)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unauthenticated);
+    client.set_token(issue_token(180));
+    assert_eq!(writer.submit(Lsn(3), 1, vec![]).unwrap().await, Ok(Lsn(3)));
+
+    // A dropped writer does not resume.
+    sleep(Duration::from_secs(60)).await;
+    writer.submit(Lsn(4), 1, vec![]).unwrap().await.unwrap_err();
+    drop(writer);
+    client.set_token(issue_token(240));
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(cluster.lock_model().list_lsns(), [1, 2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn consecutive_calls_share_a_controller_connection_that_closes_after_them() {
+    let cluster = MockCluster::start(1).await;
+    let client = Client::connect(cluster.create_config()).await.unwrap();
+    let _writer = client.open_database(DATABASE_ID).await.unwrap().open_writer().await.unwrap();
+    sleep(Duration::from_millis(200)).await;
+    assert_eq!(cluster.lock_model().connection_counts["controller-a"], 1);
+    assert_eq!(cluster.lock_model().open_connection_counts["controller-a"], 0);
+    client.get_database(DATABASE_ID).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_database_opens_without_a_controller_unless_it_was_deleted() {
+    let cluster = MockCluster::start(1).await;
+    let client = Client::new(cluster.create_config()).unwrap();
+    let name: DatabaseName = "orders".parse().unwrap();
+    cluster.lock_model().owner = "server-b";
+    client.open_database(name.clone()).await.unwrap().get_status().await.unwrap();
+    cluster.network.crash_host("server-a");
+    cluster.network.isolate_host("controller-a");
+    cluster.network.crash_host("controller-b");
+
+    let start_time = Instant::now();
+    assert_eq!(client.open_database(name.clone()).await.unwrap().get_id(), DATABASE_ID);
+    assert!(start_time.elapsed() < Duration::from_millis(50));
+
+    cluster.lock_model().is_deleted = true;
+    let error = client.open_database(name).await.unwrap_err();
+    assert!(
+        error.message.contains("controller-a") && error.message.contains("controller-b"),
+        "{error}"
+    );
 }

@@ -2,5 +2,6 @@
 
 mod administration;
 mod mock_cluster;
+mod overload;
 mod routing;
 mod writing;

@@ -2,11 +2,12 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    future::pending,
+    future::{pending, ready},
     sync::Arc,
     time::Duration,
 };
 
+use futures::FutureExt;
 use pagestore_client::*;
 use pagestore_platform::{AcceptedConnection, Environment, SimulatedNetwork};
 use pagestore_protocol::{
@@ -15,6 +16,7 @@ use pagestore_protocol::{
 };
 use pagestore_types::{Generation, ServerAddress};
 use parking_lot::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub const ADMIN_TOKEN: &str = "admin-token-for-tests";
 pub const DATABASE_ID: DatabaseId = DatabaseId(7);
@@ -44,7 +46,13 @@ pub struct Model {
     pub epochs: Vec<(WriterToken, Lsn)>,
     pub request_counts: BTreeMap<&'static str, usize>,
     pub connection_counts: BTreeMap<&'static str, usize>,
+    pub open_connection_counts: BTreeMap<&'static str, usize>,
     pub received_commit_count: usize,
+    /// Reads are served one at a time, and each takes this long.
+    pub read_service_time: Duration,
+    pub last_read_end: Option<Instant>,
+    /// How many of the next reads get `throttled`.
+    pub throttled_read_count: usize,
 }
 
 impl Model {
@@ -121,7 +129,11 @@ impl Model {
         }
     }
 
-    fn read_pages(&self, read: &ReadRequest) -> Result<Response, ApiError> {
+    fn read_pages(&mut self, read: &ReadRequest) -> Result<Response, ApiError> {
+        if self.throttled_read_count > 0 {
+            self.throttled_read_count -= 1;
+            return Err(ApiError::throttled("overloaded"));
+        }
         if read.lsn > self.get_durable_lsn() {
             return Err(ApiError::lsn_not_durable(format!("timeout_ms {}", read.timeout_ms)));
         }
@@ -244,11 +256,12 @@ impl MockCluster {
         tokio::spawn(async move {
             while let Ok(connection) = listener.accept().await {
                 *cluster.lock_model().connection_counts.entry(host).or_default() += 1;
-                tokio::spawn(cluster.clone().serve_connection(
-                    host,
-                    environment.clone(),
-                    connection,
-                ));
+                *cluster.lock_model().open_connection_counts.entry(host).or_default() += 1;
+                let (cluster, environment) = (cluster.clone(), environment.clone());
+                tokio::spawn(async move {
+                    let _ = cluster.clone().serve_connection(host, environment, connection).await;
+                    *cluster.lock_model().open_connection_counts.entry(host).or_default() -= 1;
+                });
             }
         });
     }
@@ -263,7 +276,8 @@ impl MockCluster {
         let DetectedProtocol::Binary(mut stream) = detect_protocol(stream).await? else {
             panic!("the client sent no magic bytes");
         };
-        let limits = ConnectionLimits { max_requests_in_flight: 64, ..ConnectionLimits::default() };
+        let limits =
+            ConnectionLimits { max_requests_in_flight: 256, ..ConnectionLimits::default() };
         let principal =
             accept_handshake(&mut *stream, &self.authenticator, &environment, limits).await?;
         let mut parts = Vec::new();
@@ -273,21 +287,37 @@ impl MockCluster {
             if let Request::Commit(request) = &mut request {
                 request.commit.batches.splice(..0, parts.drain(..));
             }
-            let result = match request {
+            match request {
                 Request::CommitPart { batch, .. } => {
                     parts.push(batch);
-                    None
+                    pending().boxed()
                 }
-                _ if model.stalled_host == Some(host) => None,
-                request => Some(model.handle_request(host, request)),
-            };
-            async {
-                match result {
-                    Some(result) => result,
-                    None => pending().await,
-                }
+                _ if model.stalled_host == Some(host) => pending().boxed(),
+                Request::ReadPages(read) => self.serve_read(host, read).boxed(),
+                request => ready(model.handle_request(host, request)).boxed(),
             }
         })
         .await
+    }
+
+    async fn serve_read(
+        &self,
+        host: &'static str,
+        read: ReadRequest,
+    ) -> Result<Response, ApiError> {
+        let wait_end = Instant::now() + Duration::from_millis(read.timeout_ms.into());
+        while Instant::now() < wait_end && self.lock_model().get_durable_lsn() < read.lsn {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let service_end = {
+            let mut model = self.lock_model();
+            let start = model.last_read_end.map_or(Instant::now(), |end| end.max(Instant::now()));
+            let end = start + model.read_service_time;
+            *model.last_read_end.insert(end)
+        };
+        if service_end > Instant::now() {
+            sleep_until(service_end).await;
+        }
+        self.lock_model().handle_request(host, Request::ReadPages(read))
     }
 }

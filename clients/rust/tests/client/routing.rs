@@ -135,7 +135,8 @@ async fn lsn_timeout_reaches_the_server_and_is_not_retried() {
     let options =
         ReadOptions { lsn_timeout: Some(Duration::from_millis(70)), ..Default::default() };
     let error = database.read_pages_with_options(&[0], Lsn(1), options).await.unwrap_err();
-    assert_eq!(error, ApiError::lsn_not_durable("timeout_ms 70"));
+    // The first attempt, which does not wait, took a round trip of 2 ms.
+    assert_eq!(error, ApiError::lsn_not_durable("timeout_ms 68"));
 }
 
 #[tokio::test(start_paused = true)]

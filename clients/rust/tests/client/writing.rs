@@ -165,3 +165,23 @@ async fn durable_lsn_that_goes_backward_is_an_error() {
     assert_eq!(database.get_status().await.unwrap_err().code, ErrorCode::DataCorrupt);
     assert_eq!(database.get_known_durable_lsn(), Lsn(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn idle_writer_learns_of_its_fence_within_a_second() {
+    for moves_database in [false, true] {
+        let (cluster, writer) = start_writer().await;
+        submit_commit(&writer, 1).await.unwrap();
+        let start_time = tokio::time::Instant::now();
+        let fence_writer = async {
+            sleep(Duration::from_millis(60_010)).await;
+            if moves_database {
+                cluster.fail_over_to("server-b");
+            }
+            cluster.lock_model().start_epoch(WriterToken(9));
+        };
+        tokio::join!(writer.wait_until_fenced(), fence_writer).0.unwrap();
+        assert!((60_010..60_500).contains(&start_time.elapsed().as_millis()));
+        assert_eq!(writer.submit(Lsn(2), 1, vec![]).unwrap_err().code, ErrorCode::WriterFenced);
+        assert_eq!(cluster.lock_model().get_request_count("controller-a"), 1);
+    }
+}

@@ -217,6 +217,7 @@ fn create_read(database: &Database, lsn: Lsn, page_count: usize) -> Request {
         lsn,
         not_modified_since: None,
         timeout_ms: HANG_TIMEOUT.as_millis() as u32,
+        deadline_ms: None,
         pages: vec![0; page_count].into(),
     })
 }

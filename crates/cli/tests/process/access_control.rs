@@ -134,6 +134,7 @@ fn list_server_messages(database_id: DatabaseId, epoch: WriterEpoch) -> Vec<(Pri
         lsn: Lsn(1),
         not_modified_since: None,
         timeout_ms: 1000,
+        deadline_ms: None,
         pages: vec![0].into(),
     };
     // With two batches, a `CommitPart` frame precedes the `Commit` frame.

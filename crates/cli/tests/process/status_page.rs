@@ -181,7 +181,7 @@ async fn status_page_shows_a_dead_server_and_the_age_of_stale_data() {
 
     // Diagnostics are never answered from now on, which must not stop the other requests.
     let stall_diagnostics = "window.fetch = ((original) => (path, options) =>
-        path.endsWith('/diagnostics') ? new Promise(() => {}) : original(path, options))(fetch)";
+        path.includes('/diagnostics') ? new Promise(() => {}) : original(path, options))(fetch)";
     browser.evaluate_script(stall_diagnostics).await;
     cluster.processes.get_server(0).kill().await.unwrap();
     browser.wait_for_text("summary", "0 of 1 servers active").await;

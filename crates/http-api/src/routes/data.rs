@@ -7,8 +7,8 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
-use pagestore_client::ReadOptions;
-use pagestore_types::{ApiError, Lsn, VersionQuery, WriterToken};
+use pagestore_client::{ReadOptions, WriterCondition};
+use pagestore_types::{ApiError, Lsn, VersionQuery, WriterEpoch, WriterToken};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -90,6 +90,10 @@ pub(super) struct WriterRequest {
     /// Repeating the call with the same token opens no further epoch.
     #[schema(inline)]
     token: Option<JsonWriterToken>,
+    /// Unless this is the current epoch, the call fails with `writer_fenced` and fences nobody.
+    expected_epoch: Option<u64>,
+    /// Unless the log ends here, the call fails with `lsn_conflict` and fences nobody.
+    expected_lsn: Option<u64>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -130,7 +134,16 @@ pub(super) async fn open_writer(
     JsonBody { value: request, .. }: JsonBody<WriterRequest>,
 ) -> HttpResult<Json<OpenedWriter>> {
     let token = request.token.map_or_else(|| WriterToken(rand::random()), Into::into);
-    let writer = open_database(caller, parameters).await?.open_epoch(token).await?;
+    let condition = WriterCondition {
+        expected_epoch: request.expected_epoch.map(WriterEpoch),
+        expected_lsn: request.expected_lsn.map(Lsn),
+    };
+    let database = open_database(caller, parameters).await?;
+    let writer = if condition == WriterCondition::default() {
+        database.open_epoch(token).await?
+    } else {
+        database.open_epoch_if(token, condition).await?
+    };
     Ok(Json(OpenedWriter { epoch: writer.epoch.0, durable_lsn: writer.durable_lsn.0 }))
 }
 

@@ -260,15 +260,21 @@ pub(super) struct Diagnostics {
 
 /// Returns the owner's view of a database: lag, gate holders, last error and layer map.
 #[utoipa::path(
-    get, path = "/v1/databases/{name}/diagnostics", params(DatabaseParameters),
+    get, path = "/v1/databases/{name}/diagnostics",
+    params(
+        DatabaseParameters,
+        ("may_lag" = Option<bool>, Query, description = "Skips the confirmation of the ownership"),
+    ),
     responses((status = OK, description = "The diagnostics", body = Object))
 )]
 pub(super) async fn get_diagnostics(
     caller: Caller,
-    parameters: Parameters,
+    mut parameters: Parameters,
 ) -> HttpResult<Json<Diagnostics>> {
+    let may_lag = parameters.take_optional("may_lag")?.unwrap_or(false);
     let database = open_database(caller, parameters).await?;
-    let diagnostics = database.describe().await?;
+    let diagnostics =
+        if may_lag { database.describe_unconfirmed().await? } else { database.describe().await? };
     Ok(Json(Diagnostics { server: database.get_server().id, diagnostics }))
 }
 

@@ -195,7 +195,9 @@ function updateSelection() {
   const name = linkedName ?? selectedName ?? listing.value?.databases[0]?.name;
   if (!token || !name || name === selectedName) return;
   selectedName = name;
-  selection.startPolling((signal) => fetchJson(`/v1/databases/${encodeURIComponent(name)}/diagnostics`, token, signal));
+  // The owner's own view stays available during an outage of the object store.
+  const path = `/v1/databases/${encodeURIComponent(name)}/diagnostics?may_lag=true`;
+  selection.startPolling((signal) => fetchJson(path, token, signal));
 }
 
 function handleListingChange() {

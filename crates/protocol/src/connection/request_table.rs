@@ -1,24 +1,26 @@
 //! The requests of one client connection, from submission to response.
 //!
 //! Invariants:
-//! - Commits are encoded in submission order, and so are the other requests. One that exceeds the
-//!   credit window waits in its queue, which is separate so that reads pass blocked commits.
-//! - The two queues take turns at returned credit, so a backlog in one cannot starve the other.
+//! - Each class has its own credit and its own queue, and is encoded in submission order.
 //! - A sent request holds its credit and its slot until its response arrives, even if the caller
 //!   has stopped waiting, because the server still counts it.
 //! - A request that times out or is dropped while it is blocked is never sent.
-//! - The queues hold one entry per call of `Connection::send`, so its callers bound them.
+//! - Under overload, a read leaves its queue within `MAX_QUEUE_DELAY`: sent, or refused with
+//!   `throttled`. A peer that stalls is not overloaded, so its requests wait for their deadlines.
+//! - A queue holds at most `MAX_QUEUE_LENGTH` requests. Commits are exempt, because each depends on
+//!   its predecessor; their writers bound them.
 
 use std::{
     collections::VecDeque,
     task::{Poll, Waker},
+    time::Duration,
 };
 
 use pagestore_types::ApiError;
 use slab::Slab;
 use tokio::time::Instant;
 
-use crate::{ConnectionLimits, FrameWriter, Request, RequestId, Response};
+use crate::{ConnectionLimits, FrameWriter, Request, RequestClass, RequestId, Response};
 
 /// The ids of pings have no slot.
 pub(super) const PING_REQUEST_ID: RequestId = RequestId(u64::MAX);
@@ -29,6 +31,10 @@ const OVERDUE_TICK_COUNT: u32 = 3;
 /// The slots of a larger burst are freed at the next tick that finds none in use.
 const MAX_IDLE_SLOTS: usize = 16;
 
+/// Half of the 100 ms within which an excess read is refused. The server has the other half.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
+const MAX_QUEUE_LENGTH: usize = 1 << 18;
+
 enum Caller {
     Waiting { deadline: Instant, waker: Option<Waker> },
     Ready(Result<Response, ApiError>),
@@ -37,12 +43,13 @@ enum Caller {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
-    Blocked { queue_index: usize },
+    Blocked,
     Sent { record_bytes: usize },
     Finished,
 }
 
 struct Slot {
+    class: RequestClass,
     caller: Caller,
     progress: Progress,
     /// The ticks since submission.
@@ -61,16 +68,41 @@ impl Slot {
     }
 }
 
+#[derive(Default)]
+struct ClassState {
+    sent_count: usize,
+    /// The slot index and the submission time of each request that waits for credit.
+    queue: VecDeque<(usize, Instant, Request)>,
+    /// Whether a request has been sent from `queue` since the last tick.
+    has_queue_advanced: bool,
+}
+
+/// Tells a standing queue, which responses do not drain, from the backlog of one stall.
+struct OverloadDetector {
+    last_response_time: Instant,
+    standing_duration: Duration,
+}
+
+impl OverloadDetector {
+    fn new(now: Instant) -> Self {
+        Self { last_response_time: now, standing_duration: Duration::ZERO }
+    }
+
+    /// Records a response that arrived while reads were queued. Returns whether this is overload.
+    fn record_response(&mut self, now: Instant) -> bool {
+        let interval = now - std::mem::replace(&mut self.last_response_time, now);
+        self.standing_duration += interval.min(MAX_QUEUE_DELAY / 2);
+        self.standing_duration >= MAX_QUEUE_DELAY
+    }
+}
+
 pub(super) struct RequestTable {
     limits: ConnectionLimits,
     /// The request id of a slot is its index plus 1.
     slots: Slab<Slot>,
-    /// Requests other than commits, then commits.
-    blocked_queues: [VecDeque<(usize, Request)>; 2],
-    /// For each queue, whether a request has left it since the last tick.
-    has_queue_advanced: [bool; 2],
-    /// The queue that was first offered the credit returned last.
-    preferred_queue_index: usize,
+    classes: [ClassState; RequestClass::ALL.len()],
+    /// Restarts whenever a read enters an empty queue.
+    overload_detector: OverloadDetector,
     sent_request_count: usize,
     sent_record_bytes: usize,
     /// Encoded frames that the connection's task has not taken yet.
@@ -82,9 +114,8 @@ impl RequestTable {
         Self {
             limits,
             slots: Slab::new(),
-            blocked_queues: Default::default(),
-            has_queue_advanced: [false; 2],
-            preferred_queue_index: 0,
+            classes: Default::default(),
+            overload_detector: OverloadDetector::new(Instant::now()),
             sent_request_count: 0,
             sent_record_bytes: 0,
             output: FrameWriter::new(),
@@ -97,41 +128,60 @@ impl RequestTable {
 
     /// Submits a request and returns the index of its slot.
     pub fn insert_request(&mut self, request: &Request, deadline: Instant) -> usize {
-        let caller = Caller::Waiting { deadline, waker: None };
-        let queue_index = usize::from(matches!(request, Request::Commit(_)));
-        let progress = Progress::Blocked { queue_index };
-        let index = self.slots.insert(Slot { caller, progress, tick_count: 0 });
-        if self.blocked_queues[queue_index].is_empty() && self.has_credit_for(request) {
-            self.encode_request(index, request);
-        } else {
-            self.blocked_queues[queue_index].push_back((index, request.clone()));
+        let class = request.get_class();
+        let queue_length = self.classes[class as usize].queue.len();
+        if queue_length >= MAX_QUEUE_LENGTH && class != RequestClass::Commit {
+            let message = format!("{queue_length} requests already wait for the connection");
+            return self.insert_failure(ApiError::throttled(message));
         }
+        let (caller, progress) = (Caller::Waiting { deadline, waker: None }, Progress::Blocked);
+        let index = self.slots.insert(Slot { class, caller, progress, tick_count: 0 });
+        if queue_length == 0 && self.has_credit_for(class, request) {
+            self.encode_request(index, request, deadline);
+            return index;
+        }
+        let now = Instant::now();
+        if queue_length == 0 && class == RequestClass::Read {
+            self.overload_detector = OverloadDetector::new(now);
+        }
+        self.classes[class as usize].queue.push_back((index, now, request.clone()));
         index
     }
 
     /// Creates a slot that has already failed.
     pub fn insert_failure(&mut self, error: ApiError) -> usize {
         self.slots.insert(Slot {
+            class: RequestClass::Control,
             caller: Caller::Ready(Err(error)),
             progress: Progress::Finished,
             tick_count: 0,
         })
     }
 
-    fn has_credit_for(&self, request: &Request) -> bool {
+    fn has_credit_for(&self, class: RequestClass, request: &Request) -> bool {
         let record_bytes = request.get_record_bytes();
-        self.sent_request_count < self.limits.max_requests_in_flight.max(1)
+        self.classes[class as usize].sent_count < self.limits.get_class_credit()
+            && self.sent_request_count < self.limits.max_requests_in_flight.max(1)
             && (record_bytes == 0
                 || self.sent_record_bytes == 0
                 || self.sent_record_bytes + record_bytes <= self.limits.max_bytes_in_flight)
     }
 
-    fn encode_request(&mut self, index: usize, request: &Request) {
-        let record_bytes = request.get_record_bytes();
-        self.slots[index].progress = Progress::Sent { record_bytes };
+    fn encode_request(&mut self, index: usize, request: &Request, deadline: Instant) {
+        let (slot, record_bytes) = (&mut self.slots[index], request.get_record_bytes());
+        slot.progress = Progress::Sent { record_bytes };
+        self.classes[slot.class as usize].sent_count += 1;
         self.sent_request_count += 1;
         self.sent_record_bytes += record_bytes;
-        self.output.push_request(RequestId(index as u64 + 1), request);
+        let request_id = RequestId(index as u64 + 1);
+        let Request::ReadPages(read) = request else {
+            return self.output.push_request(request_id, request);
+        };
+        let deadline_ms = self
+            .limits
+            .accepts_deadlines
+            .then(|| u32::try_from((deadline - Instant::now()).as_millis()).unwrap_or(u32::MAX));
+        self.output.push_read(request_id, read, deadline_ms);
     }
 
     /// Delivers a response and spends the returned credit. It fails if no such request is in
@@ -142,38 +192,57 @@ impl RequestTable {
         result: Result<Response, ApiError>,
     ) -> Result<(), ApiError> {
         let index = request_id.0.wrapping_sub(1) as usize;
-        let Some(Progress::Sent { record_bytes }) = self.slots.get(index).map(|slot| slot.progress)
+        let Some(&Slot { class, progress: Progress::Sent { record_bytes }, .. }) =
+            self.slots.get(index)
         else {
             return Err(ApiError::unavailable(format!(
                 "response has request_id {}, which is not in flight",
                 request_id.0
             )));
         };
+        self.classes[class as usize].sent_count -= 1;
         self.sent_request_count -= 1;
         self.sent_record_bytes -= record_bytes;
         self.slots[index].deliver_result(result);
         self.finish_slot(index);
+        if class == RequestClass::Read && !self.classes[class as usize].queue.is_empty() {
+            let now = Instant::now();
+            if self.overload_detector.record_response(now) {
+                self.refuse_delayed_reads(now);
+            }
+        }
         self.send_blocked_requests();
         Ok(())
     }
 
-    fn send_blocked_requests(&mut self) {
-        self.preferred_queue_index ^= 1;
-        for queue_index in [self.preferred_queue_index, self.preferred_queue_index ^ 1] {
-            self.send_blocked_queue(queue_index);
+    fn refuse_delayed_reads(&mut self, now: Instant) {
+        while let Some((index, ..)) = (self.classes[RequestClass::Read as usize].queue)
+            .pop_front_if(|(_, submit_time, _)| now - *submit_time >= MAX_QUEUE_DELAY)
+        {
+            self.slots[index].deliver_result(Err(ApiError::throttled(format!(
+                "the read was not sent within {MAX_QUEUE_DELAY:?}: the connection has {} in flight",
+                self.limits.get_class_credit()
+            ))));
+            self.finish_slot(index);
         }
     }
 
-    fn send_blocked_queue(&mut self, queue_index: usize) {
-        while let Some((index, request)) = self.blocked_queues[queue_index].pop_front() {
-            if !matches!(self.slots[index].caller, Caller::Waiting { .. }) {
-                self.finish_slot(index);
-            } else if self.has_credit_for(&request) {
-                self.has_queue_advanced[queue_index] = true;
-                self.encode_request(index, &request);
-            } else {
-                self.blocked_queues[queue_index].push_front((index, request));
-                return;
+    fn send_blocked_requests(&mut self) {
+        for class in RequestClass::ALL {
+            while let Some(&(index, _, ref request)) = self.classes[class as usize].queue.front() {
+                let deadline = match self.slots[index].caller {
+                    Caller::Waiting { .. } if !self.has_credit_for(class, request) => break,
+                    Caller::Waiting { deadline, .. } => Some(deadline),
+                    Caller::Ready(_) | Caller::Gone => None,
+                };
+                let state = &mut self.classes[class as usize];
+                state.has_queue_advanced |= deadline.is_some();
+                match state.queue.pop_front().zip(deadline) {
+                    Some(((.., request), deadline)) => {
+                        self.encode_request(index, &request, deadline)
+                    }
+                    None => self.finish_slot(index),
+                }
             }
         }
     }
@@ -221,9 +290,10 @@ impl RequestTable {
     pub fn handle_tick(&mut self, now: Instant, address: &str) {
         if self.slots.is_empty() && self.slots.capacity() > MAX_IDLE_SLOTS {
             self.slots = Slab::new();
-            self.blocked_queues = Default::default();
+            self.classes = Default::default();
         }
-        let has_queue_advanced = std::mem::take(&mut self.has_queue_advanced);
+        let has_queue_advanced =
+            self.classes.each_mut().map(|state| std::mem::take(&mut state.has_queue_advanced));
         for (_, slot) in &mut self.slots {
             slot.tick_count = slot.tick_count.saturating_add(1);
             let Caller::Waiting { deadline, waker } = &slot.caller else { continue };
@@ -232,7 +302,7 @@ impl RequestTable {
                 slot.deliver_result(Err(ApiError::unavailable(message)));
             } else if let Some(waker) = waker
                 && slot.tick_count >= OVERDUE_TICK_COUNT
-                && !matches!(slot.progress, Progress::Blocked { queue_index } if has_queue_advanced[queue_index])
+                && !(slot.progress == Progress::Blocked && has_queue_advanced[slot.class as usize])
             {
                 waker.wake_by_ref();
             }
@@ -242,7 +312,7 @@ impl RequestTable {
 
     /// Fails all unfinished requests, because the connection has ended.
     pub fn fail_requests(&mut self, error: &ApiError) {
-        self.blocked_queues = Default::default();
+        self.classes = Default::default();
         self.output = FrameWriter::new();
         self.slots.retain(|_, slot| {
             slot.deliver_result(Err(error.clone()));
@@ -263,10 +333,9 @@ mod tests {
         time::Duration,
     };
 
-    use pagestore_types::{Commit, DatabaseId, Lsn, WriterEpoch};
+    use pagestore_types::DatabaseId;
 
     use super::*;
-    use crate::CommitRequest;
 
     #[derive(Default)]
     struct WakeCounter(AtomicUsize);
@@ -295,28 +364,5 @@ mod tests {
         assert_eq!([(); 3].map(|()| count_woken(&mut table)), [0, 0, 10]);
         table.complete_request(RequestId(1), Ok(Response::Pong)).unwrap();
         assert_eq!([(); 2].map(|()| count_woken(&mut table)), [1, 9]);
-    }
-
-    #[test]
-    fn commits_and_other_requests_share_returned_credit() {
-        let (database_id, deadline) = (DatabaseId(1), Instant::now());
-        let commit = Request::Commit(CommitRequest {
-            database_id,
-            epoch: WriterEpoch(1),
-            is_pipelined: false,
-            part_count: 0,
-            commit: Commit { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 0, batches: vec![] },
-        });
-        let limits = ConnectionLimits { max_requests_in_flight: 1, ..Default::default() };
-        let mut table = RequestTable::new(limits);
-        for request in [Request::GetStatus { database_id }, commit] {
-            for _ in 0..3 {
-                table.insert_request(&request, deadline);
-            }
-        }
-        // Completing a request that has not been sent fails.
-        for request_id in [1, 4, 2, 5, 3, 6] {
-            table.complete_request(RequestId(request_id), Ok(Response::Pong)).unwrap();
-        }
     }
 }

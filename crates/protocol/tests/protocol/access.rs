@@ -83,6 +83,7 @@ fn list_requests() -> Vec<(Request, Option<Access>)> {
                 lsn: Lsn(0),
                 not_modified_since: None,
                 timeout_ms: 0,
+                deadline_ms: None,
                 pages,
             }),
             read,

@@ -82,6 +82,17 @@ fn create_commit(byte_count: usize) -> Request {
     })
 }
 
+fn create_read(timeout_ms: u32, deadline_ms: Option<u32>) -> Request {
+    Request::ReadPages(ReadRequest {
+        database_id: DatabaseId(1),
+        lsn: Lsn(1),
+        not_modified_since: None,
+        timeout_ms,
+        pages: vec![0].into(),
+        deadline_ms,
+    })
+}
+
 fn encode_frame(kind: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_le_bytes()[..], &kind.to_le_bytes(), &[0; 8], payload].concat()
 }
@@ -216,5 +227,33 @@ async fn unknown_request_id_and_connection_error_fail_requests_retryably() {
         peer.send_result(request_id, Err(ApiError::too_large("frame"))).await;
         assert!(response.await.unwrap_err().is_retryable());
         assert!(send_request(&connection, &STATUS_REQUEST).await.unwrap_err().is_retryable());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_in_the_other_classes_delays_no_request() {
+    let requests =
+        [create_read(0, None), create_read(1000, None), create_commit(1), STATUS_REQUEST];
+    for request in &requests {
+        let limits = ConnectionLimits { max_requests_in_flight: 8, ..ConnectionLimits::default() };
+        let (connection, mut peer) = connect_to_peer(limits).await;
+        let backlog = requests.iter().filter(|other| *other != request).cycle().take(60);
+        let _responses = Vec::from_iter(
+            backlog.chain([request]).map(|request| send_request(&connection, request)),
+        );
+        let received = peer.receive_requests().await;
+        assert_eq!((received.len(), received[6].1.get_class()), (7, request.get_class()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_has_a_deadline_only_if_the_peer_accepts_one() {
+    let welcome_of_first_release = r#"{"version": 1, "max_requests_in_flight": 1024,
+        "max_bytes_in_flight": 33554432, "max_commit_bytes": 1073741824}"#;
+    let old_limits = serde_json::from_str(welcome_of_first_release).unwrap();
+    for (limits, deadline_ms) in [(old_limits, None), (ConnectionLimits::default(), Some(60_000))] {
+        let (connection, mut peer) = connect_to_peer(limits).await;
+        let _response = send_request(&connection, &create_read(0, None));
+        assert_eq!(peer.receive_requests().await[0].1, create_read(0, deadline_ms));
     }
 }

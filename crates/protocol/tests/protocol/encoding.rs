@@ -38,6 +38,7 @@ fn generate_request() -> impl Strategy<Value = Request> {
                     lsn,
                     not_modified_since,
                     timeout_ms,
+                    deadline_ms: None,
                     pages,
                 })
             }
@@ -200,6 +201,7 @@ fn read_has_the_documented_bytes() {
         lsn: Lsn(42),
         not_modified_since: None,
         timeout_ms: 1000,
+        deadline_ms: None,
         pages: vec![7].into(),
     });
     let hexadecimal: String =

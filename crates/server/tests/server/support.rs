@@ -273,7 +273,14 @@ pub fn create_read_request(
     pages: impl IntoIterator<Item = u64>,
 ) -> ReadRequest {
     let pages = pages.into_iter().collect();
-    ReadRequest { database_id, lsn: Lsn(lsn), not_modified_since: None, timeout_ms: 60_000, pages }
+    ReadRequest {
+        database_id,
+        lsn: Lsn(lsn),
+        not_modified_since: None,
+        timeout_ms: 60_000,
+        deadline_ms: None,
+        pages,
+    }
 }
 
 pub fn create_read(id: DatabaseId, lsn: u64, pages: impl IntoIterator<Item = u64>) -> Request {

@@ -188,6 +188,7 @@ impl<'a> Session<'a> {
                 lsn: Lsn(lsn),
                 not_modified_since: None,
                 timeout_ms: LSN_TIMEOUT.as_millis() as u32,
+                deadline_ms: None,
                 pages: vec![page].into(),
             };
             (Request::Read { page, lsn }, protocol::Request::ReadPages(read))

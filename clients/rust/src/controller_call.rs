@@ -1,0 +1,54 @@
+//! Calls to the active controller, within the deadline of a [`Retry`].
+
+use pagestore_protocol::{ControllerLink, Request, Response, control::ControllerRequest};
+use pagestore_types::{ApiError, ErrorCode};
+use serde::de::DeserializeOwned;
+use tokio::time::sleep;
+
+use crate::retry::{Retry, generate_retry_delay};
+
+impl Retry {
+    /// Repeats `request` for as long as `should_retry` accepts its errors.
+    pub async fn call_controller<T: DeserializeOwned>(
+        &mut self,
+        link: &ControllerLink,
+        request: ControllerRequest,
+        should_retry: impl Fn(&ApiError) -> bool,
+    ) -> Result<T, ApiError> {
+        let request = Request::Controller(Box::new(request));
+        loop {
+            let error = match self.try_each_controller(link, &request).await {
+                // The `retry_after_ms` of one controller must not delay an attempt at the others.
+                Err(error) if error.code == ErrorCode::Unavailable && should_retry(&error) => {
+                    ApiError { retry_after_ms: None, ..error }
+                }
+                Err(error) if should_retry(&error) => error,
+                result => return result?.decode_json(),
+            };
+            let environment = &link.connector.environment;
+            let delay = generate_retry_delay(environment, self.record_failure(), &error);
+            let wait = async {
+                sleep(delay).await;
+                Ok(())
+            };
+            self.run_step(wait, &error).await?;
+        }
+    }
+
+    /// Sends `request` to each controller until one does not answer `unavailable`.
+    pub async fn try_each_controller(
+        &mut self,
+        link: &ControllerLink,
+        request: &Request,
+    ) -> Result<Response, ApiError> {
+        let deadline = self.deadline;
+        let should_continue = |error: &ApiError| {
+            let is_unavailable = error.code == ErrorCode::Unavailable;
+            if is_unavailable {
+                self.record_failure();
+            }
+            is_unavailable
+        };
+        link.try_each_controller(request, || deadline, should_continue).await
+    }
+}

@@ -1,0 +1,30 @@
+//! The connections to page servers that several databases share.
+//!
+//! Invariant: a pool holds one reference to each of its endpoints and each user one more, so a count
+//! of 2 identifies the last user.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use pagestore_protocol::Endpoint;
+use parking_lot::Mutex;
+
+/// The endpoints that a group of databases shares.
+#[derive(Default)]
+pub(crate) struct EndpointPool {
+    endpoints: Mutex<BTreeMap<String, Arc<Endpoint>>>,
+}
+
+impl EndpointPool {
+    pub fn get_endpoint(&self, address: &str) -> Arc<Endpoint> {
+        let create_endpoint = || Arc::new(Endpoint::new(address.to_owned()));
+        self.endpoints.lock().entry(address.to_owned()).or_insert_with(create_endpoint).clone()
+    }
+
+    /// Releases one reference, and closes the connection if no other database uses it.
+    pub fn release_endpoint(&self, endpoint: Arc<Endpoint>) {
+        let mut endpoints = self.endpoints.lock();
+        if Arc::strong_count(&endpoint) == 2 {
+            endpoints.remove(&endpoint.address);
+        }
+    }
+}

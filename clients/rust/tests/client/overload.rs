@@ -1,0 +1,110 @@
+//! Overload costs only the excess. All durations are on the paused clock.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use pagestore_client::*;
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
+
+use crate::mock_cluster::MockCluster;
+
+/// The error code of a read, if it failed, and its latency in milliseconds.
+type Outcome = (Option<ErrorCode>, u128);
+
+fn spawn_read(database: &Database, lsn: u64) -> JoinHandle<Outcome> {
+    let (database, start_time) = (database.clone(), Instant::now());
+    tokio::spawn(async move {
+        let result = database.read_page(0, Lsn(lsn)).await;
+        (result.err().map(|error| error.code), start_time.elapsed().as_millis())
+    })
+}
+
+async fn offer_reads(
+    database: &Database,
+    reads_per_ms: usize,
+    duration_ms: usize,
+) -> Vec<JoinHandle<Outcome>> {
+    let mut reads = Vec::new();
+    for _ in 0..duration_ms {
+        reads.extend((0..reads_per_ms).map(|_| spawn_read(database, 0)));
+        sleep(Duration::from_millis(1)).await;
+    }
+    reads
+}
+
+async fn expect_successes(reads: Vec<JoinHandle<Outcome>>, max_latency_ms: u128) {
+    for outcome in try_join_all(reads).await.unwrap() {
+        assert!(outcome.0.is_none() && outcome.1 <= max_latency_ms, "{outcome:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn excess_reads_are_refused_promptly_and_goodput_stays_at_capacity() {
+    for overload_factor in [2, 4, 10] {
+        let cluster = MockCluster::start(1).await;
+        cluster.lock_model().read_service_time = Duration::from_micros(250);
+        let database = cluster.open_database().await;
+        let overload = offer_reads(&database, 4 * overload_factor, 2000).await;
+        offer_reads(&database, 1, 200).await;
+        expect_successes(offer_reads(&database, 1, 100).await, 4).await;
+
+        let outcomes = try_join_all(overload).await.unwrap();
+        let count_outcomes =
+            |code| outcomes.iter().filter(|outcome| outcome.0 == code && outcome.1 <= 100).count();
+        let (goodput, refusal_count) =
+            (count_outcomes(None), count_outcomes(Some(ErrorCode::Throttled)));
+        assert!(goodput >= 7900, "{goodput} reads succeeded in time; the capacity is 8000");
+        // Only the retries that exhaust the budget take longer: 16, and a few that the successes
+        // meanwhile add.
+        let late_count = outcomes.len() - goodput - refusal_count;
+        assert!(late_count <= 20, "{late_count} reads took more than 100 ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_of_a_stall_is_not_refused() {
+    let cluster = MockCluster::start(1).await;
+    let database = cluster.open_database().await;
+    cluster.network.set_paused("server-a", true);
+    let reads = offer_reads(&database, 1, 600).await;
+    cluster.network.set_paused("server-a", false);
+    expect_successes(reads, 650).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_budget_hides_rare_refusals_and_does_not_multiply_frequent_ones() {
+    let cluster = MockCluster::start(1).await;
+    let database = cluster.open_database().await;
+    cluster.lock_model().throttled_read_count = usize::MAX;
+    let outcomes = try_join_all(offer_reads(&database, 1, 1000).await).await.unwrap();
+    assert!(outcomes.iter().all(|outcome| outcome.0 == Some(ErrorCode::Throttled)));
+    assert_eq!(cluster.lock_model().get_request_count("server-a"), 1016);
+
+    cluster.lock_model().throttled_read_count = 20;
+    expect_successes(vec![spawn_read(&database.with_retry_budget(false), 0)], 2000).await;
+    expect_successes(offer_reads(&database, 1, 300).await, 2).await;
+    for _ in 0..50 {
+        cluster.lock_model().throttled_read_count = 1;
+        expect_successes(offer_reads(&database, 1, 20).await, 10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_reads_delay_neither_their_commit_nor_other_reads() {
+    let cluster = MockCluster::start(1).await;
+    let database = cluster.open_database().await;
+    let writer = database.open_writer().await.unwrap();
+    let waiters = Vec::from_iter((0..1100).map(|_| spawn_read(&database, 2)));
+    sleep(Duration::from_millis(1000)).await;
+    expect_successes(vec![spawn_read(&database, 0)], 50).await;
+
+    let earlier_waiter = spawn_read(&database, 1);
+    sleep(Duration::from_millis(10)).await;
+    writer.submit(Lsn(1), 1, vec![]).unwrap().await.unwrap();
+    expect_successes(vec![earlier_waiter], 100).await;
+    writer.submit(Lsn(2), 1, vec![]).unwrap().await.unwrap();
+    expect_successes(waiters, 1200).await;
+}

@@ -1,0 +1,135 @@
+//! Connections that are opened on demand and shared.
+//!
+//! Invariant: an endpoint makes one connection attempt at a time, under the lock of `last_attempt`.
+
+use pagestore_platform::Environment;
+use pagestore_types::{ApiError, ErrorCode, ProcessId, Secret};
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::Instant};
+
+use crate::{Authenticator, Connection};
+
+/// What a client or a node needs to open a connection.
+pub struct Connector {
+    pub environment: Environment,
+    token: Mutex<Secret>,
+    token_change: Notify,
+    /// A node presents its own process id, and verifies that of its peer.
+    node_authenticator: Option<Authenticator>,
+    /// The controller that answered last. A server of another store refuses its id.
+    pub(crate) controller_id: Mutex<Option<ProcessId>>,
+}
+
+impl Connector {
+    pub(crate) fn new(
+        environment: Environment,
+        token: Secret,
+        node_authenticator: Option<Authenticator>,
+    ) -> Self {
+        let (token_change, controller_id) = Default::default();
+        Self { environment, token: token.into(), token_change, node_authenticator, controller_id }
+    }
+
+    pub fn get_token(&self) -> Secret {
+        self.token.lock().clone()
+    }
+
+    pub fn set_token(&self, token: Secret) {
+        *self.token.lock() = token;
+        self.token_change.notify_waiters();
+    }
+
+    /// Returns once the token differs from `token`.
+    pub async fn wait_for_other_token(&self, token: &Secret) {
+        loop {
+            let change = self.token_change.notified();
+            if *self.token.lock() != *token {
+                return;
+            }
+            change.await;
+        }
+    }
+
+    async fn connect(
+        &self,
+        address: &str,
+        controller_id: Option<ProcessId>,
+    ) -> Result<Connection, ApiError> {
+        let environment = &self.environment;
+        match &self.node_authenticator {
+            Some(authenticator) => {
+                Connection::connect_as_node(environment, address, authenticator).await
+            }
+            None => {
+                Connection::connect_with_process_id(
+                    environment,
+                    address,
+                    &self.get_token(),
+                    controller_id,
+                )
+                .await
+            }
+        }
+    }
+}
+
+enum LastAttempt {
+    None,
+    Connected(Connection),
+    Failed { error: ApiError, token: Secret, end_time: Instant },
+}
+
+/// One address and at most one current connection to it, which closes with the endpoint.
+pub struct Endpoint {
+    pub address: String,
+    last_attempt: tokio::sync::Mutex<LastAttempt>,
+}
+
+impl Endpoint {
+    pub fn new(address: String) -> Self {
+        Self { address, last_attempt: LastAttempt::None.into() }
+    }
+
+    /// Connects to a page server. If it uses another store than the controller, the route is wrong
+    /// or outdated, so the refusal is retryable.
+    pub async fn connect(&self, connector: &Connector) -> Result<Connection, ApiError> {
+        let controller_id = *connector.controller_id.lock();
+        self.open_connection(connector, controller_id).await.map_err(|error| match error.code {
+            ErrorCode::PermissionDenied => ApiError::unavailable(error.message),
+            _ => error,
+        })
+    }
+
+    /// Returns an open connection that has the current token. Concurrent callers share one attempt
+    /// and its failure.
+    pub(crate) async fn open_connection(
+        &self,
+        connector: &Connector,
+        controller_id: Option<ProcessId>,
+    ) -> Result<Connection, ApiError> {
+        let start_time = Instant::now();
+        let mut last_attempt = self.last_attempt.lock().await;
+        let token = connector.get_token();
+        match &*last_attempt {
+            LastAttempt::Connected(connection)
+                if !connection.is_closed() && connection.has_token(&token) =>
+            {
+                return Ok(connection.clone());
+            }
+            LastAttempt::Failed { error, token: failed_token, end_time }
+                if *end_time > start_time && *failed_token == token =>
+            {
+                return Err(error.clone());
+            }
+            _ => {}
+        }
+        let result = connector.connect(&self.address, controller_id).await;
+        *last_attempt = match &result {
+            Ok(connection) => LastAttempt::Connected(connection.clone()),
+            Err(error) => {
+                LastAttempt::Failed { error: error.clone(), token, end_time: Instant::now() }
+            }
+        };
+        result
+    }
+}
