@@ -1,8 +1,10 @@
 //! The requests on servers: shutdown, drain, activation, removal and the cluster's status.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-use pagestore_protocol::control::{ClusterInfo, RebalanceState, ServerInfo, ServerState};
+use pagestore_protocol::control::{
+    ClusterInfo, DatabaseRates, RebalanceState, ServerInfo, ServerState,
+};
 use pagestore_types::{ApiError, LogId, ServerId};
 use tokio::time::sleep;
 
@@ -15,6 +17,8 @@ use crate::{
     term::Term,
 };
 
+/// How many databases are reported for each kind of load.
+const BUSIEST_DATABASE_COUNT: usize = 10;
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct ServerAdministration {
@@ -143,7 +147,32 @@ impl ServerAdministration {
             format_level: self.term.bucket.get_format_level(),
             retired_log_count: state.retired_logs.len(),
             replication: self.log_servers.describe_replication(),
+            busiest_databases: self.list_busiest_databases(&state),
         }
+    }
+
+    fn list_busiest_databases(&self, state: &CatalogState) -> Vec<DatabaseRates> {
+        let (view, mut databases) = (self.fleet.get_view(), Vec::new());
+        for server in state.servers.values() {
+            for &(id, load) in view.get_condition(&server.id).busiest_databases.iter() {
+                if let Some(record) = state.databases.get(&id)
+                    && (load.reads_per_s > 0 || load.ingested_bytes_per_s > 0)
+                {
+                    databases.push(DatabaseRates {
+                        name: record.name.clone(),
+                        server: server.id.clone(),
+                        load,
+                    });
+                }
+            }
+        }
+        databases.sort_by_key(|database| Reverse(database.load.ingested_bytes_per_s));
+        if let Some(others) = databases.get_mut(BUSIEST_DATABASE_COUNT..) {
+            others.sort_by_key(|database| Reverse(database.load.reads_per_s));
+        }
+        databases.truncate(2 * BUSIEST_DATABASE_COUNT);
+        databases.sort_by_key(|database| Reverse(database.load.reads_per_s));
+        databases
     }
 
     fn describe_server(&self, state: &CatalogState, server: &ServerRecord) -> ServerInfo {

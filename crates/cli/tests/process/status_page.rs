@@ -142,6 +142,13 @@ async fn status_page_draws_layers_with_exact_lsns() {
     );
     assert_eq!(browser.evaluate_script("location.hash").await, "");
 
+    wait_until("the page shows the database's load", async || {
+        cluster.read_page("orders", 0, 1 << 62).await;
+        let is_listed = "isVisible('load') && getText('busiest-databases').includes('orders')";
+        (browser.evaluate_script(is_listed).await == true).then_some(())
+    })
+    .await;
+
     browser.evaluate_script("location.hash = 'database=%3Cb%3Ebold'").await;
     browser.wait_for_text("database-title", "Layer map of <b>bold").await;
 }

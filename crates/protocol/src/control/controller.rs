@@ -202,6 +202,9 @@ pub struct ClusterInfo {
     pub format_level: FormatLevel,
     #[serde(default)]
     pub replication: ReplicationInfo,
+    /// The 10 databases with the most reads and the 10 with the most ingest, ordered by reads.
+    #[serde(default)]
+    pub busiest_databases: Vec<DatabaseRates>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -275,6 +278,13 @@ impl Heartbeat {
             busiest_databases: None,
         }
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DatabaseRates {
+    pub name: DatabaseName,
+    pub server: ServerId,
+    pub load: LoadRates,
 }
 
 /// Rates over about the last second.
