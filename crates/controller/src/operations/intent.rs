@@ -38,17 +38,17 @@ pub(crate) async fn wait_until_idle(catalog: &Catalog, id: DatabaseId) -> Arc<Ca
     catalog.wait_for_operation(id, |_| true).await
 }
 
+/// Only an operator or rebalancing changes where a database belongs. After any other move it returns.
 pub(crate) fn begin_move(
     transaction: &mut Transaction,
     id: DatabaseId,
     destination: ServerId,
     reason: MoveReason,
 ) {
-    let is_displaced = !transaction.is_schedulable(&transaction.databases[&id].server);
     transaction.edit_database(id, |record| {
         if matches!(reason, MoveReason::Request | MoveReason::Rebalance) {
             record.home_server = None;
-        } else if is_displaced {
+        } else {
             record.home_server.get_or_insert_with(|| record.server.clone());
         }
         record.operation = Some(Operation::Move { destination, reason });

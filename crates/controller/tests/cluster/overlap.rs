@@ -168,3 +168,16 @@ async fn a_backlog_of_stuck_moves_is_bounded_delays_nothing_and_is_dropped_when_
         assert_eq!(cluster.get_manifest(counter.id).await.generation, generation);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_database_returns_after_a_late_attach_has_taken_it_elsewhere() {
+    let cluster = Cluster::start(2).await;
+    let info =
+        cluster.client.create_database(parse_name("orders"), Default::default()).await.unwrap();
+    cluster.call_server(1, info.id, ServerRequest::Attach).await.unwrap();
+    cluster.client.get_database(info.id).await.unwrap();
+    wait_until(async || {
+        cluster.get_manifest(info.id).await.ownership.get_server() == Some(&info.server)
+    })
+    .await;
+}
