@@ -33,3 +33,24 @@ as a page that would otherwise need a disk read. `--page-cache false` keeps none
 LZ4 per chunk was first off: in one overloaded run of `reference-disk`, bulk commits fell as far behind with
 it as without (p99 21 s against 19 s). That run could not show a gain. It is now on; see
 [disk-footprint.md](disk-footprint.md).
+
+## One cache that evicts by expected reads per byte
+
+There were two caches from `quick_cache`, with a fixed fifth of the memory for small blocks, two admission modes and two tuned sizes of the
+protected part. Blocks of merged, superseded and flushed layers stayed until they aged out. No library that was examined weighs an entry's
+size against its hits, or takes an estimate for a new entry.
+
+The replacement estimates each entry's read rate as `(hits + a) / (age + a / prior)`, bounded by its idle time, and evicts the lowest rate per
+byte among a few adjacent slots. This simulation has the reads of `reference-disk` without the busy databases, with uniformly drawn database sizes
+(930,000 pages), equal entry sizes and a cache that starts full of unread pages:
+
+| Policy | Pages cached | Misses/s from 3 s on | In seconds 1, 2 and 3, thousands |
+|---|---|---|---|
+| `quick_cache` | 133,000 | 42,500 | 64, 57, 53 |
+| `quick_cache` | 220,000 | 31,600 | 55, 49, 45 |
+| Sampling 8, no prior, `a` = 1 | 220,000 | 33,900 | 48, 41, 38 |
+| Sampling 8, the database's rate per page as the prior, `a` = 1 | 220,000 | 31,200 | 48, 41, 37 |
+| **Sampling 16, the same prior, `a` = 0.5** | 220,000 | 30,400 | 48, 41, 37 |
+
+So capacity gives 26%, and the policy 4%, or 17% while the cache warms up. Without the prior, sampling is worse than the library. The reason
+for the change is the capacity that one pool frees.
