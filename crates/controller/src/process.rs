@@ -3,8 +3,8 @@
 use axum::Router;
 use pagestore_bucket::Bucket;
 use pagestore_node::ProcessSignals;
-use pagestore_platform::{RuntimeConfig, Runtimes, raise_descriptor_limit};
-use tokio::net::lookup_host;
+use pagestore_platform::{Reactors, RuntimeConfig, raise_descriptor_limit};
+use tokio::{net::lookup_host, runtime::Builder};
 
 use crate::{ControllerError, ControllerOptions, ControllerServices, RouterContext, start};
 
@@ -19,14 +19,10 @@ pub fn run(
     let ControllerOptions { config, security, bucket } = options;
     let authenticator = security.load_authenticator()?;
     raise_descriptor_limit()?;
-    let runtimes = Runtimes::start(RuntimeConfig {
-        reactor_count: RuntimeConfig::default().reactor_count.min(MAX_REACTOR_COUNT),
-        pins_threads: false,
-        foreground_thread_count: 2,
-        background_thread_count: 1,
-    })?;
-    let reactors = runtimes.get_reactors().to_vec();
-    runtimes.block_on(async {
+    let reactor_count = RuntimeConfig::default().reactor_count.min(MAX_REACTOR_COUNT);
+    let reactor_threads = Reactors::start(reactor_count, |_| None)?;
+    let reactors = reactor_threads.get_runtimes().to_vec();
+    Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
         let mut addresses = (lookup_host(config.listen.clone()).await)
             .map_err(|source| ControllerError::Listen { address: config.listen.clone(), source })?;
         addresses.try_for_each(|address| security.check_listen_address(address))?;

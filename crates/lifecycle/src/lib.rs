@@ -5,6 +5,7 @@
 
 mod gate;
 mod revocable_handle;
+mod spawner;
 mod task_scope;
 
 /// The synchronization types of [`gate`], which the loom model replaces with its own.
@@ -16,4 +17,5 @@ mod sync {
 
 pub use gate::{Gate, GateClosed, GateGuard};
 pub use revocable_handle::RevocableHandle;
-pub use task_scope::{TaskError, TaskHandle, TaskScope};
+pub use spawner::{Spawner, TaskError, TaskHandle};
+pub use task_scope::TaskScope;

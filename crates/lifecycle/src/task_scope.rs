@@ -11,10 +11,9 @@ use std::{
 };
 
 use pin_project_lite::pin_project;
-use tokio::{runtime::Handle, task::JoinHandle};
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
-use crate::{Gate, GateClosed, GateGuard};
+use crate::{Gate, GateClosed, GateGuard, Spawner, TaskError, TaskHandle};
 
 /// A node of a cancellation tree. Clones refer to the same node; dropping one cancels nothing.
 #[derive(Clone, Debug)]
@@ -53,13 +52,13 @@ impl TaskScope {
         self.token.cancelled().await;
     }
 
-    /// Runs `future` on `runtime` as the gate holder `name`.
+    /// Runs `future` through `spawner` as the gate holder `name`.
     ///
     /// Once the scope is cancelled, `future` is dropped at its next suspension point. In a scope
     /// that is already cancelled it is dropped without being polled.
     pub fn spawn<F>(
         &self,
-        runtime: &Handle,
+        spawner: impl Spawner,
         name: &'static str,
         future: F,
     ) -> Result<TaskHandle<F::Output>, GateClosed>
@@ -69,7 +68,7 @@ impl TaskScope {
     {
         let guard = self.gate.enter(name)?;
         let cancellation = self.token.clone().cancelled_owned();
-        Ok(TaskHandle(runtime.spawn(ScopedTask { future, cancellation, guard })))
+        Ok(TaskHandle::spawn(spawner, ScopedTask { future, cancellation, guard }))
     }
 }
 
@@ -93,30 +92,5 @@ impl<F: Future> Future for ScopedTask<F> {
             return Poll::Ready(Err(TaskError::Cancelled));
         }
         task.future.poll(context).map(Ok)
-    }
-}
-
-/// The reason that a task produced no output.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TaskError {
-    #[error("the task was cancelled")]
-    Cancelled,
-    #[error("the task panicked")]
-    Panicked,
-}
-
-/// Resolves to a task's output after the task has left the gate. Dropping it detaches the task.
-#[derive(Debug)]
-pub struct TaskHandle<T>(JoinHandle<Result<T, TaskError>>);
-
-impl<T> Future for TaskHandle<T> {
-    type Output = Result<T, TaskError>;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        Pin::new(&mut self.0).poll(context).map(|result| match result {
-            Ok(output) => output,
-            Err(error) if error.is_panic() => Err(TaskError::Panicked),
-            Err(_) => Err(TaskError::Cancelled),
-        })
     }
 }

@@ -3,6 +3,8 @@
 //! Invariants:
 //! - At most `max_connections` connections are served, and at most [`MAX_REFUSAL_COUNT`] more are
 //!   being told why they are refused. Any further connection is closed at once.
+//! - Part of `max_connections` is a reserve for the admin token, which nodes and operators use. Over
+//!   HTTP, their requests and `/health` and `/metrics` are answered even beyond the limit.
 //! - Every step before authentication has a timeout, so a silent client cannot keep its slot.
 
 use std::{
@@ -28,9 +30,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::http::{create_refusal_router, serve_http};
+use crate::http::{restrict_router, serve_http};
 
 const MAX_REFUSAL_COUNT: usize = 128;
+/// The reserve is an eighth of the connections, up to a few for each of hundreds of servers.
+const MAX_RESERVED_CONNECTIONS: usize = 1024;
 /// How long a peer has to read the error that precedes a close.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay after a failed accept. The usual cause is the descriptor limit.
@@ -66,6 +70,10 @@ impl Acceptor {
         let acceptor = Arc::new(self);
         let counts: Arc<[AtomicUsize]> = acceptor.runtimes.iter().map(|_| 0.into()).collect();
         let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSAL_COUNT));
+        let reserved_count = (acceptor.max_connections / 8).min(MAX_RESERVED_CONNECTIONS);
+        let unreserved_count =
+            (acceptor.max_connections - reserved_count).min(Semaphore::MAX_PERMITS);
+        let unreserved_permits = Arc::new(Semaphore::new(unreserved_count));
         let mut tasks = JoinSet::new();
         loop {
             let result = tokio::select! {
@@ -81,19 +89,49 @@ impl Acceptor {
                     continue;
                 }
             };
-            let max_connections = acceptor.max_connections;
-            if let Some(slot) = ConnectionSlot::acquire(&counts, max_connections) {
+            if let Some(slot) = ConnectionSlot::acquire(&counts, acceptor.max_connections) {
                 let runtime = &acceptor.runtimes[slot.runtime_index];
-                let task =
-                    acceptor.clone().run_connection(connection, slot, serve_connection.clone());
-                tasks.spawn_on(task, runtime);
+                let (permits, serve) = (unreserved_permits.clone(), serve_connection.clone());
+                tasks.spawn_on(
+                    acceptor.clone().run_connection(connection, slot, permits, serve),
+                    runtime,
+                );
             } else if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
-                tasks.spawn(async move {
-                    let _ = timeout(CLOSE_TIMEOUT, refuse_connection(connection, max_connections))
-                        .await;
+                let refusal = acceptor.clone().refuse_connection(connection);
+                let task = async move {
+                    let _ = timeout(CLOSE_TIMEOUT, refusal).await;
                     drop(permit);
-                });
+                };
+                tasks.spawn_on(task, &acceptor.runtimes[0]);
             }
+        }
+    }
+
+    fn create_refusal(&self) -> ApiError {
+        ApiError::throttled(format!(
+            "the node has reached max_connections {}",
+            self.max_connections
+        ))
+    }
+
+    fn create_restricted_router(self: &Arc<Self>) -> Router {
+        let acceptor = self.clone();
+        let is_admin_token = move |token: &str| {
+            acceptor.authenticator.authenticate(token, &acceptor.environment)
+                == Ok(Principal::Admin)
+        };
+        restrict_router(self.router.clone(), is_admin_token, self.create_refusal())
+    }
+
+    async fn refuse_connection(self: Arc<Self>, connection: Box<dyn AcceptedConnection>) {
+        match open_stream(connection).await {
+            Ok(DetectedProtocol::Http(stream)) => {
+                serve_http(stream, self.create_restricted_router()).await
+            }
+            Ok(DetectedProtocol::Binary(stream)) => {
+                close_with_error(stream, FrameWriter::new(), &self.create_refusal()).await;
+            }
+            Err(_) => {}
         }
     }
 
@@ -101,18 +139,36 @@ impl Acceptor {
         self: Arc<Self>,
         connection: Box<dyn AcceptedConnection>,
         slot: ConnectionSlot,
+        unreserved_permits: Arc<Semaphore>,
         serve_connection: impl FnOnce(AuthenticatedConnection) -> F,
     ) {
         // The boxes keep the state of these steps out of the task of an established connection.
         match Box::pin(open_stream(connection)).await {
             Ok(DetectedProtocol::Http(stream)) => {
-                Box::pin(serve_http(stream, self.router.clone())).await;
+                let permit = unreserved_permits.try_acquire();
+                let router = if permit.is_ok() {
+                    self.router.clone()
+                } else {
+                    self.create_restricted_router()
+                };
+                Box::pin(serve_http(stream, router)).await;
             }
             Ok(DetectedProtocol::Binary(mut stream)) => {
                 let Self { authenticator, environment, limits, .. } = &*self;
                 let handshake = accept_handshake(&mut *stream, authenticator, environment, *limits);
                 match Box::pin(handshake).await {
                     Ok(principal) => {
+                        let permit = (principal != Principal::Admin)
+                            .then(|| unreserved_permits.try_acquire());
+                        if let Some(Err(_)) = permit {
+                            let refusal = self.create_refusal();
+                            return Box::pin(close_with_error(
+                                stream,
+                                FrameWriter::new(),
+                                &refusal,
+                            ))
+                            .await;
+                        }
                         let runtime_index = slot.runtime_index;
                         let connection =
                             AuthenticatedConnection { stream, principal, runtime_index };
@@ -159,20 +215,6 @@ async fn open_stream(
     let result = timeout(HANDSHAKE_TIMEOUT, connection.into_stream()).await;
     let stream = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
     detect_protocol(stream.map_err(|error| ApiError::unavailable(error.to_string()))?).await
-}
-
-async fn refuse_connection(connection: Box<dyn AcceptedConnection>, max_connections: usize) {
-    let error =
-        ApiError::throttled(format!("the node has reached max_connections {max_connections}"));
-    match open_stream(connection).await {
-        Ok(DetectedProtocol::Http(stream)) => {
-            serve_http(stream, create_refusal_router(error)).await
-        }
-        Ok(DetectedProtocol::Binary(stream)) => {
-            close_with_error(stream, FrameWriter::new(), &error).await;
-        }
-        Err(_) => {}
-    }
 }
 
 /// Sends the frames in `output` and then `error` as the reason for the close, within 1 s.

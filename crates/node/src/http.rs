@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use axum::{
     Json, Router,
+    extract::Request,
     http::{StatusCode, header},
     response::{IntoResponse, Response},
     routing::get,
 };
-use hyper::server::conn::http1;
+use hyper::{server::conn::http1, service::Service};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -48,10 +49,24 @@ pub fn create_monitoring_router(
     Router::new().route("/health", get(get_health)).route("/metrics", get(get_metrics))
 }
 
-/// Returns a router that answers every request with `error` and closes the connection.
-pub(crate) fn create_refusal_router(error: ApiError) -> Router {
-    Router::new()
-        .fallback(async move || ([(header::CONNECTION, "close")], create_error_response(&error)))
+/// Returns a router that passes monitoring requests and those with the admin token to `router`,
+/// answers all others with `refusal`, and closes the connection after one response.
+pub(crate) fn restrict_router(
+    router: Router,
+    is_admin_token: impl Fn(&str) -> bool + Clone + Send + Sync + 'static,
+    refusal: ApiError,
+) -> Router {
+    Router::new().fallback(async move |request: Request| {
+        let authorization = request.headers().get(header::AUTHORIZATION);
+        let token = authorization.and_then(|value| Some(value.to_str().ok()?.split_once(' ')?.1));
+        let is_allowed = ["/health", "/metrics"].contains(&request.uri().path())
+            || token.is_some_and(is_admin_token);
+        let response = match is_allowed {
+            true => TowerToHyperService::new(router).call(request).await.into_response(),
+            false => create_error_response(&refusal),
+        };
+        ([(header::CONNECTION, "close")], response)
+    })
 }
 
 fn create_error_response(error: &ApiError) -> Response {

@@ -50,7 +50,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let options =
         DiskOptions { direct_io: !arguments.no_direct_io, io_uring: !arguments.no_io_uring };
     let disk = Arc::new(SystemDisk::open(directory.path(), options)?);
-    runtimes.block_on(run_benchmark(&arguments, &runtimes, disk))
+    let main_runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    main_runtime.block_on(run_benchmark(&arguments, &runtimes, disk))
 }
 
 async fn run_benchmark(
@@ -69,7 +70,7 @@ async fn run_benchmark(
     let (start_time, start_cpu_time) = (Instant::now(), get_cpu_time());
     let duration = Duration::from_secs(arguments.duration_s.into());
     let writer = write_files(disk.clone(), content, arguments.write_mb_per_second, duration);
-    let writer = runtimes.get_background().spawn(writer);
+    let writer = runtimes.get_background().get_runtime().spawn(writer);
     let mut readers = JoinSet::new();
     let burst_size = arguments.reads_per_second / 1000 / arguments.reactor_count;
     for reactor in runtimes.get_reactors() {

@@ -5,12 +5,14 @@
 //! the foreground and background pools divide the last quarter, the *service CPUs*. The reactors on
 //! those are a reserve for overload. See `journal/thread-placement.md`.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use rustix::thread::{CpuSet, sched_getaffinity};
-use tokio::{runtime::Handle, time::sleep};
+use tokio::{
+    runtime::Handle,
+    time::{Instant, sleep},
+};
 
-use crate::cpu_pool::{CpuPool, set_affinity};
+use crate::{Executor, executor::WorkerPool, get_runtime_busy_time};
 
 /// With fewer CPUs, setting some aside costs more throughput than it saves latency.
 const MIN_CPU_COUNT: usize = 4;
@@ -21,27 +23,14 @@ const MAX_LENDING_LOAD: f64 = 0.3;
 const LENDING_START_LOAD: f64 = 0.9;
 const LENDING_END_LOAD: f64 = 0.5;
 
-/// Lists the CPUs on which the calling thread may run.
-pub fn list_allowed_cpus() -> io::Result<Vec<usize>> {
-    let set = sched_getaffinity(None)?;
-    Ok((0..CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect())
-}
-
 pub(crate) struct CpuPlan {
     cpus: Vec<usize>,
-    pub foreground: Arc<CpuPool>,
-    pub background: Arc<CpuPool>,
 }
 
 impl CpuPlan {
     /// Returns `None` if there are too few CPUs to divide.
     pub fn new(cpus: Vec<usize>) -> Option<Self> {
-        let foreground = Arc::new(CpuPool::new(Duration::from_millis(20)));
-        let background = Arc::new(CpuPool::new(Duration::from_millis(250)));
-        let plan =
-            (cpus.len() >= MIN_CPU_COUNT).then_some(Self { cpus, foreground, background })?;
-        plan.assign_pool_cpus(&vec![1.0; plan.cpus.len()], false);
-        Some(plan)
+        (cpus.len() >= MIN_CPU_COUNT).then_some(Self { cpus })
     }
 
     /// Returns the number of reactors that have a CPU to themselves.
@@ -49,12 +38,12 @@ impl CpuPlan {
         self.cpus.len() - self.cpus.len() / 4
     }
 
-    pub fn pin_reactor_thread(&self, reactor_index: usize) {
-        set_affinity(None, &[self.cpus[reactor_index % self.cpus.len()]]);
+    pub fn get_reactor_cpu(&self, reactor_index: usize) -> usize {
+        self.cpus[reactor_index % self.cpus.len()]
     }
 
     /// Returns the CPUs of the foreground and of the background pool.
-    fn select_pool_cpus(&self, reactor_loads: &[f64], is_lending: bool) -> [Vec<usize>; 2] {
+    pub fn select_pool_cpus(&self, reactor_loads: &[f64], is_lending: bool) -> [Vec<usize>; 2] {
         let (exclusive_cpus, service_cpus) = self.cpus.split_at(self.count_exclusive_cpus());
         let is_idle = |index| reactor_loads.get(index).is_none_or(|&load| load < MAX_LENDING_LOAD);
         let idle_cpus =
@@ -64,31 +53,30 @@ impl CpuPlan {
             .map(|first| cpus[first..].iter().step_by(2).map(|&&cpu| cpu).collect())
     }
 
-    fn assign_pool_cpus(&self, reactor_loads: &[f64], is_lending: bool) {
-        let [foreground_cpus, background_cpus] = self.select_pool_cpus(reactor_loads, is_lending);
-        self.foreground.set_cpus(foreground_cpus);
-        self.background.set_cpus(background_cpus);
-    }
-
     /// Lends the CPUs of idle reactors to the pools while one of them needs more than its own, as
     /// during a bulk load or a shutdown. It never returns.
-    pub async fn lend_idle_cpus(self: Arc<Self>, reactors: Vec<Handle>) {
-        let get_busy_time = |reactor: &Handle| reactor.metrics().worker_total_busy_duration(0);
-        let mut loads = vec![0.0; reactors.len()];
+    pub async fn lend_idle_cpus(self, reactors: Vec<Handle>, pools: [Arc<WorkerPool>; 2]) {
+        let executors = pools.clone().map(Executor::with_pool);
+        let list_busy_times = || {
+            let pool_times = executors.iter().map(Executor::get_busy_time);
+            Vec::from_iter(pool_times.chain(reactors.iter().map(get_runtime_busy_time)))
+        };
+        let own_cpu_count = (self.cpus.len() / 8).max(1) as f64;
         let mut is_lending = false;
         loop {
-            let busy_times: Vec<_> = reactors.iter().map(get_busy_time).collect();
+            let (start_time, earlier_times) = (Instant::now(), list_busy_times());
             sleep(LENDING_INTERVAL).await;
-            for ((load, reactor), busy_time) in loads.iter_mut().zip(&reactors).zip(busy_times) {
-                *load = (get_busy_time(reactor) - busy_time).div_duration_f64(LENDING_INTERVAL);
-            }
-            let own_cpu_count = (self.cpus.len() / 8).max(1) as f64;
-            let pool_loads = [&self.foreground, &self.background].map(|pool| {
-                pool.take_running_time().div_duration_f64(LENDING_INTERVAL) / own_cpu_count
-            });
+            let loads: Vec<_> = (list_busy_times().into_iter().zip(earlier_times))
+                .map(|(time, earlier_time)| {
+                    (time - earlier_time).div_duration_f64(start_time.elapsed())
+                })
+                .collect();
+            let (pool_loads, reactor_loads) = loads.split_at(pools.len());
             let threshold = if is_lending { LENDING_END_LOAD } else { LENDING_START_LOAD };
-            is_lending = pool_loads.iter().any(|&load| load > threshold);
-            self.assign_pool_cpus(&loads, is_lending);
+            is_lending = pool_loads.iter().any(|&load| load > threshold * own_cpu_count);
+            for (pool, cpus) in pools.iter().zip(self.select_pool_cpus(reactor_loads, is_lending)) {
+                pool.set_cpus(cpus);
+            }
         }
     }
 }

@@ -3,34 +3,37 @@
 //! The other crates reach these only through [`Environment`] and [`Disk`], so the same code runs
 //! on the operating system and in a seeded single-threaded simulation.
 
+mod affinity;
 mod backoff;
 mod cluster_clock;
 mod cpu_plan;
-mod cpu_pool;
 mod descriptor_limit;
 mod disk;
 mod environment;
+mod executor;
 mod failpoints;
 mod network;
 mod process;
+mod reactors;
 mod runtimes;
 mod simulated;
 mod thread_priority;
 mod write_fault;
 
+pub use affinity::{create_cpu_set, list_allowed_cpus, set_affinity};
 pub use backoff::Backoff;
 pub use cluster_clock::{ClockReading, ClockSource, TimeBounds};
-pub use cpu_plan::list_allowed_cpus;
-pub use cpu_pool::{create_cpu_set, set_affinity};
 pub use descriptor_limit::raise_descriptor_limit;
 pub use disk::{
     DirectoryEntry, Disk, DiskCaller, DiskFile, DiskOperation, DiskOperationKind, DiskOptions,
     MemoryDisk, OperationGuard, SystemDisk, is_disk_unavailable, shrink_file_gradually,
 };
 pub use environment::Environment;
+pub use executor::{Executor, get_runtime_busy_time};
 pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};
 pub use network::{AcceptedConnection, Listener, Network, Stream, TcpNetwork};
 pub use process::replace_process_image;
+pub use reactors::Reactors;
 pub use runtimes::{RuntimeConfig, Runtimes};
 pub use simulated::SimulatedNetwork;
 pub use thread_priority::set_idle_thread_priority;

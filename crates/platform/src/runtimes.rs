@@ -1,25 +1,26 @@
 //! The threads of a server process.
 
-use std::{
-    io,
-    num::NonZeroUsize,
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{io, num::NonZeroUsize, sync::Arc, thread, time::Duration};
 
-use tokio::{
-    runtime::{Builder, Handle, Runtime},
-    sync::watch,
-};
+use tokio::runtime::{Builder, Handle};
 
 use crate::{
-    cpu_plan::{CpuPlan, list_allowed_cpus},
-    cpu_pool::CpuPool,
+    Executor, Reactors,
+    cpu_plan::CpuPlan,
+    executor::{PoolConfig, WorkerPool},
+    list_allowed_cpus, set_affinity,
     thread_priority::lower_thread_priority,
 };
 
+/// For name resolution. Disk calls have threads of their own.
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
+/// How long one poll may delay the other tasks of a worker. With the supervisor's interval, the first
+/// is within the 20 ms by which one database may delay another. A second background worker on the
+/// same CPU preempts the first while it holds locks, so it starts only after a longer time.
+const FOREGROUND_STUCK_TIMEOUT: Duration = Duration::from_millis(12);
+const BACKGROUND_STUCK_TIMEOUT: Duration = Duration::from_millis(100);
+/// Each executor's share of a pinned server is one CPU in this many.
+const CPUS_PER_RUNTIME_THREAD: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RuntimeConfig {
@@ -33,7 +34,7 @@ pub struct RuntimeConfig {
 impl Default for RuntimeConfig {
     /// Derives the thread counts from the CPUs that this process may use.
     fn default() -> Self {
-        let cpu_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let cpu_count = count_usable_cpus();
         Self {
             reactor_count: cpu_count,
             foreground_thread_count: (cpu_count / 4).clamp(2, 8),
@@ -44,19 +45,21 @@ impl Default for RuntimeConfig {
     }
 }
 
-/// The runtimes of a server. Create and drop it outside any runtime.
+fn count_usable_cpus() -> usize {
+    thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+/// The threads of a server. Dropping it tells them to exit, and waits for none, since one may be stuck.
 ///
 /// - Each *reactor* is a single-threaded runtime on its own thread, for connections and reads.
-/// - The *foreground* runtime is for short, latency-sensitive work that belongs to no connection.
-/// - The *background* runtime and its blocking pool run at low scheduling priority.
+/// - The *foreground* executor is for short, latency-sensitive work that belongs to no connection.
+/// - The *background* executor runs at low scheduling priority.
 pub struct Runtimes {
-    reactors: Vec<Handle>,
-    /// Dropping the sender stops the reactor threads.
-    _reactor_lifetime: watch::Sender<()>,
+    reactors: Reactors,
     reserve_reactor_count: usize,
     service_cpus: Vec<usize>,
-    foreground: Runtime,
-    background: Runtime,
+    /// Of the foreground and the background executor.
+    pools: [Arc<WorkerPool>; 2],
 }
 
 impl Runtimes {
@@ -68,38 +71,45 @@ impl Runtimes {
             let message = format!("every thread count must be at least 1 in {config:?}");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let plan = if config.pins_threads { CpuPlan::new(list_allowed_cpus()?) } else { None };
-        let plan = plan.map(Arc::new);
-        let reactor_lifetime = watch::Sender::new(());
-        let reactors: Vec<_> = (0..config.reactor_count)
-            .map(|index| start_reactor(index, plan.clone(), reactor_lifetime.subscribe()))
-            .collect::<io::Result<_>>()?;
-        let pool = plan.as_ref().map(|plan| &plan.foreground);
-        let foreground = configure_builder(&mut create_pool_builder(pool, || {}), "foreground")
-            .worker_threads(config.foreground_thread_count)
-            .build()?;
-        let pool = plan.as_ref().map(|plan| &plan.background);
-        let background =
-            configure_builder(&mut create_pool_builder(pool, lower_thread_priority), "background")
-                .worker_threads(config.background_thread_count)
-                .build()?;
-        let (mut reserve_reactor_count, mut service_cpus) = (0, list_allowed_cpus()?);
+        let cpus = list_allowed_cpus()?;
+        let plan = CpuPlan::new(cpus.clone()).filter(|_| config.pins_threads);
+        let select_cpu = |index| plan.as_ref().map(|plan| plan.get_reactor_cpu(index));
+        let reactors = Reactors::start(config.reactor_count, select_cpu)?;
+
+        let [foreground_cpus, background_cpus] = match &plan {
+            Some(plan) => plan.select_pool_cpus(&[], false),
+            None => [cpus.clone(), cpus.clone()],
+        };
+        let foreground = PoolConfig {
+            thread_name: "foreground",
+            resource_name: "foreground_cpus",
+            worker_count: config.foreground_thread_count,
+            stuck_timeout: FOREGROUND_STUCK_TIMEOUT,
+            prepare_thread: || {},
+        };
+        let background = PoolConfig {
+            thread_name: "background",
+            resource_name: "background_cpus",
+            worker_count: config.background_thread_count,
+            stuck_timeout: BACKGROUND_STUCK_TIMEOUT,
+            prepare_thread: lower_thread_priority,
+        };
+        let pools =
+            [start_pool(foreground, foreground_cpus)?, start_pool(background, background_cpus)?];
+
+        let (mut reserve_reactor_count, mut service_cpus) = (0, cpus);
         if let Some(plan) = plan {
             service_cpus.drain(..plan.count_exclusive_cpus());
-            reserve_reactor_count = reactors.len().saturating_sub(plan.count_exclusive_cpus());
-            foreground.spawn(plan.lend_idle_cpus(reactors.clone()));
+            reserve_reactor_count =
+                config.reactor_count.saturating_sub(plan.count_exclusive_cpus());
+            pools[0]
+                .get_runtime()
+                .spawn(plan.lend_idle_cpus(reactors.get_runtimes().to_vec(), pools.clone()));
         }
-        Ok(Self {
-            reactors,
-            _reactor_lifetime: reactor_lifetime,
-            reserve_reactor_count,
-            service_cpus,
-            foreground,
-            background,
-        })
+        Ok(Self { reactors, reserve_reactor_count, service_cpus, pools })
     }
 
-    /// Returns how many of the last reactors share their CPU with the other runtimes.
+    /// Returns how many of the last reactors share their CPU with the executors.
     pub fn get_reserve_reactor_count(&self) -> usize {
         self.reserve_reactor_count
     }
@@ -110,81 +120,42 @@ impl Runtimes {
     }
 
     pub fn get_reactors(&self) -> &[Handle] {
-        &self.reactors
+        self.reactors.get_runtimes()
     }
 
-    pub fn get_foreground(&self) -> &Handle {
-        self.foreground.handle()
+    pub fn get_foreground(&self) -> Executor {
+        Executor::with_pool(self.pools[0].clone())
     }
 
-    pub fn get_background(&self) -> &Handle {
-        self.background.handle()
-    }
-
-    /// Runs `future` on the calling thread, in the context of the foreground runtime.
-    pub fn block_on<F: Future>(&self, future: F) -> F::Output {
-        self.foreground.block_on(future)
-    }
-
-    /// Drops all tasks. Unlike `drop`, abandons the threads that are still stuck after `timeout`.
-    pub fn shut_down(self, timeout: Duration) {
-        let deadline = Instant::now() + timeout;
-        self.foreground.shutdown_timeout(timeout);
-        self.background.shutdown_timeout(deadline.saturating_duration_since(Instant::now()));
+    pub fn get_background(&self) -> Executor {
+        Executor::with_pool(self.pools[1].clone())
     }
 }
 
-/// Returns a builder for a runtime in which a task that occupies its thread delays no other task.
-///
-/// By default, the last task that it woke stays in its worker's LIFO slot, which other workers
-/// cannot steal from, and nobody polls timers and sockets if that worker was the one to do so.
-fn create_pool_builder(pool: Option<&Arc<CpuPool>>, prepare_thread: fn()) -> Builder {
-    let mut builder = Builder::new_multi_thread();
-    #[cfg(tokio_unstable)]
-    {
-        let pass_turn = create_hook(pool, CpuPool::pass_turn);
-        builder
-            .disable_lifo_slot()
-            .enable_eager_driver_handoff()
-            .on_after_task_poll(move |_| pass_turn());
+impl Drop for Runtimes {
+    fn drop(&mut self) {
+        self.pools.iter().for_each(|pool| pool.stop_workers());
     }
-    let add_thread = create_hook(pool, CpuPool::add_current_thread);
+}
+
+/// The workers drive the runtime themselves, unless the machine is so large that one CPU cannot carry
+/// its traffic to object storage.
+fn start_pool(config: PoolConfig, cpus: Vec<usize>) -> io::Result<Arc<WorkerPool>> {
+    let thread_count =
+        (count_usable_cpus() / CPUS_PER_RUNTIME_THREAD).clamp(1, config.worker_count);
+    let mut builder = match thread_count {
+        1 => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    let (prepare_thread, thread_cpus) = (config.prepare_thread, cpus.clone());
     builder
+        .enable_all()
+        .worker_threads(thread_count)
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .thread_name(format!("{}-io", config.thread_name))
         .on_thread_start(move || {
             prepare_thread();
-            add_thread();
-        })
-        .on_thread_stop(create_hook(pool, CpuPool::remove_current_thread))
-        .on_thread_unpark(create_hook(pool, CpuPool::take_turn))
-        .on_thread_park(create_hook(pool, CpuPool::return_turn));
-    builder
-}
-
-fn configure_builder<'a>(builder: &'a mut Builder, thread_name: &str) -> &'a mut Builder {
-    builder.enable_all().thread_name(thread_name).max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-}
-
-fn create_hook(pool: Option<&Arc<CpuPool>>, action: fn(&CpuPool)) -> impl Fn() + use<> {
-    let pool = pool.cloned();
-    move || pool.as_deref().into_iter().for_each(action)
-}
-
-fn start_reactor(
-    index: usize,
-    plan: Option<Arc<CpuPlan>>,
-    mut lifetime: watch::Receiver<()>,
-) -> io::Result<Handle> {
-    let pool = plan.as_ref().map(|plan| &plan.foreground);
-    let runtime = configure_builder(&mut Builder::new_current_thread(), "reactor-io")
-        .on_thread_start(create_hook(pool, CpuPool::add_current_thread))
-        .on_thread_stop(create_hook(pool, CpuPool::remove_current_thread))
-        .build()?;
-    let handle = runtime.handle().clone();
-    thread::Builder::new().name(format!("reactor-{index}")).spawn(move || {
-        plan.inspect(|plan| plan.pin_reactor_thread(index));
-        // Nothing is ever sent, so `changed` returns when the sender is dropped.
-        let _ = runtime.block_on(lifetime.changed());
-        runtime.shutdown_background();
-    })?;
-    Ok(handle)
+            set_affinity(None, &thread_cpus);
+        });
+    WorkerPool::start(config, builder.build()?, cpus)
 }

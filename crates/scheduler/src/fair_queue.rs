@@ -26,14 +26,14 @@ const MAX_HELD_TO_FREE_RATIO: u64 = 4;
 const VIRTUAL_TIME_SCALE: u128 = 1 << 20;
 
 /// Identifies a waiter. Later waiters have higher tickets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Ticket(u64);
 
-struct Waiter {
-    ticket: Ticket,
-    cost: u64,
+pub(crate) struct Waiter {
+    pub ticket: Ticket,
+    pub cost: u64,
     arrival_time: Instant,
-    waker: Waker,
+    pub waker: Waker,
 }
 
 /// The position of an account in its class. The lowest is served first.
@@ -184,8 +184,8 @@ impl FairQueue {
         })
     }
 
-    /// Charges the cost of the next waiter if it fits, and returns its waker.
-    pub fn grant_next_waiter(&mut self) -> Option<Waker> {
+    /// Charges the cost of the next waiter if it fits, and returns it.
+    pub fn grant_next_waiter(&mut self) -> Option<(Consumer, Waiter)> {
         let (consumer, rank) = self.select_next_account()?;
         let class = &mut self.classes[consumer.class as usize];
         class.database_virtual_time = class.database_virtual_time.max(rank.virtual_finish_time);
@@ -198,7 +198,7 @@ impl FairQueue {
         self.virtual_time = self.virtual_time.max(class.virtual_time);
         let virtual_cost = u128::from(waiter.cost) * VIRTUAL_TIME_SCALE / u128::from(class.share);
         class.virtual_time = self.virtual_time + virtual_cost;
-        Some(waiter.waker)
+        Some((consumer, waiter))
     }
 
     /// A class is skipped if its first account holds too much to get more. An account that holds

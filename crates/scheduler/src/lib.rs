@@ -11,6 +11,8 @@
 //! 4. Work with a timeout is refused at once if its own consumer has a standing queue. By rule 2,
 //!    only consumers above their fair share have one.
 //!
+//! A [`RunQueue`] applies the same order to the tasks that wait for a CPU.
+//!
 //! The crate starts no task or thread, and is deterministic under tokio's paused clock.
 
 mod consumer;
@@ -18,11 +20,13 @@ mod fair_queue;
 mod registry;
 mod report;
 mod resource;
+mod run_queue;
 
 pub use consumer::{Consumer, WorkClass};
 pub use registry::Scheduler;
 pub use report::ResourceReport;
 pub use resource::{Overloaded, Permit, Resource};
+pub use run_queue::RunQueue;
 
 /// How long a client's read may wait for one resource. It leaves half of the 100 ms within which an
 /// overloaded server answers or refuses a read.

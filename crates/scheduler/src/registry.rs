@@ -31,8 +31,20 @@ impl Scheduler {
         self.resources.lock().iter().for_each(|resource| resource.set_share(class, share));
     }
 
-    /// Returns a report for each resource, in the order of their registration.
+    /// Returns a report for each name, sorted by it. Resources with the same name are added up, and
+    /// their `saturated_time` is the mean.
     pub fn list_reports(&self) -> Vec<ResourceReport> {
-        self.resources.lock().iter().map(Resource::create_report).collect()
+        let mut resources = self.resources.lock().clone();
+        resources.sort_by_key(Resource::get_name);
+        let create_report = |instances: &[Resource]| {
+            let mut report = instances[0].create_report();
+            instances[1..].iter().for_each(|other| report.merge_report(other.create_report()));
+            report.saturated_time /= instances.len() as u32;
+            report
+        };
+        resources
+            .chunk_by(|left, right| left.get_name() == right.get_name())
+            .map(create_report)
+            .collect()
     }
 }

@@ -1,10 +1,13 @@
 //! Whether a resource is short, and who uses it.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use pagestore_types::DatabaseId;
+use rustc_hash::FxHashMap;
 
-use crate::WorkClass;
+use crate::{Consumer, WorkClass};
+
+const REPORTED_DATABASE_COUNT: usize = 5;
 
 /// The state of one resource. Amounts are in the resource's unit.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,4 +22,31 @@ pub struct ResourceReport {
     pub saturated_time: Duration,
     /// The databases with the largest sum of held and requested amounts, largest first.
     pub heaviest_databases: Vec<(DatabaseId, u64)>,
+}
+
+impl ResourceReport {
+    /// Adds another instance of the same resource.
+    pub(crate) fn merge_report(&mut self, other: Self) {
+        self.capacity += other.capacity;
+        for ((_, usage), (_, other_usage)) in
+            self.usage_by_class.iter_mut().zip(other.usage_by_class)
+        {
+            *usage += other_usage;
+        }
+        self.waiter_count += other.waiter_count;
+        self.refusal_count += other.refusal_count;
+        self.saturated_time += other.saturated_time;
+        self.add_demands(other.heaviest_databases);
+    }
+
+    pub(crate) fn add_demands(&mut self, demands: Vec<(DatabaseId, u64)>) {
+        let mut totals: FxHashMap<_, _> = self.heaviest_databases.drain(..).collect();
+        for (database_id, demand) in demands {
+            *totals.entry(database_id).or_default() += demand;
+        }
+        totals.remove(&Consumer::SERVER_ID);
+        self.heaviest_databases.extend(totals);
+        self.heaviest_databases.sort_unstable_by_key(|&(id, demand)| (Reverse(demand), id));
+        self.heaviest_databases.truncate(REPORTED_DATABASE_COUNT);
+    }
 }

@@ -3,14 +3,13 @@
 //! Invariants:
 //! - Every charged amount is owned by one [`Permit`], or by one granted [`QueuedRequest`] that has
 //!   not been polled since. Dropping either returns it.
-//! - Whenever the lock is released, no waiter that could be granted remains.
+//! - Whenever the lock is released, no waiter that could be granted remains, except in a run queue.
 //! - Wakers are called outside the lock.
 
-use std::{cmp::Reverse, fmt, future::poll_fn, sync::Arc, task::Poll, time::Duration};
+use std::{fmt, future::poll_fn, sync::Arc, task::Poll, time::Duration};
 
 use pagestore_types::ApiError;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout};
 
@@ -18,8 +17,6 @@ use crate::{
     Consumer, ResourceReport, WorkClass,
     fair_queue::{FairQueue, Ticket},
 };
-
-const REPORTED_DATABASE_COUNT: usize = 5;
 
 /// The refusal of work because a resource is short. It converts to a `throttled` [`ApiError`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -117,6 +114,10 @@ impl Resource {
         Overloaded { resource_name: self.name }
     }
 
+    pub fn get_name(&self) -> &'static str {
+        self.name
+    }
+
     pub fn get_capacity(&self) -> u64 {
         self.state.lock().queue.capacity
     }
@@ -153,14 +154,7 @@ impl Resource {
         };
         let demands = state.queue.list_demands();
         drop(state);
-        let mut totals = FxHashMap::default();
-        for (database_id, demand) in demands {
-            *totals.entry(database_id).or_default() += demand;
-        }
-        totals.remove(&Consumer::SERVER_ID);
-        report.heaviest_databases.extend(totals);
-        report.heaviest_databases.sort_unstable_by_key(|&(id, demand)| (Reverse(demand), id));
-        report.heaviest_databases.truncate(REPORTED_DATABASE_COUNT);
+        report.add_demands(demands);
         report
     }
 
@@ -184,17 +178,24 @@ impl Resource {
 
     /// Applies `update`, and then grants every waiter that fits.
     fn update_queue<T>(&self, update: impl FnOnce(&mut FairQueue) -> T) -> T {
+        let mut wakers = SmallVec::<[_; 4]>::new();
+        let result = self.update_without_grants(|queue| {
+            let result = update(queue);
+            wakers.extend(std::iter::from_fn(|| Some(queue.grant_next_waiter()?.1.waker)));
+            result
+        });
+        wakers.into_iter().for_each(|waker| waker.wake());
+        result
+    }
+
+    pub(crate) fn update_without_grants<T>(&self, update: impl FnOnce(&mut FairQueue) -> T) -> T {
         let mut state = self.state.lock();
         let result = update(&mut state.queue);
-        let wakers: SmallVec<[_; 4]> =
-            std::iter::from_fn(|| state.queue.grant_next_waiter()).collect();
         if state.queue.get_waiter_count() > 0 {
             state.saturation_start.get_or_insert_with(Instant::now);
         } else if let Some(start_time) = state.saturation_start.take() {
             state.saturated_time += start_time.elapsed();
         }
-        drop(state);
-        wakers.into_iter().for_each(|waker| waker.wake());
         result
     }
 }
@@ -268,7 +269,17 @@ impl Permit {
         self.consumer
     }
 
+    /// Charges the cost to `consumer` from now on.
+    #[inline]
+    pub fn set_consumer(&mut self, consumer: Consumer) {
+        if self.cost > 0 {
+            *self = self.resource.force_acquire(consumer, self.cost);
+        }
+        self.consumer = consumer;
+    }
+
     /// Corrects the cost. An increase is charged at once, even beyond the capacity.
+    #[inline]
     pub fn set_cost(&mut self, cost: u64) {
         let (consumer, old_cost) = (self.consumer, std::mem::replace(&mut self.cost, cost));
         if cost > old_cost {

@@ -16,9 +16,10 @@ use std::{
     time::Duration,
 };
 
+use pagestore_platform::{Executor, get_runtime_busy_time};
 use parking_lot::Mutex;
 use tokio::{
-    runtime::{Handle, RuntimeMetrics},
+    runtime::Handle,
     time::{Instant, sleep},
 };
 
@@ -109,39 +110,33 @@ impl ConnectionLoad {
 }
 
 /// Issues migration orders. The reactors beyond `primary_runtimes` are a reserve, and share their
-/// CPUs with `pool_runtimes`. It never returns.
+/// CPUs with `executors`. It never returns.
 pub(crate) async fn balance_reactors(
     reactors: Vec<Arc<ReactorLoad>>,
     primary_runtimes: Vec<Handle>,
-    pool_runtimes: Vec<Handle>,
+    executors: [Executor; 2],
     threshold: f64,
 ) {
     let primary_count = primary_runtimes.len();
     let reserve_count = (reactors.len() - primary_count).max(1);
+    // Unlike a load, this includes work outside turns, such as submitting disk reads.
+    let sum_primary_times = || primary_runtimes.iter().map(get_runtime_busy_time).sum::<Duration>();
+    let sum_pool_times = || executors.iter().map(Executor::get_busy_time).sum::<Duration>();
     loop {
         let start_time = Instant::now();
-        let (primary_time, pool_time) =
-            (sum_busy_times(&primary_runtimes), sum_busy_times(&pool_runtimes));
+        let (primary_time, pool_time) = (sum_primary_times(), sum_pool_times());
         sleep(BALANCE_INTERVAL).await;
         let elapsed = start_time.elapsed();
         let measure_load =
             |it: &Arc<ReactorLoad>| it.busy_ns.swap(0, Relaxed) as f64 / elapsed.as_nanos() as f64;
         let mut loads: Vec<_> = reactors.iter().map(measure_load).collect();
-        let demand = (sum_busy_times(&primary_runtimes) - primary_time).div_duration_f64(elapsed)
-            / primary_count as f64;
-        let pool_demand = (sum_busy_times(&pool_runtimes) - pool_time).div_duration_f64(elapsed)
-            / reserve_count as f64;
+        let demand =
+            (sum_primary_times() - primary_time).div_duration_f64(elapsed) / primary_count as f64;
+        let pool_demand =
+            (sum_pool_times() - pool_time).div_duration_f64(elapsed) / reserve_count as f64;
         add_reserve_penalty(&mut loads, primary_count, demand, pool_demand);
         issue_orders(&reactors[..loads.len()], &loads, threshold);
     }
-}
-
-/// Unlike a load, this includes work outside turns, such as submitting disk reads.
-fn sum_busy_times(runtimes: &[Handle]) -> Duration {
-    let sum_workers = |metrics: RuntimeMetrics| -> Duration {
-        (0..metrics.num_workers()).map(|index| metrics.worker_total_busy_duration(index)).sum()
-    };
-    runtimes.iter().map(Handle::metrics).map(sum_workers).sum()
 }
 
 /// Makes the reserve reactors look busy, so that they shed their connections, unless the mean busy

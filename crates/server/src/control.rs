@@ -1,55 +1,68 @@
-//! Handlers of the control messages. They run on the foreground runtime, off the reactors.
+//! Handlers of the control messages. They run on the foreground executor, off the reactors.
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::Either};
-use pagestore_protocol::{Permission, Principal, Response, WriterState, control::ServerRequest};
+use futures::{FutureExt, TryFutureExt};
+use pagestore_lifecycle::{Spawner, TaskError};
+use pagestore_protocol::{Principal, Response, WriterState, control::ServerRequest};
+use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{AttachMode, ChangeQuery, WriterCondition};
 use pagestore_types::{ApiError, DatabaseId};
 use serde::Serialize;
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     state::{ATTACH_TIMEOUT, ServerState, get_wait_timeout},
     token_lifetime::limit_to_token_lifetime,
 };
 
-/// The most administrative operations that a server runs at once.
-pub(crate) const MAX_CONTROL_OPERATIONS: usize = 8192;
+/// Starts a request that needs the admin token, and returns its response. It runs to its end even if
+/// that future is dropped, so a lost connection cannot interrupt it.
+pub(crate) fn start_administrative_operation(
+    server: &Arc<ServerState>,
+    database_id: DatabaseId,
+    request: ServerRequest,
+) -> Result<impl Future<Output = Result<Response, ApiError>> + use<>, ApiError> {
+    let (operation, consumer) = (request.get_name(), Consumer::new(WorkClass::Commit, database_id));
+    let resource = &server.resources.control_operations;
+    let permit = resource.try_acquire(consumer, 1).ok_or_else(|| resource.record_refusal())?;
+    let response = execute_request(server.clone(), Principal::Admin, database_id, request);
+    let start_time = Instant::now();
+    let task = server.foreground.create_spawner(consumer).spawn_task(response.map(move |result| {
+        let error = result.as_ref().err().map(tracing::field::display);
+        let elapsed_ms = start_time.elapsed().as_millis() as u64;
+        tracing::info!(target: "audit", operation, %database_id, elapsed_ms, error);
+        drop(permit);
+        result
+    }));
+    Ok(task.unwrap_or_else(move |error| Err(convert_task_error(operation, error))))
+}
 
-/// Starts `request` and returns its response.
-///
-/// An administrative operation runs to its end even if the returned future is dropped, so a lost
-/// connection cannot interrupt it. A query is cancelled with the future.
-pub(crate) fn start_control_request(
+/// Returns the future of a request that a database token may send, and the memory that its task will
+/// occupy. Dropping the future cancels the request.
+pub(crate) fn create_query(
     server: &Arc<ServerState>,
     principal: Principal,
     database_id: DatabaseId,
     request: ServerRequest,
-) -> Result<impl Future<Output = Result<Response, ApiError>> + use<>, ApiError> {
-    let is_administrative = request.get_required_permission(database_id) == Permission::Admin;
-    let operation = request.get_name();
-    let response = execute_request(server.clone(), principal, database_id, request);
-    let task = if is_administrative {
-        let permit = server.control_permits.clone().try_acquire_owned().map_err(|_| {
-            ApiError::throttled(format!("{MAX_CONTROL_OPERATIONS} control operations are running"))
-        })?;
-        Either::Left(server.foreground.spawn(async move {
-            let start_time = Instant::now();
-            let result = response.await;
-            let error = result.as_ref().err().map(tracing::field::display);
-            let elapsed_ms = start_time.elapsed().as_millis() as u64;
-            tracing::info!(target: "audit", operation, %database_id, elapsed_ms, error);
-            drop(permit);
-            result
-        }))
-    } else {
-        Either::Right(AbortOnDropHandle::new(server.foreground.spawn(response)))
+) -> (impl Future<Output = Result<Response, ApiError>> + use<>, usize) {
+    let (operation, executor) = (request.get_name(), server.foreground.clone());
+    let response = Box::pin(execute_request(server.clone(), principal, database_id, request));
+    let task_bytes = size_of_val(&*response);
+    let query = async move {
+        let cancellation = CancellationToken::new();
+        let spawner = executor.create_spawner(Consumer::new(WorkClass::Read, database_id));
+        let task = spawner.spawn_task(cancellation.clone().run_until_cancelled_owned(response));
+        let _cancel_on_drop = cancellation.drop_guard();
+        let outcome = task.await.and_then(|result| result.ok_or(TaskError::Cancelled));
+        outcome.map_err(|error| convert_task_error(operation, error))?
     };
-    Ok(task.map(move |result| {
-        result.unwrap_or_else(|error| Err(ApiError::unavailable(format!("{operation}: {error}"))))
-    }))
+    (query, task_bytes)
+}
+
+fn convert_task_error(operation: &str, error: TaskError) -> ApiError {
+    ApiError::unavailable(format!("{operation}: {error}"))
 }
 
 async fn execute_request(

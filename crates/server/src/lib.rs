@@ -3,17 +3,7 @@
 //! [`Server::start`] runs a server on injected services, for tests and the simulation. [`run`]
 //! supplies the real ones and handles signals.
 
-// The check is not in `pagestore-platform`, because programs that use only the client do not need
-// the flag. rustdoc does not receive `rustflags`.
-#[cfg(not(any(tokio_unstable, doc, doctest)))]
-compile_error!(
-    "pagestore-server requires `--cfg tokio_unstable`, without which a stuck task can block other \
-     databases. Add it to RUSTFLAGS, as in `RUSTFLAGS='--cfg tokio_unstable' cargo install ...`, \
-     or build in a checkout with RUSTFLAGS unset, so that .cargo/config.toml applies."
-);
-
 mod balancer;
-mod buffer_budget;
 mod busy_poll;
 mod connection;
 mod control;
@@ -24,6 +14,7 @@ mod metrics;
 mod process;
 mod reactor;
 mod reservations;
+mod resources;
 mod server;
 mod settings;
 mod state;

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use pagestore_platform::Executor;
+use pagestore_scheduler::{Resource, Scheduler};
 use tokio::{runtime::Handle, sync::Notify, task::JoinSet};
 
 use crate::{
@@ -13,6 +15,8 @@ use crate::{
 pub(crate) struct Reactor {
     pub runtime: Handle,
     pub load: Arc<ReactorLoad>,
+    /// One permit, for the next turn of a connection with a backlog.
+    pub backlog_turns: Resource,
     /// To be notified in each turn. `None` unless the reactor busy-polls.
     pub activity: Option<Arc<Notify>>,
 }
@@ -20,8 +24,9 @@ pub(crate) struct Reactor {
 /// Describes `runtimes`, and spawns the tasks that `settings` enable for them into `tasks`.
 pub(crate) fn start_reactors(
     runtimes: &[Handle],
-    pool_runtimes: Vec<Handle>,
+    executors: [Executor; 2],
     settings: &ServerSettings,
+    scheduler: &Scheduler,
     tasks: &mut JoinSet<()>,
 ) -> Vec<Reactor> {
     let mut reactors = Vec::new();
@@ -30,7 +35,13 @@ pub(crate) fn start_reactors(
         if let Some(activity) = &activity {
             tasks.spawn_on(poll_after_activity(activity.clone(), settings.busy_poll), runtime);
         }
-        reactors.push(Reactor { runtime: runtime.clone(), load: Arc::default(), activity });
+        let backlog_turns = scheduler.create_resource("reactor_cpus", 1);
+        reactors.push(Reactor {
+            runtime: runtime.clone(),
+            load: Arc::default(),
+            backlog_turns,
+            activity,
+        });
     }
     if let Some(threshold) = settings.balance_threshold {
         let primary_count = runtimes.len() - settings.reserve_reactor_count;
@@ -38,7 +49,7 @@ pub(crate) fn start_reactors(
         tasks.spawn(balance_reactors(
             loads,
             runtimes[..primary_count].to_vec(),
-            pool_runtimes,
+            executors,
             threshold,
         ));
     }

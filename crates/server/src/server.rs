@@ -9,27 +9,22 @@ use pagestore_commit_log::{
 use pagestore_node::{
     Acceptor, AuthenticatedConnection, ProcessMarker, close_with_error, create_monitoring_router,
 };
-use pagestore_platform::{Backoff, Environment};
+use pagestore_platform::{Backoff, Environment, Executor};
 use pagestore_protocol::{ConnectionLimits, ControllerLink, FrameWriter};
 use pagestore_storage::{StorageEngine, StorageServices};
 use pagestore_types::{LogId, Secret, ServerAddress};
-use tokio::{
-    sync::{Semaphore, watch},
-    task::JoinSet,
-    time::timeout,
-};
+use tokio::{sync::watch, task::JoinSet, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ServerError, ServerServices, ServerSettings, StorageResources,
-    buffer_budget::BufferBudget,
     connection::serve_connection,
-    control::MAX_CONTROL_OPERATIONS,
     failpoint_control::FailpointControl,
     membership::{LoadReport, Membership, sample_load},
     metrics::{MetricSources, RequestMetrics, encode_metrics},
     reactor::start_reactors,
     reservations::Reservations,
+    resources::FrontEndResources,
     settings::MAX_DRAIN_TIMEOUT,
     state::ServerState,
 };
@@ -66,7 +61,8 @@ impl Server {
             background_bucket: storage.background_bucket.with_format_level_of(&storage.bucket),
             ..storage
         };
-        let pool_runtimes = vec![storage.foreground.clone(), storage.background.clone()];
+        let executors = [storage.foreground.clone(), storage.background.clone()];
+        let disk_time = storage.disk.get_resource();
         let primary_reactor_count = reactors.len() - settings.reserve_reactor_count;
         let advertised = settings.advertise_address.clone();
         let address = ServerAddress {
@@ -79,7 +75,8 @@ impl Server {
             ("background", storage.background_bucket.clone()),
         ];
         let (foreground, log_bucket) = (storage.foreground.clone(), storage.log_bucket.clone());
-        let runtimes = [&reactors[..], &[foreground.clone(), storage.background.clone()]].concat();
+        let runtimes =
+            reactors.iter().chain(executors.iter().map(Executor::get_runtime)).cloned().collect();
         let token = authenticator.get_admin_token().clone();
         let start = start_storage(
             settings.clone(),
@@ -88,7 +85,7 @@ impl Server {
             token.clone(),
             storage,
         );
-        let (log, marker, engine) = AbortOnDropHandle::new(foreground.spawn(start))
+        let (log, marker, engine) = AbortOnDropHandle::new(foreground.get_runtime().spawn(start))
             .await
             .map_err(|error| ServerError::wrap_system("start storage")(error.into()))??;
 
@@ -105,6 +102,9 @@ impl Server {
         let link = create_link();
         let membership =
             Arc::new(Membership::new(address.clone(), zone, log.clone(), log_bucket, link));
+        let scheduler = engine.get_scheduler().clone();
+        executors.iter().for_each(|executor| executor.register_with(&scheduler));
+        disk_time.into_iter().for_each(|resource| scheduler.register_resource(resource));
         let mut tasks = JoinSet::new();
         let failpoints = settings.enable_failpoints.then(|| environment.failpoints.clone());
         let state = Arc::new(ServerState {
@@ -112,8 +112,7 @@ impl Server {
                 max_commit_bytes: settings.storage.max_commit_bytes as usize,
                 ..ConnectionLimits::default()
             },
-            buffer_budget: Arc::new(BufferBudget::new(settings.buffer_memory_bytes)),
-            control_permits: Arc::new(Semaphore::new(MAX_CONTROL_OPERATIONS)),
+            resources: FrontEndResources::new(&scheduler, &settings),
             failpoint_control: FailpointControl::new(failpoints),
             reservations: Reservations::new(
                 environment.clone(),
@@ -121,7 +120,7 @@ impl Server {
                 settings.storage.max_commit_bytes,
             ),
             request_metrics: RequestMetrics::new(reactors.len()),
-            reactors: start_reactors(&reactors, pool_runtimes, &settings, &mut tasks),
+            reactors: start_reactors(&reactors, executors, &settings, &scheduler, &mut tasks),
             settings,
             environment,
             engine,
@@ -130,9 +129,12 @@ impl Server {
 
         if membership.has_controllers() {
             let (report_sender, reports) = watch::channel(LoadReport::default());
-            tasks.spawn_on(sample_load(state.clone(), report_sender), &state.foreground);
+            tasks.spawn_on(
+                sample_load(state.clone(), report_sender),
+                state.foreground.get_runtime(),
+            );
             let monitor_store = membership.clone().monitor_store(marker, reports.clone());
-            tasks.spawn_on(monitor_store, &state.foreground);
+            tasks.spawn_on(monitor_store, state.foreground.get_runtime());
             tasks.spawn(membership.clone().send_heartbeats(state.environment.clone(), reports));
         }
         let (health, sources) = (
@@ -207,7 +209,7 @@ impl Server {
         step_timeout: Duration,
         future: impl Future<Output = ()> + Send + 'static,
     ) {
-        let task = AbortOnDropHandle::new(self.state.foreground.spawn(future));
+        let task = AbortOnDropHandle::new(self.state.foreground.get_runtime().spawn(future));
         if !matches!(timeout(step_timeout, task).await, Ok(Ok(()))) {
             tracing::warn!(
                 step,
@@ -237,7 +239,10 @@ async fn start_storage(
             environment.clone(),
             settings.id.clone(),
             settings.log.clone(),
-            BackgroundServices { runtime: background.clone(), bucket: background_bucket.clone() },
+            BackgroundServices {
+                runtime: background.get_runtime().clone(),
+                bucket: background_bucket.clone(),
+            },
         );
         match create_log.await {
             Err(LogError::Bucket(error)) => tracing::warn!(%error, "cannot create the commit log"),

@@ -4,8 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::LogConfig;
-use pagestore_platform::{Disk, Environment, Listener};
+use pagestore_platform::{Disk, Environment, Executor, Listener};
 use pagestore_protocol::Authenticator;
+use pagestore_scheduler::READ_QUEUE_TIMEOUT;
 use pagestore_storage::StorageConfig;
 use pagestore_types::{ServerId, Zone};
 use tokio::runtime::Handle;
@@ -15,8 +16,9 @@ pub(crate) const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 pub(crate) const DEFAULT_BUSY_POLL: Duration = Duration::ZERO;
 /// With the timeouts of the later shutdown steps, this sums to less than 30 s.
 pub(crate) const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
-/// Connection buffers may use this fraction of the memory limit.
+/// Connection buffers and waiting requests may use these fractions of the memory limit.
 const BUFFER_MEMORY_DIVISOR: u64 = 16;
+const WAIT_MEMORY_DIVISOR: u64 = 32;
 /// So may the segments of the commit log that no checkpoint covers.
 const LOG_TAIL_MEMORY_DIVISOR: u64 = 16;
 
@@ -38,6 +40,10 @@ pub struct ServerSettings {
     pub drain_timeout: Duration,
     /// The memory for unsent responses and unadmitted commits, over all connections.
     pub buffer_memory_bytes: usize,
+    /// The memory for reads and queries that wait, over all connections.
+    pub wait_memory_bytes: usize,
+    /// The longest time that a read waits for its reactor behind many others of its database.
+    pub read_queue_timeout: Duration,
     /// How long a reactor keeps polling its sockets after a request. Zero disables that.
     pub busy_poll: Duration,
     /// The difference between two reactors, as a fraction of a CPU, from which connections move to
@@ -64,6 +70,8 @@ impl ServerSettings {
             backpressure_timeout: Duration::from_secs(2),
             drain_timeout: MAX_DRAIN_TIMEOUT,
             buffer_memory_bytes: (memory_bytes / BUFFER_MEMORY_DIVISOR) as usize,
+            wait_memory_bytes: (memory_bytes / WAIT_MEMORY_DIVISOR) as usize,
+            read_queue_timeout: READ_QUEUE_TIMEOUT,
             busy_poll: DEFAULT_BUSY_POLL,
             balance_threshold: None,
             reserve_reactor_count: 0,
@@ -97,8 +105,8 @@ pub struct StorageResources {
     /// A separate connection pool for uploads and downloads of whole layers.
     pub background_bucket: Bucket,
     pub disk: Arc<dyn Disk>,
-    /// The runtime for the commit log, ingest, attach, shutdown and control messages.
-    pub foreground: Handle,
-    /// The runtime for flush, compaction and downloads.
-    pub background: Handle,
+    /// For the commit log, ingest, attach, shutdown and control messages.
+    pub foreground: Executor,
+    /// For flush, compaction and downloads.
+    pub background: Executor,
 }

@@ -2,15 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagestore_platform::Environment;
+use pagestore_platform::{Environment, Executor};
 use pagestore_protocol::ConnectionLimits;
 use pagestore_storage::{AttachMode, Attachment, StorageEngine};
 use pagestore_types::{ApiError, DatabaseId};
-use tokio::{runtime::Handle, sync::Semaphore, time::timeout};
+use tokio::time::timeout;
 
 use crate::{
-    ServerSettings, buffer_budget::BufferBudget, failpoint_control::FailpointControl,
-    metrics::RequestMetrics, reactor::Reactor, reservations::Reservations,
+    ServerSettings, failpoint_control::FailpointControl, metrics::RequestMetrics, reactor::Reactor,
+    reservations::Reservations, resources::FrontEndResources,
 };
 
 /// How long a request without a timeout of its own waits for its database to attach.
@@ -28,10 +28,8 @@ pub(crate) struct ServerState {
     pub limits: ConnectionLimits,
     pub environment: Environment,
     pub engine: Arc<StorageEngine>,
-    pub foreground: Handle,
-    pub buffer_budget: Arc<BufferBudget>,
-    /// Bounds the administrative operations, which outlive their connections.
-    pub control_permits: Arc<Semaphore>,
+    pub foreground: Executor,
+    pub resources: FrontEndResources,
     pub failpoint_control: FailpointControl,
     pub reservations: Reservations,
     pub reactors: Vec<Reactor>,

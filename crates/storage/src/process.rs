@@ -2,11 +2,11 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use pagestore_lifecycle::Spawner;
 use pagestore_manifest::LayerId;
-use pagestore_platform::Environment;
-use pagestore_scheduler::WorkClass;
-use pagestore_types::LogId;
-use tokio::runtime::Handle;
+use pagestore_platform::{Environment, Executor};
+use pagestore_scheduler::{Consumer, WorkClass};
+use pagestore_types::{DatabaseId, LogId};
 
 /// Selects a runtime with its connection pool, and the class that is charged for the work. All but
 /// the first run in the background.
@@ -36,8 +36,8 @@ impl Priority {
 pub(crate) struct Process {
     pub environment: Environment,
     pub log_id: LogId,
-    foreground: Handle,
-    background: Handle,
+    foreground: Executor,
+    background: Executor,
     next_sequence: AtomicU64,
 }
 
@@ -45,14 +45,17 @@ impl Process {
     pub fn new(
         environment: Environment,
         log_id: LogId,
-        foreground: Handle,
-        background: Handle,
+        foreground: Executor,
+        background: Executor,
     ) -> Self {
         Self { environment, log_id, foreground, background, next_sequence: AtomicU64::new(0) }
     }
 
-    pub fn get_runtime(&self, priority: Priority) -> &Handle {
-        if priority == Priority::Foreground { &self.foreground } else { &self.background }
+    /// Returns a spawner whose tasks are charged to `database_id`.
+    pub fn create_spawner(&self, priority: Priority, database_id: DatabaseId) -> impl Spawner {
+        let executor =
+            if priority == Priority::Foreground { &self.foreground } else { &self.background };
+        executor.create_spawner(Consumer::new(priority.get_class(), database_id))
     }
 
     /// Returns an id that no other layer, file or directory in the cluster has.

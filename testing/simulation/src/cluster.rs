@@ -272,8 +272,8 @@ async fn run_server(
             background_bucket: bucket.clone(),
             bucket,
             disk: Arc::new(process.disk.clone()),
-            foreground: Handle::current(),
-            background: Handle::current(),
+            foreground: Handle::current().into(),
+            background: Handle::current().into(),
         },
     };
     let server = Server::start(settings, services).await?;

@@ -410,8 +410,8 @@ async fn run_server(
                 background_bucket: bucket.clone(),
                 bucket,
                 disk: Arc::new(disk.clone().unwrap_or_default()),
-                foreground: Handle::current(),
-                background: Handle::current(),
+                foreground: Handle::current().into(),
+                background: Handle::current().into(),
             },
         };
         let server = Server::start(settings.clone(), services).await.unwrap();

@@ -5,8 +5,9 @@
 //! therefore costs one read and one write system call, and no timer, spawn or lock.
 //!
 //! Invariants:
-//! - A turn does about one quantum of work. The task then yields until the reactor has polled
-//!   its sockets and served the other connections.
+//! - A turn does about one quantum of work. A connection with more has a *backlog*. It waits in
+//!   its reactor's fair queue, and the reactor polls its sockets before each turn from that queue. A
+//!   connection without a backlog thus waits for one such turn, however many have one.
 //! - Every turn polls `pending`, even if the client does not read. Storage operations thus finish
 //!   and release their gate guards, and only plain bytes wait for the socket.
 //! - While a quantum of output is unsent, no request is read and no fetch starts.
@@ -17,18 +18,23 @@
 //! [`ConnectionLimits`]: pagestore_protocol::ConnectionLimits
 
 mod attachment_cache;
+mod buffer_account;
 mod commit_assembly;
+mod dispatch;
 mod large_frames;
-mod long_reads;
+mod lookups;
 mod metered_stream;
 mod poll_quota;
+mod read_queue;
 mod reads;
 mod timeouts;
+mod turn;
+mod waits;
 mod writes;
 
 use std::{
     future::poll_fn,
-    ops::{ControlFlow, RangeInclusive},
+    ops::ControlFlow,
     sync::Arc,
     task::{Context, Poll, ready},
 };
@@ -36,42 +42,31 @@ use std::{
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagestore_node::{AuthenticatedConnection, close_with_error};
 use pagestore_protocol::{
-    Frame, FrameReader, FrameWriter, MAX_REQUEST_FRAME_BYTES, Principal, Request, RequestId,
-    Response,
+    FrameReader, FrameWriter, MAX_REQUEST_FRAME_BYTES, Principal, RequestId, Response,
 };
-use pagestore_types::{ApiError, DatabaseId};
+use pagestore_scheduler::{Consumer, WorkClass};
+use pagestore_types::ApiError;
 use tokio::{task::yield_now, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::{
     attachment_cache::AttachmentCache,
+    buffer_account::BufferAccount,
     commit_assembly::CommitAssembler,
-    long_reads::LongReads,
+    lookups::Lookups,
     metered_stream::MeteredStream,
     reads::{ReadEvent, ReadState},
     timeouts::ActivityMonitor,
+    turn::Turn,
     writes::{WriteEvent, WriteState},
 };
-use crate::{
-    balancer::ConnectionLoad,
-    buffer_budget::BufferAccount,
-    control::start_control_request,
-    metrics::ReactorMetrics,
-    state::{ATTACH_TIMEOUT, ServerState},
-    token_lifetime::run_while_token_is_valid,
-};
+use crate::{balancer::ConnectionLoad, metrics::ReactorMetrics, state::ServerState};
 
-/// The work of a turn after the connection has waited, in bytes of requests and pages. A burst of
-/// 32 pages of 8 KiB fits. `journal/network-runtime.md` has the measurements for both quanta.
-const BURST_QUANTUM_BYTES: usize = 320 << 10;
-/// The work of a turn that continues an unfinished one: one byte per nanosecond that the connection
-/// waited for it, within this range. On a quiet reactor, a connection that floods, scans or
-/// bulk-loads delays the others by one short turn. On a busy one it keeps its share of the time.
-const BACKLOG_QUANTUM_BYTES: RangeInclusive<usize> = 64 << 10..=512 << 10;
 /// A larger frame needs buffer memory beyond the free allowance of its connection.
 const MAX_READ_BYTES: usize = 64 << 10;
-/// The fixed cost of a request, in the unit of a quantum.
-const REQUEST_COST_BYTES: usize = 1024;
+/// The cost of queuing or refusing a read, and of starting any other request, in the unit of a quantum.
+const READ_REQUEST_COST_BYTES: usize = 256;
+const OTHER_REQUEST_COST_BYTES: usize = 1024;
 /// The cost of advancing the fetch of one page: starting its I/O, or decoding what has arrived.
 const PAGE_POLL_COST_BYTES: usize = 8 << 10;
 
@@ -96,25 +91,24 @@ struct Connection {
     reactor_index: usize,
     load: ConnectionLoad,
     principal: Principal,
+    /// That of the latest request. It is charged for what the connection uses as a whole.
+    consumer: Consumer,
     stream: MeteredStream,
     input: FrameReader,
-    /// Since when no large frame could be admitted.
-    input_pause_start: Option<Instant>,
+    is_refusing_large_frames: bool,
     output: FrameWriter,
     /// The requests that are waiting for storage, an attach, an LSN or another runtime.
     pending: FuturesUnordered<BoxFuture<'static, Event>>,
     attachments: AttachmentCache,
     reads: ReadState,
-    long_reads: LongReads,
+    lookups: Lookups,
     writes: WriteState,
     assembler: CommitAssembler,
     activity: ActivityMonitor,
     buffer_account: BufferAccount,
-    turn_start: Instant,
-    turn_cost_bytes: usize,
-    quantum_bytes: usize,
-    /// When the previous turn ended, if it left work unfinished.
-    backlog_time: Option<Instant>,
+    turn: Turn,
+    /// When the previous turn ended, if the socket did not accept all its output.
+    output_block_time: Option<Instant>,
 }
 
 /// Serves `connection` until the client closes it, it fails or it times out.
@@ -136,27 +130,30 @@ pub(crate) async fn serve_connection(
 impl Connection {
     fn new(server: Arc<ServerState>, connection: AuthenticatedConnection) -> Self {
         let reactor_index = connection.runtime_index;
+        let consumer = match connection.principal {
+            Principal::Admin => Consumer::for_server(WorkClass::Commit),
+            Principal::Database(grant) => Consumer::new(WorkClass::Commit, grant.database_id),
+        };
         Self {
             metrics: server.request_metrics.get_reactor(reactor_index),
             reactor_index,
             load: ConnectionLoad::new(server.reactors[reactor_index].load.clone(), false),
             principal: connection.principal,
+            consumer,
             stream: MeteredStream::new(connection.stream),
             input: FrameReader::new(MAX_REQUEST_FRAME_BYTES).with_max_read_bytes(MAX_READ_BYTES),
-            input_pause_start: None,
+            is_refusing_large_frames: false,
             output: FrameWriter::new(),
             pending: FuturesUnordered::new(),
             attachments: AttachmentCache::default(),
             reads: ReadState::default(),
-            long_reads: LongReads::default(),
+            lookups: Lookups::default(),
             writes: WriteState::default(),
             assembler: CommitAssembler::default(),
             activity: ActivityMonitor::new(server.settings.idle_timeout),
-            buffer_account: BufferAccount::new(server.buffer_budget.clone()),
-            turn_start: Instant::now(),
-            turn_cost_bytes: 0,
-            quantum_bytes: BURST_QUANTUM_BYTES,
-            backlog_time: None,
+            buffer_account: BufferAccount::new(server.resources.buffer_memory.clone(), consumer),
+            turn: Turn::start(None),
+            output_block_time: None,
             server,
         }
     }
@@ -164,9 +161,16 @@ impl Connection {
     /// Runs turns until the connection ends, or returns it if it must move to another reactor.
     async fn serve_on_reactor(mut self: Box<Self>) -> Option<Box<Self>> {
         self.activity.restart_timer();
+        let mut backlog_turn = None;
         loop {
-            match poll_fn(|context| self.poll_turn(context)).await {
+            let poll_turn = |context: &mut Context<'_>| {
+                let (_permit, grant_time) = backlog_turn.take().unzip();
+                self.poll_turn(context, grant_time)
+            };
+            match poll_fn(poll_turn).await {
                 Ok(TurnOutcome::Backlog) => {
+                    let turns = &self.server.reactors[self.reactor_index].backlog_turns;
+                    backlog_turn = Some((turns.acquire(self.consumer, 1).await, Instant::now()));
                     // If `pending` has woken this task, one yield returns before any socket is polled.
                     if !self.pending.is_empty() {
                         yield_now().await;
@@ -202,19 +206,24 @@ impl Connection {
         async move { close_with_error(stream.into_inner(), output, &error).await }
     }
 
-    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<Result<TurnOutcome, ApiError>> {
-        self.turn_start = Instant::now();
-        self.turn_cost_bytes = 0;
-        self.quantum_bytes = self.backlog_time.map_or(BURST_QUANTUM_BYTES, |backlog_time| {
-            let wait_ns = (self.turn_start - backlog_time).as_nanos() as usize;
-            wait_ns.clamp(*BACKLOG_QUANTUM_BYTES.start(), *BACKLOG_QUANTUM_BYTES.end())
-        });
-        self.stream.reset_quota(self.quantum_bytes);
-        self.reads.poll_quota.reset(self.quantum_bytes / PAGE_POLL_COST_BYTES);
+    /// `grant_time` is when the reactor's queue granted this turn, if it continues a backlog.
+    fn poll_turn(
+        &mut self,
+        context: &mut Context<'_>,
+        grant_time: Option<Instant>,
+    ) -> Poll<Result<TurnOutcome, ApiError>> {
+        // A full socket does not end a backlog, and earns no larger quantum.
+        self.turn =
+            Turn::start(grant_time.or_else(|| self.output_block_time.map(|_| Instant::now())));
+        if let Some(block_time) = self.output_block_time {
+            self.lookups.blocked_time += self.turn.start_time - block_time;
+        }
+        self.stream.reset_quota(self.turn.quantum_bytes);
+        self.reads.poll_quota.reset(self.turn.quantum_bytes / PAGE_POLL_COST_BYTES);
         // Earlier requests go first, so that a stream of new ones cannot starve them.
-        self.start_fetches();
-        self.continue_long_reads();
+        self.start_queued_fetches();
         let input_state = self.poll_input(context)?;
+        self.continue_lookups();
         self.poll_pending(context);
         let output_state = self.poll_output(context)?;
         let turn_end = Instant::now();
@@ -224,21 +233,18 @@ impl Connection {
         }
         self.buffer_account.set_usage(self.get_retained_bytes());
         self.poll_timeouts(context)?;
-        let has_backlog = match input_state {
-            Poll::Ready(ControlFlow::Break(())) if output_state.is_ready() => {
-                return Poll::Ready(Ok(TurnOutcome::Closed));
-            }
-            _ if self.stream.has_deferred_io() || self.reads.poll_quota.has_deferred_poll() => true,
-            _ => {
-                output_state.is_ready()
-                    && (input_state.is_ready()
-                        || self.can_start_fetch()
-                        || !self.long_reads.queue.is_empty())
-            }
-        };
-        // A full socket does not end a backlog.
-        self.backlog_time = (has_backlog || output_state.is_pending()).then_some(turn_end);
-        match self.load.record_turn(self.turn_start, turn_end) {
+        let is_input_closed = input_state == Poll::Ready(ControlFlow::Break(()));
+        if is_input_closed && output_state.is_ready() && self.lookups.count_reads() == 0 {
+            return Poll::Ready(Ok(TurnOutcome::Closed));
+        }
+        let has_queued_work = input_state.is_ready()
+            || self.reads.can_start_fetch()
+            || self.lookups.count_reads() > 0;
+        let has_backlog = self.stream.has_deferred_io()
+            || self.reads.poll_quota.has_deferred_poll()
+            || (output_state.is_ready() && has_queued_work);
+        self.output_block_time = (output_state.is_pending() && !has_backlog).then_some(turn_end);
+        match self.load.record_turn(self.turn.start_time, turn_end) {
             Some(reactor_index) => Poll::Ready(Ok(TurnOutcome::Migration(reactor_index))),
             None if has_backlog => Poll::Ready(Ok(TurnOutcome::Backlog)),
             None => Poll::Pending,
@@ -246,19 +252,18 @@ impl Connection {
     }
 
     fn has_quantum_left(&self) -> bool {
-        self.turn_cost_bytes < self.quantum_bytes
-            && self.output.get_queued_bytes() < self.quantum_bytes
+        self.turn.response_cost_bytes.max(self.output.get_queued_bytes()) < self.turn.quantum_bytes
     }
 
     fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<ControlFlow<()>, ApiError>> {
-        while self.has_quantum_left() {
+        let unsent_bytes = self.output.get_queued_bytes();
+        while self.turn.input_cost_bytes.max(unsent_bytes) < self.turn.quantum_bytes {
             if let Some(frame) = self.input.take_buffered_frame()? {
-                self.turn_cost_bytes += REQUEST_COST_BYTES + frame.payload.len();
-                self.activity.record_progress(self.turn_start);
+                self.activity.record_progress(self.turn.start_time);
                 self.handle_frame(&frame);
                 continue;
             }
-            ready!(self.poll_frame_admission());
+            ready!(self.poll_frame_admission(context));
             if !ready!(self.input.poll_receive(context, &mut self.stream))? {
                 return Poll::Ready(Ok(ControlFlow::Break(())));
             }
@@ -270,7 +275,7 @@ impl Connection {
         while !self.pending.is_empty()
             && let Poll::Ready(Some(event)) = self.pending.poll_next_unpin(context)
         {
-            self.activity.record_progress(self.turn_start);
+            self.activity.record_progress(self.turn.start_time);
             match event {
                 Event::Read(event) => self.handle_read_event(event),
                 Event::Write(event) => self.handle_write_event(event),
@@ -283,103 +288,25 @@ impl Connection {
         let queued_bytes = self.output.get_queued_bytes();
         let state = self.output.poll_flush(context, &mut self.stream);
         if self.output.get_queued_bytes() < queued_bytes {
-            self.activity.record_progress(self.turn_start);
+            self.activity.record_progress(self.turn.start_time);
         }
         state
-    }
-
-    fn handle_frame(&mut self, frame: &Frame) {
-        let result = Request::decode(frame).and_then(|request| {
-            self.principal
-                .authorize(request.get_required_permission(), &self.server.environment)?;
-            self.dispatch_request(frame.request_id, request)
-        });
-        if let Err(error) = result {
-            self.refuse_frame(frame, error);
-        }
-    }
-
-    fn refuse_frame(&mut self, frame: &Frame, error: ApiError) {
-        if frame.is_commit_part() {
-            self.assembler.refuse(frame.request_id, error);
-        } else {
-            self.assembler.discard(frame.request_id);
-            self.send_error(frame.request_id, &error);
-        }
-    }
-
-    fn dispatch_request(
-        &mut self,
-        request_id: RequestId,
-        request: Request,
-    ) -> Result<(), ApiError> {
-        if !matches!(request, Request::Ping) {
-            self.check_request_count()?;
-        }
-        match request {
-            Request::Ping => self.output.push_response(request_id, &Response::Pong),
-            Request::ReadPages(read) => self.start_read(request_id, read)?,
-            Request::CommitPart { database_id, batch } => {
-                self.assembler.add_part(&self.server, request_id, database_id, batch)?;
-            }
-            Request::Commit(commit) => self.start_commit(request_id, commit)?,
-            Request::OpenWriter { database_id, token } => {
-                self.start_open_writer(request_id, database_id, token);
-            }
-            Request::GetStatus { database_id } => {
-                self.respond_later(request_id, get_status(self.server.clone(), database_id));
-            }
-            Request::Server { database_id, request } => {
-                let response =
-                    start_control_request(&self.server, self.principal, database_id, *request)?;
-                self.respond_later(request_id, response);
-            }
-            Request::Controller(_) => {
-                return Err(ApiError::invalid_argument(format!(
-                    "the request is for a controller, but this is page server {}",
-                    self.server.settings.id
-                )));
-            }
-        }
-        Ok(())
     }
 
     fn count_requests_in_flight(&self) -> usize {
         self.pending.len()
             + self.reads.count_queued_reads()
-            + self.long_reads.queue.len()
+            + self.lookups.count_reads()
             + self.writes.count_queued_writes()
-    }
-
-    fn check_request_count(&self) -> Result<(), ApiError> {
-        let limit = self.server.limits.max_requests_in_flight;
-        if self.count_requests_in_flight() < limit {
-            return Ok(());
-        }
-        Err(ApiError::throttled(format!(
-            "the connection has reached max_requests_in_flight {limit}"
-        )))
     }
 
     /// Returns the memory that only this connection accounts for.
     fn get_retained_bytes(&self) -> usize {
         self.input.get_allocated_bytes()
             + self.output.get_queued_bytes()
-            + self.reads.get_fetch_bytes()
-            + self.long_reads.get_retained_bytes()
-            + self.writes.get_unadmitted_bytes()
-    }
-
-    fn respond_later(
-        &mut self,
-        request_id: RequestId,
-        response: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
-    ) {
-        let (server, principal) = (self.server.clone(), self.principal);
-        self.pending.push(Box::pin(async move {
-            let result = run_while_token_is_valid(principal, &server.environment, response).await;
-            Event::Response(request_id, result)
-        }));
+            + self.reads.get_retained_bytes()
+            + self.lookups.get_retained_bytes()
+            + self.writes.get_retained_bytes()
     }
 
     fn send_result(&mut self, request_id: RequestId, result: &Result<Response, ApiError>) {
@@ -393,16 +320,4 @@ impl Connection {
         self.metrics.count_error(error.code);
         self.output.push_error(request_id, error);
     }
-}
-
-async fn get_status(
-    server: Arc<ServerState>,
-    database_id: DatabaseId,
-) -> Result<Response, ApiError> {
-    let attachment = server.wait_for_attachment(database_id, ATTACH_TIMEOUT).await?;
-    Ok(Response::encode_json(&attachment.get_status().await?))
-}
-
-fn create_buffer_memory_error() -> ApiError {
-    ApiError::throttled("the server's memory for connection buffers is exhausted")
 }

@@ -1,13 +1,13 @@
 //! The path of a `ReadPages` request.
 //!
-//! A short read whose pages are all in memory is answered at once. Any other read takes up to two steps:
-//! it waits for its attachment and LSN, and it fetches its missing pages. Only the second step
-//! holds page memory, so waiting reads do not limit the fetches of a connection.
+//! A short read whose pages are all in memory is answered at once. Any other read takes up to three
+//! steps: it waits for its attachment and LSN, it waits for its lookup in memory, and it fetches its
+//! missing pages. Only the last two hold page memory, so waiting reads do not limit the others.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, TryStreamExt, stream::FuturesOrdered};
+use futures::{TryFutureExt, TryStreamExt, future::BoxFuture, stream::FuturesOrdered};
 use pagestore_protocol::{ReadRequest, RequestId};
 use pagestore_storage::Attachment;
 use pagestore_types::{ApiError, Lsn};
@@ -15,13 +15,9 @@ use smallvec::{SmallVec, smallvec};
 use tokio::time::Instant;
 
 use super::{
-    Connection, Event, create_buffer_memory_error, long_reads::MAX_SHORT_PAGE_COUNT,
-    poll_quota::PollQuota,
+    Connection, Event, poll_quota::PollQuota, read_queue::ReadQueue, turn::PAGES_PER_CLOCK_READ,
 };
-use crate::{
-    state::{ServerState, get_wait_timeout},
-    token_lifetime::run_while_token_is_valid,
-};
+use crate::state::get_wait_timeout;
 
 /// A connection starts no further fetch while this many page bytes are being fetched.
 const MAX_FETCH_BYTES: usize = 4 << 20;
@@ -30,12 +26,14 @@ const MAX_FETCH_BYTES: usize = 4 << 20;
 /// learns that the database is deleted or elsewhere.
 const MIN_ATTACH_TIMEOUT: Duration = Duration::from_secs(1);
 
-type PageList = SmallVec<[Bytes; 1]>;
+pub(super) type PageList = SmallVec<[Bytes; 1]>;
 
 #[derive(Default)]
 pub(super) struct ReadState {
     /// Reads at a durable LSN that have not started to fetch.
-    queue: VecDeque<DurableRead>,
+    queue: ReadQueue,
+    /// The next of them cannot start until a fetch ends.
+    is_window_full: bool,
     /// The response size of the reads that are fetching.
     fetch_bytes: usize,
     /// The reads of this turn that were answered from memory.
@@ -46,11 +44,15 @@ pub(super) struct ReadState {
 
 impl ReadState {
     pub fn count_queued_reads(&self) -> usize {
-        self.queue.len()
+        self.queue.count_reads()
     }
 
-    pub fn get_fetch_bytes(&self) -> usize {
-        self.fetch_bytes
+    pub fn get_retained_bytes(&self) -> usize {
+        self.fetch_bytes + self.queue.get_retained_bytes()
+    }
+
+    pub fn can_start_fetch(&self) -> bool {
+        self.queue.count_reads() > 0 && !self.is_window_full
     }
 }
 
@@ -58,11 +60,22 @@ impl ReadState {
 pub(super) struct DurableRead {
     pub request_id: RequestId,
     pub arrival_time: Instant,
+    /// When it entered the queue of lookups, by that queue's clock.
+    pub queue_entry_time: Instant,
     pub request: ReadRequest,
     pub attachment: Arc<Attachment>,
 }
 
 impl DurableRead {
+    fn new(
+        request_id: RequestId,
+        arrival_time: Instant,
+        request: ReadRequest,
+        attachment: Arc<Attachment>,
+    ) -> Self {
+        Self { request_id, arrival_time, queue_entry_time: arrival_time, request, attachment }
+    }
+
     pub fn get_response_bytes(&self) -> usize {
         self.request.pages.len() * self.attachment.get_page_size().as_usize()
     }
@@ -80,104 +93,131 @@ impl Connection {
         request: ReadRequest,
     ) -> Result<(), ApiError> {
         validate_read(&request)?;
-        let attachment = self.attachments.get_active(&self.server.engine, request.database_id);
-        if let Some(attachment) = attachment {
-            let page_size = attachment.get_page_size();
-            let response_bytes = request.pages.len() * page_size.as_usize();
-            if !self.buffer_account.allows_usage(response_bytes) {
-                return Err(create_buffer_memory_error());
-            }
-            let is_short = request.pages.len() <= MAX_SHORT_PAGE_COUNT;
-            if is_short && let Some(pages) = read_cached_pages(attachment, &request)? {
-                self.output.push_pages(request_id, request.lsn, page_size, &pages);
-                self.turn_cost_bytes += response_bytes;
-                self.reads.cached_read_count += 1;
-                return Ok(());
-            }
-            if request.lsn <= attachment.get_durable_lsn() {
-                let (arrival_time, attachment) = (self.turn_start, attachment.clone());
-                let read = DurableRead { request_id, arrival_time, request, attachment };
-                if is_short {
-                    self.handle_read_event(ReadEvent::Durable(read));
+        let arrival_time = self.turn.start_time;
+        let is_immediate = request.pages.len() <= PAGES_PER_CLOCK_READ
+            && self.lookups.count_reads() == 0
+            && self.has_quantum_left();
+        let source = match self.attachments.get_active(&self.server.engine, request.database_id) {
+            Some(attachment) if request.lsn <= attachment.get_durable_lsn() => {
+                if !is_immediate {
+                    let read =
+                        DurableRead::new(request_id, arrival_time, request, attachment.clone());
+                    return self.queue_lookup(read);
+                }
+                let pages = read_cached_pages(attachment, &request);
+                self.turn.record_lookups(request.pages.len());
+                if let Some(pages) = pages? {
+                    let page_size = attachment.get_page_size();
+                    self.output.push_pages(request_id, request.lsn, page_size, &pages);
+                    self.turn.response_cost_bytes += pages.len() * page_size.as_usize();
+                    self.reads.cached_read_count += 1;
                 } else {
-                    self.long_reads.queue.push_back(read);
+                    let read =
+                        DurableRead::new(request_id, arrival_time, request, attachment.clone());
+                    self.queue_fetch(read);
                 }
                 return Ok(());
             }
-        }
-        let source = match attachment {
             Some(attachment) => ReadSource::Attachment(attachment.clone()),
-            None => ReadSource::Server(self.server.clone()),
+            None => {
+                let (server, database_id) = (self.server.clone(), request.database_id);
+                let timeout = get_wait_timeout(request.timeout_ms).max(MIN_ATTACH_TIMEOUT);
+                ReadSource::Attach(Box::pin(async move {
+                    server.wait_for_attachment(database_id, timeout).await
+                }))
+            }
         };
-        let read = wait_until_durable(source, request_id, self.turn_start, request);
-        let (server, principal) = (self.server.clone(), self.principal);
-        let read =
-            async move { run_while_token_is_valid(principal, &server.environment, read).await };
-        let event = read.map(move |result| match result {
-            Ok(read) => Event::Read(ReadEvent::Durable(read)),
-            Err(error) => Event::Response(request_id, Err(error)),
-        });
-        self.pending.push(event.boxed());
-        Ok(())
+        let heap_bytes = source.get_heap_bytes() + size_of_val(&request.pages[..]);
+        let read = wait_until_durable(source, request_id, arrival_time, request);
+        self.start_wait(
+            request_id,
+            heap_bytes,
+            read.map_ok(|it| Event::Read(ReadEvent::Durable(it))),
+        )
     }
 
     pub(super) fn handle_read_event(&mut self, event: ReadEvent) {
         match event {
-            ReadEvent::Durable(read) => self.reads.queue.push_back(read),
+            ReadEvent::Durable(read) => self.queue_fetch(read),
             ReadEvent::Fetched(read, result) => {
                 self.reads.fetch_bytes -= read.get_response_bytes();
+                self.reads.is_window_full = false;
                 match result {
                     Ok(pages) => {
-                        let page_size = read.attachment.get_page_size();
-                        self.output.push_pages(
-                            read.request_id,
-                            read.request.lsn,
-                            page_size,
-                            &pages,
-                        );
+                        self.send_pages(&read, &pages);
                         self.metrics.uncached_read_latency.record(read.arrival_time.elapsed(), 1);
                     }
                     Err(error) => self.send_error(read.request_id, &error),
                 }
+                self.start_queued_fetches();
             }
         }
-        self.start_fetches();
     }
 
-    pub(super) fn can_start_fetch(&self) -> bool {
-        let ReadState { queue, fetch_bytes, .. } = &self.reads;
-        queue.front().is_some_and(|read| {
-            let total_bytes = fetch_bytes + read.get_response_bytes();
-            *fetch_bytes == 0
-                || (total_bytes <= MAX_FETCH_BYTES && self.buffer_account.allows_usage(total_bytes))
-        })
+    pub(super) fn send_pages(&mut self, read: &DurableRead, pages: &[Bytes]) {
+        let page_size = read.attachment.get_page_size();
+        self.output.push_pages(read.request_id, read.request.lsn, page_size, pages);
     }
 
-    pub(super) fn start_fetches(&mut self) {
-        while self.can_start_fetch()
+    /// Reserves memory for the response of a read that leaves a queue.
+    pub(super) fn admit_queued_read(&mut self, read: &DurableRead) -> Result<(), ApiError> {
+        if !self.buffer_account.try_reserve(read.get_response_bytes()) {
+            return Err(self.buffer_account.record_refusal().into());
+        }
+        Ok(())
+    }
+
+    pub(super) fn queue_fetch(&mut self, read: DurableRead) {
+        if self.reads.queue.count_reads() == 0
             && self.has_quantum_left()
-            && let Some(read) = self.reads.queue.pop_front()
+            && self.reserve_fetch_window(read.get_response_bytes())
         {
-            let response_bytes = read.get_response_bytes();
-            if !self.buffer_account.allows_usage(response_bytes) {
-                self.send_error(read.request_id, &create_buffer_memory_error());
-                continue;
-            }
-            self.reads.fetch_bytes += response_bytes;
-            self.turn_cost_bytes += response_bytes;
-            let quota = self.reads.poll_quota.clone();
-            self.pending.push(Box::pin(async move {
-                let result = fetch_pages(&read.attachment, &read.request, &quota).await;
-                Event::Read(ReadEvent::Fetched(read, result))
-            }));
+            self.start_fetch(read);
+        } else if self.buffer_account.try_reserve(self.reads.queue.get_retained_bytes()) {
+            self.reads.queue.push_read(read);
+        } else {
+            self.send_error(read.request_id, &self.buffer_account.record_refusal().into());
         }
+    }
+
+    #[inline]
+    pub(super) fn start_queued_fetches(&mut self) {
+        while self.reads.can_start_fetch() && self.has_quantum_left() {
+            let response_bytes =
+                self.reads.queue.peek_read().map_or(0, DurableRead::get_response_bytes);
+            if !self.reserve_fetch_window(response_bytes) {
+                self.reads.is_window_full = true;
+            } else if let Some(read) = self.reads.queue.pop_read() {
+                self.start_fetch(read);
+            }
+        }
+    }
+
+    /// Returns whether a fetch of `response_bytes` may join those that are running.
+    fn reserve_fetch_window(&mut self, response_bytes: usize) -> bool {
+        let total_bytes = self.reads.fetch_bytes + response_bytes;
+        self.reads.fetch_bytes == 0
+            || (total_bytes <= MAX_FETCH_BYTES && self.buffer_account.try_reserve(total_bytes))
+    }
+
+    fn start_fetch(&mut self, read: DurableRead) {
+        if let Err(error) = self.admit_queued_read(&read) {
+            return self.send_error(read.request_id, &error);
+        }
+        self.reads.fetch_bytes += read.get_response_bytes();
+        self.turn.response_cost_bytes += read.get_response_bytes();
+        let quota = self.reads.poll_quota.clone();
+        self.pending.push(Box::pin(async move {
+            let result = fetch_pages(&read.attachment, &read.request, &quota).await;
+            Event::Read(ReadEvent::Fetched(read, result))
+        }));
     }
 
     /// Records the reads that this turn answered from memory, with one clock read for all.
     pub(super) fn record_cached_reads(&mut self, turn_end: Instant) {
         let read_count = std::mem::take(&mut self.reads.cached_read_count);
         if read_count > 0 {
-            self.metrics.cached_read_latency.record(turn_end - self.turn_start, read_count);
+            self.metrics.cached_read_latency.record(turn_end - self.turn.start_time, read_count);
         }
     }
 }
@@ -211,7 +251,16 @@ fn read_cached_pages(
 enum ReadSource {
     Attachment(Arc<Attachment>),
     /// The database has no active attachment yet.
-    Server(Arc<ServerState>),
+    Attach(BoxFuture<'static, Result<Arc<Attachment>, ApiError>>),
+}
+
+impl ReadSource {
+    fn get_heap_bytes(&self) -> usize {
+        match self {
+            Self::Attachment(_) => 0,
+            Self::Attach(future) => size_of_val(&**future),
+        }
+    }
 }
 
 async fn wait_until_durable(
@@ -223,9 +272,7 @@ async fn wait_until_durable(
     let mut timeout = get_wait_timeout(request.timeout_ms);
     let attachment = match source {
         ReadSource::Attachment(attachment) => attachment,
-        ReadSource::Server(server) => {
-            let attach_timeout = timeout.max(MIN_ATTACH_TIMEOUT);
-            let attach = Box::pin(server.wait_for_attachment(request.database_id, attach_timeout));
+        ReadSource::Attach(attach) => {
             let attachment = attach.await?;
             timeout = timeout.saturating_sub(arrival_time.elapsed());
             attachment
@@ -234,7 +281,7 @@ async fn wait_until_durable(
     request.lsn = attachment
         .wait_for_lsn(&request.pages, request.lsn, request.not_modified_since, timeout)
         .await?;
-    Ok(DurableRead { request_id, arrival_time, request, attachment })
+    Ok(DurableRead::new(request_id, arrival_time, request, attachment))
 }
 
 async fn fetch_pages(

@@ -10,7 +10,7 @@ use super::Connection;
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a client may leave a frame or commit incomplete, or a response unread.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
-/// The same, for a connection that retains buffer memory while the server has none left.
+/// The same, for a connection that retains buffer memory up to its fair share.
 const STALL_TIMEOUT_UNDER_PRESSURE: Duration = Duration::from_secs(2);
 
 pub(super) struct ActivityMonitor {
@@ -32,11 +32,6 @@ impl ActivityMonitor {
         self.timer.set(sleep(self.check_interval));
     }
 
-    /// Moves the next check forward to `deadline`, which also starts a turn.
-    pub fn schedule_wakeup(&mut self, deadline: Instant) {
-        self.timer.as_mut().reset(deadline);
-    }
-
     #[inline]
     pub fn record_progress(&mut self, now: Instant) {
         self.last_progress = now;
@@ -50,20 +45,14 @@ impl Connection {
             self.attachments.remove_inactive();
             self.check_progress()?;
             self.activity.timer.as_mut().reset(Instant::now() + self.activity.check_interval);
-            if self.input_pause_start.is_some() {
-                // The wakeup that this turn scheduled may be the one that just expired.
-                context.waker().wake_by_ref();
-            }
         }
         Ok(())
     }
 
     fn check_progress(&self) -> Result<(), ApiError> {
-        let stall_timeout = if self.buffer_account.allows_usage(self.get_retained_bytes()) {
-            STALL_TIMEOUT
-        } else {
-            STALL_TIMEOUT_UNDER_PRESSURE
-        };
+        let is_under_pressure = self.buffer_account.is_at_fair_share();
+        let stall_timeout =
+            if is_under_pressure { STALL_TIMEOUT_UNDER_PRESSURE } else { STALL_TIMEOUT };
         let (limit, condition) = if !self.output.is_empty() {
             (stall_timeout, "did not read its responses")
         } else if self.input.has_buffered_bytes() || self.assembler.is_assembling() {

@@ -10,13 +10,15 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
+use pagestore_lifecycle::Spawner;
 use pagestore_protocol::{CommitRequest, RequestId, Response, WriterState};
+use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{Attachment, CommitTicket, MemoryReservation};
 use pagestore_types::{ApiError, Commit, DatabaseId, Lsn, WriterEpoch, WriterToken};
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Connection, Event, create_buffer_memory_error};
+use super::{Connection, Event};
 use crate::state::{ATTACH_TIMEOUT, ServerState};
 
 /// A larger commit is validated on the foreground runtime, so that it does not stall a reactor.
@@ -37,8 +39,8 @@ impl WriteState {
         self.queued_write_count
     }
 
-    pub fn get_unadmitted_bytes(&self) -> usize {
-        self.unadmitted_bytes
+    pub fn get_retained_bytes(&self) -> usize {
+        self.unadmitted_bytes + self.queued_write_count * size_of::<Write>()
     }
 }
 
@@ -90,9 +92,9 @@ impl Connection {
         let record_bytes = commit.get_byte_count();
         self.check_credit(record_bytes)?;
         if self.writes.queues.contains_key(&database_id)
-            && !self.buffer_account.allows_usage(self.writes.unadmitted_bytes + unreserved_bytes)
+            && !self.buffer_account.try_reserve(self.writes.get_retained_bytes() + unreserved_bytes)
         {
-            return Err(create_buffer_memory_error());
+            return Err(self.buffer_account.record_refusal().into());
         }
         let header = WriteHeader {
             is_pipelined,
@@ -118,7 +120,7 @@ impl Connection {
         WriteHeader {
             request_id,
             database_id,
-            arrival_time: self.turn_start,
+            arrival_time: self.turn.start_time,
             is_pipelined: false,
             record_bytes: 0,
             unreserved_bytes: 0,
@@ -261,7 +263,9 @@ async fn wait_for_admission(
             if header.record_bytes <= MAX_INLINE_COMMIT_BYTES {
                 return Admission::Submitted(submit());
             }
-            let task = server.foreground.spawn(async move { submit() });
+            let consumer = Consumer::new(WorkClass::Commit, header.database_id);
+            let task =
+                server.foreground.create_spawner(consumer).spawn_task(async move { submit() });
             Admission::Submitted(task.await.unwrap_or_else(|error| {
                 Err(ApiError::unavailable(format!("the admission of the commit failed: {error}")))
             }))

@@ -13,7 +13,7 @@ use prometheus_client::{
 };
 use tokio::runtime::Handle;
 
-use super::{LatencySnapshot, RequestMetrics};
+use super::{LatencySnapshot, RequestMetrics, resources::encode_resource_metrics};
 use crate::state::ServerState;
 
 #[derive(Clone)]
@@ -44,7 +44,7 @@ impl Collector for MetricSources {
         let encoder = &mut encoder;
         encode_request_metrics(encoder, &self.server.request_metrics)?;
         let help = "Memory in connection buffers, above each connection's free allowance.";
-        let buffer_bytes = self.server.buffer_budget.get_used_bytes() as u64;
+        let buffer_bytes = self.server.resources.buffer_memory.get_usage();
         encode_gauge(encoder, "connection_buffer_bytes", help, buffer_bytes)?;
         let task_counts = self.runtimes.iter().map(|it| it.metrics().num_alive_tasks() as u64);
         encode_gauge(encoder, "tasks", "Asynchronous tasks.", task_counts.sum())?;
@@ -55,6 +55,7 @@ impl Collector for MetricSources {
         for (name, help, value) in statistics.list_gauges() {
             encode_gauge(encoder, name, help, value)?;
         }
+        encode_resource_metrics(encoder, &self.server.engine.get_scheduler().list_reports())?;
         encode_log_metrics(encoder, self.log.get_statistics())?;
         encode_bucket_metrics(encoder, &self.buckets)
     }

@@ -3,6 +3,7 @@
 mod exposition;
 mod histogram;
 mod requests;
+mod resources;
 
 pub(crate) use exposition::{MetricSources, encode_metrics};
 pub(crate) use histogram::{LatencyHistogram, LatencySnapshot};

@@ -11,7 +11,7 @@ mod memory;
 mod resources;
 mod tuning;
 
-use std::{env, path::Path, sync::Arc, time::Duration};
+use std::{env, path::Path, sync::Arc};
 
 use pagestore_bucket::Bucket;
 use pagestore_node::{LogQueue, ProcessSignals};
@@ -60,7 +60,7 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
         Err(error) => Err(error),
     };
     // Neither call waits for a thread, which may be stuck.
-    runtimes.shut_down(Duration::ZERO);
+    drop(runtimes);
     main_runtime.shutdown_background();
     result
 }
@@ -118,8 +118,8 @@ async fn start_server(
             bucket,
             background_bucket: Bucket::connect(&config.bucket)?,
             disk: Arc::new(disk),
-            foreground: runtimes.get_foreground().clone(),
-            background: runtimes.get_background().clone(),
+            foreground: runtimes.get_foreground(),
+            background: runtimes.get_background(),
         },
     };
     let server = Server::start(settings, services).await?;

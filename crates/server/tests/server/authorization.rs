@@ -82,6 +82,22 @@ async fn every_request_needs_its_access_to_its_database() {
 }
 
 #[tokio::test]
+async fn database_tokens_cannot_use_up_the_connections_of_operators() {
+    let node = TestServer::start(|settings| settings.max_connections = 32).await;
+    let mut clients = Vec::new();
+    for _ in 0..28 {
+        let mut client = connect_with_grant(&node, DatabaseId(1), Access::Read).await;
+        client.call(Request::Ping).await.unwrap();
+        clients.push(client);
+    }
+    let mut excess_client = connect_with_grant(&node, DatabaseId(1), Access::Read).await;
+    let outcome = excess_client.receive(pagestore_protocol::RequestId::CONNECTION).await;
+    assert_error(outcome, ErrorCode::Throttled, "max_connections 32");
+    node.connect().await.call(Request::Ping).await.unwrap();
+    assert!(node.get_http("/health").await.starts_with("HTTP/1.1 200"));
+}
+
+#[tokio::test]
 async fn handshake_needs_a_valid_token() {
     let node = TestServer::start(|_| {}).await;
     for token in ["", "another-token-for-tests"] {

@@ -12,7 +12,8 @@ async fn excess_connections_are_told_the_limit() {
     let client = node.connect().await;
     let error = node.connect_with_token(ADMIN_TOKEN).await.err().unwrap();
     assert_error(Err(error), Throttled, "max_connections 1");
-    assert!(node.get_http("/health").await.starts_with("HTTP/1.1 429"));
+    assert!(node.get_http("/other").await.starts_with("HTTP/1.1 429"));
+    assert!(node.get_http("/health").await.starts_with("HTTP/1.1 200"));
     drop(client);
     while let Err(error) = node.connect_with_token(ADMIN_TOKEN).await {
         assert_eq!(error.code, ErrorCode::Throttled);
@@ -72,7 +73,11 @@ async fn exhausted_buffer_memory_refuses_large_reads_until_the_stalled_client_is
     let (mut stalled_client, mut client) = (node.connect().await, node.connect().await);
     stalled_client.send_all((0..10).map(|_| create_read(id, 1, [0; 128]))).await;
     sleep(Duration::from_secs(1)).await;
-    assert_error(client.call(create_read(id, 1, [0; 128])).await, Throttled, "connection buffers");
+    assert_error(
+        client.call(create_read(id, 1, [0; 128])).await,
+        Throttled,
+        "connection_buffer_bytes",
+    );
     assert_pages(client.call(create_read(id, 1, [0])).await, 1, [0]);
     sleep(Duration::from_secs(10)).await;
     assert_pages(client.call(create_read(id, 1, [0; 128])).await, 1, [0; 128]);
@@ -87,7 +92,7 @@ async fn large_frames_wait_for_buffer_memory_for_a_bounded_time() {
     sleep(Duration::from_millis(100)).await;
     for page_count in [20, 200] {
         let outcome = client.call(create_commit(id, 2, page_count)).await;
-        assert_error(outcome, Throttled, "connection buffers");
+        assert_error(outcome, Throttled, "connection_buffer_bytes");
     }
     assert_eq!(client.call(create_commit(id, 2, 1)).await, create_acknowledgement(2));
 

@@ -6,6 +6,7 @@ mod bad_input;
 mod commits;
 mod limits;
 mod membership;
+mod overload;
 mod reads;
 mod shutdown;
 mod support;

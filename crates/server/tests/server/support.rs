@@ -40,7 +40,19 @@ pub struct TestServer {
 
 impl TestServer {
     pub async fn start(configure: impl FnOnce(&mut ServerSettings)) -> Self {
-        Self::start_in(Environment::system(), "127.0.0.1:0", MemoryStore::new(), configure).await
+        Self::start_on_loopback(MemoryStore::new(), configure).await
+    }
+
+    /// The clock is real here, so a busy machine must not look like an overload.
+    async fn start_on_loopback(
+        store: MemoryStore,
+        configure: impl FnOnce(&mut ServerSettings),
+    ) -> Self {
+        let configure = |settings: &mut ServerSettings| {
+            settings.read_queue_timeout = std::time::Duration::MAX;
+            configure(settings);
+        };
+        Self::start_in(Environment::system(), "127.0.0.1:0", store, configure).await
     }
 
     pub async fn start_simulated(configure: impl FnOnce(&mut ServerSettings)) -> Self {
@@ -68,8 +80,8 @@ impl TestServer {
                 bucket: store.connect(),
                 background_bucket: store.connect(),
                 disk: Arc::new(MemoryDisk::new()),
-                foreground: Handle::current(),
-                background: Handle::current(),
+                foreground: Handle::current().into(),
+                background: Handle::current().into(),
             },
         };
         Self { server: Server::start(settings, services).await.unwrap(), environment, store }
@@ -78,7 +90,7 @@ impl TestServer {
     /// Shuts a server of [`Self::start`] down, and starts one with empty caches in its place.
     pub async fn restart(self) -> Self {
         self.server.shut_down().await;
-        Self::start_in(self.environment, "127.0.0.1:0", self.store, |_| {}).await
+        Self::start_on_loopback(self.store, |_| {}).await
     }
 
     pub async fn open_stream(&self) -> Box<dyn Stream> {
@@ -202,6 +214,21 @@ impl TestClient {
         for request in requests {
             request_ids.push(self.send(request).await);
         }
+        request_ids
+    }
+
+    /// Sends all `requests` in one write.
+    pub async fn send_batch(
+        &mut self,
+        requests: impl IntoIterator<Item = Request>,
+    ) -> Vec<RequestId> {
+        let (mut output, mut request_ids) = (FrameWriter::new(), Vec::new());
+        for request in requests {
+            let request_id = self.allocate_request_id();
+            output.push_request(request_id, &request);
+            request_ids.push(request_id);
+        }
+        output.flush(&mut self.stream).await.unwrap();
         request_ids
     }
 

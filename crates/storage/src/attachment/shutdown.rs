@@ -20,6 +20,7 @@ use std::{
 
 use futures::FutureExt;
 use pagestore_commit_log::Coverage;
+use pagestore_lifecycle::Spawner;
 use pagestore_manifest::{CasOutcome, Ownership, replace_manifest, write_tombstone};
 use pagestore_types::{ApiError, ServerAddress};
 use tokio::{
@@ -84,7 +85,8 @@ impl Attachment {
         });
         if is_first {
             self.services.active_count.fetch_sub(1, Ordering::Relaxed);
-            self.store.process.get_runtime(Priority::Foreground).spawn(self.clone().run_shutdown());
+            let spawner = self.store.process.create_spawner(Priority::Foreground, self.get_id());
+            spawner.spawn_detached(self.clone().run_shutdown());
         }
         &shutdown.mode
     }

@@ -117,7 +117,7 @@ impl StorageEngine {
             }
             Ok(purge_objects(&bucket, database_id).await.map(drop)?)
         };
-        self.run_task(Priority::Compaction, "purge", purge).await
+        self.run_task(Priority::Compaction, database_id, "purge", purge).await
     }
 
     async fn shut_down_attachment(
@@ -145,8 +145,8 @@ impl StorageEngine {
     }
 
     fn start_recovery(self: &Arc<Self>, database_id: DatabaseId) {
-        let runtime = self.files.process.get_runtime(Priority::Foreground);
-        let _ = self.scope.spawn(runtime, "recovery", self.clone().recover_database(database_id));
+        let spawner = self.files.process.create_spawner(Priority::Foreground, database_id);
+        let _ = self.scope.spawn(spawner, "recovery", self.clone().recover_database(database_id));
     }
 
     /// Attaches a database again after a shutdown without a handover. Until this succeeds, or finds

@@ -26,12 +26,12 @@ use arc_swap::ArcSwapOption;
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::{CommitLog, LogRecovery};
 use pagestore_lifecycle::{Gate, TaskScope};
-use pagestore_platform::{Disk, Environment};
+use pagestore_platform::{Disk, Environment, Executor};
 use pagestore_scheduler::{Consumer, Resource, Scheduler, WorkClass};
 use pagestore_types::{ApiError, DatabaseId, ServerAddress};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::{runtime::Handle, task::coop::consume_budget, time::timeout};
+use tokio::{task::coop::consume_budget, time::timeout};
 
 use self::{
     housekeeping::run_housekeeping,
@@ -64,8 +64,8 @@ pub struct StorageServices {
     pub disk: Arc<dyn Disk>,
     pub log: CommitLog,
     pub recovery: LogRecovery,
-    pub foreground: Handle,
-    pub background: Handle,
+    pub foreground: Executor,
+    pub background: Executor,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,7 +155,8 @@ impl StorageEngine {
             scope: TaskScope::new(Gate::new()),
         });
         let housekeeping = run_housekeeping(engine.clone());
-        engine.scope.spawn(&foreground, "housekeeping", housekeeping).expect("the gate is open");
+        let spawner = foreground.create_spawner(Consumer::for_server(WorkClass::Commit));
+        engine.scope.spawn(spawner, "housekeeping", housekeeping).expect("the gate is open");
         Ok(engine)
     }
 
@@ -229,16 +230,18 @@ impl StorageEngine {
         operation: impl FnOnce(Arc<Self>, Arc<Slot>) -> F,
     ) -> Result<T> {
         let slot = self.slots.write().entry(database_id).or_default().clone();
-        self.run_task(Priority::Foreground, name, operation(self.clone(), slot)).await
+        self.run_task(Priority::Foreground, database_id, name, operation(self.clone(), slot)).await
     }
 
     async fn run_task<T: Send + 'static>(
         &self,
         priority: Priority,
+        database_id: DatabaseId,
         name: &'static str,
         task: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        let task = self.scope.spawn(self.files.process.get_runtime(priority), name, task);
+        let task =
+            self.scope.spawn(self.files.process.create_spawner(priority, database_id), name, task);
         task.map_err(|_| self.create_stopping_error())?
             .await
             .map_err(|_| self.create_stopping_error())?
@@ -307,7 +310,7 @@ impl StorageEngine {
         let (priority, _foreground_permit) = self.attachments.select_handover_priority(database_id);
         let engine = self.clone();
         let attach = async move { engine.takeover.attach(database_id, mode, priority).await };
-        let attachment = self.run_task(priority, "takeover", attach).await?;
+        let attachment = self.run_task(priority, database_id, "takeover", attach).await?;
         slot.attachment.store(Some(attachment.clone()));
         // Either `shut_down` sees the attachment, or this sees its cancellation.
         if self.scope.is_cancelled() {
@@ -327,7 +330,7 @@ impl StorageEngine {
             return Ok(());
         }
         let prefetch = prefetch_layers(self.files.clone(), database_id, hot_set, download_timeout);
-        self.run_task(Priority::Prefetch, "prefetch", prefetch).await
+        self.run_task(Priority::Prefetch, database_id, "prefetch", prefetch).await
     }
 
     /// Reserves memory for one part of a commit that is still arriving.

@@ -257,7 +257,7 @@ impl LayerStore {
         task: impl Future<Output = T> + Send + 'static,
     ) -> Result<TaskHandle<T>> {
         scope
-            .spawn(self.process.get_runtime(priority), name, task)
+            .spawn(self.process.create_spawner(priority, self.database_id), name, task)
             .map_err(|_| self.create_refusal())
     }
 

@@ -148,8 +148,8 @@ impl Cluster {
             background_bucket: bucket.clone(),
             bucket,
             disk: Arc::new(disk.clone()),
-            foreground: Handle::current(),
-            background: Handle::current(),
+            foreground: Handle::current().into(),
+            background: Handle::current().into(),
         };
         let engine = StorageEngine::start(self.config.clone(), services).await.unwrap();
         Server { engine, address, environment, disk, log, client_name }

@@ -32,7 +32,7 @@ use super::{
     cost_model::{MAX_TRANSFERS_IN_FLIGHT, Transfer},
     read::ReadOperation,
 };
-use crate::{OperationGuard, disk::create_revocation_error};
+use crate::{OperationGuard, disk::create_revocation_error, executor::is_worker_thread};
 
 type ReadQueue = mpsc::UnboundedSender<RingRead>;
 
@@ -98,7 +98,8 @@ fn create_ring() -> io::Result<IoUring> {
 }
 
 fn start_driver(runtime: &Handle) -> Option<ReadQueue> {
-    if runtime.runtime_flavor() != RuntimeFlavor::CurrentThread {
+    // An executor drives its runtime only between tasks, so completed reads would keep their disk time.
+    if runtime.runtime_flavor() != RuntimeFlavor::CurrentThread || is_worker_thread() {
         return None;
     }
     let ring = create_ring()

@@ -1,0 +1,48 @@
+//! The threads that serve connections.
+
+use std::{io, thread};
+
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::watch,
+};
+
+use crate::set_affinity;
+
+/// Single-threaded runtimes, each on its own thread. Dropping it stops them without waiting.
+pub struct Reactors {
+    runtimes: Vec<Handle>,
+    _lifetime: watch::Sender<()>,
+}
+
+impl Reactors {
+    /// Starts `count` reactors. `select_cpu` maps an index to the CPU that its reactor is pinned to.
+    pub fn start(count: usize, select_cpu: impl Fn(usize) -> Option<usize>) -> io::Result<Self> {
+        let lifetime = watch::Sender::new(());
+        let start = |index| start_reactor(index, select_cpu(index), lifetime.subscribe());
+        Ok(Self {
+            runtimes: (0..count).map(start).collect::<io::Result<_>>()?,
+            _lifetime: lifetime,
+        })
+    }
+
+    pub fn get_runtimes(&self) -> &[Handle] {
+        &self.runtimes
+    }
+}
+
+fn start_reactor(
+    index: usize,
+    cpu: Option<usize>,
+    mut lifetime: watch::Receiver<()>,
+) -> io::Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    thread::Builder::new().name(format!("reactor-{index}")).spawn(move || {
+        cpu.into_iter().for_each(|cpu| set_affinity(None, &[cpu]));
+        // Nothing is ever sent, so `changed` returns when the sender is dropped.
+        let _ = runtime.block_on(lifetime.changed());
+        runtime.shutdown_background();
+    })?;
+    Ok(handle)
+}

@@ -1,0 +1,94 @@
+//! Charges the memory that one connection retains to the database that it serves.
+//!
+//! A connection reserves memory before it takes on a large request, and reports what it really
+//! retains after each turn. Within [`FREE_BYTES`] it never touches the shared resource.
+
+use std::{
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use futures::{FutureExt, future::BoxFuture};
+use pagestore_scheduler::{Consumer, Overloaded, Permit, Resource};
+
+/// What each connection may retain without being charged. One page of any size fits.
+const FREE_BYTES: usize = 65 << 10;
+/// Charges are multiples of this, so that most turns do not change them.
+const CHARGE_STEP_BYTES: usize = 32 << 10;
+
+pub(super) struct BufferAccount {
+    resource: Resource,
+    permit: Permit,
+    /// The reservation of [`Self::poll_reserve`] that waits in the resource's queue.
+    request: Option<BoxFuture<'static, Result<Permit, Overloaded>>>,
+}
+
+impl BufferAccount {
+    pub fn new(resource: Resource, consumer: Consumer) -> Self {
+        Self { permit: resource.force_acquire(consumer, 0), resource, request: None }
+    }
+
+    /// Charges later usage to `consumer`, unless earlier usage is still charged to another.
+    #[inline]
+    pub fn set_consumer(&mut self, consumer: Consumer) {
+        if self.permit.get_cost() == 0 && self.request.is_none() {
+            self.permit.set_consumer(consumer);
+        }
+    }
+
+    /// Replaces all reservations by the `byte_count` bytes that the connection retains.
+    #[inline]
+    pub fn set_usage(&mut self, byte_count: usize) {
+        self.permit.set_cost(compute_charge(byte_count));
+    }
+
+    /// Reserves a total of `byte_count` bytes, if that is within the consumer's share.
+    #[inline]
+    pub fn try_reserve(&mut self, byte_count: usize) -> bool {
+        let increase = compute_charge(byte_count).saturating_sub(self.permit.get_cost());
+        if increase == 0 {
+            return true;
+        }
+        // Requiring twice the amount keeps large reservations from using up the room for small ones.
+        let permit = self.resource.try_acquire(self.permit.get_consumer(), 2 * increase);
+        permit.map(|mut permit| self.permit.merge(permit.split_off(increase))).is_some()
+    }
+
+    /// Like [`Self::try_reserve`], but waits for up to `queue_timeout`. After `Pending`, it must be
+    /// polled until it is ready.
+    pub fn poll_reserve(
+        &mut self,
+        context: &mut Context<'_>,
+        byte_count: usize,
+        queue_timeout: Duration,
+    ) -> Poll<Result<(), Overloaded>> {
+        if self.request.is_none() && self.try_reserve(byte_count) {
+            return Poll::Ready(Ok(()));
+        }
+        let request = self.request.get_or_insert_with(|| {
+            let (resource, consumer) = (self.resource.clone(), self.permit.get_consumer());
+            let increase = compute_charge(byte_count) - self.permit.get_cost();
+            async move { resource.acquire_within(consumer, increase, queue_timeout).await }.boxed()
+        });
+        let result = ready!(request.poll_unpin(context));
+        self.request = None;
+        Poll::Ready(result.map(|permit| self.permit.merge(permit)))
+    }
+
+    /// Counts a request that is refused because [`Self::try_reserve`] failed.
+    pub fn record_refusal(&self) -> Overloaded {
+        self.resource.record_refusal()
+    }
+
+    /// Returns whether the connection is charged for memory and could not get more.
+    pub fn is_at_fair_share(&self) -> bool {
+        let consumer = self.permit.get_consumer();
+        self.permit.get_cost() > 0
+            && self.resource.try_acquire(consumer, self.permit.get_cost()).is_none()
+    }
+}
+
+#[inline]
+fn compute_charge(byte_count: usize) -> u64 {
+    byte_count.saturating_sub(FREE_BYTES).next_multiple_of(CHARGE_STEP_BYTES) as u64
+}

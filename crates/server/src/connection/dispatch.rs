@@ -1,0 +1,120 @@
+//! Decodes and authorizes a frame, and starts its request.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use pagestore_protocol::{Frame, Permission, Request, RequestId, Response};
+use pagestore_scheduler::{Consumer, WorkClass};
+use pagestore_types::{ApiError, DatabaseId};
+
+use super::{Connection, Event, OTHER_REQUEST_COST_BYTES, READ_REQUEST_COST_BYTES};
+use crate::{
+    control::{create_query, start_administrative_operation},
+    state::{ATTACH_TIMEOUT, ServerState},
+};
+
+impl Connection {
+    pub(super) fn handle_frame(&mut self, frame: &Frame) {
+        let request = Request::decode(frame);
+        self.turn.input_cost_bytes += match request {
+            Ok(Request::ReadPages(_)) => READ_REQUEST_COST_BYTES,
+            _ => OTHER_REQUEST_COST_BYTES + frame.payload.len(),
+        };
+        let result = request.and_then(|request| {
+            self.principal
+                .authorize(request.get_required_permission(), &self.server.environment)?;
+            self.dispatch_request(frame.request_id, request)
+        });
+        if let Err(error) = result {
+            self.refuse_frame(frame, error);
+        }
+    }
+
+    pub(super) fn refuse_frame(&mut self, frame: &Frame, error: ApiError) {
+        if frame.is_commit_part() {
+            self.assembler.refuse(frame.request_id, error);
+        } else {
+            self.assembler.discard(frame.request_id);
+            self.send_error(frame.request_id, &error);
+        }
+    }
+
+    fn dispatch_request(
+        &mut self,
+        request_id: RequestId,
+        request: Request,
+    ) -> Result<(), ApiError> {
+        if let Some(consumer) = get_consumer(&request) {
+            self.check_request_count()?;
+            self.consumer = consumer;
+            self.buffer_account.set_consumer(consumer);
+        }
+        match request {
+            Request::Ping => self.output.push_response(request_id, &Response::Pong),
+            Request::ReadPages(read) => self.start_read(request_id, read)?,
+            Request::CommitPart { database_id, batch } => {
+                self.assembler.add_part(&self.server, request_id, database_id, batch)?;
+            }
+            Request::Commit(commit) => self.start_commit(request_id, commit)?,
+            Request::OpenWriter { database_id, token } => {
+                self.start_open_writer(request_id, database_id, token);
+            }
+            Request::GetStatus { database_id } => {
+                self.respond_later(request_id, 0, get_status(self.server.clone(), database_id))?;
+            }
+            Request::Server { database_id, request }
+                if request.get_required_permission(database_id) == Permission::Admin =>
+            {
+                let response = start_administrative_operation(&self.server, database_id, *request)?;
+                self.pending.push(response.map(move |it| Event::Response(request_id, it)).boxed());
+            }
+            Request::Server { database_id, request } => {
+                let (response, heap_bytes) =
+                    create_query(&self.server, self.principal, database_id, *request);
+                self.respond_later(request_id, heap_bytes, response)?;
+            }
+            Request::Controller(_) => {
+                return Err(ApiError::invalid_argument(format!(
+                    "the request is for a controller, but this is page server {}",
+                    self.server.settings.id
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_request_count(&self) -> Result<(), ApiError> {
+        let limit = self.server.limits.max_requests_in_flight;
+        if self.count_requests_in_flight() < limit {
+            return Ok(());
+        }
+        Err(ApiError::throttled(format!(
+            "the connection has reached max_requests_in_flight {limit}"
+        )))
+    }
+}
+
+async fn get_status(
+    server: Arc<ServerState>,
+    database_id: DatabaseId,
+) -> Result<Response, ApiError> {
+    let attachment = server.wait_for_attachment(database_id, ATTACH_TIMEOUT).await?;
+    Ok(Response::encode_json(&attachment.get_status().await?))
+}
+
+/// Returns to whom `request` is charged, or `None` if it concerns no database.
+#[inline]
+fn get_consumer(request: &Request) -> Option<Consumer> {
+    let (class, database_id) = match request {
+        Request::Ping | Request::Controller(_) => return None,
+        Request::ReadPages(read) => (WorkClass::Read, read.database_id),
+        Request::GetStatus { database_id } | Request::Server { database_id, .. } => {
+            (WorkClass::Read, *database_id)
+        }
+        Request::Commit(commit) => (WorkClass::Commit, commit.database_id),
+        Request::OpenWriter { database_id, .. } | Request::CommitPart { database_id, .. } => {
+            (WorkClass::Commit, *database_id)
+        }
+    };
+    Some(Consumer::new(class, database_id))
+}

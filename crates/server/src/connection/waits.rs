@@ -1,0 +1,48 @@
+//! The requests that wait for an LSN, an attach or another runtime. Each is charged for its memory,
+//! and ends when its token expires.
+
+use futures::TryFutureExt;
+use pagestore_protocol::{RequestId, Response};
+use pagestore_types::ApiError;
+
+use super::{Connection, Event};
+use crate::token_lifetime::run_while_token_is_valid;
+
+/// What a wait occupies besides its future: its entry in `pending`, and its timer and wakers.
+const WAIT_OVERHEAD_BYTES: usize = 512;
+
+impl Connection {
+    /// Handles the event or the error of `operation` later. `heap_bytes` is the memory that it
+    /// retains outside its future.
+    pub(super) fn start_wait(
+        &mut self,
+        request_id: RequestId,
+        heap_bytes: usize,
+        operation: impl Future<Output = Result<Event, ApiError>> + Send + 'static,
+    ) -> Result<(), ApiError> {
+        let resource = &self.server.resources.wait_memory;
+        let byte_count = size_of_val(&operation) + heap_bytes + WAIT_OVERHEAD_BYTES;
+        let permit = resource.try_acquire(self.consumer, byte_count as u64);
+        let permit = permit.ok_or_else(|| resource.record_refusal())?;
+        // Without the box, each enclosing future would have room for another copy.
+        let operation = Box::pin(operation);
+        let (server, principal) = (self.server.clone(), self.principal);
+        self.pending.push(Box::pin(async move {
+            let result = run_while_token_is_valid(principal, &server.environment, operation).await;
+            drop(permit);
+            result.unwrap_or_else(|error| Event::Response(request_id, Err(error)))
+        }));
+        Ok(())
+    }
+
+    /// Like [`Self::start_wait`], for an operation whose result is the response.
+    pub(super) fn respond_later(
+        &mut self,
+        request_id: RequestId,
+        heap_bytes: usize,
+        response: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
+    ) -> Result<(), ApiError> {
+        let event = response.map_ok(move |response| Event::Response(request_id, Ok(response)));
+        self.start_wait(request_id, heap_bytes, event)
+    }
+}

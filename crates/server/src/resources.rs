@@ -1,0 +1,32 @@
+//! The resources of the network front end.
+
+use pagestore_scheduler::{Resource, Scheduler};
+
+use crate::ServerSettings;
+
+/// The most administrative operations that a server runs at once.
+const MAX_CONTROL_OPERATIONS: u64 = 8192;
+
+pub(crate) struct FrontEndResources {
+    /// What connections retain between their turns: responses that are being fetched or sent, frames
+    /// that are arriving, and queued requests.
+    pub buffer_memory: Resource,
+    /// The state of the reads and queries that wait for an LSN or an attach. They may wait for minutes,
+    /// so they must not occupy `buffer_memory`.
+    pub wait_memory: Resource,
+    /// Administrative operations use nothing else, so no load of clients refuses them.
+    pub control_operations: Resource,
+}
+
+impl FrontEndResources {
+    pub fn new(scheduler: &Scheduler, settings: &ServerSettings) -> Self {
+        let buffer_bytes = settings.buffer_memory_bytes as u64;
+        Self {
+            buffer_memory: scheduler.create_resource("connection_buffer_bytes", buffer_bytes),
+            wait_memory: scheduler
+                .create_resource("waiting_request_bytes", settings.wait_memory_bytes as u64),
+            control_operations: scheduler
+                .create_resource("control_operations", MAX_CONTROL_OPERATIONS),
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Overload costs only the excess: one database's load neither delays nor refuses another's requests.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagestore_bucket::MemoryStore;
+use pagestore_platform::{Environment, SimulatedNetwork};
+use pagestore_protocol::{Request, control::ServerRequest};
+use pagestore_types::{DatabaseId, ErrorCode::Throttled};
+use tokio::{
+    io::AsyncReadExt,
+    task::JoinSet,
+    time::{Instant, advance, sleep},
+};
+
+use crate::support::*;
+
+/// Makes each round of the runtime take a millisecond of the paused clock, like a slow CPU.
+fn start_slow_cpu() -> JoinSet<()> {
+    JoinSet::from_iter([async {
+        loop {
+            advance(Duration::from_millis(1)).await;
+        }
+    }])
+}
+
+#[tokio::test(start_paused = true)]
+async fn excess_reads_are_refused_promptly_and_delay_no_other_database_of_the_connection() {
+    // The network is not the bottleneck.
+    let network = SimulatedNetwork::new(0);
+    network.set_buffer_bytes(64 << 20);
+    let environment = Environment::simulated(&network, "server-0");
+    let node = TestServer::start_in(environment, "server-0:1", MemoryStore::new(), |_| {}).await;
+    let (heavy_id, light_id) = (node.create_database(1).await, node.create_database(1).await);
+    let mut client = node.connect().await;
+    let _slow_cpu = start_slow_cpu();
+    let heavy_requests =
+        client.send_batch((0..1000).map(|_| create_read(heavy_id, 1, [0; 4]))).await;
+    let start_time = Instant::now();
+    assert_pages(client.call(create_read(light_id, 1, [0])).await, 1, [0]);
+    assert!(start_time.elapsed() <= Duration::from_millis(20), "{:?}", start_time.elapsed());
+
+    let mut served_count = 0;
+    for request_id in heavy_requests {
+        match client.receive(request_id).await {
+            outcome @ Ok(_) => {
+                assert_pages(outcome, 1, [0; 4]);
+                served_count += 1;
+            }
+            outcome => assert_error(outcome, Throttled, "reactor_cpus"),
+        }
+    }
+    assert!(start_time.elapsed() <= Duration::from_millis(100), "{:?}", start_time.elapsed());
+    assert!((100..1000).contains(&served_count), "{served_count} reads were served");
+
+    // A client that limits its reads in flight is never refused, however long they take.
+    for request_id in client.send_batch((0..32).map(|_| create_read(heavy_id, 1, [0; 128]))).await {
+        assert_pages(client.receive(request_id).await, 1, [0; 128]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_reads_its_responses_late_is_not_refused() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let id = node.create_database(1).await;
+    let mut client = node.connect().await;
+    let request_ids = client.send_batch((0..1000).map(|_| create_read(id, 1, [0; 4]))).await;
+    sleep(Duration::from_secs(1)).await;
+    for request_id in request_ids {
+        assert_pages(client.receive(request_id).await, 1, [0; 4]);
+    }
+}
+
+/// Requests 200 MiB of a new database, and discards the responses in reads of `chunk_bytes` that
+/// are `read_interval` apart.
+async fn start_scan(
+    node: &TestServer,
+    tasks: &mut JoinSet<()>,
+    chunk_bytes: usize,
+    read_interval: Duration,
+) -> DatabaseId {
+    let id = node.create_database(1).await;
+    let mut client = node.connect().await;
+    client.send_batch((0..200).map(|_| create_read(id, 1, [0; 128]))).await;
+    tasks.spawn(async move {
+        let (mut stream, mut buffer) = (client.into_stream(), vec![0; chunk_bytes]);
+        while stream.read_exact(&mut buffer).await.is_ok() {
+            if !read_interval.is_zero() {
+                sleep(read_interval).await;
+            }
+        }
+    });
+    id
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_readers_leave_buffer_memory_for_other_databases() {
+    let node = TestServer::start_simulated(|settings| settings.buffer_memory_bytes = 8 << 20).await;
+    let id = node.create_database(16).await;
+    let mut tasks = JoinSet::new();
+    for _ in 0..16 {
+        start_scan(&node, &mut tasks, 64_000, Duration::from_millis(100)).await;
+    }
+    let mut client = node.connect().await;
+    for lsn in 2..50 {
+        sleep(Duration::from_millis(100)).await;
+        assert!(node.get_metric("connection_buffer_bytes").await > 0);
+        let start_time = Instant::now();
+        assert_eq!(client.call(create_commit(id, lsn, 16)).await, create_acknowledgement(lsn));
+        assert_pages(client.call(create_read(id, lsn, 0..16)).await, lsn, 0..16);
+        assert!(start_time.elapsed() <= Duration::from_millis(20), "{:?}", start_time.elapsed());
+    }
+}
+
+#[tokio::test]
+async fn read_waits_for_few_turns_however_many_connections_have_a_backlog() {
+    const SCAN_COUNT: usize = 40;
+    let node = TestServer::start(|_| {}).await;
+    let id = node.create_database(1).await;
+    let (mut client, mut tasks, mut scanned_ids) = (node.connect().await, JoinSet::new(), vec![]);
+    for _ in 0..SCAN_COUNT {
+        scanned_ids.push(start_scan(&node, &mut tasks, 1 << 20, Duration::ZERO).await);
+    }
+    let list_read_counts = || {
+        let get_attachment = |&id| node.server.get_engine().get_attachment(id).unwrap();
+        Vec::from_iter(scanned_ids.iter().map(get_attachment).map(|it| it.get_load().read_count))
+    };
+    let (initial_counts, mut served_count) = (list_read_counts(), 0);
+    // Each scan needs at least two turns for a read of 1 MiB.
+    while list_read_counts().iter().sum::<u64>()
+        < initial_counts.iter().sum::<u64>() + 128 * SCAN_COUNT as u64
+    {
+        assert_pages(client.call(create_read(id, 1, [0])).await, 1, [0]);
+        served_count += 1;
+    }
+    assert!(served_count >= SCAN_COUNT / 3, "{served_count} reads per round of the scans");
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_reads_get_a_share_of_bounded_memory() {
+    const WAIT_MEMORY_BYTES: usize = 1 << 20;
+    const USAGE: &str = r#"resource_usage{resource="waiting_request_bytes",class="read"}"#;
+    let node = TestServer::start_simulated(|it| it.wait_memory_bytes = WAIT_MEMORY_BYTES).await;
+    let (heavy_id, light_id) = (node.create_database(1).await, node.create_database(1).await);
+    let mut heavy_clients = join_all((0..10).map(|_| node.connect())).await;
+    for client in &mut heavy_clients {
+        client.send_batch((0..500).map(|_| create_read(heavy_id, 9, [0]))).await;
+        client.call(Request::Ping).await.unwrap();
+    }
+    let outcome = heavy_clients[0].call(create_read(heavy_id, 9, [0])).await;
+    assert_error(outcome, Throttled, "waiting_request_bytes");
+    let usage = node.get_metric(USAGE).await as usize;
+    assert!((WAIT_MEMORY_BYTES / 2..WAIT_MEMORY_BYTES).contains(&usage), "{usage}");
+
+    let mut client = node.connect().await;
+    assert_pages(client.call(create_read(heavy_id, 1, [0])).await, 1, [0]);
+    assert_eq!(client.call(create_commit(heavy_id, 2, 1)).await, create_acknowledgement(2));
+    client.call(create_control(heavy_id, ServerRequest::Flush)).await.unwrap();
+    let waiting_id = client.send(create_read(light_id, 2, [0])).await;
+    client.call(create_commit(light_id, 2, 1)).await.unwrap();
+    assert_pages(client.receive(waiting_id).await, 2, [0]);
+
+    drop(heavy_clients);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(node.get_metric(USAGE).await, 0);
+}
