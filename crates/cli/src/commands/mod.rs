@@ -94,6 +94,7 @@ impl Cli {
                 command
                     .mut_subcommand("finalize", add_secret_files)
                     .mut_subcommand("recover", add_option_sources)
+                    .mut_subcommand("recover", cluster::hide_unused_options)
             } else {
                 add_secret_files(command)
             }

@@ -59,6 +59,7 @@ pub(crate) fn create_router() -> Router<ApiState> {
         .routes(routes!(log_servers::drain_log_server))
         .routes(routes!(log_servers::activate_log_server))
         .routes(routes!(servers::get_cluster, servers::update_cluster))
+        .routes(routes!(servers::finalize_cluster))
         .split_for_parts();
     add_shared_definitions(&mut document);
     router.route("/openapi.json", get(Json(document)))

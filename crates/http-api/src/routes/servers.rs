@@ -1,7 +1,7 @@
 //! Administration of servers and of the cluster.
 
 use axum::Json;
-use pagestore_protocol::control::ClusterInfo;
+use pagestore_protocol::control::{ClusterInfo, FinalizationResult};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -67,6 +67,18 @@ pub(super) async fn remove_server(
 )]
 pub(super) async fn get_cluster(Caller { client, .. }: Caller) -> HttpResult<Json<ClusterInfo>> {
     Ok(Json(client.get_cluster().await?))
+}
+
+/// Ends a rolling upgrade: new formats are written, and a rollback is no longer possible.
+#[utoipa::path(
+    post, path = "/v1/cluster/finalize",
+    responses((status = OK, description = "The previous and the new format level", body = Object))
+)]
+pub(super) async fn finalize_cluster(
+    Caller { client, .. }: Caller,
+    _body: JsonBody<Empty>,
+) -> HttpResult<Json<FinalizationResult>> {
+    Ok(Json(client.finalize_cluster().await?))
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -257,6 +257,22 @@ fn recovery_of_an_intact_cluster_finds_nothing() {
 }
 
 #[test]
+fn a_database_without_any_object_is_not_rebuilt_as_empty_but_can_be_deleted() {
+    let (mut snapshot, _) = run_paused(Snapshot::create(FormatLevel::V2));
+    snapshot.objects.retain(|key, _| !key.starts_with("databases/"));
+    let findings = run_paused(snapshot.run_recovery(false)).unwrap();
+    assert!(findings.iter().map(|finding| finding.outcome).eq([Outcome::NotRecovered; 4]));
+    assert!(!snapshot.objects.keys().any(|key| key.starts_with("databases/")));
+    run_paused(async {
+        let mut cluster = snapshot.create_cluster();
+        snapshot.start_nodes(&mut cluster).await.unwrap();
+        for name in DATABASE_NAMES {
+            cluster.client.delete_database(crate::harness::parse_name(name)).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn recovery_without_any_log_keeps_everything_that_was_flushed() {
     let (mut snapshot, _) = run_paused(Snapshot::create(FormatLevel::V2));
     snapshot.objects.retain(|key, _| !key.starts_with("logs/"));
