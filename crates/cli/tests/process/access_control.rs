@@ -76,6 +76,11 @@ fn list_http_calls(epoch: u64) -> Vec<(&'static str, Value)> {
         ("POST /v1/servers/server-0/drain?", Value::Null),
         ("POST /v1/servers/server-0/activate?", Value::Null),
         ("DELETE /v1/servers/server-0?", Value::Null),
+        ("GET /v1/log-servers?", Value::Null),
+        ("POST /v1/log-servers/server-0/drain?", Value::Null),
+        ("POST /v1/log-servers/server-0/activate?", Value::Null),
+        ("DELETE /v1/log-servers/server-0?", Value::Null),
+        ("POST /v1/cluster/finalize?", Value::Null),
         ("GET /v1/cluster?", Value::Null),
         ("PATCH /v1/cluster?", json!({"is_rebalance_paused": true})),
     ]);

@@ -104,18 +104,11 @@ fn check_all_right(answers: Result<Answers, String>, context: &str) -> Result<()
 struct Case<'a> {
     key: &'a str,
     original: &'a Bytes,
-    damage: Damage,
     damaged: Snapshot,
     is_undetectable: bool,
 }
 
 impl Case<'_> {
-    /// An attach does not list the layers, so only a recovery notices every older manifest.
-    fn is_undetected_at_restart(&self) -> bool {
-        self.is_undetectable
-            || (self.damage == Damage::OlderVersion && self.key.ends_with("/manifest"))
-    }
-
     fn check_restart(&self) -> Result<(), String> {
         let mut snapshot = self.damaged.clone();
         let result = run_paused(snapshot.run_cluster_for(CLEANUP_DURATION));
@@ -125,7 +118,7 @@ impl Case<'_> {
             Err(error) => return Err(format!("the start-up error is unclear: {error}")),
             Ok(answers) => {
                 let is_acceptable = |answer: &Result<u64, ApiError>| match answer {
-                    Ok(lsn) => *lsn == LAST_LSN || self.is_undetected_at_restart(),
+                    Ok(lsn) => *lsn == LAST_LSN || self.is_undetectable,
                     Err(error) => error.code == ErrorCode::DataCorrupt,
                 };
                 if !answers.iter().all(is_acceptable) {
@@ -133,7 +126,7 @@ impl Case<'_> {
                 }
             }
         }
-        if self.is_undetected_at_restart() {
+        if self.is_undetectable {
             return Ok(());
         }
         if has_error || snapshot.objects.get(self.key) == self.damaged.objects.get(self.key) {
@@ -187,7 +180,7 @@ fn sweep_objects(kinds: &[&str]) {
                     damaged.objects.remove(key);
                     damaged.objects.extend(content.map(|content| (key.clone(), content)));
                     let is_undetectable = is_undetectable(key, damage, &intact.objects);
-                    let case = Case { key, original, damage, damaged, is_undetectable };
+                    let case = Case { key, original, damaged, is_undetectable };
                     let errors = [case.check_restart().err(), case.check_recovery().err()];
                     let describe = |error| format!("{level:?}, {key}, {damage:?}: {error}");
                     failures.extend(errors.into_iter().flatten().map(describe));
