@@ -212,3 +212,53 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, instance: a }
             exp_annotations: { summary: "Reads saturate the local disk of a, so its heaviest senders are slowed." }
+
+  - name: a log server's disk fails
+    interval: 1m
+    input_series:
+      - { series: 'pagestore_log_server_is_failed{instance="a"}', values: "0x9 1x10" }
+    alert_rule_test:
+      - { alertname: PagestoreLogServerDiskFailed, eval_time: 9m }
+      - alertname: PagestoreLogServerDiskFailed
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: a }
+            exp_annotations: { summary: "The disk of a is full or has failed. `pagestore node list` shows the cause." }
+
+  - name: a journal grows
+    interval: 1m
+    input_series:
+      - { series: 'pagestore_log_server_disk_bytes{instance="a"}', values: "0+5x20" }
+      - { series: 'pagestore_log_server_disk_limit_bytes{instance="a"}', values: "100x20" }
+    alert_rule_test:
+      - { alertname: PagestoreLogServerJournalGrowing, eval_time: 9m }
+      - alertname: PagestoreLogServerJournalGrowing
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: a }
+            exp_annotations: { summary: "a cannot trim its journal. Check that it and every server reach the object store." }
+
+  - name: a log is degraded briefly, and then stays so
+    interval: 1m
+    input_series:
+      - { series: 'pagestore_controller_commit_logs{instance="a",state="degraded"}', values: "0x7 1x12" }
+    alert_rule_test:
+      - { alertname: PagestoreCommitLogDegraded, eval_time: 9m }
+      - alertname: PagestoreCommitLogDegraded
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: a, state: degraded }
+            exp_annotations: { summary: "Commit logs have only two working copies. Repair the log server, or add one in its zone." }
+
+  - name: logs stay in object storage after log servers have registered
+    interval: 1m
+    input_series:
+      - { series: 'pagestore_controller_commit_logs{instance="a",state="unreplicated"}', values: "2x20" }
+      - { series: 'pagestore_controller_log_servers{instance="a",state="active"}', values: "0x9 2x10" }
+    alert_rule_test:
+      - { alertname: PagestoreCommitLogUnreplicated, eval_time: 9m }
+      - alertname: PagestoreCommitLogUnreplicated
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "Commits wait for object storage, because fewer than three zones have a working log server." }

@@ -109,7 +109,8 @@ impl LogServer {
 
     /// Waits until a task has panicked. The log server must then be replaced.
     pub(crate) async fn wait_for_panic(&mut self) {
-        self.tasks.join_next().await;
+        // The journal task ends normally after a failed write.
+        while let Some(Ok(())) = self.tasks.join_next().await {}
     }
 
     /// Lets the logs move to spares, stops serving and records what the disk holds, within 10 s.

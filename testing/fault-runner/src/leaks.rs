@@ -64,6 +64,7 @@ pub(crate) async fn record_leaks(
         terminate_node(server, recorder).await?;
     }
     leaks.extend(wait_for_cleanup(|| list_object_leaks(&testbed.bucket)).await?);
+    leaks.extend(wait_for_cleanup(|| list_journal_leaks(testbed)).await?);
     for description in leaks {
         recorder.record_event(&Event::Leak { description });
     }
@@ -117,6 +118,17 @@ async fn list_server_leaks(server: &Node) -> Result<Vec<String>> {
     Ok(leaks)
 }
 
+async fn list_journal_leaks(testbed: &Testbed) -> Result<Vec<String>> {
+    let mut leaks = Vec::new();
+    for log_server in testbed.cluster.list_nodes(Role::LogServer) {
+        let log_count = fetch_metric(log_server, "pagestore_log_server_stored_logs").await?;
+        if log_count > 0 {
+            leaks.push(format!("{} still has segments of {log_count} logs", log_server.get_id()));
+        }
+    }
+    Ok(leaks)
+}
+
 /// Tombstones, log headers and final seals are fences, and stay. So do controllers' markers.
 async fn list_object_leaks(bucket: &Bucket) -> Result<Vec<String>> {
     let mut leaks = Vec::new();
@@ -126,6 +138,7 @@ async fn list_object_leaks(bucket: &Bucket) -> Result<Vec<String>> {
             ["cluster"]
             | ["processes", _]
             | ["catalog" | "catalog-backup", ..]
+            | ["log-servers", _]
             | ["logs", _, "header"] => true,
             ["logs", log_id, ..] => {
                 keys_by_log.entry(log_id.to_owned()).or_default().push(object.key.clone());

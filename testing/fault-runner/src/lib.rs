@@ -17,7 +17,7 @@ mod testbed;
 
 pub use checker::{Promise, Report, Violation, check_history};
 pub use commits::CommitSpecification;
-pub use faults::FaultKind;
+pub use faults::{FaultKind, kill_simultaneously, start_nodes};
 pub use history::{Recorder, read_history};
 pub use load::{Load, LoadConfig};
 pub use run::{RunConfig, run_with_faults};

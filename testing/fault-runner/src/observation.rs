@@ -7,6 +7,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use pagestore_bucket::Bucket;
+use pagestore_commit_log::{LogHeader, LogRecovery};
 use pagestore_local_cluster::{LocalCluster, Node, Role, create_http_client};
 use pagestore_object_server::AdminClient;
 use pagestore_platform::Environment;
@@ -46,4 +49,10 @@ pub fn connect_to_object_server(cluster: &LocalCluster) -> AdminClient {
     let address = cluster.get_node(Role::ObjectServer, 0).get_address();
     let environment = Environment::system();
     AdminClient::new(&environment, &address, &secrets.access_key_id, &secrets.secret_access_key)
+}
+
+pub async fn list_unsealed_headers(bucket: &Bucket) -> Result<Vec<LogHeader>> {
+    let recovery = LogRecovery::new(bucket.clone(), Environment::system());
+    let reads = recovery.list_logs().await?.into_iter().map(|log_id| recovery.get_header(log_id));
+    Ok(try_join_all(reads).await?.into_iter().filter(|header| !header.is_sealed()).collect())
 }

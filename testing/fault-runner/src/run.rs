@@ -33,13 +33,16 @@ pub struct RunConfig {
     /// An additional argument for every server, such as --pin-threads. Repeatable
     #[arg(long = "server-argument", value_name = "ARGUMENT", allow_hyphen_values = true)]
     pub server_arguments: Vec<String>,
+    /// The number of log servers: 0, or at least 3
+    #[arg(long, default_value_t = 0)]
+    pub log_server_count: usize,
     /// Selects the faults. The load and the timing differ between runs
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     /// The number of faults to attempt
     #[arg(long, default_value_t = 100)]
     pub fault_count: usize,
-    /// The kinds of faults, separated by commas. The default is all that the object store supports
+    /// The kinds of faults, separated by commas. The default is all that the cluster supports
     #[arg(long, value_delimiter = ',')]
     pub fault_kinds: Vec<FaultKind>,
     /// The most faults at a time
@@ -54,12 +57,17 @@ pub struct RunConfig {
 
 impl RunConfig {
     fn select_fault_kinds(&self) -> Result<Vec<FaultKind>> {
-        let is_supported =
-            |kind: &FaultKind| self.minio_executable.is_none() || !kind.requires_object_server();
+        let is_supported = |kind: &FaultKind| {
+            (self.minio_executable.is_none() || !kind.requires_object_server())
+                && (self.log_server_count > 0 || !kind.requires_log_servers())
+        };
         if self.fault_kinds.is_empty() {
             return Ok(FaultKind::value_variants().iter().copied().filter(is_supported).collect());
         }
         if let Some(kind) = self.fault_kinds.iter().find(|kind| !is_supported(kind)) {
+            if kind.requires_log_servers() {
+                bail!("{kind:?} in --fault-kinds requires --log-server-count");
+            }
             bail!("{kind:?} in --fault-kinds requires the object server, not --minio-executable");
         }
         Ok(self.fault_kinds.clone())

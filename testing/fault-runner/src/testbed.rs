@@ -28,6 +28,14 @@ impl Testbed {
         for server in &mut config.servers {
             server.extra_arguments.extend_from_slice(&run_config.server_arguments);
         }
+        let log_server = NodeConfig {
+            // Without a cache, sealers read older segments from the disk.
+            extra_arguments: vec!["--cache-size=0".to_owned()],
+            local_disk_bytes: Some(64 << 20),
+            pre_exec_hook: Some(create_file_size_hook()),
+            ..NodeConfig::default()
+        };
+        config.log_servers = vec![log_server; run_config.log_server_count];
         config.controllers = vec![NodeConfig::default(); CONTROLLER_COUNT];
         // Pooled connections then close soon after the load, so they do not look like leaks.
         config.object_servers[0].extra_arguments.push("--idle-timeout=10s".to_owned());
@@ -68,19 +76,23 @@ fn create_server_config(index: usize) -> NodeConfig {
         "--target-layer-size=256KiB",
         &format!("--max-unflushed-age={max_unflushed_age}"),
     ];
-    // With SIGXFSZ ignored, a write beyond the file size limit fails instead of ending the process.
-    let ignore_file_size_signal = || {
-        // SAFETY: `SIG_IGN` is a valid disposition for SIGXFSZ.
-        unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
-        Ok(())
-    };
     NodeConfig {
         memory_bytes: Some(256 << 20),
         local_disk_bytes: Some(32 << 20),
         extra_arguments: arguments.map(String::from).into(),
         environment_variables: Vec::new(),
         wrapper_command: Vec::new(),
-        // SAFETY: the hook only calls `signal`, which is async-signal-safe.
-        pre_exec_hook: Some(unsafe { PreExecHook::new(ignore_file_size_signal) }),
+        pre_exec_hook: Some(create_file_size_hook()),
     }
+}
+
+/// With SIGXFSZ ignored, a write beyond the file size limit fails instead of ending the process.
+fn create_file_size_hook() -> PreExecHook {
+    let ignore_file_size_signal = || {
+        // SAFETY: `SIG_IGN` is a valid disposition for SIGXFSZ.
+        unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+        Ok(())
+    };
+    // SAFETY: the hook only calls `signal`, which is async-signal-safe.
+    unsafe { PreExecHook::new(ignore_file_size_signal) }
 }

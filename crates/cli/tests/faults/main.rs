@@ -3,6 +3,7 @@
 
 mod blocked_calls;
 mod interceptor;
+mod log_servers;
 mod observer;
 mod outage;
 mod random_faults;

@@ -40,6 +40,7 @@ impl TestCluster {
             request_timeout: HANG_TIMEOUT,
             ..ClientConfig::new(&processes.get_controller_url(), processes.get_admin_token())
         };
+        let config = config.with_optional_ca_file(processes.get_ca_file()).unwrap();
         Self { processes, client: Client::new(config).unwrap(), _directory: directory }
     }
 

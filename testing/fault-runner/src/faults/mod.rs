@@ -1,9 +1,10 @@
 //! The faults. Each is injected, held for a random time, and removed.
 //!
-//! Invariant: a fault holds the lock of its target, so faults on different targets overlap and
+//! Invariant: a fault holds the locks of its targets, so faults on different targets overlap and
 //! faults on one target do not.
 
 mod disk;
+mod log_servers;
 mod object_store;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+pub use self::log_servers::{kill_simultaneously, start_nodes};
 use crate::{Recorder, history::Event, observation::fetch_metric, testbed::Testbed};
 
 /// How long a fault waits for its precondition before it is skipped.
@@ -51,6 +53,18 @@ pub enum FaultKind {
     ObjectStoreSlowness,
     ObjectStoreErrors,
     KillObjectServer,
+    KillLogServer,
+    TerminateLogServer,
+    PauseLogServer,
+    PartitionLogServer,
+    PartitionLogServerOneWay,
+    EmptyLogDisk,
+    OldLogDisk,
+    FailedLogDisk,
+    /// A page server and a log server crash together, and the log server's disk is empty.
+    KillServerAndEmptyLogDisk,
+    /// All nodes crash together, and the files of one log server are damaged.
+    KillAllAndCorruptLogDisk,
 }
 
 impl FaultKind {
@@ -59,6 +73,20 @@ impl FaultKind {
         matches!(
             self,
             Self::ObjectStoreOutage | Self::ObjectStoreSlowness | Self::ObjectStoreErrors
+        )
+    }
+
+    pub fn requires_log_servers(self) -> bool {
+        self.get_role() == Role::LogServer
+    }
+
+    fn loses_log_disk(self) -> bool {
+        matches!(
+            self,
+            Self::EmptyLogDisk
+                | Self::OldLogDisk
+                | Self::KillServerAndEmptyLogDisk
+                | Self::KillAllAndCorruptLogDisk
         )
     }
 
@@ -73,6 +101,13 @@ impl FaultKind {
             | Self::ObjectStoreSlowness
             | Self::ObjectStoreErrors
             | Self::KillObjectServer => Role::ObjectServer,
+            Self::KillLogServer
+            | Self::TerminateLogServer
+            | Self::PauseLogServer
+            | Self::PartitionLogServer
+            | Self::PartitionLogServerOneWay
+            | Self::FailedLogDisk => Role::LogServer,
+            _ if self.loses_log_disk() => Role::LogServer,
             _ => Role::Server,
         }
     }
@@ -85,6 +120,8 @@ pub(crate) struct Injector<'a> {
     max_duration: Duration,
     /// One lock per node, in the order of the cluster's nodes.
     target_locks: Vec<Mutex<()>>,
+    /// Held from the loss of a log server's disk until its repair.
+    disk_loss_lock: Mutex<()>,
 }
 
 impl<'a> Injector<'a> {
@@ -95,75 +132,128 @@ impl<'a> Injector<'a> {
     ) -> Result<Self> {
         let client = Client::new(testbed.create_client_config())?;
         let target_locks = testbed.cluster.get_nodes().iter().map(|_| Mutex::new(())).collect();
-        Ok(Self { testbed, recorder, client, max_duration, target_locks })
+        Ok(Self {
+            testbed,
+            recorder,
+            client,
+            max_duration,
+            target_locks,
+            disk_loss_lock: Mutex::new(()),
+        })
     }
 
     /// Runs one fault. It is recorded only if it took effect.
     pub async fn run_fault(&self, kind: FaultKind, random: &mut StdRng) -> Result<()> {
-        let nodes = self.testbed.cluster.get_nodes().iter().zip(&self.target_locks);
-        let candidates: Vec<_> =
-            nodes.filter(|(node, _)| node.get_role() == kind.get_role()).collect();
-        let (mut node, mut lock) = *candidates.choose(random).expect("every role has a node");
-        if kind.get_role() == Role::Controller {
-            for &candidate in &candidates {
-                if let Ok(1) = fetch_metric(candidate.0, "pagestore_controller_is_active").await {
-                    (node, lock) = candidate;
-                }
+        let node = self.choose_node(kind.get_role(), random).await;
+        let nodes = self.testbed.cluster.get_nodes();
+        let targets = match kind {
+            FaultKind::KillServerAndEmptyLogDisk => {
+                vec![node, self.choose_node(Role::Server, random).await]
+            }
+            FaultKind::KillAllAndCorruptLogDisk => nodes.iter().collect(),
+            _ => vec![node],
+        };
+        // Every fault acquires its locks in the same order.
+        let mut guards = Vec::new();
+        if kind.loses_log_disk() {
+            guards.push(self.disk_loss_lock.lock().await);
+        }
+        for (target, lock) in nodes.iter().zip(&self.target_locks) {
+            let id = target.get_id();
+            if targets.iter().any(|node| node.get_id() == id) {
+                guards.push(lock.lock().await);
+                anyhow::ensure!(
+                    target.is_running(),
+                    "{id} has exited:\n{}",
+                    target.read_log_tail()
+                );
             }
         }
-        let _guard = lock.lock().await;
-        anyhow::ensure!(
-            node.is_running(),
-            "{} has exited:\n{}",
-            node.get_id(),
-            node.read_log_tail()
-        );
         let duration = self.max_duration.mul_f64(random.random());
         let start_us = self.recorder.get_time_us();
-        let result = self.apply_fault(kind, node, duration, random).await;
+        let result = self.apply_fault(kind, node, &targets, duration, random).await;
         if result.with_context(|| format!("{kind:?} on {} failed", node.get_id()))? {
             let (interval, target) = (self.recorder.end_interval(start_us), node.get_id().into());
             self.recorder.record_event(&Event::Fault { interval, kind, target });
         }
+        if kind.loses_log_disk() {
+            log_servers::wait_until_repaired(node, &self.client, &self.testbed.bucket).await?;
+        }
         Ok(())
     }
 
-    /// Returns whether the fault took effect.
+    /// Returns a random node with `role`, or the active controller if there is one.
+    async fn choose_node(&self, role: Role, random: &mut StdRng) -> &'a Node {
+        let candidates: Vec<_> = self.testbed.cluster.list_nodes(role).collect();
+        let mut node = *candidates.choose(random).expect("every role has a node");
+        if role == Role::Controller {
+            for candidate in candidates {
+                if let Ok(1) = fetch_metric(candidate, "pagestore_controller_is_active").await {
+                    node = candidate;
+                }
+            }
+        }
+        node
+    }
+
+    /// Returns whether the fault took effect. `targets` includes `node`.
     async fn apply_fault(
         &self,
         kind: FaultKind,
         node: &Node,
+        targets: &[&Node],
         duration: Duration,
         random: &mut StdRng,
     ) -> Result<bool> {
         match kind {
-            FaultKind::KillServer | FaultKind::KillObjectServer => {
+            FaultKind::KillServer | FaultKind::KillObjectServer | FaultKind::KillLogServer => {
                 crash_node(node, duration).await?
             }
-            FaultKind::TerminateServer => {
+            FaultKind::TerminateServer | FaultKind::TerminateLogServer => {
                 terminate_node(node, self.recorder).await?;
                 node.start().await?;
             }
-            FaultKind::PauseServer | FaultKind::PauseController => {
+            FaultKind::PauseServer | FaultKind::PauseController | FaultKind::PauseLogServer => {
                 node.send_signal(Signal::STOP)?;
                 sleep(duration).await;
                 node.send_signal(Signal::CONT)?;
             }
-            FaultKind::PartitionServer | FaultKind::PartitionController => {
+            FaultKind::PartitionServer
+            | FaultKind::PartitionController
+            | FaultKind::PartitionLogServer => {
                 self.partition_node(node, (true, true), duration, random).await;
             }
-            FaultKind::PartitionServerOneWay => {
+            FaultKind::PartitionServerOneWay | FaultKind::PartitionLogServerOneWay => {
                 let blocks_requests = random.random();
                 self.partition_node(node, (blocks_requests, !blocks_requests), duration, random)
                     .await;
             }
-            FaultKind::EmptyDisk => {
+            FaultKind::EmptyDisk | FaultKind::EmptyLogDisk => {
                 node.kill().await?;
                 node.erase_disk()?;
                 node.start().await?;
             }
-            FaultKind::OldDisk => disk::restore_old_disk(node, duration).await?,
+            FaultKind::OldDisk | FaultKind::OldLogDisk => {
+                disk::restore_old_disk(node, duration).await?
+            }
             FaultKind::FullDisk => disk::refuse_writes(node, duration).await?,
+            FaultKind::FailedLogDisk => {
+                disk::refuse_writes(node, duration).await?;
+                // A failed write ends appends until the operator restarts the log server.
+                terminate_node(node, self.recorder).await?;
+                node.start().await?;
+            }
+            FaultKind::KillServerAndEmptyLogDisk => {
+                kill_simultaneously(targets).await?;
+                node.erase_disk()?;
+                sleep(duration).await;
+                start_nodes(targets).await?;
+            }
+            FaultKind::KillAllAndCorruptLogDisk => {
+                kill_simultaneously(targets).await?;
+                log_servers::damage_files(node, random)?;
+                start_nodes(targets).await?;
+            }
             FaultKind::CorruptLocalFiles => return Ok(disk::corrupt_local_files(node, random)),
             FaultKind::ClockJump => return Ok(self.shift_clock(node, random).await.is_ok()),
             FaultKind::KillControllerDuringMove => {
@@ -200,12 +290,12 @@ impl<'a> Injector<'a> {
         random: &mut StdRng,
     ) {
         let role_choices: &[&[Role]] = match node.get_role() {
-            Role::Server => &[
+            own_role @ (Role::Server | Role::LogServer) => &[
                 &[Role::Controller],
                 &[Role::ObjectServer],
-                &[Role::Server],
+                &[own_role],
                 &[Role::Controller, Role::ObjectServer],
-                &[Role::Controller, Role::ObjectServer, Role::Server],
+                &[Role::Controller, Role::ObjectServer, own_role],
             ],
             _ => &[&[Role::ObjectServer]],
         };
