@@ -2,12 +2,14 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use pagestore_types::DatabaseId;
+use pagestore_types::{DatabaseId, ResourceShortage};
 use rustc_hash::FxHashMap;
 
 use crate::{Consumer, WorkClass};
 
 const REPORTED_DATABASE_COUNT: usize = 5;
+/// A queue that is empty for a tenth of the time still absorbs its bursts.
+const MIN_SHORTAGE_SATURATION: f64 = 0.9;
 
 /// The state of one resource. Amounts are in the resource's unit.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,6 +27,18 @@ pub struct ResourceReport {
 }
 
 impl ResourceReport {
+    /// Returns `None` unless the resource was short during the `elapsed` time since `earlier`.
+    pub fn find_shortage(&self, earlier: &Self, elapsed: Duration) -> Option<ResourceShortage> {
+        let saturation = (self.saturated_time - earlier.saturated_time).div_duration_f64(elapsed);
+        let refusal_count = self.refusal_count - earlier.refusal_count;
+        (saturation >= MIN_SHORTAGE_SATURATION || refusal_count > 0).then(|| ResourceShortage {
+            resource: self.name.to_owned(),
+            saturation_percent: (saturation.min(1.0) * 100.0).round() as u8,
+            refusals_per_s: (refusal_count as f64 / elapsed.as_secs_f64()).ceil() as u64,
+            heaviest_databases: self.heaviest_databases.iter().map(|&(id, _)| id).collect(),
+        })
+    }
+
     /// Adds another instance of the same resource.
     pub(crate) fn merge_report(&mut self, other: Self) {
         self.capacity += other.capacity;

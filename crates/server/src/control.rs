@@ -6,8 +6,8 @@ use futures::{FutureExt, TryFutureExt};
 use pagestore_lifecycle::{Spawner, TaskError};
 use pagestore_protocol::{Principal, Response, WriterState, control::ServerRequest};
 use pagestore_scheduler::{Consumer, WorkClass};
-use pagestore_storage::{AttachMode, ChangeQuery, WriterCondition};
-use pagestore_types::{ApiError, DatabaseId};
+use pagestore_storage::{AttachMode, Attachment, ChangeQuery, WriterCondition};
+use pagestore_types::{ApiError, DatabaseDiagnostics, DatabaseId};
 use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -148,7 +148,7 @@ async fn execute_request(
         ServerRequest::Describe { may_lag: false } => {
             let attachment = get_attachment().await?;
             attachment.get_status().await?;
-            Ok(Response::encode_json(&attachment.describe()))
+            Ok(describe_database(&server, &attachment))
         }
         ServerRequest::Describe { may_lag: true } => {
             // An attachment that is stuck in its shutdown can be described, but not attached.
@@ -156,12 +156,17 @@ async fn execute_request(
                 Some(attachment) => attachment,
                 None => get_attachment().await?,
             };
-            Ok(Response::encode_json(&attachment.describe()))
+            Ok(describe_database(&server, &attachment))
         }
         ServerRequest::Failpoint(request) => {
             encode_result(server.failpoint_control.execute_request(database_id, request).await)
         }
     }
+}
+
+fn describe_database(server: &ServerState, attachment: &Attachment) -> Response {
+    let server_shortages = server.load_reports.borrow().shortages.clone();
+    Response::encode_json(&DatabaseDiagnostics { server_shortages, ..attachment.describe() })
 }
 
 fn encode_result(result: Result<impl Serialize, ApiError>) -> Result<Response, ApiError> {

@@ -107,7 +107,9 @@ impl Server {
         disk_time.into_iter().for_each(|resource| scheduler.register_resource(resource));
         let mut tasks = JoinSet::new();
         let failpoints = settings.enable_failpoints.then(|| environment.failpoints.clone());
+        let (report_sender, reports) = watch::channel(LoadReport::default());
         let state = Arc::new(ServerState {
+            load_reports: reports.clone(),
             limits: ConnectionLimits {
                 max_commit_bytes: settings.storage.max_commit_bytes as usize,
                 ..ConnectionLimits::default()
@@ -127,12 +129,8 @@ impl Server {
             foreground,
         });
 
+        tasks.spawn_on(sample_load(state.clone(), report_sender), state.foreground.get_runtime());
         if membership.has_controllers() {
-            let (report_sender, reports) = watch::channel(LoadReport::default());
-            tasks.spawn_on(
-                sample_load(state.clone(), report_sender),
-                state.foreground.get_runtime(),
-            );
             let monitor_store = membership.clone().monitor_store(marker, reports.clone());
             tasks.spawn_on(monitor_store, state.foreground.get_runtime());
             tasks.spawn(membership.clone().send_heartbeats(state.environment.clone(), reports));

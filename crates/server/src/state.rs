@@ -6,11 +6,12 @@ use pagestore_platform::{Environment, Executor};
 use pagestore_protocol::ConnectionLimits;
 use pagestore_storage::{AttachMode, Attachment, StorageEngine};
 use pagestore_types::{ApiError, DatabaseId};
-use tokio::time::timeout;
+use tokio::{sync::watch, time::timeout};
 
 use crate::{
-    ServerSettings, failpoint_control::FailpointControl, metrics::RequestMetrics, reactor::Reactor,
-    reservations::Reservations, resources::FrontEndResources,
+    ServerSettings, failpoint_control::FailpointControl, membership::LoadReport,
+    metrics::RequestMetrics, reactor::Reactor, reservations::Reservations,
+    resources::FrontEndResources,
 };
 
 /// How long a request without a timeout of its own waits for its database to attach.
@@ -29,6 +30,7 @@ pub(crate) struct ServerState {
     pub environment: Environment,
     pub engine: Arc<StorageEngine>,
     pub foreground: Executor,
+    pub load_reports: watch::Receiver<LoadReport>,
     pub resources: FrontEndResources,
     pub failpoint_control: FailpointControl,
     pub reservations: Reservations,

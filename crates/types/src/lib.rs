@@ -22,7 +22,7 @@ pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};
 pub use secret::Secret;
 pub use status::{
     ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LayerDiagnostics,
-    ReservationOutcome, VersionQuery,
+    ReservationOutcome, ResourceShortage, VersionQuery,
 };
 
 /// Computes the CRC-32C that protects all stored data.

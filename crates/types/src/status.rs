@@ -54,6 +54,20 @@ pub struct DatabaseDiagnostics {
     pub layer_count: usize,
     /// The newest layers, at most [`Self::MAX_LAYER_COUNT`], ordered by `end_lsn`.
     pub layers: Vec<LayerDiagnostics>,
+    /// What the database's server was short of during the last second.
+    #[serde(default)]
+    pub server_shortages: Vec<ResourceShortage>,
+}
+
+/// A resource for which work was refused, or was waiting nearly all the time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResourceShortage {
+    pub resource: String,
+    /// The part of the time in which any work waited.
+    pub saturation_percent: u8,
+    pub refusals_per_s: u64,
+    /// The few databases that hold and request the most, largest first.
+    pub heaviest_databases: Vec<DatabaseId>,
 }
 
 impl DatabaseDiagnostics {

@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::Result;
 use pagestore_client::{Client, Database, DatabaseInfo};
 use pagestore_http_api::models::DatabaseDetails;
-use pagestore_types::{ApiError, DatabaseDiagnostics, DatabaseName, DatabaseStatus};
+use pagestore_types::{
+    ApiError, DatabaseDiagnostics, DatabaseName, DatabaseStatus, ResourceShortage,
+};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -83,6 +85,8 @@ fn format_diagnosis(
 ) -> String {
     rows.extend(status.map(list_status).unwrap_or_default());
     rows.extend(diagnostics.map(list_diagnostics).unwrap_or_default());
+    let shortages = diagnostics.iter().flat_map(|diagnostics| &diagnostics.server_shortages);
+    rows.extend(shortages.map(|shortage| ("server shortage", explain_shortage(shortage))));
     format_table(rows.into_iter().map(|(label, value)| [label.to_owned(), value]))
 }
 
@@ -119,6 +123,15 @@ fn list_diagnostics(diagnostics: &DatabaseDiagnostics) -> Vec<(&'static str, Str
 
 pub fn format_retention(retention_s: Option<u64>) -> String {
     retention_s.map_or("unlimited".to_owned(), |seconds| format!("{seconds} s"))
+}
+
+fn explain_shortage(shortage: &ResourceShortage) -> String {
+    let ResourceShortage { resource, saturation_percent, refusals_per_s, heaviest_databases } =
+        shortage;
+    format!(
+        "{resource}: {saturation_percent}% saturated, {refusals_per_s} refusals/s; used most by {}",
+        join_items(heaviest_databases.iter().map(ToString::to_string))
+    )
 }
 
 fn explain_state(state: &str) -> String {

@@ -1,8 +1,8 @@
 //! The control messages that the controller answers. Each variant names its reply type.
 
 use pagestore_types::{
-    ApiError, DatabaseId, DatabaseName, LogId, PageSize, Secret, ServerAddress, ServerId,
-    Timestamp, Zone, envelope::FormatLevel,
+    ApiError, DatabaseId, DatabaseName, LogId, PageSize, ResourceShortage, Secret, ServerAddress,
+    ServerId, Timestamp, Zone, envelope::FormatLevel,
 };
 use serde::{Deserialize, Serialize};
 
@@ -255,6 +255,9 @@ pub struct Heartbeat {
     #[serde(default)]
     pub format_level: FormatLevel,
     pub load: ServerLoad,
+    /// What the server was short of during the last second.
+    #[serde(default)]
+    pub shortages: Vec<ResourceShortage>,
     /// The busiest databases by reads, by ingest and by stored bytes, at most
     /// [`Self::MAX_DATABASE_COUNT`]. `None` keeps the previous list.
     pub busiest_databases: Option<Vec<(DatabaseId, LoadRates)>>,
@@ -275,6 +278,7 @@ impl Heartbeat {
             supported_format_level: FormatLevel::LATEST,
             format_level: FormatLevel::V1,
             load: ServerLoad::default(),
+            shortages: Vec::new(),
             busiest_databases: None,
         }
     }

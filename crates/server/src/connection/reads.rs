@@ -159,8 +159,15 @@ impl Connection {
         self.output.push_pages(read.request_id, read.request.lsn, page_size, pages);
     }
 
-    /// Reserves memory for the response of a read that leaves a queue.
+    /// Reserves memory for the response of a read that leaves a queue, unless its caller has given up.
     pub(super) fn admit_queued_read(&mut self, read: &DurableRead) -> Result<(), ApiError> {
+        if let Some(deadline_ms) = read.request.deadline_ms
+            && self.turn.start_time - read.arrival_time > Duration::from_millis(deadline_ms.into())
+        {
+            return Err(ApiError::throttled(format!(
+                "the read was still queued after deadline_ms {deadline_ms}"
+            )));
+        }
         if !self.buffer_account.try_reserve(read.get_response_bytes()) {
             return Err(self.buffer_account.record_refusal().into());
         }

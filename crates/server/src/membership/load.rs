@@ -3,7 +3,8 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use pagestore_protocol::control::{Heartbeat, LoadRates, ServerLoad};
-use pagestore_types::{DatabaseId, DatabaseLoad};
+use pagestore_scheduler::ResourceReport;
+use pagestore_types::{DatabaseId, DatabaseLoad, ResourceShortage};
 use rustc_hash::FxHashMap;
 use tokio::{
     sync::watch,
@@ -17,6 +18,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct LoadReport {
     pub load: ServerLoad,
+    pub shortages: Vec<ResourceShortage>,
     pub busiest_databases: Vec<(DatabaseId, LoadRates)>,
 }
 
@@ -24,6 +26,7 @@ pub(crate) struct LoadReport {
 struct LoadSample {
     time: Instant,
     databases: FxHashMap<DatabaseId, DatabaseLoad>,
+    resources: Vec<ResourceReport>,
     read_latency: LatencySnapshot,
     commit_latency: LatencySnapshot,
 }
@@ -51,6 +54,7 @@ async fn take_sample(server: &ServerState) -> LoadSample {
     LoadSample {
         time: Instant::now(),
         databases,
+        resources: server.engine.get_scheduler().list_reports(),
         read_latency: read_latencies.into_iter().sum(),
         commit_latency: metrics.sum_latencies(|reactor| &reactor.commit_latency),
     }
@@ -83,7 +87,14 @@ fn create_report(server: &ServerState, previous: &LoadSample, current: &LoadSamp
         read_p99_us: read_latency.estimate_p99_us(),
         commit_p99_us: commit_latency.estimate_p99_us(),
     };
-    LoadReport { load, busiest_databases: select_busiest(rates, Heartbeat::MAX_DATABASE_COUNT) }
+    let shortages = (current.resources.iter().zip(&previous.resources))
+        .filter_map(|(report, earlier)| report.find_shortage(earlier, elapsed.max(SAMPLE_INTERVAL)))
+        .collect();
+    LoadReport {
+        load,
+        shortages,
+        busiest_databases: select_busiest(rates, Heartbeat::MAX_DATABASE_COUNT),
+    }
 }
 
 /// A counter that went down belongs to a new attachment; its rate is 0 for this interval.

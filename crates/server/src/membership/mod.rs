@@ -231,6 +231,7 @@ impl Membership {
             supported_format_level: FormatLevel::LATEST,
             format_level: self.bucket.get_format_level(),
             load: report.load,
+            shortages: report.shortages.clone(),
             busiest_databases: report.has_changed().then(|| report.busiest_databases.clone()),
         }
     }

@@ -16,6 +16,8 @@ use tokio::runtime::Handle;
 use super::{LatencySnapshot, RequestMetrics, resources::encode_resource_metrics};
 use crate::state::ServerState;
 
+const MAX_DAMAGED_OBJECT_COUNT: usize = 100;
+
 #[derive(Clone)]
 pub(crate) struct MetricSources {
     pub server: Arc<ServerState>,
@@ -56,6 +58,10 @@ impl Collector for MetricSources {
             encode_gauge(encoder, name, help, value)?;
         }
         encode_resource_metrics(encoder, &self.server.engine.get_scheduler().list_reports())?;
+        encode_damaged_objects(
+            encoder,
+            &self.server.engine.list_damaged_objects(MAX_DAMAGED_OBJECT_COUNT),
+        )?;
         encode_log_metrics(encoder, self.log.get_statistics())?;
         encode_bucket_metrics(encoder, &self.buckets)
     }
@@ -94,6 +100,16 @@ fn encode_request_metrics(
     encode_counter(encoder, "connection_migrations", help, migration_count)?;
     let connection_count = metrics.sum_counters(|reactor| &reactor.connection_count);
     encode_gauge(encoder, "connections", "Authenticated connections.", connection_count)
+}
+
+/// The label omits the directories of the key, which name a database.
+fn encode_damaged_objects(encoder: &mut DescriptorEncoder<'_>, keys: &[String]) -> fmt::Result {
+    let help = "1 for each layer object that is corrupt or missing.";
+    let mut metric = encoder.encode_descriptor("damaged_object", help, None, MetricType::Gauge)?;
+    for name in keys.iter().filter_map(|key| key.rsplit('/').next()) {
+        metric.encode_family(&[("object", name)])?.encode_gauge(&1_u64)?;
+    }
+    Ok(())
 }
 
 fn encode_log_metrics(encoder: &mut DescriptorEncoder<'_>, log: LogStatistics) -> fmt::Result {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagestore_bucket::MemoryStore;
 use pagestore_platform::{Environment, SimulatedNetwork};
-use pagestore_protocol::{Request, control::ServerRequest};
-use pagestore_types::{DatabaseId, ErrorCode::Throttled};
+use pagestore_protocol::{ReadRequest, Request, control::ServerRequest};
+use pagestore_types::{DatabaseDiagnostics, DatabaseId, ErrorCode::Throttled};
 use tokio::{
     io::AsyncReadExt,
     task::JoinSet,
@@ -69,6 +69,20 @@ async fn client_that_reads_its_responses_late_is_not_refused() {
     for request_id in request_ids {
         assert_pages(client.receive(request_id).await, 1, [0; 4]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_that_is_still_queued_after_its_deadline_is_dropped() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let id = node.create_database(1).await;
+    let mut client = node.connect().await;
+    let reads = [None, Some(100), Some(2000)].map(|deadline_ms| {
+        Request::ReadPages(ReadRequest { deadline_ms, ..create_read_request(id, 1, [0; 128]) })
+    });
+    let request_ids = client.send_batch(reads).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_error(client.receive(request_ids[1]).await, Throttled, "deadline_ms 100");
+    assert_pages(client.receive(request_ids[2]).await, 1, [0; 128]);
 }
 
 /// Requests 200 MiB of a new database, and discards the responses in reads of `chunk_bytes` that
@@ -159,6 +173,13 @@ async fn waiting_reads_get_a_share_of_bounded_memory() {
     let waiting_id = client.send(create_read(light_id, 2, [0])).await;
     client.call(create_commit(light_id, 2, 1)).await.unwrap();
     assert_pages(client.receive(waiting_id).await, 2, [0]);
+
+    sleep(Duration::from_secs(1)).await;
+    let response = client.call(create_control(light_id, ServerRequest::Describe { may_lag: true }));
+    let diagnostics: DatabaseDiagnostics = response.await.unwrap().decode_json().unwrap();
+    let [shortage] = &diagnostics.server_shortages[..] else { panic!("{diagnostics:?}") };
+    assert_eq!(shortage.resource, "waiting_request_bytes");
+    assert_eq!(shortage.heaviest_databases, [heavy_id]);
 
     drop(heavy_clients);
     sleep(Duration::from_secs(1)).await;

@@ -85,6 +85,7 @@ impl Attachment {
             local_bytes: local_layers.map(|layer| layer.descriptor.byte_count).sum(),
             read_depth: map.as_ref().map_or(0, |map| map.get_read_depth()),
             last_error: self.last_error.lock().clone(),
+            server_shortages: Vec::new(),
             gate_holders: gate_holders
                 .into_iter()
                 .map(|(name, count)| (name.to_owned(), count))
