@@ -75,7 +75,9 @@ impl ClusterRecovery {
         let manifests =
             self.repair_manifests(stored_ids, &catalog, &log_index, &mut findings).await?;
         log_ids.extend(manifests.flushed_lsns.keys());
-        let salvage = async |&log_id| self.salvage_log(log_id).await.map(|report| (log_id, report));
+        let salvage = async |&log_id| {
+            self.repair_log(log_id, &manifests, &log_index).await.map(|report| (log_id, report))
+        };
         let mut salvages = stream::iter(&log_ids).map(salvage).buffered(LOG_CONCURRENCY);
         while let Some((log_id, report)) = salvages.try_next().await? {
             if let Some(report) = report {
@@ -171,6 +173,27 @@ impl ClusterRecovery {
             index.summaries.insert(id, ManifestSummary { ownership, page_size });
         }
         Ok(index)
+    }
+
+    /// Returns `None` if the log is intact.
+    async fn repair_log(
+        &self,
+        log_id: LogId,
+        manifests: &ManifestIndex,
+        log_index: &LogIndex,
+    ) -> Result<Option<SalvageReport>, RecoveryError> {
+        match self.logs.verify_log(log_id).await {
+            Err(LogError::Corrupt { .. }) => {}
+            result => return Ok(result.map(|()| None)?),
+        }
+        // This comes first, because a repeated recovery would find the salvaged log intact.
+        let move_layers = async |&(id, flushed_lsn)| {
+            let database = DatabaseRecovery { cluster: self, log_index, id, page_size: None };
+            database.move_unfinished_flushes(flushed_lsn).await
+        };
+        let databases = stream::iter(manifests.flushed_lsns.get(&log_id).into_iter().flatten());
+        databases.map(move_layers).buffered(DATABASE_CONCURRENCY).try_collect::<()>().await?;
+        Ok(self.salvage_log(log_id).await?)
     }
 
     async fn salvage_log(&self, log_id: LogId) -> Result<Option<SalvageReport>, LogError> {

@@ -92,6 +92,27 @@ impl DatabaseRecovery<'_> {
         Ok((Some(manifest), Some(finding.with_database(self.id, Some(lsn)))))
     }
 
+    /// Moves the deltas of flushes that never finished out of the database. An attach would take one
+    /// whose commits a damaged log has lost as proof of an outdated manifest.
+    pub async fn move_unfinished_flushes(&self, flushed_lsn: Lsn) -> Result<(), RecoveryError> {
+        let bucket = &self.cluster.bucket;
+        let Some(stored) = read_manifest(bucket, self.id).await? else { return Ok(()) };
+        let manifest = stored.manifest;
+        let catalog = match LayerCatalog::load(bucket, &manifest).await {
+            Ok(catalog) => catalog,
+            Err(error) => return Failure::from(error).into_damage().map(drop),
+        };
+        let mut unlisted = self.list_objects().await?;
+        for layer in catalog.iter_layers(&manifest) {
+            unlisted.remove(&(get_layer_prefix(self.id) + &layer.get_file_name()));
+        }
+        let keys = self.find_deltas_above(unlisted, manifest.page_size, flushed_lsn).await?;
+        for key in &keys {
+            self.cluster.keep_copy(key).await?;
+        }
+        Ok(bucket.delete(&keys).await?)
+    }
+
     /// Sets `current` if the manifest is readable, whether or not it passes.
     async fn check_manifest(&self, current: &mut Option<Manifest>) -> Result<(), Failure> {
         let bucket = &self.cluster.bucket;
@@ -134,16 +155,26 @@ impl DatabaseRecovery<'_> {
                 }
             }
         }
-        for key in unlisted.into_keys().filter(|key| key.ends_with(".delta")) {
-            match self.read_layer(&key, manifest.page_size).await {
-                Ok(layer) if layer.descriptor.end_lsn > last_lsn => {
-                    return Err(create_outdated_failure(key));
-                }
-                Err(failure @ Failure::Fatal(_)) => return Err(failure),
+        let later_key = self.find_deltas_above(unlisted, manifest.page_size, last_lsn).await?.pop();
+        later_key.map_or(Ok(()), |key| Err(create_outdated_failure(key)))
+    }
+
+    /// Returns the keys of the readable deltas among `objects` that end above `lsn`.
+    async fn find_deltas_above(
+        &self,
+        objects: BTreeMap<String, u64>,
+        page_size: PageSize,
+        lsn: Lsn,
+    ) -> Result<Vec<String>, RecoveryError> {
+        let mut keys = Vec::new();
+        for key in objects.into_keys().filter(|key| key.ends_with(".delta")) {
+            match self.read_layer(&key, page_size).await {
+                Ok(layer) if layer.descriptor.end_lsn > lsn => keys.push(key),
+                Err(Failure::Fatal(error)) => return Err(error),
                 Ok(_) | Err(Failure::Damage(_)) => {}
             }
         }
-        Ok(())
+        Ok(keys)
     }
 
     /// Returns a manifest, and the durable LSN that an attach of it reaches.

@@ -2,7 +2,7 @@
 //! reports what may be lost. `docs/recovery.md` describes it for operators.
 //!
 //! Invariants:
-//! - Nothing is deleted, and a manifest or catalog object is copied before it is replaced.
+//! - A manifest, layer or catalog object is copied before it is replaced or removed.
 //! - Every step can be repeated, so an interrupted recovery is resumed by running it again.
 //! - A dry run is the same code on a bucket handle that keeps its writes in memory. Only logs that
 //!   are on log servers are really sealed, as the next start would do.

@@ -58,8 +58,9 @@ impl Backend for OverlayBackend {
         self.writes.create_backend("").put(key, content, &Precondition::None).await
     }
 
-    async fn delete(&self, keys: &[&str]) -> Result<(), RequestError> {
-        Err(RequestError::Permanent(format!("a dry run cannot delete {}", keys[0])))
+    /// The objects stay visible.
+    async fn delete(&self, _keys: &[&str]) -> Result<(), RequestError> {
+        Ok(())
     }
 
     /// A listing of directories shows only those of the store.

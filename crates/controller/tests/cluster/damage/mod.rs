@@ -279,6 +279,21 @@ fn recovery_without_any_log_keeps_everything_that_was_flushed() {
 }
 
 #[test]
+fn recovery_without_any_log_ignores_a_flush_that_did_not_finish() {
+    let (mut snapshot, history) = run_paused(Snapshot::create(FormatLevel::V2));
+    // The manifests are those of LSN 2, and the deltas of LSN 3 have been uploaded.
+    snapshot.objects = history[3].clone();
+    snapshot
+        .objects
+        .extend(history[4].clone().into_iter().filter(|(key, _)| key.ends_with(".delta")));
+    snapshot.objects.retain(|key, _| !key.starts_with("logs/"));
+    let predicted = run_paused(snapshot.run_recovery(true)).unwrap();
+    assert_eq!(run_paused(snapshot.run_recovery(false)).unwrap(), predicted);
+    assert_eq!(snapshot.objects.keys().filter(|key| key.starts_with("replaced/")).count(), 4);
+    assert_eq!(run_paused(snapshot.run_cluster()).unwrap(), [2; 4].map(Ok));
+}
+
+#[test]
 fn recovery_without_a_head_or_a_backup_takes_the_names_from_the_chunks() {
     for level in [FormatLevel::V1, FormatLevel::V2] {
         let (mut snapshot, _) = run_paused(Snapshot::create(level));
