@@ -6,27 +6,27 @@ tests:
   - name: one corrupt object
     interval: 1m
     input_series:
-      - { series: 'pagestore_server_corrupt_objects_total{instance="a"}', values: "0x14 1x40" }
+      - { series: 'pagestore_server_damaged_object{instance="a",object="b"}', values: "_x15 1x3" }
     alert_rule_test:
       - { alertname: PagestoreCorruptObject, eval_time: 14m }
       - { alertname: PagestoreCorruptObject, eval_time: 30m }
       - alertname: PagestoreCorruptObject
         eval_time: 15m
         exp_alerts:
-          - exp_labels: { severity: page, instance: a }
-            exp_annotations: { summary: "A layer object is corrupt or missing. The log of a names it." }
+          - exp_labels: { severity: page, instance: a, object: b }
+            exp_annotations: { summary: "The layer object b is corrupt or missing. The log of a has its key." }
 
   - name: a corrupt object before the first scrape
     interval: 1m
     input_series:
-      - { series: 'pagestore_server_corrupt_objects_total{instance="a"}', values: "1x30" }
+      - { series: 'pagestore_server_damaged_object{instance="a",object="b"}', values: "1x5" }
     alert_rule_test:
       - { alertname: PagestoreCorruptObject, eval_time: 20m }
       - alertname: PagestoreCorruptObject
         eval_time: 1m
         exp_alerts:
-          - exp_labels: { severity: page, instance: a }
-            exp_annotations: { summary: "A layer object is corrupt or missing. The log of a names it." }
+          - exp_labels: { severity: page, instance: a, object: b }
+            exp_annotations: { summary: "The layer object b is corrupt or missing. The log of a has its key." }
 
   - name: no active controller
     interval: 1m
@@ -201,17 +201,17 @@ tests:
           - exp_labels: { severity: ticket, instance: a }
             exp_annotations: { summary: "Commit p99 on a is above 100 ms." }
 
-  - name: a congested disk
+  - name: an overloaded server
     interval: 1m
     input_series:
-      - { series: 'pagestore_server_ingest_limit_bytes_per_second{instance="a"}', values: "0x9 10000000x10" }
+      - { series: 'pagestore_server_resource_refusals_total{instance="a",resource="disk_time_ns"}', values: "0x9 0+6000x20" }
     alert_rule_test:
-      - { alertname: PagestoreLocalDiskCongested, eval_time: 9m }
-      - alertname: PagestoreLocalDiskCongested
-        eval_time: 15m
+      - { alertname: PagestoreServerOverloaded, eval_time: 15m }
+      - alertname: PagestoreServerOverloaded
+        eval_time: 25m
         exp_alerts:
-          - exp_labels: { severity: ticket, instance: a }
-            exp_annotations: { summary: "Reads saturate the local disk of a, so its heaviest senders are slowed." }
+          - exp_labels: { severity: ticket, instance: a, resource: disk_time_ns }
+            exp_annotations: { summary: "Work on a is refused for lack of disk_time_ns. `pagestore db show` names its heaviest users." }
 
   - name: a log server's disk fails
     interval: 1m

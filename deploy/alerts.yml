@@ -7,12 +7,10 @@ groups:
     rules:
       # increase() misses what a counter counted before its first scrape, hence the second term.
       - alert: PagestoreCorruptObject
-        expr: >
-          increase(pagestore_server_corrupt_objects_total[10m]) > 0
-          or (pagestore_server_corrupt_objects_total > 0 unless pagestore_server_corrupt_objects_total offset 10m)
+        expr: max_over_time(pagestore_server_damaged_object[10m]) > 0
         labels: { severity: page }
         annotations:
-          summary: A layer object is corrupt or missing. The log of {{ $labels.instance }} names it.
+          summary: The layer object {{ $labels.object }} is corrupt or missing. The log of {{ $labels.instance }} has its key.
 
       - alert: PagestoreNoActiveController
         expr: absent(pagestore_controller_is_active == 1)
@@ -98,12 +96,12 @@ groups:
         annotations:
           summary: Commit p99 on {{ $labels.instance }} is above 100 ms.
 
-      - alert: PagestoreLocalDiskCongested
-        expr: pagestore_server_ingest_limit_bytes_per_second > 0 < 50e6
-        for: 5m
+      - alert: PagestoreServerOverloaded
+        expr: rate(pagestore_server_resource_refusals_total[5m]) > 1
+        for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: Reads saturate the local disk of {{ $labels.instance }}, so its heaviest senders are slowed.
+          summary: Work on {{ $labels.instance }} is refused for lack of {{ $labels.resource }}. `pagestore db show` names its heaviest users.
 
       - alert: PagestoreLogServerDiskFailed
         expr: pagestore_log_server_is_failed == 1
