@@ -17,7 +17,7 @@ use std::{
 use futures::{StreamExt, stream};
 use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
-use pagestore_types::Lsn;
+use pagestore_types::{ErrorCode, Lsn};
 
 use super::Attachment;
 use crate::{
@@ -55,6 +55,8 @@ pub(super) struct MaintenanceState {
     /// Indexed by [`Job`].
     jobs: [JobState; 2],
     is_in_debt: AtomicBool,
+    /// The last compaction failed on a damaged object, so throttling commits cannot help it.
+    is_blocked_by_damage: AtomicBool,
     /// The erasure period at the last check, or 0.
     erasure_period_index: AtomicU64,
     is_erasure_requested: AtomicBool,
@@ -115,6 +117,7 @@ impl Attachment {
     pub(super) fn update_read_depth(&self) {
         let config = &self.store.config;
         let is_in_debt = config.max_concurrent_compactions > 0
+            && !self.maintenance.is_blocked_by_damage.load(Ordering::Relaxed)
             && self.map.load().as_ref().is_some_and(|map| config.compaction.is_in_debt(map));
         self.maintenance.is_in_debt.store(is_in_debt, Ordering::Relaxed);
     }
@@ -166,6 +169,11 @@ impl Attachment {
                 Job::Compaction => self.run_compaction_steps(None).await,
                 Job::Cleanup => self.clean_up_objects(false).await,
             };
+            if let Job::Compaction = job {
+                let is_blocked =
+                    outcome.as_ref().is_err_and(|error| error.code == ErrorCode::DataCorrupt);
+                self.maintenance.is_blocked_by_damage.store(is_blocked, Ordering::Relaxed);
+            }
             // A layer may have been found damaged, by this job or by a read.
             self.update_read_depth();
             if let Err(error) = outcome {

@@ -256,6 +256,8 @@ impl Attachment {
             manifest.ownership = Ownership::Released { successor: successor.clone() };
             manifest.flushed = frozen.commit;
             manifest.writer_epochs.clone_from(&frozen.writer_epochs);
+            // A failed upload of the final flush has scheduled a sweep, which the successor inherits.
+            may_have_orphans |= store.objects.lock().sweeps.has_early_sweep();
             manifest.may_have_orphans |= may_have_orphans;
             for layer in &layers {
                 layer.set_listed(true);

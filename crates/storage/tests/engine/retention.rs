@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestore_bucket::{Interception, RequestKind};
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_platform::{ClockReading, ClockSource};
 use pagestore_reference as reference;
 use pagestore_storage::StorageConfig;
@@ -119,5 +119,24 @@ async fn an_upload_that_lands_long_after_a_failover_is_reclaimed() {
     sleep(Duration::from_millis(100)).await;
     assert_ne!(cluster.list_layer_keys(&database), listed_keys);
     sleep(Duration::from_secs(3600)).await;
+    assert_eq!(cluster.list_layer_keys(&database), listed_keys);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_duplicate_of_the_final_flush_is_reclaimed() {
+    let (cluster, a, b, mut database) = start_cluster(create_default_config()).await;
+    database.create_deltas(1).await;
+    database.commit_additions(4).await;
+    let filter = RequestFilter::new(RequestKind::Put, "/layers/").with_max_match_count(1);
+    let upload = cluster.store.intercept_requests(filter, Interception::StallThenApply);
+    a.start_release(&database, &b).await.unwrap().unwrap();
+    database.attach(&b).await;
+    database.start_compaction().await.unwrap().unwrap();
+    wait_for_background_work().await;
+    let listed_keys = cluster.list_layer_keys(&database);
+    drop(upload);
+    sleep(Duration::from_millis(100)).await;
+    assert_ne!(cluster.list_layer_keys(&database), listed_keys);
+    sleep(Duration::from_secs(600)).await;
     assert_eq!(cluster.list_layer_keys(&database), listed_keys);
 }
