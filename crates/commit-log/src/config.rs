@@ -85,7 +85,7 @@ impl Default for LogConfig {
             checkpoint_segment_count: 512,
             checkpoint_tail_bytes: 32 << 20,
             checkpoint_bulk_bytes: 256 << 20,
-            rewritten_pack_bytes: 4 << 20,
+            rewritten_pack_bytes: 8 << 20,
             min_merge_width: 4,
             bulk_grace_period: Duration::from_secs(10),
         }

@@ -100,6 +100,10 @@ impl AdaptiveHedge {
         self.hedge.delay = self.hedge_factor.map(|f| median.mul_f64(f).max(MIN_HEDGE_DELAY));
     }
 
+    pub fn get_median_latency(&self) -> Duration {
+        self.median_latency.unwrap_or_default()
+    }
+
     /// Returns how much longer a typical write takes now than when the store was fastest.
     pub fn estimate_queueing_delay(&self) -> Duration {
         self.median_latency.unwrap_or_default().saturating_sub(self.lowest_median_latency)

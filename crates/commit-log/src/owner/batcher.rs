@@ -29,6 +29,8 @@ use crate::{
 
 /// How many times its minimum the interval between segments becomes, at most.
 const MAX_INTERVAL_FACTOR: u32 = 16;
+/// How many times their minimum the interval and the size of packs become, at most.
+const MAX_PACK_FACTOR: f64 = 2.0;
 
 /// For this long after an inline entry, packs start at a limited rate. A burst of them would occupy
 /// the CPU and the store's queue for tens of milliseconds. See `journal/log-group-commit.md`.
@@ -256,6 +258,18 @@ impl Batcher {
             .clamp(min_interval, min_interval * MAX_INTERVAL_FACTOR);
         pacer.is_suspended = tail_bytes >= self.config.max_tail_bytes;
         self.tail_bytes = tail_bytes;
+    }
+
+    /// On a slow store, fewer and larger packs save requests and add little to a commit's latency:
+    /// their interval grows to a quarter of `median_latency`.
+    pub fn adapt_bulk_policy(&mut self, median_latency: Duration) {
+        let BatchPolicy { min_interval, target_bytes, .. } = self.config.bulk_policy;
+        if !min_interval.is_zero() {
+            let factor =
+                (median_latency / 4).div_duration_f64(min_interval).clamp(1.0, MAX_PACK_FACTOR);
+            self.bulk_pacer.interval = min_interval.mul_f64(factor);
+            self.bulk_pacer.policy.target_bytes = (target_bytes as f64 * factor) as usize;
+        }
     }
 
     pub fn get_tail_bytes(&self) -> u64 {

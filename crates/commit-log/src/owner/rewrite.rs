@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// With the pack size, this bounds the memory of a rewrite.
-const MAX_CONCURRENT_PACKS: usize = 4;
+const MAX_CONCURRENT_PACKS: usize = 3;
 
 /// Writes the packs of `plans` into `group`, and updates the ledger as each is stored. Returns the
 /// relocations of each pack. After an error, the other packs have still been written.

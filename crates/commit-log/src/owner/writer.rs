@@ -167,7 +167,10 @@ impl Writer {
     fn complete_pack(&mut self, pack: StoredPack, result: &PackResult) {
         self.pack_hedge.record_latency(result);
         self.shared.ledger.lock().statistics.hedged_request_count += u64::from(result.was_hedged);
-        self.shared.update_batcher(|batcher| batcher.complete_pack(pack));
+        self.shared.update_batcher(|batcher| {
+            batcher.adapt_bulk_policy(self.pack_hedge.get_median_latency());
+            batcher.complete_pack(pack);
+        });
     }
 }
 
