@@ -7,7 +7,7 @@ use pagestore_node::SecurityConfig;
 
 const DEFAULT_FAILURE_TIMEOUT: &str = "2s";
 const DEFAULT_MAX_CONNECTIONS: usize = 16_384;
-/// Servers send four heartbeats a second, and half of the timeout makes one a suspect.
+/// Servers send four heartbeats a second, and half of the timeout without any is a fault.
 const MIN_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Everything that [`run`](crate::run) needs.
@@ -35,7 +35,7 @@ pub struct ControllerConfig {
     #[arg(num_args = 0..=1, default_missing_value = "true")]
     pub rebalance: bool,
 
-    /// A server that sends no heartbeat for this long is failed over
+    /// A server that neither sends nor stores a heartbeat for this long is failed over
     #[arg(long, value_name = "DURATION", default_value = DEFAULT_FAILURE_TIMEOUT)]
     #[arg(value_parser = parse_failure_timeout)]
     pub failure_timeout: Duration,
