@@ -133,7 +133,14 @@ impl Server {
         if membership.has_controllers() {
             let monitor_store = membership.clone().monitor_store(marker, reports.clone());
             tasks.spawn_on(monitor_store, state.foreground.get_runtime());
-            tasks.spawn(membership.clone().send_heartbeats(state.environment.clone(), reports));
+            let engine = state.engine.clone();
+            engine.set_exclusive_id(false);
+            let handle_acceptance = move || engine.set_exclusive_id(true);
+            tasks.spawn(membership.clone().send_heartbeats(
+                state.environment.clone(),
+                reports,
+                handle_acceptance,
+            ));
         }
         let (health, sources) = (
             membership.clone(),

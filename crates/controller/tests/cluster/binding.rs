@@ -168,13 +168,23 @@ async fn a_resumed_process_with_the_id_of_its_replacement_gets_no_database() {
     cluster.network.set_paused("server-0", false);
     cluster.set_store_disconnected(0, false);
 
-    sleep(Duration::from_secs(60)).await;
-    assert_eq!(
-        cluster.store.list_keys("logs/").iter().filter(|key| key.ends_with("/header")).count(),
-        3
-    );
-    let result = cluster.call_server(0, counter.id, ServerRequest::Flush).await;
-    assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
-    counter.verify().await;
+    for has_controller in [true, false] {
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(
+            cluster.store.list_keys("logs/").iter().filter(|key| key.ends_with("/header")).count(),
+            3
+        );
+        if !has_controller {
+            cluster.crash_controller(CONTROLLER);
+            cluster.kill_server(0).await;
+            cluster.start_server(0);
+            sleep(Duration::from_secs(5)).await;
+        }
+        let result = cluster.call_server(0, counter.id, ServerRequest::Flush).await;
+        assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable), "{has_controller}");
+        counter.verify().await;
+    }
+    cluster.start_controller(CONTROLLER).await;
+    sleep(Duration::from_secs(10)).await;
     assert_eq!(cluster.list_processes().await, processes);
 }

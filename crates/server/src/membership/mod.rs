@@ -151,11 +151,13 @@ impl Membership {
         tokio::join!(biased; monitor.run_ownership_checks(), store_heartbeats, restore_marker);
     }
 
-    /// Sends heartbeats until the server is fenced.
+    /// Sends heartbeats until the server is fenced. `handle_acceptance` is called before the first
+    /// connection is admitted on the grounds that a controller has accepted the process.
     pub async fn send_heartbeats(
         self: Arc<Self>,
         environment: Environment,
         mut reports: watch::Receiver<LoadReport>,
+        handle_acceptance: impl Fn(),
     ) {
         let mut interval = INITIAL_HEARTBEAT_INTERVAL;
         let mut was_accepted = None;
@@ -184,6 +186,7 @@ impl Membership {
                     }
                     if has_changed {
                         tracing::info!("a controller accepts heartbeats");
+                        handle_acceptance();
                         self.registration.send_replace(Registration::Accepted);
                     }
                 }

@@ -47,13 +47,17 @@ impl Report {
     pub fn from_samples(
         samples: &[Sample],
         fault_period: Range<Instant>,
-        leader_start_time: Instant,
+        leaderless_period: Range<Instant>,
         is_affected: impl Fn(usize) -> bool,
     ) -> Self {
         let iter_samples = |kind| samples.iter().filter(move |sample| sample.kind == kind);
-        let compute_unaffected_p99 = |kind, start_time| {
+        let compute_unaffected_p99 = |kind, excluded_period: Range<Instant>| {
             compute_p99(iter_samples(kind).filter(|sample| {
-                sample.start_time >= start_time && !sample.server_index.is_some_and(&is_affected)
+                let is_excluded = sample.start_time < excluded_period.end
+                    && sample.start_time + sample.duration >= excluded_period.start;
+                sample.start_time >= fault_period.start
+                    && !is_excluded
+                    && !sample.server_index.is_some_and(&is_affected)
             }))
         };
         let commits = || iter_samples(RequestKind::Commit);
@@ -65,8 +69,11 @@ impl Report {
             baseline_commit_p99: compute_p99(
                 commits().filter(|it| it.start_time + it.duration < fault_period.start),
             ),
-            unaffected_commit_p99: compute_unaffected_p99(RequestKind::Commit, fault_period.start),
-            unaffected_open_p99: compute_unaffected_p99(RequestKind::Open, leader_start_time),
+            unaffected_commit_p99: compute_unaffected_p99(
+                RequestKind::Commit,
+                fault_period.start..fault_period.start,
+            ),
+            unaffected_open_p99: compute_unaffected_p99(RequestKind::Open, leaderless_period),
             ..Self::default()
         }
     }

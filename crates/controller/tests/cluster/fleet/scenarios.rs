@@ -82,6 +82,7 @@ async fn the_loss_of_all_servers_but_one_causes_bounded_work() {
     sleep(FAULT_DURATION).await;
     simulation.power_off_controller(CONTROLLER);
     simulation.start_controller(CONTROLLER).await;
+    simulation.wait_for_leader(CONTROLLER).await;
     (1..size.server_count).for_each(|index| simulation.start_server(index));
     fault.release();
     let report = simulation.finish(|index| index > 0).await;

@@ -66,7 +66,7 @@ pub struct Simulation {
     peaks: Arc<Mutex<Peaks>>,
     _observers: JoinSet<()>,
     fault_start_time: Instant,
-    leader_start_time: Instant,
+    leaderless_period: Range<Instant>,
     /// The metrics of the controllers that have crashed.
     earlier_metrics: String,
 }
@@ -108,7 +108,7 @@ impl Simulation {
             peaks,
             _observers: observers,
             fault_start_time: Instant::now(),
-            leader_start_time: Instant::now(),
+            leaderless_period: Instant::now()..Instant::now(),
             earlier_metrics: String::new(),
         }
     }
@@ -140,8 +140,9 @@ impl Simulation {
     }
 
     pub async fn wait_for_leader(&mut self, host: &str) {
+        let start_time = Instant::now();
         self.cluster.get_controller(host).wait_until_active().await;
-        self.leader_start_time = Instant::now();
+        self.leaderless_period = start_time..Instant::now();
     }
 
     /// Ends the fault, and waits until every server is active and has its databases again.
@@ -191,7 +192,7 @@ impl Simulation {
             failover_count: sum_metric("failovers_total"),
             move_count: ["drain", "shutdown", "recovery", "refill"].map(count_moves).iter().sum(),
             peaks: *self.peaks.lock(),
-            ..Report::from_samples(&samples, fault_period, self.leader_start_time, is_affected)
+            ..Report::from_samples(&samples, fault_period, self.leaderless_period, is_affected)
         };
         println!("{}: {report:?}", std::thread::current().name().unwrap_or_default());
         report.assert_recovered();
