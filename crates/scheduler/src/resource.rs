@@ -6,7 +6,7 @@
 //! - Whenever the lock is released, no waiter that could be granted remains, except in a run queue.
 //! - Wakers are called outside the lock.
 
-use std::{fmt, future::poll_fn, sync::Arc, task::Poll, time::Duration};
+use std::{fmt, future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use pagestore_types::ApiError;
 use parking_lot::Mutex;
@@ -14,9 +14,15 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Consumer, ResourceReport, WorkClass,
+    Consumer, READ_QUEUE_TIMEOUT, ResourceReport, WorkClass,
     fair_queue::{FairQueue, Ticket},
 };
+
+/// A queue is a burst, and not an overload, within these limits.
+const MAX_BURST_WAITER_COUNT: usize = 1024;
+const MAX_BURST_DURATION: Duration = Duration::from_secs(2);
+/// An overload lasts until this long after its latest refusal.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(250);
 
 /// The refusal of work because a resource is short. It converts to a `throttled` [`ApiError`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,6 +51,7 @@ pub struct Resource {
 struct State {
     queue: FairQueue,
     refusal_count: u64,
+    last_refusal_time: Option<Instant>,
     /// Since when there have been waiters.
     saturation_start: Option<Instant>,
     /// The length of the earlier periods with waiters.
@@ -57,6 +64,7 @@ impl Resource {
         let state = State {
             queue: FairQueue::new(capacity),
             refusal_count: 0,
+            last_refusal_time: None,
             saturation_start: None,
             saturated_time: Duration::ZERO,
         };
@@ -101,6 +109,34 @@ impl Resource {
         permit.ok_or_else(|| self.record_refusal())
     }
 
+    /// Like [`Self::acquire_within`] with [`READ_QUEUE_TIMEOUT`] during an overload, but otherwise
+    /// lets a burst wait. It is for permits that are held about as long as that timeout, such as
+    /// requests to object storage, where one large read on an idle server would exceed it.
+    pub async fn acquire_unless_overloaded(
+        &self,
+        consumer: Consumer,
+        cost: u64,
+    ) -> Result<Permit, Overloaded> {
+        if self.is_overloaded() {
+            return self.acquire_within(consumer, cost, READ_QUEUE_TIMEOUT).await;
+        }
+        let (mut request, start_time) = (pin!(self.acquire(consumer, cost)), Instant::now());
+        loop {
+            if let Ok(permit) = timeout(READ_QUEUE_TIMEOUT, &mut request).await {
+                return Ok(permit);
+            }
+            if self.is_overloaded() || start_time.elapsed() >= MAX_BURST_DURATION {
+                return Err(self.record_refusal());
+            }
+        }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        let state = self.state.lock();
+        state.queue.get_waiter_count() > MAX_BURST_WAITER_COUNT
+            || state.last_refusal_time.is_some_and(|time| time.elapsed() < OVERLOAD_DURATION)
+    }
+
     /// Charges `cost` even beyond the capacity, for what is in use already or must not wait.
     pub fn force_acquire(&self, consumer: Consumer, cost: u64) -> Permit {
         let mut permit = self.create_permit(consumer, 0);
@@ -110,7 +146,9 @@ impl Resource {
 
     /// Counts a request that the caller refuses because [`Self::try_acquire`] failed.
     pub fn record_refusal(&self) -> Overloaded {
-        self.state.lock().refusal_count += 1;
+        let mut state = self.state.lock();
+        state.refusal_count += 1;
+        state.last_refusal_time = Some(Instant::now());
         Overloaded { resource_name: self.name }
     }
 

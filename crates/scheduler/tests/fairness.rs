@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use pagestore_scheduler::{
     Consumer, READ_QUEUE_TIMEOUT, Resource, Scheduler,
     WorkClass::{self, Compaction, Flush, Read},
@@ -158,6 +158,27 @@ async fn standing_queue_refuses_new_work_of_its_consumer_at_once() {
     sleep(READ_QUEUE_TIMEOUT / 2).await;
     assert_eq!(acquire(first).now_or_never().unwrap().unwrap_err().resource_name, "requests");
     assert!(acquire(second).now_or_never().is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_resource_queues_a_burst_but_sheds_an_overload() {
+    let (resource, consumer) = (Resource::new("requests", 32), create_consumer(Read, 1));
+    let run_request = async |delay| {
+        sleep(delay).await;
+        let start_time = Instant::now();
+        let permit = resource.acquire_unless_overloaded(consumer, 1).await;
+        let wait_time = start_time.elapsed();
+        sleep(Duration::from_millis(45)).await;
+        (permit.is_ok(), wait_time)
+    };
+    for _ in 0..2 {
+        let burst = join_all((0..512).map(|_| run_request(Duration::ZERO))).await;
+        assert!(burst.iter().all(|&(is_granted, _)| is_granted));
+        // Three and a half times the capacity, for three seconds.
+        let overload = join_all((0..6000).map(|index| run_request(SERVICE_TIME * index / 2))).await;
+        assert!(overload[2000..].iter().all(|&(_, wait_time)| wait_time <= READ_QUEUE_TIMEOUT));
+        sleep(Duration::from_secs(1)).await;
+    }
 }
 
 proptest! {

@@ -27,7 +27,9 @@ async fn alert_rules_use_only_metrics_that_nodes_export() {
     for name in metric_names {
         let is_exported =
             exported_metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name));
-        assert!(is_exported, "no node exports {name}");
+        // A gauge with labels may have no series on a healthy node.
+        let is_gauge = exported_metrics.contains(&format!("# TYPE {name} gauge"));
+        assert!(is_exported || is_gauge, "no node exports {name}");
     }
 }
 
