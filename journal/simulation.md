@@ -75,3 +75,24 @@ page completes within the scenario's timeout. No document promises that, and `do
 | 1593cd4 | 10,000 others | Passed |
 | b6bc1ee | 500,000 to 509,999 | Seed 505433 broke an invariant of the layer map, which [could return a wrong page](layer-map-and-compaction.md#boundaries-that-are-not-stored). |
 | f72ae84 | 500,000 to 589,999 | Passed |
+
+## Misplaced writes, late uploads and default settings
+
+The first version flipped bits but never put valid data in the wrong place, and checked leaks only with a sweep delay of 45 s. Using the
+default delay alone found nothing in 3,000 seeds. Uploads that land up to 100 s late, a check of the cache disks, and the profile `damage`
+found these faults:
+
+| Fault in the product | Seeds |
+|---|---|
+| A delete or a move that damage blocks gave the client only timeouts. | about 1 in 40 |
+| A late upload of a deleted database stayed forever. | 1 in 600 |
+| After a damaged layer, commits stayed throttled for a compaction that could not succeed. There were two causes. | about 1 in 1,000 |
+| A cache directory was forgotten after a failed rename, or after a failed listing, and outlived its database. | 1 in 1,500; 1 in 3,000 |
+| A timed-out upload of the final flush landed after the successor had deleted that layer. | 1 in 2,500 |
+| An attach took a lost layer for one that had been compacted away, and was retried forever. | 1 in 3,000 |
+
+A wrong guess: the first runs of `damage` lost commits. Two stale writes in a row had copied a manifest to another database and back,
+which is a rollback and not a misplaced write. A damaged object is now never the source of another fault.
+
+Store damage is a profile of its own, because its checker has to accept some errors. In the other profiles every error still needs an
+explanation, including after lost and misdirected writes to the cache disk.
