@@ -35,6 +35,9 @@ use crate::{
     format::{StoredHeader, StreamId},
 };
 
+/// Bounds the memory of seals when many servers fail at once. A copy takes up to 48 MiB.
+const MAX_CONCURRENT_TAIL_COPIES: usize = 8;
+
 /// Access to the logs of other processes. A process needs one; all the databases that it recovers
 /// from a log then share one seal and one scan.
 #[derive(Clone)]
@@ -47,6 +50,7 @@ pub struct LogRecovery {
     scans: Arc<RequestCache<Arc<SealedLog>>>,
     window_permits: Arc<Semaphore>,
     segment_budget: Arc<Semaphore>,
+    tail_copy_permits: Arc<Semaphore>,
 }
 
 impl LogRecovery {
@@ -60,6 +64,7 @@ impl LogRecovery {
             scans: Arc::new(RequestCache::new()),
             window_permits: Arc::new(Semaphore::new(MAX_WINDOW_COUNT)),
             segment_budget: Arc::new(Semaphore::new(MAX_CACHED_SEGMENT_BYTES)),
+            tail_copy_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_TAIL_COPIES)),
         }
     }
 

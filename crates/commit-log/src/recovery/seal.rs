@@ -98,6 +98,8 @@ impl LogRecovery {
             read_checkpoint,
         )?;
         self.environment.failpoints.reach("log.seal.before_create", None).await?;
+        let _permit =
+            self.tail_copy_permits.acquire().await.expect("the semaphore is never closed");
         let mut checkpoint = FinalCheckpoint::new(&self.bucket, &self.environment, log_id);
         checkpoint.append_runs(checkpoint_runs).await?;
         let mut end = header.trim_position;
