@@ -167,3 +167,42 @@ async fn closing_needs_log_servers_only_for_uncovered_entries() {
         assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_ensemble_has_what_was_acknowledged_while_it_caught_up() {
+    let mut cluster = Cluster::start().await;
+    for index in [3, 4] {
+        cluster.disks[index].set_sync_latency(Duration::from_millis(300));
+    }
+    cluster.measure_commits(1..=1).await;
+    let (old_ensemble, mut tickets) = (cluster.get_stored_header().ensemble, Vec::new());
+    cluster.advise_ensemble(Some([2, 3, 4]));
+    while cluster.get_stored_header().ensemble == old_ensemble {
+        tickets.push(cluster.append(SECOND, create_small_commit(tickets.len() as u64 + 1)));
+        assert!(tickets.len() < 1000, "the ensemble has not changed");
+        sleep(Duration::from_millis(10)).await;
+    }
+    cluster.isolate_owner();
+    let disks = [3, 4].map(|index| (index, cluster.disks[index].create_snapshot()));
+    for (index, disk) in disks.into_iter().chain([(2, SimulatedJournalDisk::default())]) {
+        cluster.restart_on_disk(index, disk).await;
+    }
+    let durable_count = tickets.iter().filter(|ticket| ticket.is_durable()).count();
+    assert!(durable_count > 20);
+    assert!(cluster.seal_and_read(SECOND).await.unwrap().len() >= durable_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn older_header_does_not_truncate_a_replicated_log() {
+    let cluster = Cluster::start().await;
+    let key = cluster.list_keys("header").remove(0);
+    let older_header = cluster.store.get_object(&key).unwrap();
+    cluster.measure_commits(1..=3).await;
+    cluster.mark_flushed(FIRST, 3, 0);
+    advance_until_idle().await;
+    cluster.measure_commits(4..=6).await;
+    cluster.isolate_owner();
+    cluster.store.set_object(&key, older_header);
+    let error = cluster.seal_and_read(FIRST).await.unwrap_err();
+    assert!(matches!(error, LogError::Corrupt { .. }), "{error}");
+}
