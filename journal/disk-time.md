@@ -1,0 +1,30 @@
+# Disk time and disk threads
+
+## Problem
+
+Reads were limited to 28 per reactor, and a pacer slowed senders when at least 500 reads of 32 databases were slow within 100 ms. Both fitted one
+NVMe disk. A volume with 3,000 IOPS completes only 300 reads in that time, so the pacer never acted, and 168 reads in flight are a queue of 56 ms.
+
+Blocking calls ran on tokio's blocking pool. A frozen file system filled it, and name resolution, which uses the same pool, stopped. Calls
+that were still queued there ran after their database had shut down.
+
+## Options for the capacity
+
+| Option | Assessment |
+|---|---|
+| A probe at start-up, as Seastar's `iotune` | Not built. Cloud volumes and the kernel's throttle allow bursts, so a short probe overestimates them. A busy host would leave a low estimate forever. |
+| Scale the depth by goal over mean latency | Not built. A reactor notices completions late when it is busy, so a CPU overload would look like a slow disk, and shrink the depth without end. |
+| **Follow real transfers, and count only latency that is proven to be the device's** | Chosen. A read counts as slow only if the driver saw it incomplete after the goal. |
+
+The model has two terms but one observation per interval. Each term takes the part of a correction that it had in the prediction. With a constant
+mix the two are not identifiable, which is harmless, because only their sum for that mix is used.
+
+The unit test in `cost_model.rs` moves one model between a simulated NVMe disk and a simulated volume with 3,000 IOPS and 125 MB/s. Within two
+seconds of each change, utilization is above 95% at a mean latency below 1.2 and 4 ms. No real volume of that kind has been measured.
+
+## Other decisions
+
+- A write waits for its permits on its own disk thread. A background task would hold a granted permit until its executor polls it, and keep reads out meanwhile.
+- Reads and changes have separate threads and stall separately, because a frozen or full file system still serves reads.
+- The caller's future owns the content of a write. A thread that is blocked in the kernel retains one piece, not a whole layer.
+- The tests block system calls through seccomp's user notifications. `fsfreeze` would need root and a loop device.
