@@ -2,10 +2,9 @@
 //!
 //! Invariants:
 //! - `durable_position` advances only to a position that every required destination has reached.
-//! - A new destination is reported as ready only when it is required and has reached
-//!   `durable_position`. From then on it has everything acknowledged, so a header may name it.
-//! - Object storage starts at `durable_position`, not at the trim position. The header that names it
-//!   must therefore come with a checkpoint that started after it was ready.
+//! - A new destination is reported as ready once it is required. It has every segment that becomes
+//!   durable afterwards. The header that names it must come with a checkpoint that started after that
+//!   report, which covers all earlier segments.
 
 use std::{sync::Arc, task::Context, time::Duration};
 
@@ -116,17 +115,15 @@ impl Replicator {
     }
 
     fn advance_change(&mut self) {
-        let Some(candidate) = &self.candidate else { return };
-        let end = self.get_end(&candidate.destination);
-        if end < Some(candidate.catch_up_position) {
-            return;
-        }
-        if self.required.next.is_none() {
-            let next = Some(candidate.destination.clone());
-            self.set_required(RequiredDestinations { next, ..self.required.clone() });
-        }
-        if let Some(candidate) = self.candidate.take_if(|_| end >= Some(self.durable_position)) {
-            _ = candidate.ready.send(());
+        let has_caught_up = self.candidate.as_ref().is_some_and(|candidate| {
+            self.get_end(&candidate.destination) >= Some(candidate.catch_up_position)
+        });
+        if let Some(Candidate { destination, ready, .. }) =
+            self.candidate.take_if(|_| has_caught_up)
+        {
+            let current = self.required.current.clone();
+            self.set_required(RequiredDestinations { current, next: Some(destination) });
+            _ = ready.send(());
         }
     }
 
