@@ -31,6 +31,9 @@ use crate::{Result, files::LayerStore, process::Priority};
 /// A commit that may need more memory than this takes milliseconds to index. It gets a layer of its
 /// own, which is built in slices before any lock is taken.
 const MAX_UNSLICED_COMMIT_BYTES: u64 = 16 << 20;
+/// The ingest task yields after applying this much. When a slow pack is finally stored, thousands of
+/// bulk commits become durable at once, and small commits must not wait for them.
+const INGEST_SLICE_BYTES: u64 = 64 << 10;
 
 /// Resolves to the durable LSN that acknowledges a commit.
 #[derive(Debug)]
@@ -154,6 +157,7 @@ impl Attachment {
     }
 
     async fn run_ingest(self: Arc<Self>) {
+        let mut slice_bytes = 0;
         loop {
             let Some(logged) = self.admission.lock().queue.front_mut().map(|e| e.logged.take())
             else {
@@ -184,6 +188,11 @@ impl Attachment {
             }
             if !self.apply_and_acknowledge(payload, charged_bytes, own_layer) {
                 return;
+            }
+            slice_bytes += charged_bytes;
+            if slice_bytes >= INGEST_SLICE_BYTES {
+                slice_bytes = 0;
+                yield_now().await;
             }
             tokio::task::coop::consume_budget().await;
         }
