@@ -17,3 +17,6 @@ pub use store::{
     CasOutcome, ManifestError, StoredManifest, create_manifest, purge_objects,
     read_existing_manifest, read_manifest, replace_manifest, write_tombstone,
 };
+
+/// The longest time for which the source of a move serves reads after it has begun to release.
+pub const MAX_READ_PERIOD: std::time::Duration = std::time::Duration::from_secs(3);

@@ -22,6 +22,10 @@ const MAX_LENDING_LOAD: f64 = 0.3;
 /// Lending starts and ends at these loads of the busier pool, relative to its own CPUs.
 const LENDING_START_LOAD: f64 = 0.9;
 const LENDING_END_LOAD: f64 = 0.5;
+/// The background pool is in a takeover while work that clients wait for has had this load for
+/// `MIN_TAKEOVER_INTERVAL_COUNT` intervals. One move is shorter than that.
+const MIN_TAKEOVER_LOAD: f64 = 0.5;
+const MIN_TAKEOVER_INTERVAL_COUNT: u32 = 3;
 
 pub(crate) struct CpuPlan {
     cpus: Vec<usize>,
@@ -53,6 +57,15 @@ impl CpuPlan {
             .map(|first| cpus[first..].iter().step_by(2).map(|&&cpu| cpu).collect())
     }
 
+    /// Like [`Self::select_pool_cpus`], but the background pool shares the CPUs of all reactors, which
+    /// have nothing more urgent to do than the attaches and cache fills that their requests wait for.
+    fn select_takeover_cpus(&self) -> [Vec<usize>; 2] {
+        let [foreground_cpus, _] = self.select_pool_cpus(&[], false);
+        let others =
+            self.cpus.iter().copied().filter(|cpu| !foreground_cpus.contains(cpu)).collect();
+        [foreground_cpus, others]
+    }
+
     /// Lends the CPUs of idle reactors to the pools while one of them needs more than its own, as
     /// during a bulk load or a shutdown. It never returns.
     pub async fn lend_idle_cpus(self, reactors: Vec<Handle>, pools: [Arc<WorkerPool>; 2]) {
@@ -62,10 +75,17 @@ impl CpuPlan {
             Vec::from_iter(pool_times.chain(reactors.iter().map(get_runtime_busy_time)))
         };
         let own_cpu_count = (self.cpus.len() / 8).max(1) as f64;
-        let mut is_lending = false;
+        let (mut is_lending, mut takeover_interval_count) = (false, 0_u32);
         loop {
             let (start_time, earlier_times) = (Instant::now(), list_busy_times());
+            let earlier_awaited_time = pools[1].get_awaited_task_time();
             sleep(LENDING_INTERVAL).await;
+            let awaited_time = pools[1].get_awaited_task_time() - earlier_awaited_time;
+            let awaited_load = awaited_time.div_duration_f64(start_time.elapsed());
+            takeover_interval_count = match awaited_load > MIN_TAKEOVER_LOAD * own_cpu_count {
+                true => takeover_interval_count.saturating_add(1),
+                false => 0,
+            };
             let loads: Vec<_> = (list_busy_times().into_iter().zip(earlier_times))
                 .map(|(time, earlier_time)| {
                     (time - earlier_time).div_duration_f64(start_time.elapsed())
@@ -74,7 +94,11 @@ impl CpuPlan {
             let (pool_loads, reactor_loads) = loads.split_at(pools.len());
             let threshold = if is_lending { LENDING_END_LOAD } else { LENDING_START_LOAD };
             is_lending = pool_loads.iter().any(|&load| load > threshold * own_cpu_count);
-            for (pool, cpus) in pools.iter().zip(self.select_pool_cpus(reactor_loads, is_lending)) {
+            let pool_cpus = match takeover_interval_count {
+                MIN_TAKEOVER_INTERVAL_COUNT.. => self.select_takeover_cpus(),
+                _ => self.select_pool_cpus(reactor_loads, is_lending),
+            };
+            for (pool, cpus) in pools.iter().zip(pool_cpus) {
                 pool.set_cpus(cpus);
             }
         }

@@ -87,12 +87,19 @@ async fn execute_request(
             let timeout = Duration::from_millis(timeout_ms.unwrap_or(u32::MAX).into());
             encode_result(engine.prefetch(database_id, hot_set, timeout).await)
         }
-        ServerRequest::Release { successor } => encode_result(
-            server.reservations.release_database(engine, database_id, successor).await,
+        ServerRequest::Release { successor, has_read_period } => encode_result(
+            server
+                .reservations
+                .release_database(engine, database_id, successor, has_read_period)
+                .await,
         ),
+        ServerRequest::FinishRelease => {
+            engine.finish_release(database_id).await;
+            encode_result(Ok(()))
+        }
         ServerRequest::Delete => encode_result(engine.delete(database_id).await),
         ServerRequest::Purge => encode_result(engine.purge(database_id).await),
-        ServerRequest::PrepareMove => encode_result(get_attachment().await?.prepare_move().await),
+        ServerRequest::PrepareMove => encode_result(engine.prepare_move(database_id).await),
         ServerRequest::Flush => encode_result(get_attachment().await?.flush().await),
         ServerRequest::Compact => encode_result(get_attachment().await?.compact().await),
         ServerRequest::Evict => encode_result(get_attachment().await?.evict().await),

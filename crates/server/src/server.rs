@@ -13,7 +13,11 @@ use pagestore_platform::{Backoff, Environment, Executor};
 use pagestore_protocol::{ConnectionLimits, ControllerLink, FrameWriter};
 use pagestore_storage::{StorageEngine, StorageServices};
 use pagestore_types::{LogId, Secret, ServerAddress};
-use tokio::{sync::watch, task::JoinSet, time::timeout};
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -33,8 +37,10 @@ use crate::{
 const ENGINE_SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(20_500);
 const LOG_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest time that [`Server::shut_down`] takes.
-pub(crate) const SHUTDOWN_TIMEOUT: Duration =
-    MAX_DRAIN_TIMEOUT.saturating_add(ENGINE_SHUTDOWN_TIMEOUT).saturating_add(LOG_CLOSE_TIMEOUT);
+pub(crate) const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(28_500);
+/// A longer drain shortens the engine's timeout, so it continues only while databases keep leaving.
+const STALLED_DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
+const DRAIN_PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A running page server. Dropping it closes its listener and connections and stops heartbeats.
 pub struct Server {
@@ -180,6 +186,11 @@ impl Server {
         self.log.get_id()
     }
 
+    /// Follows the memory that the databases of a failed server would occupy here.
+    pub(crate) fn watch_takeover_memory(&self) -> watch::Receiver<u64> {
+        self.membership.takeover_memory_bytes.subscribe()
+    }
+
     pub fn get_engine(&self) -> &Arc<StorageEngine> {
         &self.state.engine
     }
@@ -193,12 +204,18 @@ impl Server {
     /// Moves databases away for a bounded time, releases the rest and seals the log, within 29 s.
     /// Connections stay open until the end, so requests get retryable refusals.
     pub async fn shut_down(self) {
-        self.state.engine.prepare_restart();
-        self.membership.drain(self.state.settings.drain_timeout.min(MAX_DRAIN_TIMEOUT)).await;
+        let deadline = Instant::now() + SHUTDOWN_TIMEOUT - LOG_CLOSE_TIMEOUT;
         let (engine, log) = (self.state.engine.clone(), self.log.clone());
+        let drain_timeout = self.state.settings.drain_timeout.min(MAX_DRAIN_TIMEOUT);
+        engine.prepare_restart(drain_timeout * 2 / 3);
+        tokio::select! {
+            biased;
+            () = self.membership.drain(drain_timeout) => {}
+            () = wait_until_drain_stalls(&engine) => tracing::warn!("the drain has stalled"),
+        }
+        let engine_timeout = ENGINE_SHUTDOWN_TIMEOUT.min(deadline - Instant::now());
         let release_databases = async move { engine.shut_down().await };
-        self.run_shutdown_step("release databases", ENGINE_SHUTDOWN_TIMEOUT, release_databases)
-            .await;
+        self.run_shutdown_step("release databases", engine_timeout, release_databases).await;
         let close_log = async move {
             if let Err(error) = log.close().await {
                 tracing::warn!(%error, "left the commit log for another process to seal");
@@ -221,6 +238,17 @@ impl Server {
                 ?step_timeout,
                 "left a shutdown step for another process to finish"
             );
+        }
+    }
+}
+
+async fn wait_until_drain_stalls(engine: &StorageEngine) {
+    sleep(STALLED_DRAIN_TIMEOUT - DRAIN_PROGRESS_INTERVAL).await;
+    loop {
+        let shutdown_count = engine.get_statistics().shutdowns;
+        sleep(DRAIN_PROGRESS_INTERVAL).await;
+        if engine.get_statistics().shutdowns == shutdown_count {
+            return;
         }
     }
 }

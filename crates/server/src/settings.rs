@@ -14,8 +14,8 @@ use tokio::runtime::Handle;
 pub(crate) const DEFAULT_MAX_CONNECTIONS: usize = 32_768;
 pub(crate) const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 pub(crate) const DEFAULT_BUSY_POLL: Duration = Duration::ZERO;
-/// With the timeouts of the later shutdown steps, this sums to less than 30 s.
-pub(crate) const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
+/// It leaves the databases that have not moved the time for their final flushes.
+pub(crate) const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
 /// Connection buffers and waiting requests may use these fractions of the memory limit.
 const BUFFER_MEMORY_DIVISOR: u64 = 16;
 const WAIT_MEMORY_DIVISOR: u64 = 32;

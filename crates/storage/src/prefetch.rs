@@ -1,12 +1,13 @@
 //! Warms the destination of a move while the source still serves.
 //!
-//! A prefetch owns nothing and writes no object. It downloads layers into a spare directory, which
+//! A prefetch owns nothing and writes no object. It loads layers into a spare directory, which
 //! the next attachment of the database adopts, and into the block cache, whose keys do not depend
 //! on the attachment.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
+use pagestore_layers::LayerHandle;
 use pagestore_manifest::{LayerCatalog, LayerDescriptor, LayerId, ManifestError, read_manifest};
 use pagestore_types::{DatabaseId, Lsn};
 use serde::{Deserialize, Serialize};
@@ -29,25 +30,63 @@ const MAX_HOT_LAYER_COUNT: usize = 1024;
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
 const MAX_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The layers that the destination of a move should have, the most important first.
+/// The layers that the destination of a move should have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HotSet {
+    /// The most important first.
     layers: Vec<LayerId>,
+    /// Layers that end above this LSN were written after the list was made, and are hot too.
+    #[serde(default)]
+    flushed_lsn: Option<Lsn>,
+    /// The source is about to exit, so the loads go before other background work.
+    #[serde(default)]
+    pub(crate) is_urgent: bool,
+}
+
+impl HotSet {
+    /// Loads those of `layers` that are hot. After `load_timeout` it starts no further load.
+    pub(crate) async fn load_layers(&self, layers: &[Arc<Layer>], load_timeout: Duration) {
+        let is_new = |layer: &&Arc<Layer>| {
+            self.flushed_lsn.is_some_and(|lsn| layer.descriptor.end_lsn > lsn)
+        };
+        let new_ids =
+            select_recent_layers(layers.iter().filter(is_new).collect(), MAX_HOT_SET_BYTES);
+        let layers_by_id: BTreeMap<_, _> =
+            layers.iter().map(|layer| (layer.get_id(), layer)).collect();
+        let hot_layers: Vec<Arc<Layer>> = (new_ids.chain(self.layers.iter().copied()))
+            .filter_map(|id| layers_by_id.get(&id).copied().cloned())
+            .collect();
+        let priority = if self.is_urgent { Priority::Handover } else { Priority::Prefetch };
+        let loads = stream::iter(hot_layers).for_each_concurrent(
+            MAX_CONCURRENT_DOWNLOADS,
+            |layer| async move {
+                if layer.needs_load() {
+                    layer.start_load(priority).wait_until_finished().await;
+                }
+            },
+        );
+        _ = timeout(load_timeout.min(MAX_DOWNLOAD_TIMEOUT), loads).await;
+    }
 }
 
 impl Attachment {
-    /// Flushes, so that the final flush of a move is small, and returns the hot set.
+    /// Flushes if the final flush of a move would be large, and returns the hot set.
     pub async fn prepare_move(self: &Arc<Self>) -> Result<HotSet> {
-        self.flush().await?;
+        if self.has_large_final_flush() {
+            self.flush().await?;
+        }
         let map = self.load_map()?;
         let min_access_s = self.store.disk_cache.get_clock_s().saturating_sub(HOT_PERIOD_S);
-        let is_hot =
-            |layer: &&Arc<Layer>| layer.is_local() && layer.get_last_access_s() >= min_access_s;
+        let is_hot = |layer: &&Arc<Layer>| {
+            (layer.is_local() || self.store.block_cache.has_file(layer.get_cache_id()))
+                && layer.get_last_access_s() >= min_access_s
+        };
         let (current_layers, history_layers) =
             map.iter_files().filter(is_hot).partition(|layer| !is_below_image(&map, layer));
         let layers = select_recent_layers(current_layers, MAX_HOT_SET_BYTES)
             .chain(select_recent_layers(history_layers, MAX_HOT_HISTORY_BYTES));
-        Ok(HotSet { layers: layers.take(MAX_HOT_LAYER_COUNT).collect() })
+        let layers = layers.take(MAX_HOT_LAYER_COUNT).collect();
+        Ok(HotSet { layers, flushed_lsn: Some(map.flushed.lsn), is_urgent: false })
     }
 }
 
@@ -100,18 +139,7 @@ pub(crate) async fn prefetch_layers(
         .map(|d| Layer::new(&store, LayerDescriptor::clone(d), true))
         .collect();
     store.adopt_spare_directory(&layers).await;
-
-    let layers_by_id: BTreeMap<_, _> = layers.iter().map(|layer| (layer.get_id(), layer)).collect();
-    let hot_layers: Vec<Arc<Layer>> =
-        hot_set.layers.iter().filter_map(|id| layers_by_id.get(id).copied().cloned()).collect();
-    let downloads = stream::iter(hot_layers)
-        .map(|layer| async move { layer.download().await })
-        .buffer_unordered(MAX_CONCURRENT_DOWNLOADS)
-        .filter(|r| std::future::ready(r.is_err()));
-    let outcome =
-        timeout(download_timeout.min(MAX_DOWNLOAD_TIMEOUT), downloads.collect::<Vec<_>>()).await;
-    tracing::debug!(%database_id, ?outcome, "prefetch ended");
-
+    hot_set.load_layers(&layers, download_timeout).await;
     store.close().await;
     drop(layers);
     store.dispose_of_directory(true).await;

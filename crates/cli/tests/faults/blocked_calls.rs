@@ -107,7 +107,12 @@ async fn frozen_disk_fails_no_final_flush_to_a_store_with_a_host_name() {
     for group in deleted.chunks(DATABASE_COUNT / 4) {
         call_server(&cluster, group, ServerRequest::Delete).await;
     }
-    call_server(&cluster, released, ServerRequest::Release { successor: None }).await;
+    call_server(
+        &cluster,
+        released,
+        ServerRequest::Release { successor: None, has_read_period: false },
+    )
+    .await;
     call_server(&cluster, released, ServerRequest::Attach).await;
     join_all(released.iter().map(|database| assert_content(database, Lsn(1)))).await;
     join_all(released.iter().map(append_commit)).await;

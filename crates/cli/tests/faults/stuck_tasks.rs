@@ -101,7 +101,12 @@ impl Scenario {
     async fn shut_down_databases(&self, description: &str, database: &Database) {
         let start_time = Instant::now();
         let release_database = async |database| {
-            self.call_server(database, ServerRequest::Release { successor: None }).await.unwrap();
+            self.call_server(
+                database,
+                ServerRequest::Release { successor: None, has_read_period: false },
+            )
+            .await
+            .unwrap();
             start_time.elapsed()
         };
         let databases = [database].into_iter().chain(&self.other_databases);
@@ -131,7 +136,12 @@ impl Scenario {
         let database_id = database.get_id();
         // A final flush leaves its layer in no cache, so a read at LSN 1 needs a download.
         append_commit(&database).await;
-        self.call_server(&database, ServerRequest::Release { successor: None }).await.unwrap();
+        self.call_server(
+            &database,
+            ServerRequest::Release { successor: None, has_read_period: false },
+        )
+        .await
+        .unwrap();
         self.call_server(&database, ServerRequest::Attach).await.unwrap();
         append_commit(&database).await;
         database.flush().await.unwrap();
@@ -185,7 +195,12 @@ impl Scenario {
 
         self.call_server(&database, ServerRequest::Attach).await.unwrap();
         assert_content(&database, database.get_status().await.unwrap().durable_lsn).await;
-        self.call_server(&database, ServerRequest::Release { successor: None }).await.unwrap();
+        self.call_server(
+            &database,
+            ServerRequest::Release { successor: None, has_read_period: false },
+        )
+        .await
+        .unwrap();
     }
 
     async fn check_client_that_never_reads(&self) {

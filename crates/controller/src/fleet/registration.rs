@@ -31,6 +31,7 @@ impl Fleet {
             }
         }
         let is_fenced = !is_registered(&catalog.get_state());
+        let takeover_memory_bytes = self.get_view().estimate_takeover_memory(&heartbeat.server.id);
         if !is_fenced {
             self.health.lock().record_heartbeat(heartbeat);
         }
@@ -39,6 +40,7 @@ impl Fleet {
         Ok(HeartbeatReply {
             interval_ms: HEARTBEAT_INTERVAL.as_millis() as u64,
             is_fenced,
+            takeover_memory_bytes,
             time: Some(self.term.environment.get_wall_time()),
             needs_write_probe: self.health.lock().needs_write_probes(),
             format_level: self.term.bucket.get_format_level(),

@@ -35,6 +35,13 @@ impl FleetView {
     pub fn get_condition(&self, id: &ServerId) -> &ServerCondition {
         self.servers.get(id).unwrap_or(&self.unknown_server)
     }
+
+    /// Returns the share of `id` in the memory of the fullest other server.
+    pub fn estimate_takeover_memory(&self, id: &ServerId) -> u64 {
+        let others = self.servers.iter().filter(|(other_id, it)| *other_id != id && it.is_ready);
+        let max_bytes = others.clone().map(|(_, it)| it.load.memory_bytes).max();
+        max_bytes.map_or(0, |byte_count| byte_count / others.count() as u64)
+    }
 }
 
 impl ServerCondition {

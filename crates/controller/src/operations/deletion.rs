@@ -38,7 +38,9 @@ impl Attempt {
                 .await?;
         }
         write_tombstone(&term.bucket, record.id, |owner, log_id| self.stop_owner(owner, log_id))
-            .await
+            .await?;
+        self.end_read_period().await;
+        Ok(())
     }
 
     /// Returns once `owner` can acknowledge no further commit of the database.

@@ -5,11 +5,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use pagestore_manifest::Ownership;
+use pagestore_manifest::{MAX_READ_PERIOD, Ownership};
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, ErrorCode, ServerAddress, ServerId};
+use tokio::time::timeout;
 
-use super::{Attempt, begin_delete_of_tombstone, begin_move};
+use super::{Attempt, begin_delete_of_tombstone, begin_move, warm_up::HotSet};
 use crate::{
     catalog::{MoveReason, ServerRecord},
     placement::{Placement, create_no_server_error},
@@ -59,16 +60,19 @@ impl Attempt {
         };
         drop(state);
         let transfer = async {
+            let mut hot_set = None;
             match owner {
                 Some((Some(source), _)) if source.id != destination.id => {
-                    self.hand_over(&source, &destination, reason).await?;
+                    hot_set = self.hand_over(&source, &destination, reason).await?;
                 }
                 Some((None, log_id)) => term.ensure_log_sealed(log_id).await?,
                 _ => {}
             }
             self.is_released.store(true, Relaxed);
             term.reach_failpoint("move.before_attach", id).await?;
-            self.fleet.call_server::<()>(&destination, id, ServerRequest::Attach).await
+            self.fleet.call_server::<()>(&destination, id, ServerRequest::Attach).await?;
+            self.finish_warm_up(&destination, hot_set).await;
+            Ok::<_, ApiError>(())
         };
         match transfer.await {
             // No server could do better. With a route, clients get the error instead of a timeout.
@@ -152,15 +156,16 @@ impl Attempt {
     }
 
     /// Warms up the destination while the source still serves, and then releases the database.
+    /// Returns the hot set.
     async fn hand_over(
         &self,
         source: &ServerRecord,
         destination: &ServerRecord,
         reason: MoveReason,
-    ) -> Result<(), ApiError> {
+    ) -> Result<Option<HotSet>, ApiError> {
         let (Self { term, fleet, .. }, id) = (self, self.record.id);
         term.reach_failpoint("move.before_prefetch", id).await?;
-        self.warm_up_destination(source, destination, reason).await;
+        let hot_set = self.warm_up_destination(source, destination, reason).await;
         term.reach_failpoint("move.before_release", id).await?;
         fleet.probe_link(destination).await?;
         if !fleet.get_view().get_condition(&destination.id).is_ready {
@@ -168,15 +173,30 @@ impl Attempt {
         }
         let successor =
             ServerAddress { id: destination.id.clone(), address: destination.address.clone() };
-        let release = ServerRequest::Release { successor: Some(successor) };
+        // A later attempt or a deletion can end the read period only on the server of the route.
+        let has_read_period = source.id == self.record.server;
+        let release = ServerRequest::Release { successor: Some(successor), has_read_period };
         let result = fleet.call_server(source, id, release).await;
         if result.is_err() && matches!(reason, MoveReason::Request | MoveReason::Drain) {
             fleet.record_blocked_request(source);
         }
-        result
+        result.map(|()| hot_set)
+    }
+
+    /// Makes the server of the route finish the shutdown of a database that it has released. One that
+    /// cannot be reached does so by itself within `MAX_READ_PERIOD`.
+    pub(super) async fn end_read_period(&self) {
+        let source = self.term.catalog.get_state().get_live_server(&self.record.server).cloned();
+        let Some(source) = source else { return };
+        let call =
+            self.fleet.call_server::<()>(&source, self.record.id, ServerRequest::FinishRelease);
+        _ = timeout(MAX_READ_PERIOD, call).await;
     }
 
     async fn finish_move(&self, server: ServerId) -> Result<(), ApiError> {
+        if server != self.record.server {
+            self.end_read_period().await;
+        }
         self.finish_operation(|record| {
             record.home_server.take_if(|home_server| *home_server == server);
             record.server = server;

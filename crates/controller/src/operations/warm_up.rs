@@ -16,61 +16,72 @@ const MAX_PREFETCH_ROUND_COUNT: usize = 2;
 /// The flushes between the warm-up and the release end with one that is this short.
 const SHORT_FLUSH: Duration = Duration::from_millis(50);
 const BACKLOG_FLUSH_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The database's commits wait while the destination loads the layers of the final flush.
+const FINAL_PREFETCH_TIMEOUT: Duration = Duration::from_millis(150);
+
+/// The result of `PrepareMove`, which only servers interpret.
+pub(super) type HotSet = serde_json::Value;
 
 impl Attempt {
-    /// It is an optimization, so neither a timeout nor an error stops the move.
+    /// Returns the latest hot set. It is an optimization, so neither a timeout nor an error stops the move.
     pub(super) async fn warm_up_destination(
         &self,
         source: &ServerRecord,
         destination: &ServerRecord,
         reason: MoveReason,
-    ) {
+    ) -> Option<HotSet> {
         let (id, view) = (self.record.id, self.fleet.get_view());
         let is_among_busiest = view.get_condition(&source.id).iter_busiest_ids().any(|it| it == id);
+        let round_count = if is_among_busiest { MAX_PREFETCH_ROUND_COUNT } else { 1 };
         let timeout_s = match reason {
             MoveReason::Request => 10,
-            MoveReason::Drain | MoveReason::Refill | MoveReason::Rebalance => 3,
-            MoveReason::Shutdown if is_among_busiest => 1,
-            // A warm-up would double the requests, for thousands of databases at once.
-            MoveReason::Shutdown | MoveReason::Recovery => return,
+            MoveReason::Drain
+            | MoveReason::Refill
+            | MoveReason::Rebalance
+            | MoveReason::Shutdown => 3,
+            MoveReason::Recovery => return None,
         };
         let deadline = Instant::now() + Duration::from_secs(timeout_s);
-        let prefetch = self.prefetch_to_destination(source, destination, deadline);
-        match timeout_at(deadline, prefetch).await {
-            Ok(Err(error)) => {
-                tracing::debug!(%id, %error, "the destination could not be warmed up")
+        let (mut latest_hot_set, mut is_round_short) = (None, false);
+        let run_rounds = async {
+            for _ in 0..round_count {
+                let start_time = Instant::now();
+                let hot_set: HotSet =
+                    self.fleet.call_server(source, id, ServerRequest::PrepareMove).await?;
+                latest_hot_set = Some(hot_set.clone());
+                self.prefetch_hot_set(destination, hot_set, deadline - Instant::now()).await?;
+                is_round_short = start_time.elapsed() <= SHORT_PREFETCH_ROUND;
+                if is_round_short || Instant::now() >= deadline {
+                    break;
+                }
             }
-            Ok(Ok(last_round)) if last_round <= SHORT_PREFETCH_ROUND => {}
-            _ => _ = timeout(BACKLOG_FLUSH_TIMEOUT, self.flush_backlog(source)).await,
+            Ok::<_, ApiError>(())
+        };
+        if let Ok(Err(error)) = timeout_at(deadline, run_rounds).await {
+            tracing::debug!(%id, %error, "the destination could not be warmed up");
+        } else if !is_round_short {
+            _ = timeout(BACKLOG_FLUSH_TIMEOUT, self.flush_backlog(source)).await;
+        }
+        latest_hot_set
+    }
+
+    /// Has the attached `destination` load the layers that were written since `hot_set` was made.
+    pub(super) async fn finish_warm_up(&self, destination: &ServerRecord, hot_set: Option<HotSet>) {
+        if let Some(hot_set) = hot_set {
+            let prefetch = self.prefetch_hot_set(destination, hot_set, FINAL_PREFETCH_TIMEOUT);
+            _ = timeout(FINAL_PREFETCH_TIMEOUT, prefetch).await;
         }
     }
 
-    /// Returns the duration of the last round.
-    async fn prefetch_to_destination(
+    async fn prefetch_hot_set(
         &self,
-        source: &ServerRecord,
         destination: &ServerRecord,
-        deadline: Instant,
-    ) -> Result<Duration, ApiError> {
-        let mut duration = Duration::ZERO;
-        for _ in 0..MAX_PREFETCH_ROUND_COUNT {
-            let start_time = Instant::now();
-            let hot_set =
-                self.fleet.call_server(source, self.record.id, ServerRequest::PrepareMove).await?;
-            let timeout_ms = Some((deadline - Instant::now()).as_millis() as u32);
-            self.fleet
-                .call_server::<()>(
-                    destination,
-                    self.record.id,
-                    ServerRequest::Prefetch { hot_set, timeout_ms },
-                )
-                .await?;
-            duration = start_time.elapsed();
-            if duration <= SHORT_PREFETCH_ROUND || Instant::now() >= deadline {
-                break;
-            }
-        }
-        Ok(duration)
+        hot_set: HotSet,
+        prefetch_timeout: Duration,
+    ) -> Result<(), ApiError> {
+        let timeout_ms = Some(prefetch_timeout.as_millis() as u32);
+        let request = ServerRequest::Prefetch { hot_set, timeout_ms };
+        self.fleet.call_server(destination, self.record.id, request).await
     }
 
     /// Flushes until the flushes are short. The release pauses the database for as long as it takes

@@ -42,9 +42,10 @@ impl Class {
 
     pub fn get_limits(self) -> Limits {
         let (fleet_count, server_count) = match self {
-            Self::UrgentRecovery => (4096, 512),
+            Self::UrgentRecovery => (4096, 2048),
             Self::Create | Self::Delete | Self::RequestedMove => (512, 256),
-            Self::Shutdown | Self::IdleRecovery => (1024, 128),
+            Self::Shutdown => (1024, 384),
+            Self::IdleRecovery => (1024, 128),
             Self::Drain | Self::Refill => (1024, 64),
         };
         Limits { fleet_count, server_count }

@@ -92,7 +92,9 @@ async fn a_copy_with_servers_of_its_own_is_an_independent_cluster() {
 
     // The manifest of the copy now names the original's server, and so does the refusal of its own.
     let successor = Some(counter.database.get_server());
-    copy.call_server(1, counter.id, ServerRequest::Release { successor }).await.unwrap();
+    copy.call_server(1, counter.id, ServerRequest::Release { successor, has_read_period: false })
+        .await
+        .unwrap();
     assert_eq!(database.get_status().await.unwrap().durable_lsn, Lsn(1));
     copy.client.delete_database(counter.id).await.unwrap();
     counter.verify().await;

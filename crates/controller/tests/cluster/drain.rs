@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use pagestore_bucket::MemoryFaults;
 use pagestore_protocol::control::{ControllerRequest, CreateOptions, ServerState};
 use pagestore_types::ErrorCode;
 use tokio::time::{Instant, sleep};
@@ -133,4 +135,30 @@ async fn a_stopping_server_does_not_wait_for_a_slow_destination() {
     failpoint.release();
     verify_all(&mut counters).await;
     assert_eq!(cluster.list_database_counts().await, [0, 10]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_read_waits_for_the_store_during_a_planned_restart() {
+    let mut cluster = Cluster::start(2).await;
+    let counters = cluster.create_counters(20, 0).await;
+    let store_latency = Duration::from_millis(40);
+    cluster.store.set_faults(MemoryFaults::with_latency(store_latency));
+    let check_reads = join_all(counters.iter().map(async |counter| {
+        loop {
+            let start_time = Instant::now();
+            counter.check_value().await.unwrap();
+            assert!(start_time.elapsed() < store_latency / 2, "{:?}", start_time.elapsed());
+            sleep(Duration::from_millis(5)).await;
+        }
+    }));
+    let restart = async {
+        cluster.terminate_server(0).await;
+        cluster.start_server(0);
+        cluster.wait_for_state(0, ServerState::Active).await;
+        wait_until(async || cluster.list_database_counts().await == [20, 0]).await;
+    };
+    tokio::select! {
+        _ = check_reads => {}
+        () = restart => {}
+    }
 }

@@ -136,7 +136,14 @@ async fn a_route_is_repaired_after_a_late_release() {
     for successor in [None, Some(absent_server)] {
         let cluster = Cluster::start(2).await;
         let mut counter = cluster.create_counter("orders", 0).await;
-        cluster.call_server(0, counter.id, ServerRequest::Release { successor }).await.unwrap();
+        cluster
+            .call_server(
+                0,
+                counter.id,
+                ServerRequest::Release { successor, has_read_period: false },
+            )
+            .await
+            .unwrap();
         counter.verify().await;
         cluster.wait_until_settled().await;
         cluster.assert_served_by(&counter, 0).await;

@@ -27,7 +27,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use pagestore_scheduler::{Consumer, RunQueue, Scheduler};
+use pagestore_scheduler::{Consumer, RunQueue, Scheduler, WorkClass};
 use parking_lot::Mutex;
 use rustix::thread::{Pid, gettid};
 use tokio::{
@@ -84,6 +84,8 @@ struct PoolState {
     target_worker_count: usize,
     cpus: Vec<usize>,
     task_time: Duration,
+    /// The part of `task_time` for which a client was waiting.
+    awaited_task_time: Duration,
 }
 
 #[derive(Default)]
@@ -118,6 +120,7 @@ impl WorkerPool {
             target_worker_count: config.worker_count.min(cpus.len()),
             cpus: cpus.clone(),
             task_time: Duration::ZERO,
+            awaited_task_time: Duration::ZERO,
         });
         let pool = Arc::new(Self { config, runtime: runtime.handle().clone(), state });
         let supervised_pool = pool.clone();
@@ -152,6 +155,10 @@ impl WorkerPool {
 
     pub fn get_task_time(&self) -> Duration {
         self.state.lock().task_time
+    }
+
+    pub fn get_awaited_task_time(&self) -> Duration {
+        self.state.lock().awaited_task_time
     }
 
     pub fn register_with(&self, scheduler: &Scheduler) {
@@ -273,6 +280,9 @@ impl WorkerPool {
         account.last_poll_ns.store(poll_time.as_nanos() as u64, Relaxed);
         let mut state = self.state.lock();
         state.task_time += poll_time;
+        if matches!(account.consumer.class, WorkClass::Read | WorkClass::Commit) {
+            state.awaited_task_time += poll_time;
+        }
         let worker = state.get_worker(worker_id);
         (worker.poll_start_time, worker.is_stuck) = (None, false);
     }

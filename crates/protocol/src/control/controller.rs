@@ -322,6 +322,9 @@ pub struct HeartbeatReply {
     /// Another server's log is stalled, so this one must show whether it can write.
     #[serde(default)]
     pub needs_write_probe: bool,
+    /// The memory that this server's share of the databases would need if another server failed.
+    #[serde(default)]
+    pub takeover_memory_bytes: u64,
     /// The controller's wall clock.
     #[serde(default)]
     pub time: Option<Timestamp>,

@@ -27,7 +27,13 @@ pub enum ServerRequest {
     /// Shuts the attachment down and releases the database.
     Release {
         successor: Option<ServerAddress>,
+        /// Responds once `successor` can attach, and serves reads at or below the durable LSN until
+        /// `FinishRelease` or a timeout. A server of release 0.1.0 ignores it.
+        #[serde(default)]
+        has_read_period: bool,
     },
+    /// Ends the read period of a release, if any, and waits for the end of the shutdown.
+    FinishRelease,
     /// Shuts the attachment down and writes the tombstone.
     Delete,
     /// Removes the objects of a database that has a tombstone. Any server can do it.
@@ -179,6 +185,7 @@ impl ServerRequest {
             Self::Prefetch { .. } => "prefetch",
             Self::PrepareMove => "prepare_move",
             Self::Release { .. } => "release",
+            Self::FinishRelease => "finish_release",
             Self::Delete => "delete",
             Self::Purge => "purge",
             Self::Flush => "flush",

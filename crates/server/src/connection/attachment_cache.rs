@@ -15,9 +15,9 @@ pub(super) struct AttachmentCache {
 }
 
 impl AttachmentCache {
-    /// Returns the attachment of `database_id` if it is active.
+    /// Returns the attachment of `database_id` if it serves reads.
     #[inline]
-    pub fn get_active(
+    pub fn get_readable(
         &mut self,
         engine: &StorageEngine,
         database_id: DatabaseId,
@@ -26,9 +26,10 @@ impl AttachmentCache {
             self.entries.clear();
         }
         match self.entries.entry(database_id) {
-            Entry::Occupied(entry) if entry.get().is_active() => Some(entry.into_mut()),
+            Entry::Occupied(entry) if entry.get().is_readable() => Some(entry.into_mut()),
             entry => {
-                let attachment = engine.get_attachment(database_id).filter(|it| it.is_active())?;
+                let attachment =
+                    engine.get_attachment(database_id).filter(|it| it.is_readable())?;
                 Some(entry.insert_entry(attachment).into_mut())
             }
         }

@@ -97,7 +97,7 @@ impl Connection {
         let is_immediate = request.pages.len() <= PAGES_PER_CLOCK_READ
             && self.lookups.count_reads() == 0
             && self.has_quantum_left();
-        let source = match self.attachments.get_active(&self.server.engine, request.database_id) {
+        let source = match self.attachments.get_readable(&self.server.engine, request.database_id) {
             Some(attachment) if request.lsn <= attachment.get_durable_lsn() => {
                 if !is_immediate {
                     let read =
@@ -118,8 +118,10 @@ impl Connection {
                 }
                 return Ok(());
             }
-            Some(attachment) => ReadSource::Attachment(attachment.clone()),
-            None => {
+            Some(attachment) if attachment.is_active() => {
+                ReadSource::Attachment(attachment.clone())
+            }
+            _ => {
                 let (server, database_id) = (self.server.clone(), request.database_id);
                 let timeout = get_wait_timeout(request.timeout_ms).max(MIN_ATTACH_TIMEOUT);
                 ReadSource::Attach(Box::pin(async move {

@@ -155,8 +155,8 @@ impl Connection {
     /// Submits `write` to the engine, or returns the future that does so after waiting.
     fn admit_write(&mut self, write: Write) -> Option<BoxFuture<'static, Event>> {
         let Write { header, operation } = write;
-        let attachment = self.attachments.get_active(&self.server.engine, header.database_id);
-        match (attachment, operation) {
+        let attachment = self.attachments.get_readable(&self.server.engine, header.database_id);
+        match (attachment.filter(|it| it.is_active()), operation) {
             (Some(attachment), WriteOperation::Commit { epoch, commit, .. })
                 if header.record_bytes <= MAX_INLINE_COMMIT_BYTES
                     && attachment.has_ingest_capacity(commit.get_byte_count() as u64) =>

@@ -63,6 +63,7 @@ pub(crate) struct Membership {
     store_monitor: StoreMonitor,
     registration: watch::Sender<Registration>,
     refusal_signal: Notify,
+    pub takeover_memory_bytes: watch::Sender<u64>,
     is_stopping: AtomicBool,
     /// Cancelled when a controller's answer requires a new process.
     fenced: CancellationToken,
@@ -90,6 +91,7 @@ impl Membership {
             link,
             registration: watch::Sender::new(registration),
             refusal_signal: Notify::new(),
+            takeover_memory_bytes: watch::Sender::default(),
             is_stopping: AtomicBool::new(false),
             fenced: CancellationToken::new(),
         }
@@ -173,6 +175,7 @@ impl Membership {
                 Ok(reply) if reply.is_fenced => return self.fenced.cancel(),
                 Ok(reply) => {
                     interval = Duration::from_millis(reply.interval_ms);
+                    self.takeover_memory_bytes.send_replace(reply.takeover_memory_bytes);
                     self.bucket.raise_format_level(reply.format_level);
                     if let Some(time) = reply.time {
                         let (arrival_time, uncertainty) = (Instant::now(), start_time.elapsed());

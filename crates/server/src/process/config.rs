@@ -87,7 +87,7 @@ pub struct ServerConfig {
     #[arg(long, value_name = "DURATION", default_value_t = DEFAULT_IDLE_TIMEOUT.into())]
     pub idle_timeout: humantime::Duration,
 
-    /// On SIGTERM, how long to wait for databases to move to other servers. At most 6s.
+    /// On SIGTERM, how long to wait for databases to move to other servers. At most 15s.
     #[arg(long, value_name = "DURATION", default_value_t = MAX_DRAIN_TIMEOUT.into())]
     pub drain_timeout: humantime::Duration,
 

@@ -16,6 +16,7 @@ use std::{
 };
 
 use pagestore_platform::{list_allowed_cpus, set_affinity, set_idle_thread_priority};
+use tokio::sync::watch;
 
 use super::allocator::map_permanent_range;
 
@@ -99,17 +100,27 @@ unsafe fn touch_pages(start: *mut u8, byte_count: usize) {
     let _ = unsafe { madvise(start.cast(), byte_count, Advice::LinuxPopulateWrite) };
 }
 
+/// The memory that the caches may need much faster than it can be faulted in.
+pub(super) struct ExpectedDemand {
+    /// The size of the files that the previous process has left.
+    pub restart_bytes: u64,
+    /// This server's share of the databases of a server that fails.
+    pub takeover_bytes: watch::Receiver<u64>,
+}
+
 /// Dropping it ends its threads.
 pub(super) struct HeapPopulator {
     heap: Arc<Heap>,
+    demand: ExpectedDemand,
     /// The memory in use during the last second, oldest first.
     samples: VecDeque<u64>,
 }
 
 impl HeapPopulator {
     /// Returns `None` if the allocator cannot reserve `byte_count` bytes.
-    pub fn start(byte_count: usize) -> io::Result<Option<Self>> {
+    pub fn start(byte_count: usize, demand: ExpectedDemand) -> io::Result<Option<Self>> {
         let Some(heap) = Heap::reserve(byte_count).map(Arc::new) else { return Ok(None) };
+        heap.urgent_target_bytes.store(demand.restart_bytes as usize, Relaxed);
         let mut background_cpu = list_allowed_cpus()?.pop();
         for _ in 0..THREAD_COUNT {
             let (heap, cpu) = (Arc::downgrade(&heap), background_cpu.take());
@@ -117,7 +128,7 @@ impl HeapPopulator {
                 .name("populate".into())
                 .spawn(move || populate_heap(&heap, cpu))?;
         }
-        Ok(Some(Self { heap, samples: VecDeque::from([0; SAMPLES_PER_S]) }))
+        Ok(Some(Self { heap, demand, samples: VecDeque::from([0; SAMPLES_PER_S]) }))
     }
 
     pub fn is_finished(&self) -> bool {
@@ -130,10 +141,13 @@ impl HeapPopulator {
         self.samples.push_back(used_bytes);
 
         let burst_bytes = (used_bytes.saturating_sub(IDLE_BYTES) * 8).min(BURST_BYTES);
-        let margin_bytes = burst_bytes.max(used_bytes * 3 / 2);
+        // The transfers need buffers too.
+        let takeover_bytes = *self.demand.takeover_bytes.borrow() / 4 * 5;
+        let margin_bytes = burst_bytes.max(used_bytes * 3 / 2).max(takeover_bytes);
         let urgent_bytes = used_bytes + MIN_MARGIN_BYTES + growth_bytes_per_s * MARGIN_S;
         self.heap.target_bytes.store((used_bytes + margin_bytes) as usize, Relaxed);
-        self.heap.urgent_target_bytes.store(urgent_bytes.min(used_bytes * 2) as usize, Relaxed);
+        let urgent_bytes = urgent_bytes.min(used_bytes * 2).max(self.demand.restart_bytes);
+        self.heap.urgent_target_bytes.store(urgent_bytes as usize, Relaxed);
     }
 }
 

@@ -6,15 +6,21 @@
 //!
 //! The executable must use jemalloc with [`super::ALLOCATOR_OPTIONS`]. See `journal/heap.md`.
 
-use std::{fs, io, sync::Weak, thread, time::Duration};
+use std::{
+    fs, io,
+    sync::{Arc, Weak},
+    thread,
+    time::Duration,
+};
 
 use pagestore_storage::StorageEngine;
 use rustix::param::page_size;
 
 use super::{
     allocator::{get_active_bytes, set_purge_delay_ms},
-    heap::{HeapPopulator, SAMPLE_INTERVAL},
+    heap::{ExpectedDemand, HeapPopulator, SAMPLE_INTERVAL},
 };
+use crate::Server;
 
 const INTERVAL: Duration = Duration::from_millis(10);
 const CHECKS_PER_SAMPLE: u32 = (SAMPLE_INTERVAL.as_millis() / INTERVAL.as_millis()) as u32;
@@ -41,14 +47,16 @@ impl MemoryLimits {
     }
 }
 
-/// Starts the threads that manage memory until `engine` is dropped.
-pub(super) fn start_memory_manager(
-    engine: Weak<StorageEngine>,
-    limit_bytes: u64,
-) -> io::Result<()> {
+/// Starts the threads that manage memory until the engine of `server` is dropped.
+pub(super) fn start_memory_manager(server: &Server, limit_bytes: u64) -> io::Result<()> {
     let limits = MemoryLimits::new(limit_bytes);
     set_purge_delay_ms(-1);
-    let populator = HeapPopulator::start(limits.heap_bytes as usize)?;
+    let demand = ExpectedDemand {
+        restart_bytes: server.get_engine().get_statistics().local_disk_bytes,
+        takeover_bytes: server.watch_takeover_memory(),
+    };
+    let populator = HeapPopulator::start(limits.heap_bytes as usize, demand)?;
+    let engine = Arc::downgrade(server.get_engine());
     let manage = move || manage_memory(&engine, populator, &limits);
     thread::Builder::new().name("memory".into()).spawn(manage).map(drop)
 }

@@ -123,7 +123,7 @@ async fn start_server(
         },
     };
     let server = Server::start(settings, services).await?;
-    memory::start_memory_manager(Arc::downgrade(server.get_engine()), memory_bytes)
+    memory::start_memory_manager(&server, memory_bytes)
         .map_err(ServerError::wrap_system("start the memory manager"))?;
     Ok(server)
 }

@@ -204,6 +204,7 @@ impl Reservations {
         engine: &Arc<StorageEngine>,
         database_id: DatabaseId,
         successor: Option<ServerAddress>,
+        has_read_period: bool,
     ) -> Result<(), ApiError> {
         let attachment = engine.get_attachment(database_id);
         let admitted_lsn = attachment.map_or(Lsn::ZERO, |attachment| attachment.get_admitted_lsn());
@@ -220,7 +221,12 @@ impl Reservations {
                 tracing::warn!(%database_id, ?result, "moving without the commit reservation");
             }
         }
-        engine.release(database_id, successor).await?;
+        match successor {
+            Some(successor) if has_read_period => {
+                engine.begin_release(database_id, successor).await?
+            }
+            _ => engine.release(database_id, successor).await?,
+        }
         self.update_queue(database_id, |queue| queue.holder = None);
         Ok(())
     }

@@ -41,7 +41,7 @@ fn list_requests(id: DatabaseId) -> Vec<(Request, Option<Access>)> {
         ServerRequest::Prefetch { hot_set: ().into(), timeout_ms: None },
         ServerRequest::PrepareMove,
         ServerRequest::Purge,
-        ServerRequest::Release { successor: None },
+        ServerRequest::Release { successor: None, has_read_period: false },
         ServerRequest::Delete,
         ServerRequest::Flush,
         ServerRequest::Compact,

@@ -18,7 +18,8 @@ async fn client_that_never_reads_does_not_delay_a_move() {
     while node.get_metric("connection_buffer_bytes").await == 0 {}
 
     let successor = ServerAddress { id: "next".parse().unwrap(), address: "next:1".to_owned() };
-    let release = ServerRequest::Release { successor: Some(successor.clone()) };
+    let release =
+        ServerRequest::Release { successor: Some(successor.clone()), has_read_period: false };
     admin.call(create_control(id, release)).await.unwrap();
     assert_eq!(node.get_metric("stuck_shutdowns_total").await, 0);
     assert!(node.get_metric("connection_buffer_bytes").await < 6 << 20);

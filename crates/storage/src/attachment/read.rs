@@ -44,10 +44,15 @@ fn search_page(
 }
 
 impl Attachment {
+    #[inline]
+    fn ensure_readable(&self) -> Result<()> {
+        if self.is_readable() { Ok(()) } else { Err(self.store.create_refusal()) }
+    }
+
     /// Returns the page if it is in memory, or `None` if it needs I/O or `lsn` is not durable yet.
     #[inline]
     pub fn try_read_page(&self, page: u64, lsn: Lsn) -> Result<Option<Bytes>> {
-        self.ensure_active()?;
+        self.ensure_readable()?;
         if lsn > self.get_durable_lsn() {
             return Ok(None);
         }
@@ -63,7 +68,7 @@ impl Attachment {
 
     /// Returns `page` as of `lsn`, which must be durable: see [`Self::wait_for_lsn`].
     pub async fn read_page(&self, page: u64, lsn: Lsn) -> Result<Bytes> {
-        self.ensure_active()?;
+        self.ensure_readable()?;
         if lsn > self.get_durable_lsn() {
             return Err(self.create_not_durable_error(lsn));
         }

@@ -10,6 +10,10 @@
 //!    lost: the manifest still names the commit log, which has the commits.
 //! 5. Cancel everything else, close the gate and wait for it.
 //! 6. Revoke the handle, and report what is stuck (I7).
+//!
+//! In a move, reads at or below the durable LSN are exempt from step 1, and step 5 waits until the
+//! destination is ready. This *read period* overlaps the timeouts of steps 3 and 4, so it does not add
+//! to the limit. Such pages never change, so serving them needs no ownership.
 
 use std::{
     panic::AssertUnwindSafe,
@@ -21,7 +25,9 @@ use std::{
 use futures::FutureExt;
 use pagestore_commit_log::Coverage;
 use pagestore_lifecycle::Spawner;
-use pagestore_manifest::{CasOutcome, Ownership, replace_manifest, write_tombstone};
+use pagestore_manifest::{
+    CasOutcome, MAX_READ_PERIOD, Ownership, replace_manifest, write_tombstone,
+};
 use pagestore_types::{ApiError, ServerAddress};
 use tokio::{
     sync::watch,
@@ -43,12 +49,16 @@ const RELEASE_PERMIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A final flush of more than this would delay other databases' commits in the foreground.
 const MAX_FOREGROUND_FLUSH_BYTES: u64 = 1 << 20;
 
+/// Commits wait during the read period, so it ends this long after the release at the latest.
+const DESTINATION_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum ShutdownMode {
     /// Flush everything, and let `successor` attach.
     Release {
         successor: Option<ServerAddress>,
         keeps_local_files: bool,
+        has_read_period: bool,
     },
     Delete,
     /// Leave the manifest as it is. Another server may own the database already.
@@ -59,6 +69,7 @@ pub(crate) enum ShutdownMode {
 struct Progress {
     /// The result of step 4, once it has ended.
     handover: Option<Result<()>>,
+    serves_reads: bool,
     is_finished: bool,
 }
 
@@ -73,6 +84,21 @@ impl Shutdown {
         let progress = progress.wait_for(condition).await.expect("the sender is borrowed");
         progress.handover.clone().expect("step 4 has ended")
     }
+
+    async fn run_read_period(&self) {
+        let mut progress = self.progress.subscribe();
+        let wait_for_destination = async {
+            _ = progress.wait_for(|it| !it.serves_reads || it.handover.is_some()).await;
+            let is_over = |it: &Progress| !it.serves_reads || it.handover != Some(Ok(()));
+            _ = timeout(DESTINATION_TIMEOUT, progress.wait_for(is_over)).await;
+        };
+        _ = timeout(MAX_READ_PERIOD, wait_for_destination).await;
+        self.end_read_period();
+    }
+
+    fn end_read_period(&self) {
+        self.progress.send_if_modified(|progress| std::mem::take(&mut progress.serves_reads));
+    }
 }
 
 impl Attachment {
@@ -81,7 +107,11 @@ impl Attachment {
         let mut is_first = false;
         let shutdown = self.shutdown.get_or_init(|| {
             is_first = true;
-            Shutdown { mode, progress: watch::Sender::default() }
+            let serves_reads = matches!(mode, ShutdownMode::Release { has_read_period: true, .. });
+            Shutdown {
+                mode,
+                progress: watch::Sender::new(Progress { serves_reads, ..Progress::default() }),
+            }
         });
         if is_first {
             self.services.active_count.fetch_sub(1, Ordering::Relaxed);
@@ -95,10 +125,34 @@ impl Attachment {
         self.shutdown.get().expect("shutdown has begun")
     }
 
-    /// Waits for step 4 of a shutdown that has begun. Returns its mode if it succeeded.
+    /// Returns whether reads at or below the durable LSN are served.
+    #[inline]
+    pub fn is_readable(&self) -> bool {
+        self.shutdown.get().is_none_or(|shutdown| shutdown.progress.borrow().serves_reads)
+    }
+
+    /// Does nothing unless shutdown has begun.
+    pub(crate) fn end_read_period(&self) {
+        self.shutdown.get().inspect(|shutdown| shutdown.end_read_period());
+    }
+
+    pub(crate) fn has_large_final_flush(&self) -> bool {
+        self.admission.lock().memory.get_byte_count() > MAX_FOREGROUND_FLUSH_BYTES
+    }
+
+    /// Waits for step 4 and the read period of a shutdown that has begun. Returns its mode if step 4
+    /// succeeded.
     pub(crate) async fn wait_for_handover(&self) -> Result<&ShutdownMode> {
         let shutdown = self.get_shutdown();
-        shutdown.wait_until(|progress| progress.handover.is_some()).await.map(|()| &shutdown.mode)
+        shutdown
+            .wait_until(|it| it.handover.is_some() && !it.serves_reads)
+            .await
+            .map(|()| &shutdown.mode)
+    }
+
+    /// Waits for step 4 of a shutdown that has begun, and returns its result.
+    pub(crate) async fn wait_for_release(&self) -> Result<()> {
+        self.get_shutdown().wait_until(|progress| progress.handover.is_some()).await
     }
 
     /// Waits for the end of a shutdown that has begun. Returns the result of step 4.
@@ -111,6 +165,15 @@ impl Attachment {
     }
 
     async fn run_shutdown(self: Arc<Self>) {
+        let shutdown = self.get_shutdown();
+        let (keeps_local_files, ()) =
+            tokio::join!(biased; self.end_ownership(), shutdown.run_read_period());
+        self.close_files(keeps_local_files).await;
+        shutdown.progress.send_modify(|progress| progress.is_finished = true);
+    }
+
+    /// Steps 1 to 4. Returns whether the local files are likely to be needed again.
+    async fn end_ownership(self: &Arc<Self>) -> bool {
         let Shutdown { mode, progress } = self.get_shutdown();
         let (store, database_id) = (&self.store, self.get_id());
         self.scopes.requests.cancel();
@@ -140,7 +203,12 @@ impl Attachment {
         let keeps_local_files = handover.is_err()
             || matches!(mode, ShutdownMode::Release { keeps_local_files: true, .. });
         progress.send_modify(|progress| progress.handover = Some(handover));
+        keeps_local_files
+    }
 
+    /// Steps 5 and 6.
+    async fn close_files(&self, keeps_local_files: bool) {
+        let (store, database_id) = (&self.store, self.get_id());
         let stuck_tasks = store.close().await;
         if !stuck_tasks.is_empty() {
             tracing::error!(%database_id, ?stuck_tasks, "shutdown left stuck tasks behind");
@@ -150,7 +218,6 @@ impl Attachment {
         self.admission.lock().memory.replace_charge(u64::MAX, 0);
         store.dispose_of_directory(keeps_local_files).await;
         store.counters.shutdowns.add(1);
-        progress.send_modify(|progress| progress.is_finished = true);
     }
 
     fn drop_map(&self) {
@@ -196,14 +263,11 @@ impl Attachment {
         let attachment = self.clone();
         match (mode, frozen) {
             (ShutdownMode::Release { successor, .. }, Some(frozen)) => {
-                let unflushed_bytes = self.admission.lock().memory.get_byte_count();
                 let permit =
                     self.services.releases.acquire(store.get_consumer(Priority::Handover), 1).await;
-                let (priority, _foreground_permit) = match unflushed_bytes {
-                    ..=MAX_FOREGROUND_FLUSH_BYTES => {
-                        self.services.select_handover_priority(self.get_id())
-                    }
-                    _ => (Priority::Handover, None),
+                let (priority, _foreground_permit) = match self.has_large_final_flush() {
+                    false => self.services.select_handover_priority(self.get_id()),
+                    true => (Priority::Handover, None),
                 };
                 let scope = store.scope.clone();
                 let options = OutputOptions { scope, priority, is_urgent: true, is_cached: false };

@@ -74,6 +74,11 @@ pub(crate) fn get_block_key(layer_id: LayerId, address: BlockAddress) -> BaseKey
     }
 }
 
+/// Names the empty entry which records that a whole file has been offered to the cache.
+fn get_file_key(layer_id: LayerId) -> BaseKey {
+    BaseKey::for_file(layer_id, BLOCK_MARKER)
+}
+
 fn create_estimate(byte_count: usize, reads_per_s: f32) -> Estimate {
     // Allocators have four size classes between two powers of two.
     let allocated_bytes = byte_count.next_multiple_of((byte_count.next_power_of_two() / 8).max(1));
@@ -180,6 +185,11 @@ impl BlockCache {
             let reads_per_s = page_reads_per_s * count_dependent_pages(address);
             self.insert_entry(get_block_key(layer.get_cache_id(), address), entry, reads_per_s);
         };
+        self.insert_entry(
+            get_file_key(layer.get_cache_id()),
+            Entry::Decoded(Block::Index(Arc::default())),
+            page_reads_per_s,
+        );
         visit_blocks(
             content,
             BlockAddress::for_summary(layer.get_descriptor()),
@@ -187,6 +197,16 @@ impl BlockCache {
             is_selected,
             insert,
         )
+    }
+
+    /// Returns whether [`Self::insert_file`] has recently been called for a layer.
+    pub fn has_file(&self, layer_id: LayerId) -> bool {
+        self.entries.get(&get_file_key(layer_id), false).is_some()
+    }
+
+    /// Returns whether `byte_count` more bytes leave a margin for expansion and for other borrowers.
+    pub fn has_free_space(&self, byte_count: u64) -> bool {
+        self.entries.get_used_bytes() + byte_count <= self.entries.get_capacity_bytes() / 4 * 3
     }
 
     fn create_entry(&self, address: BlockAddress, block: Block, stored: Option<&[u8]>) -> Entry {

@@ -232,6 +232,10 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         }
     }
 
+    pub fn get_capacity_bytes(&self) -> u64 {
+        self.usage.capacity_bytes.load(Relaxed)
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         self.usage.used_bytes.load(Relaxed)
     }

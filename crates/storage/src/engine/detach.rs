@@ -1,10 +1,7 @@
 //! The operations that end an attachment: release, deletion and the shutdown of the server. A
 //! database whose attachment ends without a handover is attached here again.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use pagestore_commit_log::Coverage;
@@ -19,6 +16,8 @@ use super::{AttachMode, StorageEngine, takeover::create_not_owner_error};
 use crate::{Attachment, Result, attachment::ShutdownMode, process::Priority};
 
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a server that exits still serves the reads of databases that are moving away.
+const FINAL_READ_PERIOD: Duration = Duration::from_millis(500);
 
 impl StorageEngine {
     /// Flushes a database and releases its manifest, so that `successor` can attach it. It succeeds at once
@@ -28,6 +27,15 @@ impl StorageEngine {
         database_id: DatabaseId,
         successor: Option<ServerAddress>,
     ) -> Result<()> {
+        self.run_release(database_id, successor, false).await
+    }
+
+    pub(super) async fn run_release(
+        self: &Arc<Self>,
+        database_id: DatabaseId,
+        successor: Option<ServerAddress>,
+        has_read_period: bool,
+    ) -> Result<()> {
         self.run_operation(database_id, "release", |engine, slot| async move {
             let _operation = slot.operation_lock.lock().await;
             let attachment = match slot.get_settled_attachment().await {
@@ -35,17 +43,19 @@ impl StorageEngine {
                 None if engine.release_unattached(database_id, &successor).await? => return Ok(()),
                 None => engine.attach_locked(database_id, &slot, AttachMode::OnDemand).await?,
             };
-            let keeps_local_files = engine.keeps_released_files.load(Ordering::Relaxed);
-            let mode = ShutdownMode::Release { successor, keeps_local_files };
+            let keeps_local_files = engine.restart_warm_up_deadline.get().is_some();
+            let destination = successor.clone().filter(|_| has_read_period);
+            let mode = ShutdownMode::Release { successor, keeps_local_files, has_read_period };
+            if let Some(destination) = destination
+                && *attachment.start_shutdown(mode.clone()) == mode
+                && attachment.wait_for_release().await.is_ok()
+            {
+                engine.redirects.add_redirect(database_id, destination);
+                return Ok(());
+            }
             engine.shut_down_attachment(&attachment, mode).await
         })
         .await
-    }
-
-    /// Keeps the local files of the databases that are released from now on, because they will
-    /// return to the next process of this server.
-    pub fn prepare_restart(&self) {
-        self.keeps_released_files.store(true, Ordering::Relaxed);
     }
 
     /// Releases a database without attaching it. Returns `false` if it has to be attached first,
@@ -179,10 +189,17 @@ impl StorageEngine {
         let successor = Some(self.takeover.server.clone());
         for attachment in &attachments {
             let successor = successor.clone();
-            attachment.start_shutdown(ShutdownMode::Release { successor, keeps_local_files: true });
+            attachment.start_shutdown(ShutdownMode::Release {
+                successor,
+                keeps_local_files: true,
+                has_read_period: false,
+            });
         }
-        let releases =
-            join_all(attachments.iter().map(|attachment| attachment.wait_for_shutdown()));
+        let releases = join_all(attachments.iter().map(|attachment| async move {
+            _ = timeout(FINAL_READ_PERIOD, attachment.wait_for_shutdown()).await;
+            attachment.end_read_period();
+            attachment.wait_for_shutdown().await
+        }));
         // An attach or a prefetch stops its own operations when its task is dropped.
         let gate = self.scope.get_gate();
         gate.close();

@@ -81,6 +81,7 @@ async fn manage_databases(engine: &Arc<StorageEngine>) {
         check_attachments(engine).await;
         engine.recover_failed_databases();
         engine.remove_unused_slots().await;
+        engine.redirects.remove_expired_redirects();
         sleep(SCAN_INTERVAL).await;
     }
 }

@@ -11,13 +11,14 @@
 mod detach;
 mod housekeeping;
 mod manifest_check;
+mod moves;
 mod replay;
 mod takeover;
 
 use std::{
     sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -31,19 +32,22 @@ use pagestore_scheduler::{Consumer, Resource, Scheduler, WorkClass};
 use pagestore_types::{ApiError, DatabaseId, ServerAddress};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::{task::coop::consume_budget, time::timeout};
+use tokio::{
+    task::coop::consume_budget,
+    time::{Instant, timeout},
+};
 
 use self::{
     housekeeping::run_housekeeping,
+    moves::Redirects,
     takeover::{Takeover, create_not_found_error, create_not_owner_error},
 };
 use crate::{
-    Attachment, EngineStatistics, HotSet, MemoryReservation, Result, StorageConfig,
+    Attachment, EngineStatistics, MemoryReservation, Result, StorageConfig,
     attachment::{AttachmentServices, ShutdownMode},
     cache::BlockCache,
     files::{DiskCache, FileServices, RemoteStorage},
     memory_pool::MemoryPool,
-    prefetch::prefetch_layers,
     process::{Priority, Process},
 };
 
@@ -51,6 +55,8 @@ use crate::{
 const MAX_CONCURRENT_ATTACHES: u64 = 192;
 /// How long a request waits for a release in progress, so that its refusal can name the successor.
 const HANDOVER_WAIT: Duration = Duration::from_millis(250);
+/// The same during a read period, which also includes the successor's attach.
+const READ_PERIOD_WAIT: Duration = Duration::from_millis(900);
 
 /// What the engine runs on.
 pub struct StorageServices {
@@ -92,6 +98,7 @@ impl Slot {
         if attachment.is_active() {
             return Some(attachment);
         }
+        attachment.end_read_period();
         let _ = attachment.wait_for_shutdown().await;
         self.attachment.store(None);
         None
@@ -111,7 +118,9 @@ pub struct StorageEngine {
     attaches: Resource,
     /// As of the last scan of housekeeping.
     layer_count: AtomicU64,
-    keeps_released_files: AtomicBool,
+    redirects: Redirects,
+    /// Set once the process is about to exit.
+    restart_warm_up_deadline: OnceLock<Instant>,
     /// Cancelled by [`Self::shut_down`].
     scope: TaskScope,
 }
@@ -151,7 +160,8 @@ impl StorageEngine {
             attaches: scheduler.create_resource("attaches", MAX_CONCURRENT_ATTACHES),
             scheduler,
             layer_count: AtomicU64::new(0),
-            keeps_released_files: AtomicBool::new(false),
+            redirects: Redirects::default(),
+            restart_warm_up_deadline: OnceLock::new(),
             scope: TaskScope::new(Gate::new()),
         });
         let housekeeping = run_housekeeping(engine.clone());
@@ -263,6 +273,11 @@ impl StorageEngine {
                 return Err(self.explain_shutdown(&attachment).await);
             }
         }
+        if mode == AttachMode::OnDemand
+            && let Some(destination) = self.redirects.use_redirect(database_id)
+        {
+            return Err(create_not_owner_error(database_id, Some(destination)));
+        }
         self.run_operation(database_id, "attach", |engine, slot| async move {
             let arrival_number = slot.attempt_count.load(Ordering::SeqCst);
             let mut last_failure = slot.operation_lock.lock().await;
@@ -283,7 +298,8 @@ impl StorageEngine {
 
     async fn explain_shutdown(&self, attachment: &Attachment) -> ApiError {
         let database_id = attachment.get_id();
-        match timeout(HANDOVER_WAIT, attachment.wait_for_handover()).await {
+        let max_wait = if attachment.is_readable() { READ_PERIOD_WAIT } else { HANDOVER_WAIT };
+        match timeout(max_wait, attachment.wait_for_handover()).await {
             Ok(Ok(ShutdownMode::Delete)) => create_not_found_error(database_id),
             Ok(Ok(ShutdownMode::Release { successor, .. })) => {
                 let successor =
@@ -312,25 +328,12 @@ impl StorageEngine {
         let attach = async move { engine.takeover.attach(database_id, mode, priority).await };
         let attachment = self.run_task(priority, database_id, "takeover", attach).await?;
         slot.attachment.store(Some(attachment.clone()));
+        self.redirects.remove_redirect(database_id);
         // Either `shut_down` sees the attachment, or this sees its cancellation.
         if self.scope.is_cancelled() {
             attachment.start_shutdown(ShutdownMode::Abandon);
         }
         Ok(attachment)
-    }
-
-    /// Downloads layers that an attachment of the database on this server will need.
-    pub async fn prefetch(
-        self: &Arc<Self>,
-        database_id: DatabaseId,
-        hot_set: HotSet,
-        download_timeout: Duration,
-    ) -> Result<()> {
-        if self.get_attachment(database_id).is_some_and(|attachment| attachment.is_active()) {
-            return Ok(());
-        }
-        let prefetch = prefetch_layers(self.files.clone(), database_id, hot_set, download_timeout);
-        self.run_task(Priority::Prefetch, database_id, "prefetch", prefetch).await
     }
 
     /// Reserves memory for one part of a commit that is still arriving.

@@ -10,6 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use pagestore_bucket::BucketError;
 use pagestore_layers::{Block, BlockAddress, BlockKind, LayerHandle};
 use pagestore_manifest::read_existing_manifest;
@@ -22,6 +23,8 @@ use crate::{Result, process::Priority};
 
 /// Reading this much from object storage costs about as much as reading one block.
 const REQUEST_EQUIVALENT_BYTES: u64 = 256 * 1024;
+/// A download that clients wait for has a connection for each such part. One carries about 90 MB/s.
+const URGENT_PART_BYTES: u64 = 8 << 20;
 /// While the disk has free space, a layer is downloaded after this many reads of single blocks.
 const READS_BEFORE_DOWNLOAD: u32 = 4;
 /// A download evicts layers only if they are read this many times less often.
@@ -42,6 +45,17 @@ pub(super) enum LocalMiss {
 impl Layer {
     /// Fetches a block that the cache does not have, and caches it.
     pub async fn fetch_block(
+        self: &Arc<Self>,
+        priority: Priority,
+        address: BlockAddress,
+    ) -> Result<Block> {
+        if priority == Priority::Foreground && self.load_state.is_cold() {
+            return Box::pin(self.fetch_cold_block(address)).await;
+        }
+        self.fetch_single_block(priority, address).await
+    }
+
+    pub(super) async fn fetch_single_block(
         self: &Arc<Self>,
         priority: Priority,
         address: BlockAddress,
@@ -157,6 +171,7 @@ impl Layer {
             if self.remote_read_count.fetch_add(1, Ordering::Relaxed) == 0 {
                 store.counters.remote_block_reads.add(1);
                 let content = self.read_whole_object(priority).await?;
+                self.fill_block_cache(&content.clone().into());
                 let block = self.decode_block(0, &content, address);
                 // On a full disk, only repeated reads earn a layer a local copy.
                 let consumer = self.store.get_consumer(Priority::Prefetch);
@@ -241,7 +256,9 @@ impl Layer {
     fn count_remote_read(self: &Arc<Self>) {
         let byte_count = self.descriptor.byte_count;
         let (disk_cache, mut threshold) = (&self.store.disk_cache, READS_BEFORE_DOWNLOAD);
-        if let Some(victim_idle_s) = disk_cache.estimate_victim_idle_s(byte_count) {
+        let victim_idle_s = disk_cache.estimate_victim_idle_s(byte_count);
+        let is_urgent = self.load_state.is_cold() && victim_idle_s.is_none();
+        if let Some(victim_idle_s) = victim_idle_s {
             threshold += (byte_count / REQUEST_EQUIVALENT_BYTES) as u32;
             let clock_s = disk_cache.get_clock_s();
             let elapsed_s =
@@ -251,48 +268,27 @@ impl Layer {
                 self.remote_read_count.fetch_min(1, Ordering::Relaxed);
             }
         }
-        if self.remote_read_count.fetch_add(1, Ordering::Relaxed) >= threshold
-            && self.download_lock.try_lock().is_ok()
-        {
+        if self.remote_read_count.fetch_add(1, Ordering::Relaxed) >= threshold && !self.is_local() {
             self.remote_read_count.store(1, Ordering::Relaxed);
-            let (store, layer) = (&self.store, self.clone());
-            let download = async move { layer.download().await };
-            let _ = store.spawn(&store.scope, Priority::Prefetch, "download", download);
+            self.start_load(if is_urgent { Priority::Handover } else { Priority::Prefetch });
         }
     }
 
-    /// Makes a local copy of the layer unless one exists or is being made.
-    pub async fn download(self: &Arc<Self>) -> Result<()> {
-        let store = &self.store;
-        let Ok(_download) = self.download_lock.try_lock() else { return Ok(()) };
-        if self.is_local() {
-            return Ok(());
-        }
-        // A reader of a small layer waits for `download_lock`, so it must not wait for permits.
-        let _permits = match self.descriptor.byte_count {
-            ..=REQUEST_EQUIVALENT_BYTES => None,
-            byte_count => Some(
-                store
-                    .memory
-                    .downloads
-                    .acquire(store.get_consumer(Priority::Prefetch), byte_count)
-                    .await,
-            ),
+    pub(super) async fn read_whole_object(&self, priority: Priority) -> Result<Bytes> {
+        let byte_count = self.descriptor.byte_count;
+        let part_bytes =
+            if priority == Priority::Handover { URGENT_PART_BYTES } else { byte_count.max(1) };
+        let read_part = |start: u64| {
+            let end = byte_count.min(start + part_bytes);
+            let check_length = move |content: Bytes| match content.len() as u64 == end - start {
+                true => Ok(content),
+                false => Err(FormatError::Truncated),
+            };
+            self.read_remote(priority, start..end, check_length)
         };
-        let content = self.read_whole_object(Priority::Prefetch).await?;
-        self.write_local_file(content.into(), Priority::Prefetch).await;
-        Ok(())
-    }
-
-    async fn read_whole_object(&self, priority: Priority) -> Result<Bytes> {
-        let (store, descriptor) = (&self.store, &self.descriptor);
-        let check_length = |content: Bytes| match content.len() as u64 == descriptor.byte_count {
-            true => Ok(content),
-            false => Err(FormatError::Truncated),
-        };
-        let content = self.read_remote(priority, 0..descriptor.byte_count, check_length).await?;
-        store.counters.downloaded_bytes.add(descriptor.byte_count);
-        self.fill_block_cache(&content.clone().into());
-        Ok(content)
+        let mut parts =
+            try_join_all((0..byte_count).step_by(part_bytes as usize).map(read_part)).await?;
+        self.store.counters.downloaded_bytes.add(byte_count);
+        Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
     }
 }

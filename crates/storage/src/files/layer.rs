@@ -17,6 +17,7 @@ use pagestore_manifest::{LayerDescriptor, LayerId, get_layer_prefix};
 
 use super::{
     LayerStore,
+    load::LoadState,
     local_file::LocalFile,
     shared_window::SharedWindows,
     write_behind::{LayerBuffer, MAX_DELAY_S},
@@ -37,7 +38,8 @@ pub(crate) struct Layer {
     pub store: Arc<LayerStore>,
     pub(super) buffer: ArcSwapOption<LayerBuffer>,
     pub(super) local_file: ArcSwapOption<LocalFile>,
-    /// Held while the whole object is read, so that it is read once.
+    pub(super) load_state: LoadState,
+    /// Held while a read fetches the whole of a small object, so that it is read once.
     pub(super) download_lock: tokio::sync::Mutex<()>,
     pub(super) shared_windows: SharedWindows,
     /// The reads from object storage since the layer last had a local file.
@@ -82,8 +84,10 @@ impl Layer {
     pub fn new(store: &Arc<LayerStore>, descriptor: LayerDescriptor, is_listed: bool) -> Arc<Self> {
         store.objects.lock().live_ids.insert(descriptor.name.id);
         store.block_cache.set_layer_retired(descriptor.name.id, false);
+        let is_cold = is_listed && !store.block_cache.has_file(descriptor.name.id);
         Arc::new(Self {
             descriptor,
+            load_state: LoadState::new(is_cold),
             summary: OnceLock::new(),
             is_summary_pinned: AtomicBool::new(false),
             discard_count: AtomicU32::new(0),

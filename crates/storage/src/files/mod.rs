@@ -4,6 +4,7 @@ mod chunk_merger;
 mod disk_cache;
 mod fetch;
 mod layer;
+mod load;
 mod local_file;
 mod provider;
 mod remote_storage;

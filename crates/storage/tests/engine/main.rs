@@ -3,6 +3,7 @@
 //! A race test holds one side at a failpoint or an intercepted request and waits until it has been
 //! reached, so it cannot pass by missing the race. `docs/guarantees.md` maps failures to tests.
 
+mod cold_reads;
 mod compaction;
 mod compaction_races;
 mod damage;
@@ -13,6 +14,7 @@ mod memory;
 mod ownership_races;
 mod panics;
 mod random_histories;
+mod read_period;
 mod retention;
 mod short_lived_layers;
 mod shutdown_races;

@@ -1,0 +1,158 @@
+//! Loads whole layers into the caches, and serves the reads of a cold database from those loads.
+//!
+//! After a takeover every read misses. Reads of single blocks cannot carry that load, and they take
+//! the time that would end it. So one sequential read brings in each layer that is in use, and clients'
+//! reads wait for it. See `journal/cold-caches.md`.
+//!
+//! Invariants:
+//! - A layer is *cold* from its attach until its first load ends, unless it was cached before.
+//! - A layer has at most one load at a time, which is a task of its store.
+//! - The content is shared only while the load holds its memory, so a stalled reader retains none.
+
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use pagestore_layers::{Block, BlockAddress, FileContent, LayerHandle};
+use pagestore_types::ErrorCode;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::Layer;
+use crate::{Result, process::Priority};
+
+/// One connection to object storage transfers about this much in the time of a round trip. A cold
+/// layer is loaded once it has had one miss for each such part.
+const BYTES_PER_MISS: u64 = 2 << 20;
+
+#[derive(Clone)]
+enum LoadProgress {
+    Reading,
+    Available(Bytes),
+    Finished,
+}
+
+pub(super) struct LoadState {
+    is_cold: AtomicBool,
+    miss_count: AtomicU32,
+    current: Mutex<Weak<Load>>,
+}
+
+impl LoadState {
+    pub fn new(is_cold: bool) -> Self {
+        Self { is_cold: is_cold.into(), miss_count: 0.into(), current: Mutex::default() }
+    }
+
+    #[inline]
+    pub fn is_cold(&self) -> bool {
+        self.is_cold.load(Relaxed)
+    }
+}
+
+struct Load(watch::Sender<LoadProgress>);
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.0.send_replace(LoadProgress::Finished);
+    }
+}
+
+/// Dropping it does not cancel the load.
+pub(crate) struct LoadHandle(watch::Receiver<LoadProgress>);
+
+impl LoadHandle {
+    /// Returns `None` if the load has ended.
+    async fn wait_for_content(mut self) -> Option<Bytes> {
+        match &*self.0.wait_for(|it| !matches!(it, LoadProgress::Reading)).await.ok()? {
+            LoadProgress::Available(content) => Some(content.clone()),
+            _ => None,
+        }
+    }
+
+    pub async fn wait_until_finished(mut self) {
+        _ = self.0.wait_for(|it| matches!(it, LoadProgress::Finished)).await;
+    }
+}
+
+impl Layer {
+    /// Returns whether a load would bring the layer into a faster cache.
+    pub fn needs_load(&self) -> bool {
+        self.load_state.is_cold() && (!self.is_local() || self.fits_block_cache())
+    }
+
+    fn fits_block_cache(&self) -> bool {
+        self.store.block_cache.has_free_space(self.descriptor.byte_count)
+    }
+
+    /// Fetches a block of a cold layer for a client.
+    pub(super) async fn fetch_cold_block(self: &Arc<Self>, address: BlockAddress) -> Result<Block> {
+        let (store, byte_count) = (&self.store, self.descriptor.byte_count);
+        let fetch_single_block = || self.fetch_single_block(Priority::Foreground, address);
+        let is_remote = !self.is_local();
+        let fits_disk = store.disk_cache.estimate_victim_idle_s(byte_count).is_none();
+        if !(self.fits_block_cache() || (is_remote && fits_disk)) {
+            return fetch_single_block().await;
+        }
+        let miss_count = u64::from(self.load_state.miss_count.fetch_add(1, Relaxed));
+        let is_due = miss_count >= byte_count / BYTES_PER_MISS;
+        let load = is_due.then(|| self.start_load(Priority::Handover));
+        // A block of a local file arrives sooner by itself, unless the server has a backlog of loads.
+        if !(is_due && (is_remote || store.memory.downloads.has_waiters())) {
+            match fetch_single_block().await {
+                Err(error) if error.code == ErrorCode::Throttled && self.load_state.is_cold() => {}
+                result => return result,
+            }
+        }
+        let load = load.unwrap_or_else(|| self.start_load(Priority::Handover));
+        let block = match load.wait_for_content().await {
+            Some(content) => self.decode_block(0, &content, address).ok(),
+            None => store.block_cache.get(self.get_cache_id(), address),
+        };
+        // The single read also reports why a load has failed.
+        let Some(block) = block else { return fetch_single_block().await };
+        if !matches!(block, Block::Chunk(_)) {
+            self.cache_block(address, block.clone(), None);
+        }
+        Ok(block)
+    }
+
+    /// Starts a load, or joins the one in progress.
+    pub fn start_load(self: &Arc<Self>, priority: Priority) -> LoadHandle {
+        let mut current = self.load_state.current.lock();
+        if let Some(load) = current.upgrade() {
+            return LoadHandle(load.0.subscribe());
+        }
+        let (sender, receiver) = watch::channel(LoadProgress::Reading);
+        let (layer, load) = (self.clone(), Arc::new(Load(sender)));
+        *current = Arc::downgrade(&load);
+        drop(current);
+        let task = async move {
+            _ = layer.run_load(&load, priority).await;
+            layer.load_state.is_cold.store(false, Relaxed);
+        };
+        _ = self.store.spawn(&self.store.scope, priority, "download", task);
+        LoadHandle(receiver)
+    }
+
+    async fn run_load(self: &Arc<Self>, load: &Load, priority: Priority) -> Result<()> {
+        let (store, byte_count) = (&self.store, self.descriptor.byte_count);
+        let downloads = &store.memory.downloads;
+        let _memory = downloads.acquire(store.get_consumer(priority), byte_count).await;
+        let content = match self.read_local(priority, 0..byte_count, Ok).await {
+            Ok(content) => content,
+            Err(_) => self.read_whole_object(priority).await?,
+        };
+        load.0.send_replace(LoadProgress::Available(content.clone()));
+        let (content, fits_block_cache) = (FileContent::from(content), self.fits_block_cache());
+        self.fill_block_cache(&content);
+        // A local copy of what is in memory must not delay the loads of what is not.
+        let is_copy_deferred =
+            self.load_state.is_cold() && fits_block_cache && downloads.has_waiters();
+        if !self.is_local() && !is_copy_deferred {
+            self.write_local_file(content, Priority::Prefetch).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,66 @@
+//! The first reads of a database after a takeover.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagestore_bucket::MemoryFaults;
+use pagestore_reference::{Commit, Operation, Record};
+use pagestore_storage::StorageConfig;
+use pagestore_types::Lsn;
+
+use crate::support::*;
+
+const PAGE_COUNT: u64 = (5 << 20) / PAGE_BYTES as u64;
+
+/// Returns a database with one layer of 5 MiB, on a new process of its server.
+async fn restart_with_large_layer(keeps_disk: bool) -> (Cluster, Server, Database) {
+    let config =
+        StorageConfig { is_compression_enabled: false, ..StorageConfig::new(1 << 30, 1 << 30) };
+    let (mut cluster, a, _, mut database) = start_cluster(config).await;
+    let create_record = |page| Record {
+        page,
+        operation: Operation::Image { data: vec![page as u8 | 1; PAGE_BYTES] },
+    };
+    let records = (0..PAGE_COUNT).map(create_record).collect();
+    database.commit(Commit { lsn: 1, page_count: PAGE_COUNT, records }).await;
+    database.attachment.flush().await.unwrap();
+    let restarted = cluster.crash_and_restart(&a, keeps_disk).await;
+    database.attach(&restarted).await;
+    (cluster, restarted, database)
+}
+
+async fn check_pages(database: &Database, pages: impl Iterator<Item = u64>) {
+    let check_page = async |page| {
+        database.check_read(page, 1, database.attachment.read_page(page, Lsn(1)).await)
+    };
+    join_all(pages.map(check_page)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_cold_reads_shares_one_download_and_none_is_refused() {
+    let (cluster, server, database) = restart_with_large_layer(false).await;
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(30)));
+    check_pages(&database, 0..PAGE_COUNT).await;
+    let statistics = server.engine.get_statistics();
+    assert!(statistics.remote_block_reads < PAGE_COUNT / 20, "{}", statistics.remote_block_reads);
+    assert!(statistics.downloaded_bytes < 6 << 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_server_loads_a_layer_from_its_disk_after_a_few_misses() {
+    let (_cluster, server, database) = restart_with_large_layer(true).await;
+    check_pages(&database, 0..4).await;
+    wait_for_background_work().await;
+    check_pages(&database, 0..PAGE_COUNT).await;
+    let statistics = server.engine.get_statistics();
+    assert!(statistics.disk_block_reads < 20, "{}", statistics.disk_block_reads);
+    assert_eq!(statistics.downloaded_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_cold_read_does_not_download_a_large_layer() {
+    let (_cluster, server, database) = restart_with_large_layer(false).await;
+    check_pages(&database, PAGE_COUNT - 1..PAGE_COUNT).await;
+    wait_for_background_work().await;
+    assert_eq!(server.engine.get_statistics().downloaded_bytes, 0);
+}
