@@ -15,7 +15,6 @@ use pagestore_bucket::BucketError;
 use pagestore_layers::{Block, BlockAddress, BlockKind, LayerHandle};
 use pagestore_manifest::read_existing_manifest;
 use pagestore_platform::is_disk_unavailable;
-use pagestore_scheduler::READ_QUEUE_TIMEOUT;
 use pagestore_types::{ApiError, envelope::FormatError};
 
 use super::{Layer, shared_window::WindowRole};
@@ -129,9 +128,7 @@ impl Layer {
             store.reach_failpoint("download.before_request").await?;
             let (reads, consumer) = (&store.remote.reads, store.get_consumer(priority));
             let _permit = match priority {
-                Priority::Foreground => {
-                    reads.acquire_within(consumer, 1, READ_QUEUE_TIMEOUT).await?
-                }
+                Priority::Foreground => reads.acquire_unless_overloaded(consumer, 1).await?,
                 _ => reads.acquire(consumer, 1).await,
             };
             let (bucket, _guard) = store.enter_bucket(priority, "read object")?;
