@@ -47,7 +47,12 @@ impl<'a> Placement<'a> {
         let servers = self.state.servers.values().filter(|server| server.is_schedulable());
         let best_id = servers.map(|server| &server.id).min_by_key(|id| {
             let condition = self.view.get_condition(id);
-            (condition.has_fault, condition.is_unstable, self.count_expected(id))
+            (
+                condition.has_fault,
+                condition.is_unstable,
+                condition.is_saturated,
+                self.count_expected(id),
+            )
         });
         best_id.cloned().ok_or_else(create_no_server_error)
     }

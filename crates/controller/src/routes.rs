@@ -33,7 +33,7 @@ const ROUTE_CHECK_CONCURRENCY: usize = 32;
 const MAX_QUEUED_ROUTE_CHECK_COUNT: usize = 1024;
 /// How long a lookup waits for a recovery, or for a server's first proof after a takeover.
 const ROUTE_TIMEOUT: Duration = Duration::from_secs(3);
-const RECOVERY_RETRY_AFTER_MS: u32 = 1000;
+const LOOKUP_RETRY_AFTER_MS: u32 = 1000;
 const ROUTE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Bounds the lookups of one connection that wait for a recovery, so that they leave credits for
@@ -96,13 +96,14 @@ impl Routes {
 
     /// Fails unless the route to a database may be given to a client.
     fn check_route(&self, state: &CatalogState, record: &DatabaseRecord) -> Result<(), ApiError> {
-        match state.get_live_server(&record.server) {
+        let result = match state.get_live_server(&record.server) {
             Some(server) => self.fleet.check_verified(server),
             None => {
                 let message = format!("database id {} is being recovered", record.id);
-                Err(ApiError::unavailable(message).with_retry_after_ms(RECOVERY_RETRY_AFTER_MS))
+                Err(ApiError::unavailable(message))
             }
-        }
+        };
+        result.map_err(|refusal| refusal.with_retry_after_ms(LOOKUP_RETRY_AFTER_MS))
     }
 
     /// A client refreshes a route after a failed request, so `is_refresh` is a sign of a fault.

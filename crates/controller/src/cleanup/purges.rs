@@ -73,6 +73,8 @@ impl Purger {
             while let Some((id, result)) = results.next().await {
                 if let Err(error) = result {
                     tracing::warn!(%id, %error, "cannot purge a deleted database");
+                    // Without a tombstone no retry can succeed. The audit reports what remains.
+                    finished_ids.extend((error.code == ErrorCode::DataCorrupt).then_some(id));
                 } else if first_purge_times.remove(&id).is_some() {
                     finished_ids.push(id);
                 } else {

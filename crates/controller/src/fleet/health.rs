@@ -266,6 +266,7 @@ impl HealthMonitor {
                 && observation.is_reachable();
             condition.is_unstable = !is_stable && history.failure_count > 1;
             condition.may_refill = condition.is_ready && is_stable;
+            condition.is_saturated = observation.is_saturated();
             condition.load = observation.load;
         }
         condition

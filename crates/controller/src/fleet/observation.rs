@@ -17,6 +17,8 @@ const REFUSED_TIMEOUT_FRACTION: f64 = 0.4;
 const MIN_STALL: Duration = Duration::from_secs(1);
 /// Lookups that are at most this far apart come from clients that keep retrying.
 const MAX_LOOKUP_GAP: Duration = Duration::from_secs(1);
+/// A server is saturated once it has been short of some resource for this long without a break.
+const SATURATION_DURATION: Duration = Duration::from_secs(30);
 
 /// The outcome of the controller's latest attempt to reach the advertised address.
 pub(super) enum LinkState {
@@ -41,6 +43,8 @@ pub(super) struct Observation {
     pub stall: Duration,
     pub log_write_time: Duration,
     pub load: ServerLoad,
+    /// The time of the latest heartbeat that reported no shortage.
+    headroom_time: Duration,
     /// The time of the latest report with a read or a commit.
     pub traffic_time: Duration,
     /// The first and the last time of the current series of route refreshes.
@@ -65,6 +69,7 @@ impl Observation {
             stall: Duration::ZERO,
             log_write_time: Duration::ZERO,
             load: ServerLoad::default(),
+            headroom_time: now,
             traffic_time: now,
             lookup_times: None,
             blocked_request_time: None,
@@ -78,6 +83,9 @@ impl Observation {
         self.stored_sequence = Some(heartbeat.stored_heartbeat_sequence);
         self.stall = Duration::from_millis(heartbeat.storage_stall_ms);
         self.log_write_time = now.saturating_sub(Duration::from_millis(heartbeat.log_write_age_ms));
+        if heartbeat.shortages.is_empty() {
+            self.headroom_time = now;
+        }
         self.record_liveness(heartbeat.load, now);
     }
 
@@ -143,6 +151,10 @@ impl Observation {
         now - self.heartbeat_time >= failure_timeout / 2
     }
 
+    pub fn is_saturated(&self) -> bool {
+        self.heartbeat_time - self.headroom_time >= SATURATION_DURATION
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.stall >= MIN_STALL
     }
@@ -177,5 +189,32 @@ impl Observation {
         let timeout = self.get_liveness_timeout(now, failure_timeout);
         now - self.liveness_time >= timeout
             && self.store_check_time >= self.liveness_time + timeout * 3 / 4
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_types::{ResourceShortage, ServerAddress};
+
+    use super::*;
+
+    #[test]
+    fn saturation_takes_an_uninterrupted_series_of_shortages() {
+        let server = ServerAddress { id: "server".parse().unwrap(), address: "server:1".into() };
+        let mut heartbeat = Heartbeat::new(server, LogId(1));
+        let shortage = ResourceShortage {
+            resource: "memory".into(),
+            saturation_percent: 100,
+            refusals_per_s: 1,
+            heaviest_databases: Vec::new(),
+        };
+        let mut observation = Observation::new(LogId(1), Duration::ZERO);
+        for (time_s, shortage_count, expected) in
+            [(29, 1, false), (30, 1, true), (31, 0, false), (60, 1, false)]
+        {
+            heartbeat.shortages = vec![shortage.clone(); shortage_count];
+            observation.record_heartbeat(&heartbeat, Duration::from_secs(time_s));
+            assert_eq!(observation.is_saturated(), expected, "{time_s}");
+        }
     }
 }

@@ -21,6 +21,8 @@ pub(crate) struct ServerCondition {
     pub is_unstable: bool,
     /// It has been ready for long enough that its databases may return.
     pub may_refill: bool,
+    /// It has been short of some resource for a long time.
+    pub is_saturated: bool,
     pub zone: Option<Zone>,
     pub load: ServerLoad,
     /// In descending order of ingest. The list outlasts the process.

@@ -74,11 +74,15 @@ impl Attempt {
             self.finish_warm_up(&destination, hot_set).await;
             Ok::<_, ApiError>(())
         };
-        match transfer.await {
+        let result = transfer.await;
+        let is_route_sufficient = match reason {
+            MoveReason::Request => false,
+            MoveReason::Recovery => true,
+            _ => self.is_released.load(Relaxed),
+        };
+        match result {
             // No server could do better. With a route, clients get the error instead of a timeout.
-            Err(error)
-                if error.code == ErrorCode::DataCorrupt && reason == MoveReason::Recovery =>
-            {
+            Err(error) if error.code == ErrorCode::DataCorrupt && is_route_sufficient => {
                 tracing::error!(%id, %error, "a damaged database cannot be attached");
             }
             result => result?,

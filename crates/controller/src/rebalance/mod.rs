@@ -69,6 +69,7 @@ impl Rebalancer {
                 let condition = view.get_condition(id);
                 let load = condition.load;
                 let server = servers.entry(id.clone()).or_default();
+                server.is_saturated = condition.is_saturated;
                 server.local_disk_limit_bytes = load.local_disk_limit_bytes;
                 server.load.add_scaled(Load::from(load.total), weight);
                 for &(database_id, rates) in condition.busiest_databases.iter() {

@@ -11,6 +11,9 @@ use pagestore_types::{DatabaseId, ServerId};
 
 /// Databases leave a server only while some resource is this far above the mean.
 const OVERLOAD_RATIO: f64 = 1.2;
+/// A saturated server refuses or delays work, so its demand exceeds its measured load by an unknown
+/// amount. This fraction of the load is added.
+const SATURATION_SURCHARGE: f64 = 1.0;
 const MIN_IMBALANCE_REDUCTION: f64 = 0.002;
 /// Lower means count as these values, so that a lightly loaded cluster is left alone.
 const MIN_MEAN_READS_PER_S: f64 = 1000.0;
@@ -46,6 +49,7 @@ impl Load {
 pub(crate) struct ServerModel {
     pub load: Load,
     pub local_disk_limit_bytes: u64,
+    pub is_saturated: bool,
     /// The databases that may move.
     pub databases: BTreeMap<DatabaseId, Load>,
 }
@@ -61,6 +65,14 @@ pub(crate) fn plan_moves(
     mut servers: BTreeMap<ServerId, ServerModel>,
     max_move_count: usize,
 ) -> Vec<PlannedMove> {
+    for server in servers.values_mut().filter(|server| server.is_saturated) {
+        // Without the exception, a database that saturates any server would move to each in turn.
+        let get_load_except_largest = |index: usize| {
+            let largest = server.databases.values().map(|load| load.0[index]).fold(0.0, f64::max);
+            (server.load.0[index] - largest).max(0.0)
+        };
+        server.load.add_scaled(Load(array::from_fn(get_load_except_largest)), SATURATION_SURCHARGE);
+    }
     let scale = compute_scale(&servers);
     let plan_next_move = || {
         let (planned, load) = find_best_move(&servers, scale)?;
@@ -96,7 +108,7 @@ fn find_best_move(
         if source_ratios.iter().all(|&ratio| ratio <= OVERLOAD_RATIO) {
             continue;
         }
-        for (destination_id, destination) in servers {
+        for (destination_id, destination) in servers.iter().filter(|(_, it)| !it.is_saturated) {
             let destination_ratios = destination.load.divide(scale);
             for (&database_id, &load) in &source.databases {
                 // s² + d² - (s - m)² - (d + m)² = 2m(s - d - m), for each resource.
@@ -151,6 +163,19 @@ mod tests {
     fn light_or_indivisible_load_causes_no_move() {
         assert_eq!(plan_moves(build_model(2, &[(0, Load([100.0, 1e5, 0.0])); 8]), 10), []);
         assert_eq!(plan_moves(build_model(2, &[(0, Load([1e5, 0.0, 0.0]))]), 10), []);
+    }
+
+    #[test]
+    fn a_saturated_server_sheds_load_and_gets_none() {
+        let count_moves = |database_counts: [usize; 2]| {
+            let load = Load([5e3, 0.0, 0.0]);
+            let databases =
+                [0, 1].map(|index| vec![(index, load); database_counts[index]]).concat();
+            let mut servers = build_model(2, &databases);
+            servers.values_mut().next().unwrap().is_saturated = true;
+            plan_moves(servers, 10).len()
+        };
+        assert_eq!([[8, 8], [1, 0], [0, 8]].map(count_moves), [2, 0, 0]);
     }
 
     proptest! {
