@@ -9,6 +9,7 @@
 
 use std::{
     collections::BTreeMap,
+    io::ErrorKind::{NotADirectory, NotFound},
     path::{Path, PathBuf},
     sync::{
         Arc, Weak,
@@ -19,7 +20,7 @@ use std::{
 
 use pagestore_lifecycle::Gate;
 use pagestore_manifest::LayerId;
-use pagestore_platform::{DirectoryEntry, Disk, DiskFile, is_disk_unavailable};
+use pagestore_platform::{DirectoryEntry, Disk, DiskFile};
 use pagestore_types::DatabaseId;
 use parking_lot::Mutex;
 use quick_cache::{
@@ -232,10 +233,8 @@ impl DiskCache {
     pub async fn add_spare_directory(&self, database_id: DatabaseId, path: PathBuf) {
         let files = match self.disk.list_directory(&path).await {
             Ok(files) => files,
-            Err(error) if is_disk_unavailable(&error) => {
-                return self.defer_removal(path, Gate::new());
-            }
-            Err(_) => return,
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return,
+            Err(_) => return self.defer_removal(path, Gate::new()),
         };
         let sizes = files.iter().map(|file| file.byte_count.next_multiple_of(FILE_BLOCK_BYTES));
         let reservation = self.budget.reserve(sizes.sum());
@@ -303,7 +302,7 @@ impl DiskCache {
     /// Removes a directory that no attachment uses, now or when the disk works again.
     async fn remove_directory(&self, path: &Path) {
         if let Err(error) = self.disk.remove_directory(path, Box::new(())).await
-            && error.kind() != std::io::ErrorKind::NotFound
+            && error.kind() != NotFound
         {
             tracing::debug!(?path, %error, "deferring the removal of a cache directory");
             self.defer_removal(path.to_owned(), Gate::new());

@@ -11,9 +11,9 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use pagestore_bucket::BucketError;
+use pagestore_bucket::{Bucket, BucketError};
 use pagestore_layers::{Block, BlockAddress, BlockKind, LayerHandle};
-use pagestore_manifest::read_existing_manifest;
+use pagestore_manifest::{LayerCatalog, Manifest, Ownership, read_existing_manifest};
 use pagestore_platform::is_disk_unavailable;
 use pagestore_types::{ApiError, envelope::FormatError};
 
@@ -139,7 +139,9 @@ impl Layer {
                 Err(BucketError::NotFound { .. }) => {
                     // A later owner may have compacted the layer away.
                     let stored = read_existing_manifest(bucket, store.database_id).await?;
-                    if !stored.manifest.is_owned_in(store.generation) {
+                    if !stored.manifest.is_owned_in(store.generation)
+                        && !self.is_listed_in(bucket, &stored.manifest).await
+                    {
                         return Err(store.create_refusal());
                     }
                     break "does not exist".to_owned();
@@ -151,6 +153,14 @@ impl Layer {
         store.counters.corrupt_objects.add(1);
         tracing::error!(key, problem, "a layer object is unusable");
         Err(ApiError::data_corrupt(format!("layer object {key} {problem}")))
+    }
+
+    /// Returns whether `manifest` is that of a live database and certainly needs this layer.
+    async fn is_listed_in(&self, bucket: &Bucket, manifest: &Manifest) -> bool {
+        manifest.ownership != Ownership::Deleted
+            && LayerCatalog::load(bucket, manifest).await.is_ok_and(|catalog| {
+                catalog.iter_layers(manifest).any(|layer| layer.name == self.descriptor.name)
+            })
     }
 
     async fn fetch_remote_block(
