@@ -98,10 +98,9 @@ impl Resource {
             Ok(permit) => return Ok(permit),
             Err(request) => request,
         };
-        let oldest_arrival_time = self.state.lock().queue.get_oldest_arrival_time(consumer);
-        let permit = match oldest_arrival_time {
+        let permit = match self.get_queue_age(consumer) {
             // The box keeps the timer out of the future of an uncontended request.
-            Some(time) if time.elapsed() < queue_timeout / 2 => {
+            Some(age) if age < queue_timeout / 2 => {
                 Box::pin(timeout(queue_timeout, request.wait_for_grant())).await.ok()
             }
             _ => request.withdraw(),
@@ -172,6 +171,11 @@ impl Resource {
 
     pub fn get_consumer_usage(&self, consumer: Consumer) -> u64 {
         self.state.lock().queue.get_consumer_usage(consumer)
+    }
+
+    /// Returns for how long the oldest request of `consumer` has waited, if any waits.
+    pub fn get_queue_age(&self, consumer: Consumer) -> Option<Duration> {
+        self.state.lock().queue.get_oldest_arrival_time(consumer).map(|time| time.elapsed())
     }
 
     pub fn has_waiters(&self) -> bool {

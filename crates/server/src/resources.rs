@@ -16,12 +16,20 @@ pub(crate) struct FrontEndResources {
     pub wait_memory: Resource,
     /// Administrative operations use nothing else, so no load of clients refuses them.
     pub control_operations: Resource,
+    /// The disk acquires it. Connections only check whether their database waits for it.
+    pub disk_time: Option<Resource>,
 }
 
 impl FrontEndResources {
-    pub fn new(scheduler: &Scheduler, settings: &ServerSettings) -> Self {
+    pub fn new(
+        scheduler: &Scheduler,
+        settings: &ServerSettings,
+        disk_time: Option<Resource>,
+    ) -> Self {
+        disk_time.iter().for_each(|resource| scheduler.register_resource(resource.clone()));
         let buffer_bytes = settings.buffer_memory_bytes as u64;
         Self {
+            disk_time,
             buffer_memory: scheduler.create_resource("connection_buffer_bytes", buffer_bytes),
             wait_memory: scheduler
                 .create_resource("waiting_request_bytes", settings.wait_memory_bytes as u64),

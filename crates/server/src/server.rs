@@ -110,7 +110,6 @@ impl Server {
             Arc::new(Membership::new(address.clone(), zone, log.clone(), log_bucket, link));
         let scheduler = engine.get_scheduler().clone();
         executors.iter().for_each(|executor| executor.register_with(&scheduler));
-        disk_time.into_iter().for_each(|resource| scheduler.register_resource(resource));
         let mut tasks = JoinSet::new();
         let failpoints = settings.enable_failpoints.then(|| environment.failpoints.clone());
         let (report_sender, reports) = watch::channel(LoadReport::default());
@@ -120,7 +119,7 @@ impl Server {
                 max_commit_bytes: settings.storage.max_commit_bytes as usize,
                 ..ConnectionLimits::default()
             },
-            resources: FrontEndResources::new(&scheduler, &settings),
+            resources: FrontEndResources::new(&scheduler, &settings, disk_time),
             failpoint_control: FailpointControl::new(failpoints),
             reservations: Reservations::new(
                 environment.clone(),

@@ -1,15 +1,9 @@
-//! The reads that wait for the reactor to look their pages up in memory, and the shedding of their
-//! excess.
+//! The reads that wait for the reactor to look their pages up in memory.
 //!
 //! Under overload the queue of a connection must be here and not in its socket, where requests have
-//! no age and cannot overtake each other. A database with a deep, standing queue gets `throttled`.
-//! Time in which the client did not read its responses is not overload, and does not count.
+//! no age and cannot overtake each other.
 
-use std::time::Duration;
-
-use pagestore_scheduler::Overloaded;
-use pagestore_types::{ApiError, DatabaseId};
-use tokio::time::Instant;
+use pagestore_types::ApiError;
 
 use super::{
     Connection, READ_REQUEST_COST_BYTES,
@@ -18,17 +12,11 @@ use super::{
     turn::PAGES_PER_CLOCK_READ,
 };
 
-/// A client with no more reads of a database in flight limits its own rate, as a scan does. Refusing
-/// them would shed no load.
-const MAX_UNSHED_READ_COUNT: usize = 32;
-
 #[derive(Default)]
 pub(super) struct Lookups {
     queue: ReadQueue,
     /// The read whose lookup has begun, with its pages so far.
     current: Option<Box<(DurableRead, PageList)>>,
-    /// The total time for which the socket has accepted no output.
-    pub blocked_time: Duration,
 }
 
 impl Lookups {
@@ -44,13 +32,14 @@ impl Lookups {
 }
 
 impl Connection {
-    pub(super) fn queue_lookup(&mut self, mut read: DurableRead) -> Result<(), ApiError> {
-        let max_age = self.server.settings.read_queue_timeout / 2;
-        self.check_queue_age(read.request.database_id, max_age)?;
+    pub(super) fn queue_lookup(&mut self, read: DurableRead) -> Result<(), ApiError> {
+        let queue = self.lookups.queue.get_database_queue(read.request.database_id);
+        if self.shedder.refuses_new_read(queue, self.turn.start_time) {
+            return Err(self.record_reactor_refusal());
+        }
         if !self.buffer_account.try_reserve(self.lookups.queue.get_retained_bytes()) {
             return Err(self.buffer_account.record_refusal().into());
         }
-        read.queue_entry_time = self.get_queue_time();
         self.lookups.queue.push_read(read);
         Ok(())
     }
@@ -67,11 +56,16 @@ impl Connection {
 
     /// Returns `None` if the next read is refused.
     fn start_next_lookup(&mut self) -> Option<(DurableRead, PageList)> {
-        let database_id = self.lookups.queue.peek_read()?.request.database_id;
-        let result = self.check_queue_age(database_id, self.server.settings.read_queue_timeout);
+        let queue = self.lookups.queue.get_next_queue()?;
+        let is_refused = self.shedder.refuses_oldest_read(queue, self.turn.start_time);
         let read = self.lookups.queue.pop_read()?;
         self.turn.response_cost_bytes += READ_REQUEST_COST_BYTES;
-        match result.map_err(ApiError::from).and_then(|()| self.admit_queued_read(&read)) {
+        let admission = if is_refused {
+            Err(self.record_reactor_refusal())
+        } else {
+            self.admit_queued_read(&read)
+        };
+        match admission {
             Ok(()) => Some((read, PageList::new())),
             Err(error) => {
                 self.send_error(read.request_id, &error);
@@ -99,24 +93,7 @@ impl Connection {
         self.metrics.cached_read_latency.record(read.arrival_time.elapsed(), 1);
     }
 
-    /// Returns a clock that stops while the socket accepts no output.
-    fn get_queue_time(&self) -> Instant {
-        self.turn.start_time - self.lookups.blocked_time
-    }
-
-    fn check_queue_age(
-        &self,
-        database_id: DatabaseId,
-        max_age: Duration,
-    ) -> Result<(), Overloaded> {
-        match self.lookups.queue.get_database_queue(database_id) {
-            Some(queue)
-                if queue.len() > MAX_UNSHED_READ_COUNT
-                    && self.get_queue_time() - queue[0].queue_entry_time >= max_age =>
-            {
-                Err(self.server.reactors[self.reactor_index].backlog_turns.record_refusal())
-            }
-            _ => Ok(()),
-        }
+    pub(super) fn record_reactor_refusal(&self) -> ApiError {
+        self.server.reactors[self.reactor_index].backlog_turns.record_refusal().into()
     }
 }

@@ -27,6 +27,7 @@ mod metered_stream;
 mod poll_quota;
 mod read_queue;
 mod reads;
+mod shedding;
 mod timeouts;
 mod turn;
 mod waits;
@@ -56,6 +57,7 @@ use self::{
     lookups::Lookups,
     metered_stream::MeteredStream,
     reads::{ReadEvent, ReadState},
+    shedding::LoadShedder,
     timeouts::ActivityMonitor,
     turn::Turn,
     writes::{WriteEvent, WriteState},
@@ -102,6 +104,7 @@ struct Connection {
     attachments: AttachmentCache,
     reads: ReadState,
     lookups: Lookups,
+    shedder: LoadShedder,
     writes: WriteState,
     assembler: CommitAssembler,
     activity: ActivityMonitor,
@@ -148,6 +151,7 @@ impl Connection {
             attachments: AttachmentCache::default(),
             reads: ReadState::default(),
             lookups: Lookups::default(),
+            shedder: LoadShedder::new(server.settings.read_queue_timeout),
             writes: WriteState::default(),
             assembler: CommitAssembler::default(),
             activity: ActivityMonitor::new(server.settings.idle_timeout),
@@ -212,11 +216,15 @@ impl Connection {
         context: &mut Context<'_>,
         grant_time: Option<Instant>,
     ) -> Poll<Result<TurnOutcome, ApiError>> {
+        // Reads that wait for earlier fetches are a backlog too.
+        if grant_time.is_none() && self.reads.count_queued_reads() > 0 {
+            return Poll::Ready(Ok(TurnOutcome::Backlog));
+        }
         // A full socket does not end a backlog, and earns no larger quantum.
         self.turn =
             Turn::start(grant_time.or_else(|| self.output_block_time.map(|_| Instant::now())));
         if let Some(block_time) = self.output_block_time {
-            self.lookups.blocked_time += self.turn.start_time - block_time;
+            self.shedder.blocked_time += self.turn.start_time - block_time;
         }
         self.stream.reset_quota(self.turn.quantum_bytes);
         self.reads.poll_quota.reset(self.turn.quantum_bytes / PAGE_POLL_COST_BYTES);

@@ -40,9 +40,9 @@ impl ReadQueue {
         queue.push_back(read);
     }
 
-    #[inline]
-    pub fn peek_read(&self) -> Option<&DurableRead> {
-        self.queues.get(self.order.front()?)?.front()
+    /// Returns the reads of the database that is served next.
+    pub fn get_next_queue(&self) -> Option<&VecDeque<DurableRead>> {
+        self.queues.get(self.order.front()?)
     }
 
     #[inline]

@@ -9,8 +9,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{TryFutureExt, TryStreamExt, future::BoxFuture, stream::FuturesOrdered};
 use pagestore_protocol::{ReadRequest, RequestId};
+use pagestore_scheduler::{Consumer, READ_QUEUE_TIMEOUT, WorkClass};
 use pagestore_storage::Attachment;
-use pagestore_types::{ApiError, Lsn};
+use pagestore_types::{ApiError, DatabaseId, Lsn};
 use smallvec::{SmallVec, smallvec};
 use tokio::time::Instant;
 
@@ -21,6 +22,9 @@ use crate::state::get_wait_timeout;
 
 /// A connection starts no further fetch while this many page bytes are being fetched.
 const MAX_FETCH_BYTES: usize = 4 << 20;
+
+/// A page that misses the cache costs a reactor about as much as sending this many bytes.
+const PAGE_FETCH_COST_BYTES: usize = 32 << 10;
 
 /// Even a read that must not wait for its LSN waits this long for an attach, which is also how it
 /// learns that the database is deleted or elsewhere.
@@ -60,22 +64,13 @@ impl ReadState {
 pub(super) struct DurableRead {
     pub request_id: RequestId,
     pub arrival_time: Instant,
-    /// When it entered the queue of lookups, by that queue's clock.
+    /// When it became ready for its lookup, by the clock of the connection's load shedder.
     pub queue_entry_time: Instant,
     pub request: ReadRequest,
     pub attachment: Arc<Attachment>,
 }
 
 impl DurableRead {
-    fn new(
-        request_id: RequestId,
-        arrival_time: Instant,
-        request: ReadRequest,
-        attachment: Arc<Attachment>,
-    ) -> Self {
-        Self { request_id, arrival_time, queue_entry_time: arrival_time, request, attachment }
-    }
-
     pub fn get_response_bytes(&self) -> usize {
         self.request.pages.len() * self.attachment.get_page_size().as_usize()
     }
@@ -94,14 +89,25 @@ impl Connection {
     ) -> Result<(), ApiError> {
         validate_read(&request)?;
         let arrival_time = self.turn.start_time;
+        // A lookup that misses costs several times as much as a refusal.
+        let fetch_queue = self.reads.queue.get_database_queue(request.database_id);
+        if self.shedder.refuses_new_read(fetch_queue, arrival_time) {
+            return Err(self.record_fetch_refusal());
+        }
+        let queue_entry_time = self.shedder.get_queue_time(arrival_time);
         let is_immediate = request.pages.len() <= PAGES_PER_CLOCK_READ
             && self.lookups.count_reads() == 0
             && self.has_quantum_left();
         let source = match self.attachments.get_readable(&self.server.engine, request.database_id) {
             Some(attachment) if request.lsn <= attachment.get_durable_lsn() => {
                 if !is_immediate {
-                    let read =
-                        DurableRead::new(request_id, arrival_time, request, attachment.clone());
+                    let read = DurableRead {
+                        request_id,
+                        arrival_time,
+                        queue_entry_time,
+                        request,
+                        attachment: attachment.clone(),
+                    };
                     return self.queue_lookup(read);
                 }
                 let pages = read_cached_pages(attachment, &request);
@@ -112,8 +118,13 @@ impl Connection {
                     self.turn.response_cost_bytes += pages.len() * page_size.as_usize();
                     self.reads.cached_read_count += 1;
                 } else {
-                    let read =
-                        DurableRead::new(request_id, arrival_time, request, attachment.clone());
+                    let read = DurableRead {
+                        request_id,
+                        arrival_time,
+                        queue_entry_time,
+                        request,
+                        attachment: attachment.clone(),
+                    };
                     self.queue_fetch(read);
                 }
                 return Ok(());
@@ -140,10 +151,12 @@ impl Connection {
 
     pub(super) fn handle_read_event(&mut self, event: ReadEvent) {
         match event {
-            ReadEvent::Durable(read) => self.queue_fetch(read),
+            ReadEvent::Durable(read) => {
+                let queue_entry_time = self.shedder.get_queue_time(self.turn.start_time);
+                self.queue_fetch(DurableRead { queue_entry_time, ..read });
+            }
             ReadEvent::Fetched(read, result) => {
                 self.reads.fetch_bytes -= read.get_response_bytes();
-                self.reads.is_window_full = false;
                 match result {
                     Ok(pages) => {
                         self.send_pages(&read, &pages);
@@ -179,7 +192,7 @@ impl Connection {
     pub(super) fn queue_fetch(&mut self, read: DurableRead) {
         if self.reads.queue.count_reads() == 0
             && self.has_quantum_left()
-            && self.reserve_fetch_window(read.get_response_bytes())
+            && self.reserve_fetch_window(read.request.database_id, read.get_response_bytes())
         {
             self.start_fetch(read);
         } else if self.buffer_account.try_reserve(self.reads.queue.get_retained_bytes()) {
@@ -191,22 +204,49 @@ impl Connection {
 
     #[inline]
     pub(super) fn start_queued_fetches(&mut self) {
-        while self.reads.can_start_fetch() && self.has_quantum_left() {
-            let response_bytes =
-                self.reads.queue.peek_read().map_or(0, DurableRead::get_response_bytes);
-            if !self.reserve_fetch_window(response_bytes) {
+        self.reads.is_window_full = false;
+        while let Some(queue) = self.reads.queue.get_next_queue()
+            && self.has_quantum_left()
+        {
+            let (database_id, response_bytes) =
+                (queue[0].request.database_id, queue[0].get_response_bytes());
+            let is_refused = self.shedder.refuses_oldest_read(queue, self.turn.start_time);
+            if !is_refused && !self.reserve_fetch_window(database_id, response_bytes) {
                 self.reads.is_window_full = true;
-            } else if let Some(read) = self.reads.queue.pop_read() {
-                self.start_fetch(read);
+                return;
+            }
+            let Some(read) = self.reads.queue.pop_read() else { return };
+            if is_refused {
+                self.send_error(read.request_id, &self.record_fetch_refusal())
+            } else {
+                self.start_fetch(read)
             }
         }
     }
 
     /// Returns whether a fetch of `response_bytes` may join those that are running.
-    fn reserve_fetch_window(&mut self, response_bytes: usize) -> bool {
+    fn reserve_fetch_window(&mut self, database_id: DatabaseId, response_bytes: usize) -> bool {
         let total_bytes = self.reads.fetch_bytes + response_bytes;
         self.reads.fetch_bytes == 0
-            || (total_bytes <= MAX_FETCH_BYTES && self.buffer_account.try_reserve(total_bytes))
+            || (total_bytes <= MAX_FETCH_BYTES
+                && !self.is_waiting_for_disk(database_id)
+                && self.buffer_account.try_reserve(total_bytes))
+    }
+
+    /// While a database waits for the disk, its further reads wait here, where one is refused whole and
+    /// before it has cost anything. If the disk's queue is standing, they go to object storage instead.
+    fn is_waiting_for_disk(&self, database_id: DatabaseId) -> bool {
+        let (disk_time, consumer) =
+            (&self.server.resources.disk_time, Consumer::new(WorkClass::Read, database_id));
+        let queue_age = disk_time.as_ref().and_then(|it| it.get_queue_age(consumer));
+        queue_age.is_some_and(|age| age < READ_QUEUE_TIMEOUT / 2)
+    }
+
+    fn record_fetch_refusal(&self) -> ApiError {
+        match &self.server.resources.disk_time {
+            Some(disk_time) if self.reads.is_window_full => disk_time.record_refusal().into(),
+            _ => self.record_reactor_refusal(),
+        }
     }
 
     fn start_fetch(&mut self, read: DurableRead) {
@@ -214,7 +254,8 @@ impl Connection {
             return self.send_error(read.request_id, &error);
         }
         self.reads.fetch_bytes += read.get_response_bytes();
-        self.turn.response_cost_bytes += read.get_response_bytes();
+        self.turn.response_cost_bytes +=
+            read.get_response_bytes().max(read.request.pages.len() * PAGE_FETCH_COST_BYTES);
         let quota = self.reads.poll_quota.clone();
         self.pending.push(Box::pin(async move {
             let result = fetch_pages(&read.attachment, &read.request, &quota).await;
@@ -290,7 +331,13 @@ async fn wait_until_durable(
     request.lsn = attachment
         .wait_for_lsn(&request.pages, request.lsn, request.not_modified_since, timeout)
         .await?;
-    Ok(DurableRead::new(request_id, arrival_time, request, attachment))
+    Ok(DurableRead {
+        request_id,
+        arrival_time,
+        queue_entry_time: arrival_time,
+        request,
+        attachment,
+    })
 }
 
 async fn fetch_pages(

@@ -10,16 +10,16 @@ use pagestore_types::{DatabaseDiagnostics, DatabaseId, ErrorCode::Throttled};
 use tokio::{
     io::AsyncReadExt,
     task::JoinSet,
-    time::{Instant, advance, sleep},
+    time::{Instant, advance, sleep, sleep_until},
 };
 
 use crate::support::*;
 
-/// Makes each round of the runtime take a millisecond of the paused clock, like a slow CPU.
+/// Makes each round of the runtime take 5 ms of the paused clock, like a slow CPU.
 fn start_slow_cpu() -> JoinSet<()> {
     JoinSet::from_iter([async {
         loop {
-            advance(Duration::from_millis(1)).await;
+            advance(Duration::from_millis(5)).await;
         }
     }])
 }
@@ -28,20 +28,35 @@ fn start_slow_cpu() -> JoinSet<()> {
 async fn excess_reads_are_refused_promptly_and_delay_no_other_database_of_the_connection() {
     // The network is not the bottleneck.
     let network = SimulatedNetwork::new(0);
-    network.set_buffer_bytes(64 << 20);
+    network.set_buffer_bytes(1 << 30);
     let environment = Environment::simulated(&network, "server-0");
     let node = TestServer::start_in(environment, "server-0:1", MemoryStore::new(), |_| {}).await;
     let (heavy_id, light_id) = (node.create_database(1).await, node.create_database(1).await);
     let mut client = node.connect().await;
     let _slow_cpu = start_slow_cpu();
-    let heavy_requests =
-        client.send_batch((0..1000).map(|_| create_read(heavy_id, 1, [0; 4]))).await;
+    // About three times the capacity, for a second. Only the first half of that passes as a burst.
+    let create_reads = || (0..100).map(|_| create_read(heavy_id, 1, [0; 4]));
+    let burst_requests = client.send_batch(create_reads().chain(create_reads())).await;
+    let mut heavy_requests = Vec::new();
+    for _ in 0..100 {
+        sleep(Duration::from_millis(10)).await;
+        heavy_requests.extend(client.send_batch(create_reads()).await);
+    }
     let start_time = Instant::now();
-    assert_pages(client.call(create_read(light_id, 1, [0])).await, 1, [0]);
-    assert!(start_time.elapsed() <= Duration::from_millis(20), "{:?}", start_time.elapsed());
+    let light_request = client.send(create_read(light_id, 1, [0])).await;
+    let count_page_reads =
+        |id| node.server.get_engine().get_attachment(id).unwrap().get_load().read_count;
+    sleep_until(start_time + Duration::from_millis(20)).await;
+    assert_eq!(count_page_reads(light_id), 1);
+    sleep_until(start_time + Duration::from_millis(100)).await;
+    let final_read_count = count_page_reads(heavy_id);
 
+    assert_pages(client.receive(light_request).await, 1, [0]);
+    for request_id in burst_requests {
+        assert_pages(client.receive(request_id).await, 1, [0; 4]);
+    }
     let mut served_count = 0;
-    for request_id in heavy_requests {
+    for &request_id in &heavy_requests[7000..] {
         match client.receive(request_id).await {
             outcome @ Ok(_) => {
                 assert_pages(outcome, 1, [0; 4]);
@@ -50,9 +65,10 @@ async fn excess_reads_are_refused_promptly_and_delay_no_other_database_of_the_co
             outcome => assert_error(outcome, Throttled, "reactor_cpus"),
         }
     }
-    assert!(start_time.elapsed() <= Duration::from_millis(100), "{:?}", start_time.elapsed());
-    assert!((100..1000).contains(&served_count), "{served_count} reads were served");
+    assert_eq!(count_page_reads(heavy_id), final_read_count, "reads were queued for over 100 ms");
+    assert!((500..2000).contains(&served_count), "{served_count} reads were served");
 
+    sleep(Duration::from_secs(1)).await;
     // A client that limits its reads in flight is never refused, however long they take.
     for request_id in client.send_batch((0..32).map(|_| create_read(heavy_id, 1, [0; 128]))).await {
         assert_pages(client.receive(request_id).await, 1, [0; 128]);
