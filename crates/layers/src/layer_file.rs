@@ -149,13 +149,22 @@ pub fn rebuild_descriptor(
 }
 
 /// Returns the LSN of the last commit in a file of `byte_count` bytes that ends with `tail`. Returns
-/// `None` unless `tail` has the end of an intact commit table of the layer `identity`.
-pub fn find_last_commit_lsn(tail: &[u8], byte_count: u64, identity: &LayerIdentity) -> Option<Lsn> {
+/// `None` unless `tail` has the intact summary of the layer `identity` and, for a delta, the end of
+/// its commit table.
+pub fn find_last_commit_lsn(
+    tail: &[u8],
+    byte_count: u64,
+    identity: &LayerIdentity,
+    is_image: bool,
+) -> Option<Lsn> {
     let (content, length) = tail.strip_suffix(&TRAILER_MAGIC)?.split_last_chunk()?;
     let summary_start = content.len().checked_sub(u32::from_le_bytes(*length) as usize)?;
-    let summary = Summary::decode(&content[summary_start..]).ok()?;
-    let address =
-        summary.commit_blocks.last().filter(|_| summary.get_identity() == *identity)?.get_address();
+    let summary = Summary::decode(&content[summary_start..]).ok();
+    let summary = summary.filter(|summary| summary.get_identity() == *identity)?;
+    if is_image {
+        return Some(summary.index_blocks.first()?.first_lsn);
+    }
+    let address = summary.commit_blocks.last()?.get_address();
     let start = address.extent.offset.checked_sub(byte_count.checked_sub(tail.len() as u64)?)?;
     let stored = tail.get(start as usize..)?.get(..address.extent.length as usize)?;
     match Block::decode(address, stored, identity).ok()? {

@@ -205,11 +205,26 @@ impl Attachment {
     /// attaches that lost the race for this generation, and uploads that landed after their
     /// deletion. No later manifest can list one, because a generation adds only objects that are
     /// named after it, and only while they have a handle or `manifest_lock` is held.
+    ///
+    /// It deletes nothing while a listed layer is missing. The manifest may then be an older version,
+    /// and the unlisted objects the only copy of the data.
     pub(super) async fn sweep_orphans(self: &Arc<Self>) -> Result<()> {
         let (store, start_time) = (&self.store, Instant::now());
         let objects = {
+            // While the map is held, none of its layers is deleted, so the listing must have them all.
+            let map = self.load_map()?;
             let (bucket, _guard) = store.enter_bucket(Priority::Compaction, "list objects")?;
-            bucket.list(&get_layer_prefix(store.database_id)).await?
+            let prefix = get_layer_prefix(store.database_id);
+            let objects = bucket.list(&prefix).await?;
+            let missing_key = (map.iter_files())
+                .map(|layer| prefix.clone() + &layer.descriptor.get_file_name())
+                .find(|key| objects.binary_search_by(|object| object.key.cmp(key)).is_err());
+            if let Some(key) = missing_key {
+                tracing::error!(key, "a layer object does not exist, so no orphan is deleted");
+                store.objects.lock().sweeps.record_sweep(start_time, &store.process.environment);
+                return Ok(());
+            }
+            objects
         };
         {
             let _updater = self.manifest_lock.lock().await;

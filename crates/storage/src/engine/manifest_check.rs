@@ -28,7 +28,7 @@ pub(super) async fn check_manifest_is_current(
     let (&Manifest { database_id, page_size, .. }, end_lsn) = (manifest, map.flushed.lsn);
     let listed_names: BTreeSet<_> = map.iter_files().map(|layer| layer.descriptor.name).collect();
     let candidates: Vec<_> = (objects.into_iter())
-        .filter(|object| object.key.ends_with(".delta"))
+        .filter(|object| object.key.ends_with(".delta") || object.key.ends_with(".image"))
         .filter_map(|object| Some((ObjectName::parse(&object.key)?, object)))
         .filter(|(name, _)| name.generation >= manifest.generation && !listed_names.contains(name))
         .collect();
@@ -42,6 +42,7 @@ pub(super) async fn check_manifest_is_current(
             &tail,
             byte_count,
             &LayerIdentity { database_id, name, page_size },
+            key.ends_with(".image"),
         ) {
             Some(lsn) if lsn > end_lsn => Err(AttemptError::Suspect(format!(
                 "object {} or its log is out of date: they end at lsn {end_lsn}, but {key} has lsn {lsn}",

@@ -4,9 +4,12 @@
 //! flushed, or its whole commit log is sealed and is replayed here. The manifest CAS at the end
 //! decides between competing attaches, and any conflict starts the protocol again.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use futures::{
@@ -20,7 +23,8 @@ use pagestore_manifest::{
     CasOutcome, LayerCatalog, LayerDescriptor, Manifest, ManifestError, Ownership, StoredManifest,
     get_layer_prefix, read_existing_manifest, replace_manifest,
 };
-use pagestore_types::{ApiError, DatabaseId, LogId, ServerAddress};
+use pagestore_types::{ApiError, DatabaseId, ErrorCode, LogId, ServerAddress};
+use parking_lot::Mutex;
 
 use super::{manifest_check::check_manifest_is_current, replay::Replay};
 use crate::{
@@ -92,6 +96,9 @@ pub(crate) struct Takeover {
     attachments: Arc<AttachmentServices>,
     pub server: ServerAddress,
     pub has_exclusive_id: AtomicBool,
+    /// The manifest version at which an attach found damage. While it is current, a request tries that
+    /// attach again and gets its error, instead of being sent to the ended owner that it names.
+    damaged_versions: Mutex<BTreeMap<DatabaseId, u64>>,
     foreground_recovery: LogRecovery,
     background_recovery: LogRecovery,
 }
@@ -110,6 +117,7 @@ impl Takeover {
             attachments,
             server,
             has_exclusive_id: AtomicBool::new(true),
+            damaged_versions: Mutex::default(),
             foreground_recovery: recovery,
             background_recovery,
         }
@@ -180,7 +188,9 @@ impl Takeover {
             };
             let manifest = &stored.manifest;
             let named_server = manifest.ownership.get_server();
-            if mode == AttachMode::OnDemand && named_server.is_none_or(|s| !self.is_this_server(s))
+            if mode == AttachMode::OnDemand
+                && named_server.is_none_or(|s| !self.is_this_server(s))
+                && self.damaged_versions.lock().get(&database_id) != Some(&manifest.version)
             {
                 return Err(create_not_owner_error(database_id, named_server.cloned()));
             }
@@ -191,7 +201,10 @@ impl Takeover {
             let outcome = self.try_attach(&store, &stored, listing, priority).await;
             cancel_guard.disarm();
             let error = match outcome {
-                Ok(attachment) => return Ok(attachment),
+                Ok(attachment) => {
+                    self.damaged_versions.lock().remove(&database_id);
+                    return Ok(attachment);
+                }
                 Err(error) => error,
             };
             store.close().await;
@@ -199,16 +212,22 @@ impl Takeover {
             // No CAS has named these layers. If a late release has won, no sweep would find them.
             let unused_keys = std::mem::take(&mut store.objects.lock().deletable_keys);
             self.files.remote.get_bucket(priority).delete(&unused_keys).await?;
-            match error {
-                AttemptError::Conflict => {}
-                AttemptError::Failed(error) => return Err(error),
+            let error = match error {
+                AttemptError::Conflict => continue,
+                AttemptError::Failed(error) => error,
                 AttemptError::Suspect(problem) => {
-                    if suspect_version.replace(manifest.version) == Some(manifest.version) {
-                        let message = format!("cannot attach database {database_id}: {problem}");
-                        return Err(ApiError::data_corrupt(message));
+                    if suspect_version.replace(manifest.version) != Some(manifest.version) {
+                        continue;
                     }
+                    ApiError::data_corrupt(format!(
+                        "cannot attach database {database_id}: {problem}"
+                    ))
                 }
+            };
+            if error.code == ErrorCode::DataCorrupt {
+                self.damaged_versions.lock().insert(database_id, manifest.version);
             }
+            return Err(error);
         }
         Err(ApiError::unavailable(format!("the manifest of database {database_id} keeps changing")))
     }

@@ -173,3 +173,53 @@ async fn a_manifest_that_goes_back_while_nobody_owns_it_is_an_error_and_deletes_
     cluster.store.set_object(&key, content);
     cluster.verify_after_crash(&server, &mut database).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_from_before_a_compaction_deletes_nothing_and_lowers_no_lsn() {
+    for has_later_commits in [false, true] {
+        let (mut cluster, server, _, mut database) = start_cluster(create_manual_config()).await;
+        database.create_deltas(2).await;
+        let key = get_manifest_key(database.id);
+        let older_content = cluster.store.get_object(&key).unwrap();
+        if has_later_commits {
+            database.create_deltas(2).await;
+            database.attachment.expire_versions(Lsn(4)).await.unwrap();
+        }
+        database.attachment.compact().await.unwrap();
+        wait_for_background_work().await;
+        let layer_keys = cluster.list_layer_keys(&database);
+        assert_eq!(layer_keys.iter().all(|key| key.ends_with(".image")), has_later_commits);
+        let content = cluster.store.get_object(&key).unwrap();
+        let server = cluster.crash_and_restart(&server, false).await;
+
+        cluster.store.set_object(&key, older_content);
+        let outcome = server.engine.attach(database.id, AttachMode::OnDemand).await;
+        if has_later_commits {
+            assert_damage(outcome, &key);
+        }
+        sleep(Duration::from_secs(600)).await;
+        assert_eq!(cluster.list_layer_keys(&database), layer_keys);
+        cluster.store.set_object(&key, content);
+        cluster.verify_after_crash(&server, &mut database).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_failover_that_finds_damage_requests_name_it_until_it_is_repaired() {
+    let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.commit_additions(1).await;
+    let keys = cluster.store.list_keys("logs/");
+    let key = keys.iter().rfind(|key| key.ends_with(".segment")).unwrap();
+    let content = cluster.store.get_object(key).unwrap();
+    cluster.store.corrupt_object(key, content.len() - 1);
+    // This attach seals the log.
+    let a = cluster.crash_and_restart(&a, false).await;
+    assert_damage(a.engine.attach(database.id, AttachMode::OnDemand).await, key);
+
+    for mode in [AttachMode::Ordered, AttachMode::OnDemand] {
+        assert_damage(b.engine.attach(database.id, mode).await, key);
+    }
+    cluster.store.set_object(key, content);
+    database.attach(&b).await;
+    database.verify(&[0]).await;
+}
