@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pagestore_bucket::Bucket;
-use pagestore_types::LogId;
+use pagestore_types::{LogId, Lsn, WriterEpoch};
 
-use super::final_checkpoint::FIRST_RANDOM_NUMBER;
+use super::{final_checkpoint::FIRST_RANDOM_NUMBER, sealed_log::read_container};
 use crate::{
     LogError, LogHeader,
-    format::{ObjectName, get_log_prefix},
+    format::{ObjectName, Run, RunBounds, StreamId, get_log_prefix},
 };
 
 #[derive(Default)]
@@ -45,8 +45,70 @@ impl LogListing {
         if newest < sealing.version || (newest == sealing.version && !is_empty) {
             return Ok(());
         }
-        let checkpoint_key = ObjectName::Checkpoint(newest).get_key(sealing.log_id);
-        let reason = format!("it is older than {checkpoint_key}");
-        Err(LogError::corrupt(ObjectName::Header.get_key(sealing.log_id), reason))
+        Err(create_outdated_header_error(sealing, newest))
     }
+
+    /// Reads the checkpoint for the version that `sealing` took, if an intact one is stored.
+    pub async fn read_next_checkpoint(
+        &self,
+        bucket: &Bucket,
+        sealing: &LogHeader,
+    ) -> Result<NextCheckpoint, LogError> {
+        let mut checkpoint = NextCheckpoint::default();
+        if self.checkpoints.contains(&sealing.version) {
+            let name = ObjectName::Checkpoint(sealing.version);
+            for run in read_runs_if_intact(bucket, sealing.log_id, name).await?.unwrap_or_default()
+            {
+                checkpoint.unmatched_bounds.entry(run.stream).or_default().extend(run.bounds);
+            }
+        }
+        Ok(checkpoint)
+    }
+}
+
+/// The checkpoint after the one that a header names. Either its owner never published it, and the
+/// log still has all its entries, or the header has been replaced by the version before.
+#[derive(Default)]
+pub(super) struct NextCheckpoint {
+    /// The ends of its streams that no run of the log has reached yet.
+    unmatched_bounds: BTreeMap<StreamId, RunBounds>,
+}
+
+impl NextCheckpoint {
+    pub fn is_contained_in_log(&self) -> bool {
+        self.unmatched_bounds.values().all(|bounds| *bounds == RunBounds::default())
+    }
+
+    pub fn match_runs(&mut self, log_runs: &[Run]) {
+        for run in log_runs {
+            let Some(bounds) = self.unmatched_bounds.get_mut(&run.stream) else { continue };
+            if run.bounds.max_lsn >= bounds.max_lsn {
+                bounds.max_lsn = Lsn::ZERO;
+            }
+            if run.bounds.max_writer_epoch >= bounds.max_writer_epoch {
+                bounds.max_writer_epoch = WriterEpoch::ZERO;
+            }
+        }
+    }
+}
+
+/// Returns `None` if the object is missing or corrupt.
+pub(super) async fn read_runs_if_intact(
+    bucket: &Bucket,
+    log_id: LogId,
+    name: ObjectName,
+) -> Result<Option<Vec<Run>>, LogError> {
+    match read_container(bucket, log_id, name).await {
+        Err(LogError::Corrupt { .. }) => Ok(None),
+        result => Ok(result?.map(|container| container.runs)),
+    }
+}
+
+pub(super) fn create_outdated_header_error(
+    header: &LogHeader,
+    checkpoint_version: u64,
+) -> LogError {
+    let checkpoint_key = ObjectName::Checkpoint(checkpoint_version).get_key(header.log_id);
+    let reason = format!("it is older than {checkpoint_key}");
+    LogError::corrupt(ObjectName::Header.get_key(header.log_id), reason)
 }

@@ -23,7 +23,7 @@ use pagestore_types::{Ensemble, LogId};
 use super::{
     LogRecovery,
     final_checkpoint::FinalCheckpoint,
-    listing::LogListing,
+    listing::{LogListing, create_outdated_header_error, read_runs_if_intact},
     replicas::FencedReplicas,
     sealed_log::{read_container, read_runs},
 };
@@ -101,6 +101,8 @@ impl LogRecovery {
         let _permit =
             self.tail_copy_permits.acquire().await.expect("the semaphore is never closed");
         let mut checkpoint = FinalCheckpoint::new(&self.bucket, &self.environment, log_id);
+        let mut next_checkpoint = listing.read_next_checkpoint(&self.bucket, header).await?;
+        next_checkpoint.match_runs(&checkpoint_runs);
         checkpoint.append_runs(checkpoint_runs).await?;
         let mut end = header.trim_position;
         loop {
@@ -110,11 +112,15 @@ impl LogRecovery {
             }
             end += segments.len() as u64;
             for segment in segments {
+                next_checkpoint.match_runs(&segment.runs);
                 checkpoint.append_runs(segment.runs).await?;
             }
         }
         replicas.verify_end(end).await?;
         listing.check_header_is_current(header, end)?;
+        if !next_checkpoint.is_contained_in_log() {
+            return Err(create_outdated_header_error(header, header.version));
+        }
         checkpoint.seal_header(&self.environment, current, end).await
     }
 }
@@ -130,8 +136,32 @@ async fn seal_stored_segments(
     environment.failpoints.reach("log.seal.before_create", None).await?;
     let end = create_first_seal(bucket, header.log_id, first_position).await?;
     listing.check_header_is_current(header, end)?;
+    check_next_checkpoint(bucket, header, &listing, end).await?;
     environment.failpoints.reach("log.seal.before_end", None).await?;
     current.update(bucket, |header| header.state = LogState::Sealed { end }).await
+}
+
+/// Fails if the next checkpoint has an entry that a log of stored segments up to `end` lacks.
+async fn check_next_checkpoint(
+    bucket: &Bucket,
+    header: &LogHeader,
+    listing: &LogListing,
+    end: u64,
+) -> Result<(), LogError> {
+    let mut next_checkpoint = listing.read_next_checkpoint(bucket, header).await?;
+    let segments = (header.trim_position..end).rev().map(ObjectName::Segment);
+    let mut objects = stream::iter(segments.chain(header.checkpoint.map(ObjectName::Checkpoint)))
+        .map(|name| read_runs_if_intact(bucket, header.log_id, name))
+        .buffer_unordered(MAX_CONCURRENT_READS);
+    while !next_checkpoint.is_contained_in_log() {
+        match objects.try_next().await? {
+            Some(Some(runs)) => next_checkpoint.match_runs(&runs),
+            // Readers report the damaged object.
+            Some(None) => break,
+            None => return Err(create_outdated_header_error(header, header.version)),
+        }
+    }
+    Ok(())
 }
 
 /// Fences the owner of a log in which any object may be missing. Returns the position of a seal

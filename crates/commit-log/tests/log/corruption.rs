@@ -87,6 +87,22 @@ async fn older_header_is_reported() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn backup_copied_over_the_next_checkpoint_is_reported() {
+    let fixture = Fixture::new().await;
+    fixture.write_commits(FIRST, 1..=1).await;
+    advance_until_idle().await;
+    let backup: Vec<_> = (fixture.store.list_keys("logs/").into_iter())
+        .map(|key| (fixture.store.get_object(&key).unwrap(), key))
+        .collect();
+    fixture.write_commits(FIRST, 2..=2).await;
+    advance_until_idle().await;
+    for (content, key) in backup {
+        fixture.store.set_object(&key, content);
+    }
+    assert_corrupt(fixture.recover(FIRST, 0).await, &fixture.list_keys("header")[0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn pack_or_checkpoint_replaced_by_an_older_one_is_reported() {
     for extension in [".pack", ".checkpoint"] {
         let fixture = Fixture::new().await;
