@@ -209,7 +209,7 @@ impl Bucket {
     }
 
     /// Returns one handle per store, which sends all keys to that store.
-    pub(crate) fn split_into_stores(&self) -> impl Iterator<Item = (StorePosition, Self)> {
+    pub fn split_into_stores(&self) -> impl Iterator<Item = (StorePosition, Self)> {
         self.routes.get_backends().iter().enumerate().map(|(index, backend)| {
             let routes = Arc::new(Routes::new(vec![backend.clone()], Vec::new()));
             (self.routes.get_position(index), Self { routes, ..self.clone() })

@@ -1,14 +1,15 @@
 //! The objects by which nodes prove to each other that they use one object store.
 //!
 //! Invariants:
-//! - A process presents its id only after the marker is stored.
+//! - A process presents its id only after the marker is in every store of the bucket. Any one of
+//!   them may be a copy.
 //! - Only ids that were found stay cached, so the markers in the store bound the cache.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared},
+    future::{BoxFuture, Shared, try_join_all},
 };
 use pagestore_bucket::{Bucket, BucketError};
 use pagestore_platform::{Backoff, Environment};
@@ -56,20 +57,24 @@ impl ProcessMarker {
 
     /// Stores the marker of this process. A repeated call replaces a lost marker.
     pub async fn store_marker(&self) -> Result<(), BucketError> {
-        self.bucket
-            .put(&get_marker_key(self.process_id), self.cluster_id.to_string().into_bytes())
-            .await
+        let key = &get_marker_key(self.process_id);
+        let writes = self.bucket.split_into_stores().map(|(_, store)| async move {
+            store.put(key, self.cluster_id.to_string().into_bytes()).await
+        });
+        try_join_all(writes).await.map(drop)
     }
 
     fn start_verification(&self, peer_id: ProcessId) -> Verification {
         let (bucket, cluster_id) = (self.bucket.clone(), self.cluster_id);
         let verifications = self.verifications.clone();
         let task = self.runtime.spawn(async move {
-            let key = get_marker_key(peer_id);
-            let error = match bucket.get(&key).await {
-                Ok(Some(_)) => return Ok(()),
-                Ok(None) => ApiError::permission_denied(format!(
-                    "the nodes use different object stores: the store of cluster {cluster_id} has \
+            let key = &get_marker_key(peer_id);
+            let reads =
+                bucket.split_into_stores().map(|(_, store)| async move { store.get(key).await });
+            let error = match try_join_all(reads).await {
+                Ok(markers) if markers.iter().all(Option::is_some) => return Ok(()),
+                Ok(_) => ApiError::permission_denied(format!(
+                    "the nodes use different object stores: a store of cluster {cluster_id} has \
                      no object {key:?}, so one of them is configured with another cluster's \
                      bucket or with a copy of the bucket"
                 )),
@@ -92,5 +97,33 @@ impl StoreBinding for ProcessMarker {
         let mut verifications = self.verifications.lock();
         let entry = verifications.entry(peer_id);
         entry.or_insert_with(|| self.start_verification(peer_id)).clone().boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_bucket::MemoryStore;
+    use pagestore_platform::SimulatedNetwork;
+    use pagestore_types::{ErrorCode, LogId};
+
+    use super::*;
+
+    async fn create_marker(stores: &[MemoryStore], log_id: LogId) -> Arc<ProcessMarker> {
+        let environment = Environment::simulated(&SimulatedNetwork::new(0), "node");
+        let bucket = MemoryStore::connect_to_all(stores);
+        ProcessMarker::create(bucket, &environment, ClusterId(1), log_id.into()).await
+    }
+
+    #[tokio::test]
+    async fn a_peer_is_refused_if_any_one_of_its_stores_differs() {
+        let stores: [_; 3] = std::array::from_fn(|_| MemoryStore::new());
+        let peer_id = create_marker(&stores, LogId(1)).await.get_process_id();
+        create_marker(&stores, LogId(2)).await.verify_peer(peer_id).await.unwrap();
+        for index in 0..stores.len() {
+            let mut other_stores = stores.clone();
+            other_stores[index] = MemoryStore::new();
+            let result = create_marker(&other_stores, LogId(3)).await.verify_peer(peer_id).await;
+            assert_eq!(result.unwrap_err().code, ErrorCode::PermissionDenied);
+        }
     }
 }

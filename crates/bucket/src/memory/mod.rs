@@ -85,6 +85,12 @@ impl MemoryStore {
         Bucket::new(Routes::new(vec![self.create_backend(client_name)], Vec::new()))
     }
 
+    /// Connects to a bucket whose keys are spread over `stores`, which must not be empty.
+    pub fn connect_to_all(stores: &[Self]) -> Bucket {
+        let backends = stores.iter().map(|store| store.create_backend(""));
+        Bucket::new(Routes::new(backends.collect(), Vec::new()))
+    }
+
     pub(crate) fn create_backend(&self, client_name: &str) -> Arc<dyn Backend> {
         Arc::new(MemoryClient { store: self.clone(), name: client_name.into() })
     }

@@ -8,6 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
+use pagestore_bucket::Bucket;
 use pagestore_node::{PROCESS_MARKER_PREFIX, ProcessMarker};
 use pagestore_protocol::{StoreBinding, control::StoredHeartbeat};
 use pagestore_types::{ApiError, LogId, ProcessId};
@@ -118,27 +119,34 @@ impl OrphanScanner {
 
     /// The markers of controllers stay, because clients present their ids long afterwards.
     async fn sweep_process_objects(&self) -> Result<(), ApiError> {
-        let markers = self.list_process_objects(PROCESS_MARKER_PREFIX).await?;
+        for (_, store) in self.term.bucket.split_into_stores() {
+            self.sweep_process_objects_in(&store).await?;
+        }
+        Ok(())
+    }
+
+    async fn sweep_process_objects_in(&self, store: &Bucket) -> Result<(), ApiError> {
+        let markers = list_process_objects(store, PROCESS_MARKER_PREFIX).await?;
         if !markers.keys().any(|&id| ProcessId::from(id) == self.marker.get_process_id()) {
             tracing::warn!("storing this controller's process marker again, because it is missing");
             self.marker.store_marker().await?;
         }
-        let heartbeats = self.list_process_objects(StoredHeartbeat::KEY_PREFIX).await?;
+        let heartbeats = list_process_objects(store, StoredHeartbeat::KEY_PREFIX).await?;
         let state = self.term.catalog.get_state();
         let has_ended =
             |id| state.has_log_ended(id) || self.unlisted_trimmed_ids.lock().contains(&id);
         let ended_keys: Vec<_> = (markers.into_iter().chain(heartbeats))
             .filter_map(|(log_id, key)| has_ended(log_id).then_some(key))
             .collect();
-        Ok(self.term.bucket.delete(&ended_keys).await?)
+        Ok(store.delete(&ended_keys).await?)
     }
+}
 
-    /// Returns the keys below `prefix` by the id with which they end.
-    async fn list_process_objects(
-        &self,
-        prefix: &str,
-    ) -> Result<BTreeMap<LogId, String>, ApiError> {
-        let keys = self.term.bucket.list(prefix).await?.into_iter().map(|object| object.key);
-        Ok(keys.filter_map(|key| Some((key.strip_prefix(prefix)?.parse().ok()?, key))).collect())
-    }
+/// Returns the keys below `prefix` by the id with which they end.
+async fn list_process_objects(
+    store: &Bucket,
+    prefix: &str,
+) -> Result<BTreeMap<LogId, String>, ApiError> {
+    let keys = store.list(prefix).await?.into_iter().map(|object| object.key);
+    Ok(keys.filter_map(|key| Some((key.strip_prefix(prefix)?.parse().ok()?, key))).collect())
 }
