@@ -58,3 +58,20 @@ async fn directories_without_a_marker_are_recognized_by_their_layout() {
     }
     cluster.assert_counter("a", 1).await;
 }
+
+#[tokio::test]
+async fn a_server_does_not_follow_its_store_into_a_new_cluster() {
+    let cluster = TestCluster::start(1).await;
+    let [controller, server, object_server] = [Role::Controller, Role::Server, Role::ObjectServer]
+        .map(|role| cluster.processes.get_node(role, 0));
+    for node in [controller, server, object_server] {
+        node.kill().await.unwrap();
+    }
+    object_server.erase_disk().unwrap();
+    object_server.start().await.unwrap();
+    controller.start().await.unwrap();
+    assert!(server.start().await.is_err());
+    assert!(server.read_log_tail().contains("was last used with cluster"));
+    server.erase_disk().unwrap();
+    server.start().await.unwrap();
+}

@@ -11,9 +11,9 @@ mod memory;
 mod resources;
 mod tuning;
 
-use std::{env, path::Path, sync::Arc};
+use std::{env, io, path::Path, sync::Arc};
 
-use pagestore_bucket::Bucket;
+use pagestore_bucket::{Bucket, wait_for_cluster};
 use pagestore_node::{LogQueue, ProcessSignals};
 use pagestore_platform::{
     Listener, Network, Runtimes, SystemDisk, raise_descriptor_limit, replace_process_image,
@@ -98,9 +98,11 @@ async fn start_server(
     let authenticator = config.security.load_authenticator().map_err(wrap_config_error)?;
     let environment = config.security.create_environment().map_err(wrap_config_error)?;
     let (disk_options, cpus) = (config.create_disk_options(), runtimes.get_service_cpus().to_vec());
+    let wrap_directory_error =
+        |cause| ServerError::DataDirectory { path: config.data_dir.clone(), cause };
     let disk = data_directory::claim_cache_directory(&config.data_dir)
         .and_then(|()| SystemDisk::open_with_cpus(config.data_dir.clone(), disk_options, cpus))
-        .map_err(|cause| ServerError::DataDirectory { path: config.data_dir.clone(), cause })?;
+        .map_err(wrap_directory_error)?;
     tracing::info!(options = ?disk.get_options(), "opened the local cache");
     let mut settings = config.resolve_settings(&*environment.network, descriptor_limit)?;
     if settings.balance_threshold.is_some() {
@@ -108,6 +110,14 @@ async fn start_server(
     }
     let memory_bytes = config.resolve_memory_limit()?;
     let listener = open_listener(config, &*environment.network).await?;
+    // The connections of `bucket` belong on the foreground runtime.
+    let verification = runtimes.get_foreground().get_runtime().spawn({
+        let (bucket, environment) = (bucket.clone(), environment.clone());
+        async move { wait_for_cluster(&bucket, &environment).await }
+    });
+    let cluster_id = (verification.await.map_err(io::Error::from))
+        .map_err(ServerError::wrap_system("verify the object store"))??;
+    data_directory::bind_to_cluster(&config.data_dir, cluster_id).map_err(wrap_directory_error)?;
     let services = ServerServices {
         environment,
         authenticator,
