@@ -56,7 +56,17 @@ impl ClusterClock {
     pub fn get_time(&self, local_time: Timestamp) -> TimeBounds {
         let now = Instant::now();
         let find_time = |reading: ClockReading| reading.find_nearest_time(local_time, now);
-        let (first, second) = match self.readings.read().map(|reading| reading.map(find_time)) {
+        let readings = *self.readings.read();
+        let times = readings.map(|reading| reading.map(find_time));
+        // If only the local clock disagrees, the median would be an end of the less precise reading.
+        if let [Some(first), Some(second)] = readings
+            && !times.contains(&Some(local_time))
+            && let time = second.find_nearest_time(find_time(first), now)
+            && first.find_nearest_time(time, now) == time
+        {
+            return TimeBounds { earliest: time, latest: time };
+        }
+        let (first, second) = match times {
             [Some(first), Some(second)] => {
                 let median = local_time.clamp(first.min(second), first.max(second));
                 (median, median)
@@ -96,5 +106,19 @@ mod tests {
         assert_eq!(get_bounds_after_one_second(1600, &[1000, 1000]).await, [1002, 1002]);
         assert_eq!(get_bounds_after_one_second(1600, &[1000]).await, [1002, 1601]);
         assert_eq!(get_bounds_after_one_second(1000, &[]).await, [1001, 1001]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wrong_local_clock_yields_to_the_more_precise_remote_one() {
+        let clock = ClusterClock::default();
+        for (source, time_us, uncertainty_us) in
+            [(ClockSource::ObjectStore, 1000, 1000), (ClockSource::Controller, 1500, 10)]
+        {
+            let (time, uncertainty) = (Timestamp(time_us), Duration::from_micros(uncertainty_us));
+            let reading = ClockReading { time, arrival_time: Instant::now(), uncertainty };
+            clock.record_reading(source, reading);
+        }
+        let times = [0, 1200, 9000].map(|local_us| clock.get_time(Timestamp(local_us)).earliest.0);
+        assert_eq!(times, [1500, 1200, 1510]);
     }
 }
