@@ -16,8 +16,9 @@ impl Retry {
         should_retry: impl Fn(&ApiError) -> bool,
     ) -> Result<T, ApiError> {
         let request = Request::Controller(Box::new(request));
+        let mut previous_message = None;
         loop {
-            let error = match self.try_each_controller(link, &request).await {
+            let mut error = match self.try_each_controller(link, &request).await {
                 // The `retry_after_ms` of one controller must not delay an attempt at the others.
                 Err(error) if error.code == ErrorCode::Unavailable && should_retry(&error) => {
                     ApiError { retry_after_ms: None, ..error }
@@ -25,6 +26,12 @@ impl Retry {
                 Err(error) if should_retry(&error) => error,
                 result => return result?.decode_json(),
             };
+            // An attempt that the deadline has ended does not say why the earlier ones failed.
+            if let Some(message) = previous_message.replace(error.message.clone())
+                && tokio::time::Instant::now() >= self.deadline
+            {
+                error.message = format!("{message}; {}", error.message);
+            }
             let environment = &link.connector.environment;
             let delay = generate_retry_delay(environment, self.record_failure(), &error);
             let wait = async {

@@ -190,3 +190,11 @@ async fn a_resumed_process_with_the_id_of_its_replacement_gets_no_database() {
     sleep(Duration::from_secs(10)).await;
     assert_eq!(cluster.list_processes().await, processes);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lookup_through_a_copy_names_the_cause_of_its_timeout() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_counter("orders", 0).await;
+    let copy = start_copy(&cluster, COPY_CONTROLLER).await;
+    assert_names_store_mismatch(copy.client.open_database(parse_name("orders")).await);
+}
