@@ -231,3 +231,46 @@ All of these were fixed before the runs of `782555b`.
 - The fault schedules of the nodes started up to 5 s apart.
 
 A power loss interrupted two of the 33 SIGTERMs of the final runs, after about 1 s and 9 s, so those have no exit time.
+
+## Safety checks of 0.2.0, first pass
+
+A reviewer who wrote none of the code tried to trigger each documented check on a debug build of `dca4b6c`. About 35 scenarios each ran
+their own cluster of real processes on loopback, with data on tmpfs and default timeouts. A Python client, written from the documentation,
+compared durable LSNs and sampled pages with its own history. Objects were damaged through the S3 API or as files, partitions were TCP
+proxies, and a preloaded library shifted the wall clock of one process. Erasure was checked by searching every object for random bytes.
+
+### What held
+
+| Input | Result |
+|---|---|
+| A 680 MB commit of 16-byte writes to a server with 2 GiB | It is refused. One of 99 MB is accepted, and a server with 256 MiB replays it in 195 MiB. |
+| 30 s of retention, a restart of all nodes, and no request | The overwritten bytes are gone within 40 s. |
+| An upload that lands 60 s after a deletion | It is gone within 21 s. |
+| The clock of a server, the controller or the store is wrong by 600 s | Nothing expires early. |
+| 0.1.0 killed under load, then upgraded, rolled back, upgraded node by node and finalized | None of about 7,100 commits is lost. The old executable is then refused. |
+| Removed, truncated, swapped or older layers, cached files, manifests, segments, catalog heads and markers; a lost log bucket | An error names the object, and the state after `cluster recover` matches its report, with the exceptions below. |
+| Nodes on a copy or an empty store, a duplicate server id, foreign directories, a recovery with wrong options | They are refused, and the cluster is unharmed. |
+| SIGTERM with a suspended store, or with an unread standard error | The server exits after 16 s and 0.5 s. |
+
+### What failed
+
+| Input | Result | Fix |
+|---|---|---|
+| A manifest from before a compaction | The attach succeeded, and the orphan sweep deleted every real layer. If only an image remained, the durable LSN also fell from 18 to 12. | A sweep deletes nothing while a listed layer is missing, and an image also proves a later commit. |
+| A server with a copy of one of two endpoints | It was accepted, and four of six databases became unreadable. | The process marker is in every store. |
+| A backup copied over a log that had written one more checkpoint | The durable LSN fell from 5 to 2, and `cluster recover` did not report it. | A sealer checks that the log has every entry of the next checkpoint. |
+| Nodes restart while the object server has an empty directory | They formed a new cluster and acknowledged creates. | A server's data directory records its cluster. |
+| A failover from a log with a missing pack | Clients were sent to the dead server for good. | The destination repeats its attach for a request, and returns that error. |
+| A server's clock is 600 s ahead | Commits were dated 1.5 s ahead. | The time lies within both remote readings. |
+| A request through a controller on a copy | The timeout did not name the cause. | It includes the previous refusal. |
+
+The first and third share a cause: the tests replaced one object, in a history without a later compaction or checkpoint, and did not wait for
+the next sweep. Refusing every attach with a missing layer was rejected, because one lost layer would then fail all pages of its database.
+
+### Not fixed
+
+- A copy of the main bucket that shares the original's log bucket seals and trims the original's logs.
+- A server that starts on an outdated copy while no controller answers serves that copy to clients that still have its route.
+- `cluster recover` lists a deleted database again if its tombstone was replaced by an older manifest.
+
+This pass did not try log servers, frozen disks, TLS, MinIO, defective gateways or power loss.
