@@ -44,6 +44,10 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a connection attempt that hangs is checked against the controller.
 const CONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// For this long after a failure, `throttled` is taken to result from the backlog of the failure and
+/// from cold caches. Both pass, so the retry budget does not apply.
+const CATCH_UP_PERIOD: Duration = Duration::from_secs(10);
+
 /// Counts retry rounds and changes of the server.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Round(u64);
@@ -59,6 +63,8 @@ struct State {
     round: Round,
     /// Valid while `Route::is_failing` is set.
     failure_start: Instant,
+    /// When a request last failed because the database was unavailable.
+    last_failure_time: Option<Instant>,
     is_lookup_running: bool,
     last_lookup_start: Option<Instant>,
     /// Lower than `MAX_LOOKUP_INTERVAL` if the last refusal said when to ask again.
@@ -97,6 +103,7 @@ impl Route {
             connection_count: 0,
             round: Round(0),
             failure_start: Instant::now(),
+            last_failure_time: None,
             is_lookup_running: false,
             last_lookup_start: None,
             max_lookup_interval: MAX_LOOKUP_INTERVAL,
@@ -241,6 +248,7 @@ impl Route {
     ) -> Result<(), ApiError> {
         let is_budget_exhausted = error.code == ErrorCode::Throttled
             && retry.uses_budget
+            && !self.is_catching_up()
             && !self.retry_budget.record_refusal();
         if is_budget_exhausted || error.code == ErrorCode::LsnNotDurable {
             return Err(error);
@@ -264,6 +272,10 @@ impl Route {
             }
         };
         if error.is_retryable() { retry.run_step(step, &error).await } else { step.await }
+    }
+
+    fn is_catching_up(&self) -> bool {
+        self.state.lock().last_failure_time.is_some_and(|time| time.elapsed() < CATCH_UP_PERIOD)
     }
 
     /// Returns whether a new attempt would use another connection, with a newer token.
@@ -290,6 +302,7 @@ impl Route {
             if let Some(refusal) = &state.lookup_refusal {
                 return Err(refusal.clone());
             }
+            state.last_failure_time = Some(Instant::now());
             if state.round != round {
                 return Ok(());
             }

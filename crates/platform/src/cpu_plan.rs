@@ -23,8 +23,9 @@ const MAX_LENDING_LOAD: f64 = 0.3;
 const LENDING_START_LOAD: f64 = 0.9;
 const LENDING_END_LOAD: f64 = 0.5;
 /// The background pool is in a takeover while work that clients wait for has had this load for
-/// `MIN_TAKEOVER_INTERVAL_COUNT` intervals. One move is shorter than that.
-const MIN_TAKEOVER_LOAD: f64 = 0.5;
+/// `MIN_TAKEOVER_INTERVAL_COUNT` intervals. One move is shorter than that. The load excludes the
+/// time in sockets, which is about as long.
+const MIN_TAKEOVER_LOAD: f64 = 0.3;
 const MIN_TAKEOVER_INTERVAL_COUNT: u32 = 3;
 
 pub(crate) struct CpuPlan {
@@ -83,8 +84,8 @@ impl CpuPlan {
             let awaited_time = pools[1].get_awaited_task_time() - earlier_awaited_time;
             let awaited_load = awaited_time.div_duration_f64(start_time.elapsed());
             takeover_interval_count = match awaited_load > MIN_TAKEOVER_LOAD * own_cpu_count {
-                true => takeover_interval_count.saturating_add(1),
-                false => 0,
+                true => (takeover_interval_count + 1).min(2 * MIN_TAKEOVER_INTERVAL_COUNT),
+                false => takeover_interval_count.saturating_sub(1),
             };
             let loads: Vec<_> = (list_busy_times().into_iter().zip(earlier_times))
                 .map(|(time, earlier_time)| {

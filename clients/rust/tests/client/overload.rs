@@ -108,3 +108,18 @@ async fn waiting_reads_delay_neither_their_commit_nor_other_reads() {
     writer.submit(Lsn(2), 1, vec![]).unwrap().await.unwrap();
     expect_successes(waiters, 1200).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn retry_budget_drops_no_read_while_a_new_owner_catches_up() {
+    let cluster = MockCluster::start(1).await;
+    let database = cluster.open_database().await;
+    cluster.fail_over_to("server-b");
+    expect_successes(vec![spawn_read(&database, 0)], 1000).await;
+    cluster.lock_model().throttled_read_count = 500;
+    expect_successes(offer_reads(&database, 100, 1).await, 1000).await;
+
+    sleep(Duration::from_secs(10)).await;
+    cluster.lock_model().throttled_read_count = 500;
+    let outcomes = try_join_all(offer_reads(&database, 100, 1).await).await.unwrap();
+    assert!(outcomes.iter().all(|outcome| outcome.0 == Some(ErrorCode::Throttled)));
+}

@@ -89,9 +89,31 @@ pub async fn create_cluster_at_level(
 ) -> Result<ClusterId> {
     bucket.report_store_time_to(environment);
     let stores = Store::list_all(bucket, environment);
-    let (first_store, other_stores) = stores.split_first().expect("a bucket has a store");
-    try_join_all(stores.iter().map(Store::check_operations)).await?;
+    let probes = try_join_all(stores.iter().map(Store::check_operations));
+    // A restart is part of its databases' pause, so an existing cluster is checked beside the probes.
+    let check_existing_cluster = async {
+        let stored = stores[0].read_marker().await.ok().flatten();
+        let (marker, _) = stored.filter(|(marker, _)| marker.is_complete)?;
+        Some(check_markers(&stores, marker).await.map(|()| marker))
+    };
+    let (probe_result, existing_marker) = futures::join!(probes, check_existing_cluster);
+    probe_result?;
+    let marker = match existing_marker {
+        Some(result) => result?,
+        None => complete_cluster(bucket, &stores, initial_level).await?,
+    };
+    bucket.raise_format_level(marker.format_level);
+    bucket.bind_to_cluster(marker.cluster_id);
+    Ok(marker.cluster_id)
+}
 
+/// Creates the cluster or resumes its creation, and returns the marker of the first store.
+async fn complete_cluster(
+    bucket: &Bucket,
+    stores: &[Store<'_>],
+    initial_level: FormatLevel,
+) -> Result<ClusterMarker> {
+    let (first_store, other_stores) = stores.split_first().expect("a bucket has a store");
     // The first store is read last, because a concurrent creator writes it first.
     let mut is_existing_cluster = false;
     if first_store.read_marker().await?.is_none() {
@@ -110,13 +132,27 @@ pub async fn create_cluster_at_level(
         Some(stored) => stored,
         None if is_existing_cluster => return Err(first_store.create_missing_marker_error()),
         None => {
-            first_store.create_marker(ClusterId(environment.generate_u128()), initial_level).await?
+            first_store
+                .create_marker(ClusterId(first_store.environment.generate_u128()), initial_level)
+                .await?
         }
     };
-    first_store.check_conditions(first_marker).await?;
+    check_markers(stores, first_marker).await?;
+    if !first_marker.is_complete {
+        let content =
+            first_store.encode_marker(ClusterMarker { is_complete: true, ..first_marker });
+        // A conflict means that another process has completed the cluster.
+        let _ = first_store.bucket.replace(CLUSTER_KEY, &first_version, content).await?;
+    }
+    Ok(first_marker)
+}
+
+/// Checks the conditional writes of every store, and that the others have the cluster id of the first.
+async fn check_markers(stores: &[Store<'_>], first_marker: ClusterMarker) -> Result<()> {
+    stores[0].check_conditions(first_marker).await?;
 
     let expected = first_marker.cluster_id;
-    for store in other_stores {
+    for store in &stores[1..] {
         let (marker, _) = match store.read_marker().await? {
             Some(stored) => stored,
             None if first_marker.is_complete => return Err(store.create_missing_marker_error()),
@@ -125,16 +161,7 @@ pub async fn create_cluster_at_level(
         store.check_cluster_id(marker.cluster_id, expected)?;
         store.check_conditions(marker).await?;
     }
-
-    if !first_marker.is_complete {
-        let content =
-            first_store.encode_marker(ClusterMarker { is_complete: true, ..first_marker });
-        // A conflict means that another process has completed the cluster.
-        let _ = first_store.bucket.replace(CLUSTER_KEY, &first_version, content).await?;
-    }
-    bucket.raise_format_level(first_marker.format_level);
-    bucket.bind_to_cluster(expected);
-    Ok(expected)
+    Ok(())
 }
 
 /// Repeats [`verify_cluster`] for as long as the object storage is unavailable.

@@ -34,12 +34,11 @@ impl Attempt {
         let is_among_busiest = view.get_condition(&source.id).iter_busiest_ids().any(|it| it == id);
         let round_count = if is_among_busiest { MAX_PREFETCH_ROUND_COUNT } else { 1 };
         let timeout_s = match reason {
-            MoveReason::Request => 10,
-            MoveReason::Drain
-            | MoveReason::Refill
-            | MoveReason::Rebalance
-            | MoveReason::Shutdown => 3,
             MoveReason::Recovery => return None,
+            MoveReason::Request => 10,
+            // The largest databases start first, and share the destination with hundreds of others.
+            _ if is_among_busiest => 8,
+            _ => 3,
         };
         let deadline = Instant::now() + Duration::from_secs(timeout_s);
         let (mut latest_hot_set, mut is_round_short) = (None, false);

@@ -74,6 +74,8 @@ pub(crate) struct WorkerPool {
     config: PoolConfig,
     runtime: Handle,
     state: Mutex<PoolState>,
+    /// Orders the changes of affinity, which are too slow to make under the lock of `state`.
+    affinity_lock: Mutex<()>,
 }
 
 struct PoolState {
@@ -83,6 +85,9 @@ struct PoolState {
     /// Zero once the pool is stopped.
     target_worker_count: usize,
     cpus: Vec<usize>,
+    /// Whether each worker has CPUs of its own. Workers wake each other, so the kernel would
+    /// otherwise keep them all on one CPU.
+    divides_cpus: bool,
     task_time: Duration,
     /// The part of `task_time` for which a client was waiting.
     awaited_task_time: Duration,
@@ -99,6 +104,14 @@ struct Worker {
 impl PoolState {
     fn count_available_workers(&self) -> usize {
         self.workers.values().filter(|worker| !worker.is_stuck).count()
+    }
+
+    fn list_affinities(&self) -> Vec<(Pid, Vec<usize>)> {
+        let group_count = if self.divides_cpus { self.target_worker_count.max(1) } else { 1 };
+        let select_cpus =
+            |index| self.cpus.iter().copied().skip(index).step_by(group_count).collect();
+        let thread_ids = self.workers.values().filter_map(|worker| worker.thread_id);
+        thread_ids.zip((0..group_count).cycle().map(select_cpus)).collect()
     }
 
     fn take_idle_waker(&mut self) -> Option<Waker> {
@@ -119,10 +132,16 @@ impl WorkerPool {
             next_worker_id: 0,
             target_worker_count: config.worker_count.min(cpus.len()),
             cpus: cpus.clone(),
+            divides_cpus: false,
             task_time: Duration::ZERO,
             awaited_task_time: Duration::ZERO,
         });
-        let pool = Arc::new(Self { config, runtime: runtime.handle().clone(), state });
+        let pool = Arc::new(Self {
+            config,
+            runtime: runtime.handle().clone(),
+            state,
+            affinity_lock: Mutex::default(),
+        });
         let supervised_pool = pool.clone();
         thread::Builder::new().name("supervisor".into()).spawn(move || {
             set_affinity(None, &cpus);
@@ -143,10 +162,15 @@ impl WorkerPool {
             return;
         }
         state.target_worker_count = self.config.worker_count.min(cpus.len());
-        state.cpus.clone_from(&cpus);
-        let thread_ids: Vec<_> = state.workers.values().filter_map(|it| it.thread_id).collect();
+        (state.cpus, state.divides_cpus) = (cpus, true);
         drop(state);
-        thread_ids.into_iter().for_each(|thread_id| set_affinity(Some(thread_id), &cpus));
+        self.apply_affinities();
+    }
+
+    fn apply_affinities(&self) {
+        let _writer = self.affinity_lock.lock();
+        let affinities = self.state.lock().list_affinities();
+        affinities.iter().for_each(|(thread_id, cpus)| set_affinity(Some(*thread_id), cpus));
     }
 
     pub fn get_runtime(&self) -> &Handle {
@@ -228,10 +252,8 @@ impl WorkerPool {
     fn run_worker(&self, worker_id: WorkerId, runtime: &Runtime) {
         IS_WORKER_THREAD.set(true);
         (self.config.prepare_thread)();
-        let mut state = self.state.lock();
-        state.get_worker(worker_id).thread_id = Some(gettid());
-        set_affinity(None, &state.cpus);
-        drop(state);
+        self.state.lock().get_worker(worker_id).thread_id = Some(gettid());
+        self.apply_affinities();
 
         let mut runtime_poll_time = Instant::now();
         loop {
@@ -242,7 +264,7 @@ impl WorkerPool {
                     runtime.block_on(next_task).inspect(|_| runtime_poll_time = Instant::now())
                 }
             };
-            let Some(task) = task else { return };
+            let Some(task) = task else { return self.apply_affinities() };
             self.run_task(worker_id, task);
             if runtime_poll_time.elapsed() >= RUNTIME_POLL_INTERVAL {
                 // The first yield polls the sockets and timers, and the second runs what they woke.
