@@ -14,11 +14,14 @@ use crate::{
     partition::{estimate_page_count, find_last_stored_page, split_runs, sum_bytes},
 };
 
+/// A file below this part of the target size costs more as a request than as bytes.
+const SMALL_FILE_DIVISOR: u64 = 32;
+
 #[derive(Clone, Copy, Debug)]
 pub struct CompactionPolicy {
     /// The size of a full memory layer, of a delta file, and of the image of a partition.
     pub target_layer_bytes: u64,
-    /// This many small runs of similar size are merged.
+    /// This many small runs of similar size are merged, or twice as many in a large database.
     pub merge_run_count: usize,
     /// This many runs above an image get a new image, if they are three times its size.
     /// Three times as many get one regardless.
@@ -32,45 +35,77 @@ pub enum CompactionJob<L> {
     Image { pages: RangeInclusive<u64>, lsn: Lsn },
 }
 
+impl<L: LayerHandle> CompactionJob<L> {
+    /// Returns an estimate of the bytes that the job reads or writes, whichever is more.
+    pub fn estimate_bytes(&self, map: &LayerMap<L>) -> u64 {
+        match self {
+            Self::Merge { inputs } => sum_bytes(inputs),
+            Self::Image { pages, lsn } => {
+                let inputs = map.list_visible_files(pages, *lsn);
+                sum_bytes(&inputs)
+                    .max(estimate_page_count(&inputs, pages) * u64::from(map.page_size))
+            }
+        }
+    }
+}
+
 impl CompactionPolicy {
-    /// Returns the most useful job, or `None` if reads are cheap enough. With `forced_lsn`, jobs are
-    /// returned until every delta that starts below that LSN is below an image.
-    pub fn plan_job<L: LayerHandle>(
-        &self,
+    /// Returns jobs that can run at the same time, the most useful first, or none if reads are cheap
+    /// enough. With `forced_lsn`, there are jobs until every delta that starts below that LSN is
+    /// below an image.
+    pub fn plan_jobs<L: LayerHandle>(
+        mut self,
         map: &LayerMap<L>,
         forced_lsn: Option<Lsn>,
-    ) -> Option<CompactionJob<L>> {
-        let is_forced = |oldest_delta: Option<&Arc<L>>| {
+    ) -> impl Iterator<Item = CompactionJob<L>> {
+        // With so many partitions, a merge of full flushes still gives each a small file. Wider
+        // merges then save a whole tier. See `journal/large-database-compaction.md`.
+        if map.partitions.len() > SMALL_FILE_DIVISOR as usize * self.merge_run_count {
+            self.merge_run_count *= 2;
+        }
+        let is_forced = move |oldest_delta: Option<&Arc<L>>| {
             oldest_delta.is_some_and(|layer| Some(layer.get_descriptor().start_lsn) < forced_lsn)
         };
-        if let Some(job) = self.plan_recent_merge(map, is_forced(map.recent_deltas.first())) {
-            return Some(job);
-        }
+        // The commit table of a streamed commit is rewritten now that the commit is durable.
+        let provisional = map.provisional_layers.iter().find(|layer| !layer.is_damaged());
+        let is_recent = |layer| map.recent_deltas.iter().any(|recent| Arc::ptr_eq(recent, layer));
+        let is_urgent = provisional.is_some() || is_forced(map.recent_deltas.first());
+        let first_job = match provisional.filter(|layer| !is_recent(layer)) {
+            Some(layer) => Some(CompactionJob::Merge { inputs: vec![layer.clone()] }),
+            None => self.plan_recent_merge(map, is_urgent),
+        };
+        let max_partition_count = if is_urgent && first_job.is_some() { 0 } else { usize::MAX };
         // Below the recent deltas, an image needs the files of its own partition only.
         let image_lsn = (map.recent_deltas.first())
             .map_or(map.flushed.lsn, |layer| layer.get_descriptor().start_lsn);
         let min_run_count =
             if forced_lsn.is_some() { 1 } else { self.merge_run_count.min(self.image_run_count) };
-        let mut deepest_first = map.partitions_by_depth.range((min_run_count, 0)..).rev();
-        deepest_first.find_map(|&(run_count, first_page)| {
-            let pages = map.get_partition_pages(first_page);
-            let (image, deltas) = map.get_partition(first_page).list_visible_layers(Lsn::MAX);
-            let is_forced = is_forced(deltas.last().copied());
-            self.plan_partition_merge(map, &pages, &deltas, is_forced).or_else(|| {
-                let layers = deltas.iter().copied().chain(image);
-                let image_bytes = estimate_page_count(layers, &pages) * u64::from(map.page_size);
-                let is_due = run_count >= 3 * self.image_run_count
-                    || (run_count >= self.image_run_count
-                        && sum_bytes(deltas.iter().copied()) >= 3 * image_bytes)
-                    || is_forced;
-                let is_new = image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn);
-                (is_due
-                    && is_new
-                    && image_lsn >= map.oldest_lsn
-                    && map.is_intact(&pages, image_lsn))
-                .then_some(CompactionJob::Image { pages, lsn: image_lsn })
-            })
-        })
+        let deepest_first = map.partitions_by_depth.range((min_run_count, 0)..).rev();
+        let partition_jobs =
+            deepest_first.take(max_partition_count).filter_map(move |&(run_count, first_page)| {
+                let pages = map.get_partition_pages(first_page);
+                let (image, deltas) = map.get_partition(first_page).list_visible_layers(Lsn::MAX);
+                let is_forced = is_forced(deltas.last().copied());
+                self.plan_partition_merge(map, &pages, &deltas, is_forced).or_else(|| {
+                    let layers = deltas.iter().copied().chain(image);
+                    let image_bytes =
+                        estimate_page_count(layers, &pages) * u64::from(map.page_size);
+                    // A larger partition is sparse or compressible, and its image will divide it.
+                    let image_bytes = image_bytes.min(2 * self.target_layer_bytes);
+                    let is_due = run_count >= 3 * self.image_run_count
+                        || (run_count >= self.image_run_count
+                            && sum_bytes(deltas.iter().copied()) >= 3 * image_bytes)
+                        || is_forced;
+                    let is_new =
+                        image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn);
+                    (is_due
+                        && is_new
+                        && image_lsn >= map.oldest_lsn
+                        && map.is_intact(&pages, image_lsn))
+                    .then_some(CompactionJob::Image { pages, lsn: image_lsn })
+                })
+            });
+        first_job.into_iter().chain(partition_jobs)
     }
 
     /// Plans the merge of the oldest recent deltas into the partitions.
@@ -222,7 +257,8 @@ impl<'a, L: LayerHandle> PartitionPlanner<'a, L> {
             partition_count += 1;
         }
         let planner = Self::new(map, policy);
-        let has_large_files = byte_count >= partition_count * (policy.target_layer_bytes / 32);
+        let has_large_files =
+            byte_count >= partition_count * (policy.target_layer_bytes / SMALL_FILE_DIVISOR);
         if map.recent_deltas.is_empty() && (partition_count <= 2 || has_large_files) {
             return planner;
         }

@@ -1,5 +1,7 @@
 //! Builds a delta or image file in memory.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use pagestore_manifest::{CommitRange, Extent, LayerDescriptor, LayerKind, ObjectName};
 use pagestore_types::{
@@ -10,9 +12,10 @@ use pagestore_types::{
 use zerocopy::IntoBytes;
 
 use crate::{
-    ChecksumKind, Chunk, FileContent, IndexEntry, Shrink, Summary,
+    ChecksumKind, Chunk, FileContent, IndexEntry, PageReplay, Shrink, Summary,
     block::{CommitBlockReference, CommitEntry, IndexBlockReference, MAX_CHUNK_BYTES, SummaryV1},
     page_filter::PageFilter,
+    page_replay::ZEROS,
 };
 
 /// Ends every layer file, after the summary and its length.
@@ -22,6 +25,33 @@ const PIECE_BYTES: usize = 256 << 10;
 /// A piece ends once less than this is free. A larger block makes its piece grow.
 const MIN_FREE_PIECE_BYTES: usize = 26 << 10;
 const MIN_COMPRESSED_CHUNK_BYTES: usize = 512;
+/// A page is sparse if its nonzero words take at most this part of it as records.
+const SPARSE_PAGE_DIVISOR: usize = 8;
+const WRITE_HEADER_BYTES: usize = 8;
+
+/// Returns the ranges of `page` outside which it is zeros, if it is sparse.
+fn find_nonzero_ranges(page: &[u8]) -> Option<Vec<Range<usize>>> {
+    const GROUP_BYTES: usize = 512;
+    const WORD_BYTES: usize = 8;
+    let (mut ranges, mut remaining_bytes) =
+        (Vec::<Range<usize>>::new(), page.len() / SPARSE_PAGE_DIVISOR);
+    let groups = page.chunks(GROUP_BYTES).enumerate();
+    for (group_index, group) in groups.filter(|(_, group)| **group != ZEROS[..group.len()]) {
+        let words = group.as_chunks::<WORD_BYTES>().0.iter().enumerate();
+        for (word_index, _) in words.filter(|(_, word)| **word != [0; WORD_BYTES]) {
+            let start = group_index * GROUP_BYTES + word_index * WORD_BYTES;
+            remaining_bytes = remaining_bytes.checked_sub(WORD_BYTES)?;
+            match ranges.last_mut().filter(|range| range.end == start) {
+                Some(range) => range.end += WORD_BYTES,
+                None => {
+                    remaining_bytes = remaining_bytes.checked_sub(WRITE_HEADER_BYTES)?;
+                    ranges.push(start..start + WORD_BYTES);
+                }
+            }
+        }
+    }
+    Some(ranges)
+}
 
 /// The commits of one LSN range, preceded by the commit at which the range starts.
 #[derive(Clone, Debug, Default)]
@@ -67,6 +97,7 @@ struct OpenChunk {
 /// Accepts operations sorted by page, and in log order within a page.
 pub struct LayerFileWriter {
     page_size: PageSize,
+    format_level: FormatLevel,
     /// For chunks and the summary.
     checksum_kind: ChecksumKind,
     /// `None` disables compression.
@@ -84,6 +115,7 @@ impl LayerFileWriter {
     pub fn new(page_size: PageSize, is_compressed: bool, format_level: FormatLevel) -> Self {
         Self {
             page_size,
+            format_level,
             checksum_kind: if format_level >= FormatLevel::V2 {
                 ChecksumKind::Xxh3
             } else {
@@ -133,6 +165,30 @@ impl LayerFileWriter {
         }
     }
 
+    /// Adds a page to an image file, and returns its size before compression. A sparse page is
+    /// stored as writes to a page of zeros, so that an image costs what its pages contain.
+    pub fn push_page(&mut self, page: u64, lsn: Lsn, data: &[u8]) -> usize {
+        match find_nonzero_ranges(data) {
+            Some(ranges) if ranges.is_empty() => 0,
+            Some(ranges) if self.format_level >= FormatLevel::V2 => {
+                let mut byte_count = size_of::<IndexEntry>();
+                for range in ranges {
+                    byte_count += WRITE_HEADER_BYTES + range.len();
+                    self.push(
+                        page,
+                        lsn,
+                        Operation::Write { offset: range.start as u32, data: &data[range] },
+                    );
+                }
+                byte_count
+            }
+            _ => {
+                self.push(page, lsn, Operation::Image { data });
+                data.len()
+            }
+        }
+    }
+
     /// An image after every two pages' worth of records bounds replay, and adds at most half to
     /// the size of the log.
     #[inline]
@@ -149,17 +205,13 @@ impl LayerFileWriter {
         Some((chunk.page, chunk.last_lsn))
     }
 
-    /// If the open chunk starts with an image, returns its LSN and the result of applying the
-    /// chunk's records to it. That is the page unless a shrink has dropped it in between.
-    pub fn replay_open_chunk(&self) -> Option<(Lsn, Bytes)> {
+    /// If the open chunk starts with an image, returns its LSN and the replay of the
+    /// chunk's records on it. The result is the page unless a shrink has dropped it in between.
+    pub fn replay_open_chunk(&self) -> Option<(Lsn, PageReplay)> {
         let open_chunk = self.open_chunk.as_ref().filter(|chunk| chunk.image_length > 0)?;
         let content = &self.content[open_chunk.offset..];
         let chunk = Chunk::decode(content, open_chunk.image_length, self.page_size).ok()?;
-        let mut page = chunk.get_image()?.to_vec();
-        for (_, operation) in chunk.iter_records(open_chunk.first_lsn) {
-            operation.apply(&mut page);
-        }
-        Some((open_chunk.first_lsn, page.into()))
+        Some((open_chunk.first_lsn, PageReplay::new(Bytes::new(), chunk)))
     }
 
     fn end_chunk(&mut self, next_page: Option<u64>) {

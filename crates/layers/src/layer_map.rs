@@ -52,6 +52,8 @@ pub struct LayerMap<L> {
     pub page_size: PageSize,
     /// Reads below this LSN are refused.
     pub oldest_lsn: Lsn,
+    /// Garbage collection has examined the files that end at or below this LSN.
+    pub collected_lsn: Lsn,
     /// The last commit that the files hold.
     pub flushed: CommitInfo,
     /// In LSN order. All but the last are frozen.
@@ -66,7 +68,10 @@ pub struct LayerMap<L> {
     pub(crate) commit_layers: OrdMap<Lsn, Arc<L>>,
     /// The commit layers that have a shrink, keyed by start LSN.
     pub(crate) shrink_layers: OrdMap<Lsn, Arc<L>>,
-    files: OrdMap<LayerId, Arc<L>>,
+    /// The commit layers that were written before their commit was durable.
+    pub(crate) provisional_layers: Vec<Arc<L>>,
+    /// Keyed by end LSN, which is the order in which they expire.
+    pub(crate) files: OrdMap<(Lsn, LayerId), Arc<L>>,
     stored_bytes: u64,
 }
 
@@ -79,6 +84,7 @@ impl<L> Clone for LayerMap<L> {
             partitions_by_depth: self.partitions_by_depth.clone(),
             commit_layers: self.commit_layers.clone(),
             shrink_layers: self.shrink_layers.clone(),
+            provisional_layers: self.provisional_layers.clone(),
             files: self.files.clone(),
             ..*self
         }
@@ -90,6 +96,7 @@ impl<L: LayerHandle> LayerMap<L> {
         Self {
             page_size,
             oldest_lsn,
+            collected_lsn: Lsn::ZERO,
             flushed,
             memory_layers: Vec::new(),
             recent_deltas: Vec::new(),
@@ -97,6 +104,7 @@ impl<L: LayerHandle> LayerMap<L> {
             partitions_by_depth: OrdSet::unit((0, 0)),
             commit_layers: OrdMap::new(),
             shrink_layers: OrdMap::new(),
+            provisional_layers: Vec::new(),
             files: OrdMap::new(),
             stored_bytes: 0,
         }
@@ -152,12 +160,16 @@ impl<L: LayerHandle> LayerMap<L> {
         }
         if let Some(commits) = &descriptor.commits {
             self.commit_layers.insert(descriptor.start_lsn, layer.clone());
+            if descriptor.name.is_provisional() {
+                self.provisional_layers.push(layer.clone());
+            }
             if commits.min_shrunk_page_count.is_some() {
                 self.shrink_layers.insert(descriptor.start_lsn, layer.clone());
             }
         }
         self.stored_bytes += descriptor.byte_count;
-        let replaced = self.files.insert(descriptor.name.id, layer.clone());
+        self.collected_lsn = self.collected_lsn.min(Lsn(descriptor.end_lsn.0.saturating_sub(1)));
+        let replaced = self.files.insert((descriptor.end_lsn, descriptor.name.id), layer.clone());
         assert!(replaced.is_none(), "layer name {} is reused", descriptor.name);
     }
 
@@ -174,9 +186,8 @@ impl<L: LayerHandle> LayerMap<L> {
             .map(|other| other.first_page.max(delta.first_page))
     }
 
-    pub fn remove_file(&mut self, id: LayerId) -> Option<Arc<L>> {
-        let layer = self.files.remove(&id)?;
-        let descriptor = layer.get_descriptor();
+    pub fn remove_file(&mut self, descriptor: &LayerDescriptor) -> Option<Arc<L>> {
+        let layer = self.files.remove(&(descriptor.end_lsn, descriptor.name.id))?;
         match self.recent_deltas.iter().position(|recent| Arc::ptr_eq(recent, &layer)) {
             Some(index) => drop(self.recent_deltas.remove(index)),
             None => self.update_partitions(descriptor, |partition| partition.remove(descriptor)),
@@ -184,6 +195,7 @@ impl<L: LayerHandle> LayerMap<L> {
         if descriptor.commits.is_some() {
             self.commit_layers.remove(&descriptor.start_lsn);
             self.shrink_layers.remove(&descriptor.start_lsn);
+            self.provisional_layers.retain(|other| !Arc::ptr_eq(other, &layer));
         }
         self.stored_bytes -= descriptor.byte_count;
         Some(layer)

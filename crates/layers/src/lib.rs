@@ -16,6 +16,7 @@ mod layer_file;
 mod layer_map;
 mod memory_layer;
 mod page_filter;
+mod page_replay;
 mod partition;
 mod reconstruct;
 mod record_index;
@@ -23,6 +24,7 @@ mod retention_policy;
 mod shrink_list;
 mod source;
 mod validation;
+mod written_pages;
 
 pub use block::{
     Block, BlockAddress, BlockKind, Chunk, IndexEntry, LayerIdentity, Shrink, Summary,
@@ -38,5 +40,6 @@ pub use layer_file::{
 };
 pub use layer_map::{LayerHandle, LayerMap};
 pub use memory_layer::{AppendOutcome, MemoryContent, MemoryLayer};
+pub use page_replay::PageReplay;
 pub use source::{BaseKey, BlockSource};
 pub use validation::validate_descriptors;

@@ -4,15 +4,19 @@
 //! one attempt requests the blocks of all layers and they can be fetched concurrently.
 //!
 //! The work of one attempt on a memory layer is bounded. If a page has too many records above its
-//! last replayed image, the attempt only makes the next image, and the caller repeats it.
+//! last replayed image, the attempt only makes the next image, and the caller repeats it. A long
+//! replay of chunks is handed to the source, which runs it in slices before the next attempt.
 
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use pagestore_types::{Lsn, Operation};
+use pagestore_types::Lsn;
 use smallvec::SmallVec;
 
-use crate::{BaseKey, BlockSource, Chunk, LayerHandle, LayerMap, MemoryLayer};
+use crate::{
+    BaseKey, BlockSource, Chunk, LayerHandle, LayerMap, MemoryLayer, PageReplay,
+    page_replay::{ChunkRecords, PageBuffer, SLICE_WORK, ZEROS},
+};
 
 /// In a memory layer, a page can have a base after every so many records. A read leaves the last
 /// one that it passes, for the next read of the latest version.
@@ -25,16 +29,13 @@ const MIN_WORK_FOR_BASE: usize = 24;
 /// The work of finding a chunk, where that of applying a record is 1.
 const CHUNK_WORK: usize = 10;
 
-static ZEROS: [u8; 65_536] = [0; 65_536];
-
 struct MemoryStep<'a> {
     layer: &'a MemoryLayer,
     record_indexes: Range<usize>,
 }
 
 struct ChunkStep {
-    chunk: Chunk,
-    first_lsn: Lsn,
+    records: ChunkRecords,
     /// Set if the page is in its final state of the file after this step.
     base_key: Option<BaseKey>,
 }
@@ -100,7 +101,7 @@ impl<L: LayerHandle> LayerMap<L> {
         }
         let is_final = !search.is_intermediate;
         (!search.is_incomplete)
-            .then(|| search.replay(self.page_size.as_usize(), source))
+            .then(|| search.replay(self.page_size.as_usize(), source))?
             .filter(|_| is_final)
     }
 }
@@ -147,7 +148,7 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Collects the chunks of one file. Its images at or below `floor_lsn` are ignored.
+    /// Collects the chunks of one file. Its images and records at or below `floor_lsn` are ignored.
     fn search_file<L: LayerHandle>(
         &mut self,
         layer: &Arc<L>,
@@ -183,7 +184,14 @@ impl<'a> Search<'a> {
             }
             match chunk {
                 Some(chunk) => {
-                    self.chunk_steps.push(ChunkStep { chunk, first_lsn, base_key: base_key.take() })
+                    let records = ChunkRecords {
+                        chunk,
+                        first_lsn,
+                        floor_lsn,
+                        lsn: self.lsn,
+                        applied_count: 0,
+                    };
+                    self.chunk_steps.push(ChunkStep { records, base_key: base_key.take() });
                 }
                 None => self.is_incomplete = true,
             }
@@ -192,19 +200,27 @@ impl<'a> Search<'a> {
         self.is_incomplete |= outcome.is_none();
     }
 
-    fn replay<L: LayerHandle>(self, page_size: usize, source: &mut impl BlockSource<L>) -> Bytes {
-        let base = self.base.unwrap_or(Bytes::from_static(&ZEROS[..page_size]));
-        let mut page = PageBuffer { base, copy: Vec::new() };
+    fn replay<L: LayerHandle>(
+        mut self,
+        page_size: usize,
+        source: &mut impl BlockSource<L>,
+    ) -> Option<Bytes> {
+        let mut page =
+            PageBuffer::new(self.base.unwrap_or(Bytes::from_static(&ZEROS[..page_size])));
         let newest_base_index = self.chunk_steps.iter().position(|step| step.base_key.is_some());
-        let mut work = 0;
-        for (index, step) in self.chunk_steps.iter().enumerate().rev() {
-            let records = step.chunk.iter_records(step.first_lsn);
-            let records = records.skip_while(|&(lsn, _)| lsn <= self.floor_lsn);
-            for (_, operation) in records.take_while(|&(lsn, _)| lsn <= self.lsn) {
-                page.apply(operation);
-                work += 1;
+        let (mut work, mut remaining_slice_work) = (0, SLICE_WORK);
+        for index in (0..self.chunk_steps.len()).rev() {
+            let step = &mut self.chunk_steps[index];
+            if !step.records.apply_records(&mut page, &mut remaining_slice_work) {
+                let chunks = self.chunk_steps[..=index].iter().map(|step| step.records.clone());
+                let replay = PageReplay { page, chunks: chunks.collect() };
+                page = PageBuffer::new(source.get_replay_result(self.page, self.lsn, replay)?);
+                if let Some(key) = self.chunk_steps[0].base_key {
+                    source.put_base(key, page.as_slice());
+                }
+                break;
             }
-            work += CHUNK_WORK;
+            work += step.records.applied_count + CHUNK_WORK;
             if let Some(key) = step.base_key.filter(|_| Some(index) == newest_base_index)
                 && work >= MIN_WORK_FOR_BASE
             {
@@ -234,27 +250,6 @@ impl<'a> Search<'a> {
                 }
             }
         }
-        if page.copy.is_empty() { page.base } else { page.copy.into() }
-    }
-}
-
-/// A page that is copied on its first change.
-struct PageBuffer {
-    base: Bytes,
-    copy: Vec<u8>,
-}
-
-impl PageBuffer {
-    #[inline]
-    fn apply(&mut self, operation: Operation<'_>) {
-        if self.copy.is_empty() {
-            // This copies nothing if the base was decompressed for this read.
-            self.copy = std::mem::take(&mut self.base).into();
-        }
-        operation.apply(&mut self.copy);
-    }
-
-    fn as_slice(&self) -> &[u8] {
-        if self.copy.is_empty() { &self.base } else { &self.copy }
+        Some(page.into_bytes())
     }
 }

@@ -1,8 +1,15 @@
 //! Decides which history has expired and which files garbage collection can drop.
+//!
+//! A partition has something new to collect only when one of its files has expired. So only the
+//! partitions of the files between `collected_lsn` and `oldest_lsn` are examined.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use pagestore_types::{Lsn, Timestamp};
+use pagestore_manifest::LayerId;
+use pagestore_types::{LogId, Lsn, Timestamp};
 
 use crate::{
     BlockSource, CompactionJob, LayerHandle, LayerMap,
@@ -10,10 +17,18 @@ use crate::{
     partition::{estimate_page_count, sum_bytes},
 };
 
+/// Returns the longest delay from the time of a commit of a commit layer until it was durable.
+fn get_durability_delay_us<L: LayerHandle>(layer: &Arc<L>) -> u64 {
+    // Compaction replaces a provisional layer by one that has the delay, unless it is unreadable.
+    match layer.get_descriptor().name.is_provisional() && !layer.is_damaged() {
+        true => u64::MAX,
+        false => get_commit_range(layer).max_durability_delay_us,
+    }
+}
+
 /// Returns a time by which every commit of a commit layer had become durable.
 fn get_durable_time<L: LayerHandle>(layer: &Arc<L>) -> Timestamp {
-    let commits = get_commit_range(layer);
-    Timestamp(commits.end_time.0.saturating_add(commits.max_durability_delay_us))
+    Timestamp(get_commit_range(layer).end_time.0.saturating_add(get_durability_delay_us(layer)))
 }
 
 impl<L: LayerHandle> LayerMap<L> {
@@ -45,7 +60,7 @@ impl<L: LayerHandle> LayerMap<L> {
         if layer.is_damaged() {
             return Some(layer.get_descriptor().start_lsn.max(self.oldest_lsn));
         }
-        let delay_us = get_commit_range(layer).max_durability_delay_us;
+        let delay_us = get_durability_delay_us(layer);
         let was_durable = |_, time: Timestamp| time.0.saturating_add(delay_us) <= cutoff_time.0;
         Some(search_commit_table(layer, source, was_durable)?.lsn.max(self.oldest_lsn))
     }
@@ -66,14 +81,36 @@ impl<L: LayerHandle> LayerMap<L> {
                 >= get_commit_range(shrink_layer).min_shrunk_page_count
     }
 
-    /// Plans an image at `oldest_lsn` for a partition whose expired files are worth replacing.
+    /// Returns the first pages of the partitions that garbage collection must examine.
+    fn list_uncollected_partitions(&self) -> BTreeSet<u64> {
+        let first_key = (self.collected_lsn.next(), LayerId { log_id: LogId(0), sequence: 0 });
+        let expired_ranges =
+            (self.files.range(first_key..).map(|(_, layer)| layer.get_descriptor()))
+                .take_while(|layer| layer.end_lsn <= self.oldest_lsn)
+                .map(|layer| layer.first_page..=layer.last_page);
+        // A shrink is in the first partition, and concerns all those with pages that it dropped.
+        let shrunk_page_counts = self
+            .iter_expired_shrink_layers()
+            .filter_map(|layer| get_commit_range(layer).min_shrunk_page_count);
+        let shrink_ranges = shrunk_page_counts.min().map(|page| [0..=0, page..=u64::MAX]);
+        (expired_ranges.chain(shrink_ranges.into_iter().flatten()))
+            .flat_map(|pages| self.iter_partitions(pages).map(|(pages, _)| *pages.start()))
+            .collect()
+    }
+
+    /// Plans an image at `oldest_lsn` for each partition whose expired files are worth replacing.
     ///
     /// Garbage is tolerated up to a quarter of the retained files plus a sixteenth of the image, so
     /// that a small change does not rewrite a partition. No delta that ends at or below
     /// `erasure_lsn` is tolerated.
-    pub fn plan_retention_image(&self, erasure_lsn: Lsn) -> Option<CompactionJob<L>> {
-        let lsn = Some(self.oldest_lsn).filter(|&lsn| lsn > Lsn::ZERO)?;
-        self.iter_partitions(0..=u64::MAX).find_map(|(pages, partition)| {
+    pub fn plan_retention_images(
+        &self,
+        erasure_lsn: Lsn,
+    ) -> impl Iterator<Item = CompactionJob<L>> {
+        let lsn = self.oldest_lsn;
+        self.list_uncollected_partitions().into_iter().filter_map(move |first_page| {
+            let (pages, partition) =
+                (self.get_partition_pages(first_page), self.get_partition(first_page));
             let (image, mut expired) = partition.list_visible_layers(lsn);
             expired.retain(|layer| layer.get_descriptor().end_lsn <= lsn);
             let oldest_delta = expired
@@ -125,7 +162,16 @@ impl<L: LayerHandle> LayerMap<L> {
         // Recent deltas are merged as one LSN range, so dropping an empty one would leave a gap.
         let is_recent =
             |layer: &Arc<L>| self.recent_deltas.iter().any(|recent| Arc::ptr_eq(recent, layer));
-        self.iter_files()
+        let mut expired = BTreeMap::new();
+        for first_page in self.list_uncollected_partitions() {
+            let partition = self.get_partition(first_page);
+            let deltas = partition.deltas.range(..(self.oldest_lsn, 0)).map(|(_, layer)| layer);
+            let images = partition.images.range(..self.oldest_lsn).map(|(_, layer)| layer);
+            expired
+                .extend(deltas.chain(images).map(|layer| (layer.get_descriptor().name.id, layer)));
+        }
+        expired
+            .into_values()
             .filter(is_superseded)
             .filter(|layer| !is_recent(layer))
             .filter(|layer| !is_shrink_needed(layer))
@@ -136,13 +182,57 @@ impl<L: LayerHandle> LayerMap<L> {
 
 #[cfg(test)]
 mod tests {
-    use pagestore_manifest::{LayerId, LayerKind, ObjectName};
+    use std::cell::Cell;
+
+    use pagestore_manifest::{LayerDescriptor, LayerKind, ObjectName};
     use pagestore_types::{
-        CommitInfo, DatabaseId, Generation, LogId, Operation, PageSize, envelope::FormatLevel,
+        CommitInfo, DatabaseId, Generation, Operation, PageSize, envelope::FormatLevel,
     };
 
     use super::*;
     use crate::{CommitTable, LayerFileWriter};
+
+    /// Counts how often the map looks at a file.
+    struct CountedLayer(LayerDescriptor);
+
+    thread_local!(static ACCESS_COUNT: Cell<u64> = const { Cell::new(0) });
+
+    impl LayerHandle for CountedLayer {
+        fn get_descriptor(&self) -> &LayerDescriptor {
+            ACCESS_COUNT.set(ACCESS_COUNT.get() + 1);
+            &self.0
+        }
+    }
+
+    #[test]
+    fn the_cost_of_a_collection_does_not_depend_on_the_partition_count() {
+        let create_image = |page: u64, lsn: u64| {
+            let mut file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
+            file.push_page(page, Lsn(lsn), &[1; 512]);
+            let name = ObjectName {
+                generation: Generation(1),
+                id: LayerId { log_id: LogId(1), sequence: page * 10 + lsn },
+            };
+            let (lsns, table) = ((Lsn(lsn), Lsn(lsn)), CommitTable::default());
+            Arc::new(CountedLayer(
+                file.finish(DatabaseId(1), name, LayerKind::Image, lsns, &table).0,
+            ))
+        };
+        let count_accesses = |partition_count: u64| {
+            let flushed =
+                CommitInfo { lsn: Lsn(2), time: Timestamp(0), page_count: partition_count };
+            let mut map = LayerMap::new(PageSize::MIN, flushed, Lsn(2));
+            map.insert_files((0..partition_count).map(|page| create_image(page, 1)));
+            map.collected_lsn = Lsn(1);
+            map.insert_files([create_image(5, 2)]);
+            ACCESS_COUNT.set(0);
+            assert_eq!(map.plan_retention_images(Lsn::ZERO).count(), 0);
+            let garbage = map.list_garbage();
+            assert_eq!(Vec::from_iter(garbage.iter().map(|layer| layer.0.name.id.sequence)), [51]);
+            ACCESS_COUNT.get()
+        };
+        assert_eq!(count_accesses(10_000), count_accesses(10));
+    }
 
     #[test]
     fn expired_empty_delta_between_recent_deltas_is_kept() {

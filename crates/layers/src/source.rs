@@ -6,7 +6,9 @@ use bytes::Bytes;
 use pagestore_manifest::LayerId;
 use pagestore_types::{CommitInfo, Lsn};
 
-use crate::{Block, BlockAddress, Chunk, IndexEntry, LayerHandle, Summary, block::CommitEntry};
+use crate::{
+    Block, BlockAddress, Chunk, IndexEntry, LayerHandle, PageReplay, Summary, block::CommitEntry,
+};
 
 /// Identifies the state of a page at one position in one layer. Since layers only grow, that
 /// state never changes, and a cached copy needs no invalidation.
@@ -40,6 +42,17 @@ pub trait BlockSource<L: LayerHandle> {
 
     /// Offers a reconstructed page that would shorten later reads.
     fn put_base(&mut self, key: BaseKey, page: &[u8]);
+
+    /// Returns the result of the long `replay` that a read of `page` at `lsn` needs. Returning
+    /// `None` obliges the source to run it before the next attempt.
+    fn get_replay_result(
+        &mut self,
+        _page: u64,
+        _lsn: Lsn,
+        mut replay: PageReplay,
+    ) -> Option<Bytes> {
+        std::iter::repeat_with(|| replay.run_slice()).flatten().next()
+    }
 
     #[inline]
     fn get_summary<'a>(&mut self, layer: &'a Arc<L>) -> Option<Cow<'a, Arc<Summary>>> {

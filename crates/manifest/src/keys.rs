@@ -25,7 +25,22 @@ pub struct ObjectName {
     pub id: LayerId,
 }
 
+/// Part of the sequence number. No process allocates 2^39 names.
+const PROVISIONAL_FLAG: u64 = 1 << 39;
+
 impl ObjectName {
+    #[must_use]
+    pub fn into_provisional(mut self) -> Self {
+        self.id.sequence |= PROVISIONAL_FLAG;
+        self
+    }
+
+    /// Returns whether the object was written before its records were known to be a whole, durable
+    /// commit. Unless a manifest lists it, it proves nothing about the database.
+    pub fn is_provisional(self) -> bool {
+        self.id.sequence & PROVISIONAL_FLAG != 0
+    }
+
     /// Parses the last component of a key or path, ignoring its extension.
     pub fn parse(key: &str) -> Option<Self> {
         let (stem, _extension) = key.rsplit('/').next()?.split_once('.')?;

@@ -85,9 +85,16 @@ impl LayerCatalog {
         mut allocate_name: impl FnMut() -> ObjectName,
     ) -> Vec<Arc<LayerList>> {
         let is_removed = |layer: &Arc<LayerDescriptor>| edit.removed.contains(&layer.name.id);
-        if manifest.layers.iter().filter(|layer| is_removed(layer)).count() < edit.removed.len() {
-            for list in self.lists.extract_if(.., |list| list.layers.iter().any(is_removed)) {
-                manifest.layers.extend_from_slice(&list.layers);
+        let count_removed = |layers: &[_]| layers.iter().filter(|layer| is_removed(layer)).count();
+        let mut found_count = count_removed(&manifest.layers);
+        // Lists that never change collect at the front, where the search rarely arrives.
+        for index in (0..self.lists.len()).rev() {
+            if found_count == edit.removed.len() {
+                break;
+            }
+            if let removed_count @ 1.. = count_removed(&self.lists[index].layers) {
+                found_count += removed_count;
+                manifest.layers.extend_from_slice(&self.lists.remove(index).layers);
             }
         }
         manifest.layers.retain(|layer| !is_removed(layer));

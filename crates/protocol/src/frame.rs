@@ -24,6 +24,7 @@ pub(crate) mod kind {
     pub const GET_STATUS: u32 = 7;
     pub const SERVER_CONTROL: u32 = 8;
     pub const CONTROLLER_CONTROL: u32 = 9;
+    pub const STREAM_PART: u32 = 10;
 
     pub const ERROR: u32 = 128;
     pub const WELCOME: u32 = 129;

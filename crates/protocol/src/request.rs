@@ -4,7 +4,9 @@ use std::slice;
 
 use bytes::Bytes;
 use pagestore_types::ErrorCode;
-use pagestore_types::{ApiError, Commit, DatabaseId, Lsn, RecordBatch, WriterEpoch, WriterToken};
+use pagestore_types::{
+    ApiError, Commit, DatabaseId, Lsn, RecordBatch, StreamId, WriterEpoch, WriterToken,
+};
 use smallvec::SmallVec;
 
 use crate::{
@@ -38,6 +40,8 @@ pub enum Request {
     CommitPart { database_id: DatabaseId, batch: RecordBatch },
     /// Answered with `Committed`.
     Commit(CommitRequest),
+    /// Records of a streamed commit. Answered with the JSON of a `StreamState`.
+    StreamPart { database_id: DatabaseId, stream_id: StreamId, part_index: u64, batch: RecordBatch },
     /// Answered with the JSON of a `DatabaseStatus`.
     GetStatus { database_id: DatabaseId },
     /// A control message for a page server. Answered with JSON.
@@ -116,6 +120,7 @@ impl Request {
             }
             Self::OpenWriter { database_id, .. }
             | Self::CommitPart { database_id, .. }
+            | Self::StreamPart { database_id, .. }
             | Self::Commit(CommitRequest { database_id, .. }) => {
                 Permission::Database(*database_id, Access::Write)
             }
@@ -129,7 +134,9 @@ impl Request {
         match self {
             Self::ReadPages(ReadRequest { timeout_ms: 0, .. }) => RequestClass::Read,
             Self::ReadPages(_) => RequestClass::Wait,
-            Self::CommitPart { .. } | Self::Commit(_) => RequestClass::Commit,
+            Self::CommitPart { .. } | Self::Commit(_) | Self::StreamPart { .. } => {
+                RequestClass::Commit
+            }
             Self::Server { request, .. } => match **request {
                 ServerRequest::ReadChanges { timeout_ms: 1.., .. } => RequestClass::Wait,
                 ServerRequest::ReserveCommit(reservation)
@@ -146,7 +153,7 @@ impl Request {
     /// Returns the bytes that this request takes from the connection's credit window.
     pub(crate) fn get_record_bytes(&self) -> usize {
         match self {
-            Self::CommitPart { batch, .. } => batch.0.len(),
+            Self::CommitPart { batch, .. } | Self::StreamPart { batch, .. } => batch.0.len(),
             Self::Commit(request) => request.commit.get_byte_count(),
             _ => 0,
         }
@@ -168,6 +175,12 @@ impl Request {
                 batch: read_batch(&mut fields, &frame.payload),
             },
             kind::COMMIT => Self::Commit(decode_commit(&mut fields, &frame.payload)?),
+            kind::STREAM_PART => Self::StreamPart {
+                database_id: read_database_id(&mut fields)?,
+                stream_id: StreamId(fields.read_u128("stream_id")?),
+                part_index: fields.read_u64("part_index")?,
+                batch: read_batch(&mut fields, &frame.payload),
+            },
             kind::GET_STATUS => Self::GetStatus { database_id: read_database_id(&mut fields)? },
             kind::SERVER_CONTROL => Self::Server {
                 database_id: read_database_id(&mut fields)?,
@@ -250,6 +263,14 @@ impl FrameWriter {
                 self.push_commit_part(request_id, *database_id, batch);
             }
             Request::Commit(commit) => self.push_commit(request_id, commit),
+            Request::StreamPart { database_id, stream_id, part_index, batch } => {
+                let fields: &[&[u8]] = &[
+                    &database_id.0.to_le_bytes(),
+                    &stream_id.0.to_le_bytes(),
+                    &part_index.to_le_bytes(),
+                ];
+                self.push_frame(kind::STREAM_PART, request_id, fields, slice::from_ref(&batch.0));
+            }
             Request::GetStatus { database_id } => {
                 self.push_frame(kind::GET_STATUS, request_id, &[&database_id.0.to_le_bytes()], &[]);
             }

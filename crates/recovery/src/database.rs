@@ -167,7 +167,10 @@ impl DatabaseRecovery<'_> {
         lsn: Lsn,
     ) -> Result<Vec<String>, RecoveryError> {
         let mut keys = Vec::new();
-        for key in objects.into_keys().filter(|key| key.ends_with(".delta")) {
+        let is_provisional =
+            |key: &str| ObjectName::parse(key).is_some_and(ObjectName::is_provisional);
+        for key in objects.into_keys().filter(|key| key.ends_with(".delta") && !is_provisional(key))
+        {
             match self.read_layer(&key, page_size).await {
                 Ok(layer) if layer.descriptor.end_lsn > lsn => keys.push(key),
                 Err(Failure::Fatal(error)) => return Err(error),

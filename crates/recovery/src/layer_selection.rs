@@ -44,6 +44,12 @@ pub(crate) fn select_layers(
             delta.name
         ));
     }
+    if let Some(delta) = deltas.iter().find(|delta| delta.name.is_provisional()) {
+        return Err(format!(
+            "layer {} is from a streamed commit, and only the manifest shows whether that finished",
+            delta.name
+        ));
+    }
     let commits = merge_commit_tables(layers)?;
     let last_stored_lsn = layers.iter().map(|layer| layer.descriptor.end_lsn).max();
     let flushed_lsns = logged_lsns
@@ -205,6 +211,13 @@ mod tests {
         assert_eq!(select_with(create_image(&[0], 2)), Some((vec![24, 22], 2, 4)));
         assert_eq!(select_with(create_image(&[0], 3)), None);
         assert_eq!(select_with(create_image(&[0, 2], 1)), None);
+    }
+
+    #[test]
+    fn a_streamed_commit_that_may_not_have_finished_is_refused() {
+        let mut streamed = create_delta(&[2, 3]);
+        streamed.descriptor.name = streamed.descriptor.name.into_provisional();
+        assert_eq!(select_sequences(&[create_delta(&[0, 2]), streamed], None), None);
     }
 
     #[test]

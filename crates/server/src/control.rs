@@ -137,6 +137,15 @@ async fn execute_request(
         ServerRequest::ExpireVersions { lsn } => {
             encode_result(get_attachment().await?.expire_versions(lsn).await)
         }
+        ServerRequest::BeginStream { stream_id, epoch, header } => {
+            encode_result(get_attachment().await?.begin_stream(stream_id, epoch, header).await)
+        }
+        ServerRequest::FinishStream { stream_id, part_count } => {
+            encode_result(get_attachment().await?.finish_stream(stream_id, part_count).await)
+        }
+        ServerRequest::ListWrittenPages { first_page, lsn } => {
+            encode_result(get_attachment().await?.list_written_pages(first_page, lsn).await)
+        }
         ServerRequest::ReserveCommit(mut request) => {
             let duration = Duration::from_millis(request.duration_ms.into());
             let duration = limit_to_token_lifetime(duration, principal, &server.environment);

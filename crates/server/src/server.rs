@@ -124,7 +124,7 @@ impl Server {
             reservations: Reservations::new(
                 environment.clone(),
                 authenticator.clone(),
-                settings.storage.max_commit_bytes,
+                &settings.storage,
             ),
             request_metrics: RequestMetrics::new(reactors.len()),
             reactors: start_reactors(&reactors, executors, &settings, &scheduler, &mut tasks),

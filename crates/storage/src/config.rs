@@ -18,7 +18,10 @@ pub struct StorageConfig {
     pub file_buffer_bytes: u64,
     /// The part of the shared memory that short-lived layers may occupy.
     pub buffer_cache_bytes: u64,
+    /// The limit for the records of a commit that passes through memory and the log.
     pub max_commit_bytes: u64,
+    /// The limit for the records of a commit that is sent as a stream.
+    pub max_streamed_commit_bytes: u64,
     pub local_disk_bytes: u64,
     pub max_open_file_count: usize,
     /// A commit is flushed after half to all of this time, at the latest.
@@ -53,6 +56,7 @@ impl StorageConfig {
             // With little memory, files would leave it before an image supersedes them.
             buffer_cache_bytes: (shared_memory_bytes * 2 / 5).saturating_sub(768 * MIB),
             max_commit_bytes: (shared_memory_bytes / 13 * 6).min(1024 * MIB),
+            max_streamed_commit_bytes: 32 << 30,
             local_disk_bytes,
             max_open_file_count: 8192,
             max_unflushed_age: Duration::from_secs(120),

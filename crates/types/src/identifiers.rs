@@ -102,6 +102,11 @@ define_identifier! {
 }
 
 define_identifier! {
+    /// Identifies one attempt to send a commit as a stream. The client chooses it at random.
+    StreamId(u128), "stream id"
+}
+
+define_identifier! {
     /// Identifies the data directory of a log server. An emptied directory gets a new one.
     DiskId(u64), "disk id"
 }

@@ -1,6 +1,7 @@
 //! The data model of pagestore: identifiers, records, commits and client-visible errors.
 
 mod commit;
+mod commit_stream;
 mod ensemble;
 pub mod envelope;
 mod error;
@@ -13,16 +14,19 @@ mod status;
 pub mod varint;
 
 pub use commit::{Commit, CommitInfo, RecordBatch, RecordBatchBuilder, WriterEpochStart};
+pub use commit_stream::{CommitHeader, MAX_STREAM_PART_BYTES, StreamState};
 pub use ensemble::{ENSEMBLE_SIZE, Ensemble, EnsembleMembers, LogMember, QUORUM_SIZE};
 pub use error::{ApiError, ErrorCode, ServerAddress};
-pub use identifiers::{ClusterId, DatabaseId, DiskId, Incarnation, LogId, ProcessId, WriterToken};
+pub use identifiers::{
+    ClusterId, DatabaseId, DiskId, Incarnation, LogId, ProcessId, StreamId, WriterToken,
+};
 pub use names::{DatabaseName, ServerId, Zone};
 pub use record::{Operation, Record, RecordError};
 pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};
 pub use secret::Secret;
 pub use status::{
     ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LayerDiagnostics,
-    ReservationOutcome, ResourceShortage, VersionQuery,
+    ReservationOutcome, ResourceShortage, VersionQuery, WrittenPages,
 };
 
 /// Computes the CRC-32C that protects all stored data.

@@ -110,6 +110,15 @@ pub struct ChangeSet {
     pub writer_epoch: WriterEpoch,
 }
 
+/// The pages of one version that may have content, from a requested page up to `end_page`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrittenPages {
+    /// Ascending and disjoint. Every other page below `end_page` is zeros.
+    pub ranges: Vec<std::ops::Range<u64>>,
+    /// The first page of the next request. It may exceed the page count, and so may `ranges`.
+    pub end_page: u64,
+}
+
 /// The answer to a request to reserve a database's next commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReservationOutcome {
@@ -118,4 +127,7 @@ pub struct ReservationOutcome {
     pub writer_epoch: WriterEpoch,
     /// The server's limit for the encoded records of one commit.
     pub max_commit_bytes: u64,
+    /// The same limit for a streamed commit. A server of release 0.1.0 has no streams, and reports 0.
+    #[serde(default)]
+    pub max_streamed_commit_bytes: u64,
 }

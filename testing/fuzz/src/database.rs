@@ -46,9 +46,9 @@ pub(crate) fn read_database(damaged_key: &str, damaged_content: Bytes) -> bool {
     map.find_commit(&mut source, |_, time| time < map.flushed.time);
     map.find_retention_lsn(&mut source, map.flushed.time);
     map.list_garbage();
-    map.plan_retention_image(map.oldest_lsn);
-    POLICY.plan_job(&map, None);
-    POLICY.plan_job(&map, Some(map.flushed.lsn));
+    map.plan_retention_images(map.oldest_lsn).for_each(drop);
+    POLICY.plan_jobs(&map, None).for_each(drop);
+    POLICY.plan_jobs(&map, Some(map.flushed.lsn)).for_each(drop);
     source.is_valid
 }
 

@@ -2,8 +2,8 @@
 
 use pagestore_platform::FailpointAction;
 use pagestore_types::{
-    ChangeSet, DatabaseId, Lsn, ReservationOutcome, ServerAddress, VersionQuery, WriterEpoch,
-    WriterToken,
+    ChangeSet, CommitHeader, DatabaseId, Lsn, ReservationOutcome, ServerAddress, StreamId,
+    VersionQuery, WriterEpoch, WriterToken,
 };
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +91,23 @@ pub enum ServerRequest {
     /// Flushes, and raises `oldest_lsn` to the last commit at or before `lsn`, whatever the
     /// retention. It is refused while an earlier version is held.
     ExpireVersions {
+        lsn: Lsn,
+    },
+    /// Begins a commit whose records follow in `StreamPart` frames. Result: `StreamState`.
+    BeginStream {
+        stream_id: StreamId,
+        epoch: WriterEpoch,
+        #[serde(flatten)]
+        header: CommitHeader,
+    },
+    /// Commits a stream. It is repeated while its result, a `StreamState`, is `open`.
+    FinishStream {
+        stream_id: StreamId,
+        part_count: u64,
+    },
+    /// Result: `WrittenPages`.
+    ListWrittenPages {
+        first_page: u64,
         lsn: Lsn,
     },
     /// Result: [`ReservationReply`].
@@ -198,6 +215,9 @@ impl ServerRequest {
             Self::ReadChanges { .. } => "read_changes",
             Self::HoldVersion { .. } => "hold_version",
             Self::ExpireVersions { .. } => "expire_versions",
+            Self::BeginStream { .. } => "begin_stream",
+            Self::FinishStream { .. } => "finish_stream",
+            Self::ListWrittenPages { .. } => "list_written_pages",
             Self::ReserveCommit { .. } => "reserve_commit",
             Self::AdoptReservation { .. } => "adopt_reservation",
             Self::Failpoint(_) => "failpoint",
@@ -206,12 +226,14 @@ impl ServerRequest {
 
     pub fn get_required_permission(&self, database_id: DatabaseId) -> Permission {
         match self {
-            Self::FindVersion { .. } | Self::ReadChanges { .. } | Self::HoldVersion { .. } => {
-                Permission::Database(database_id, Access::Read)
-            }
-            Self::ReserveCommit { .. } | Self::OpenWriter { .. } => {
-                Permission::Database(database_id, Access::Write)
-            }
+            Self::FindVersion { .. }
+            | Self::ReadChanges { .. }
+            | Self::HoldVersion { .. }
+            | Self::ListWrittenPages { .. } => Permission::Database(database_id, Access::Read),
+            Self::ReserveCommit { .. }
+            | Self::OpenWriter { .. }
+            | Self::BeginStream { .. }
+            | Self::FinishStream { .. } => Permission::Database(database_id, Access::Write),
             _ => Permission::Admin,
         }
     }

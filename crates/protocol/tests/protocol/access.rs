@@ -102,6 +102,18 @@ fn list_requests() -> Vec<(Request, Option<Access>)> {
             write,
         ),
     ];
+    let (stream_id, batch) = (pagestore_types::StreamId(1), RecordBatch::default());
+    requests.push((Request::StreamPart { database_id, stream_id, part_index: 0, batch }, write));
+    for (message_type, access) in
+        [("begin_stream", write), ("finish_stream", write), ("list_written_pages", read)]
+    {
+        let message = json!({
+            "type": message_type, "stream_id": stream_id, "epoch": 1, "previous_lsn": 0, "lsn": 1,
+            "page_count": 1, "part_count": 1, "first_page": 0,
+        });
+        requests
+            .push((Request::Server { database_id, request: from_value(message).unwrap() }, access));
+    }
     // One object has the fields of all messages, because unknown fields are ignored.
     let create_message = |message_type: &str| {
         json!({

@@ -56,6 +56,15 @@ impl Connection {
                 self.assembler.add_part(&self.server, request_id, database_id, batch)?;
             }
             Request::Commit(commit) => self.start_commit(request_id, commit)?,
+            Request::StreamPart { database_id, stream_id, part_index, batch } => {
+                let server = self.server.clone();
+                self.respond_later(request_id, batch.0.len(), async move {
+                    let attachment =
+                        server.wait_for_attachment(database_id, ATTACH_TIMEOUT).await?;
+                    let state = attachment.add_stream_part(stream_id, part_index, batch).await?;
+                    Ok(Response::encode_json(&state))
+                })?;
+            }
             Request::OpenWriter { database_id, token } => {
                 self.start_open_writer(request_id, database_id, token);
             }
@@ -112,9 +121,9 @@ fn get_consumer(request: &Request) -> Option<Consumer> {
             (WorkClass::Read, *database_id)
         }
         Request::Commit(commit) => (WorkClass::Commit, commit.database_id),
-        Request::OpenWriter { database_id, .. } | Request::CommitPart { database_id, .. } => {
-            (WorkClass::Commit, *database_id)
-        }
+        Request::OpenWriter { database_id, .. }
+        | Request::CommitPart { database_id, .. }
+        | Request::StreamPart { database_id, .. } => (WorkClass::Commit, *database_id),
     };
     Some(Consumer::new(class, database_id))
 }

@@ -19,7 +19,7 @@ pub struct StorageTuning {
     #[arg(long, value_name = "SIZE")]
     pub target_layer_size: Option<ByteSize>,
 
-    /// The largest commit. It can only be lowered [default: up to 1GiB, by memory limit].
+    /// The largest commit. One that is not streamed must also fit in memory [default: 32GiB].
     #[arg(long, value_name = "SIZE")]
     pub max_commit_size: Option<ByteSize>,
 
@@ -48,7 +48,9 @@ impl StorageTuning {
                 check_size("target_layer_size", size, max_bytes)?;
         }
         if let Some(size) = self.max_commit_size {
-            config.max_commit_bytes = check_size("max_commit_size", size, config.max_commit_bytes)?;
+            config.max_streamed_commit_bytes =
+                check_size("max_commit_size", size, config.max_streamed_commit_bytes)?;
+            config.max_commit_bytes = config.max_commit_bytes.min(size.0);
         }
         if let Some(age) = self.max_unflushed_age {
             let range = Duration::from_millis(100)..=Duration::from_secs(86_400);

@@ -20,7 +20,7 @@ use pagestore_protocol::{
     Authenticator, Connection,
     control::{ReservationReply, ReservationRequest, ServerRequest, TransactionStart},
 };
-use pagestore_storage::{Attachment, ChangeQuery, StorageEngine, WriterCondition};
+use pagestore_storage::{Attachment, ChangeQuery, StorageConfig, StorageEngine, WriterCondition};
 use pagestore_types::{
     ApiError, DatabaseId, ErrorCode, Lsn, ReservationOutcome, ServerAddress, WriterEpoch,
 };
@@ -43,6 +43,7 @@ pub(crate) struct Reservations {
     environment: Environment,
     authenticator: Authenticator,
     max_commit_bytes: u64,
+    max_streamed_commit_bytes: u64,
 }
 
 /// Updates a queue when it is dropped, which a cancelled request does too.
@@ -62,9 +63,16 @@ impl Reservations {
     pub fn new(
         environment: Environment,
         authenticator: Authenticator,
-        max_commit_bytes: u64,
+        config: &StorageConfig,
     ) -> Self {
-        Self { queues: Mutex::default(), environment, authenticator, max_commit_bytes }
+        let &StorageConfig { max_commit_bytes, max_streamed_commit_bytes, .. } = config;
+        Self {
+            queues: Mutex::default(),
+            environment,
+            authenticator,
+            max_commit_bytes,
+            max_streamed_commit_bytes,
+        }
     }
 
     fn update_queue<T>(&self, database_id: DatabaseId, update: impl FnOnce(&mut Queue) -> T) -> T {
@@ -141,6 +149,7 @@ impl Reservations {
             durable_lsn: changes.lsn,
             writer_epoch: changes.writer_epoch,
             max_commit_bytes: self.max_commit_bytes,
+            max_streamed_commit_bytes: self.max_streamed_commit_bytes,
         };
         Ok(ReservationReply { outcome, opened_epoch, changes: transaction.map(|_| changes) })
     }

@@ -22,6 +22,8 @@ pub(super) enum ThrottlingCause {
     Queue,
     #[error("the database has its share of the server's {0} bytes for unflushed commits")]
     Memory(u64),
+    #[error("a streamed commit is being made durable")]
+    StreamedCommit,
 }
 
 /// The memory of one database's queued commits and memory layers.
@@ -108,7 +110,9 @@ impl Attachment {
         let max_database_bytes = self.store.config.get_max_unflushed_bytes_per_database();
         let resource =
             if is_large(pool, byte_count) { &pool.large_commits } else { &pool.unflushed };
-        if memory.get_byte_count() >= max_database_bytes {
+        if admission.is_paused {
+            Some(ThrottlingCause::StreamedCommit)
+        } else if memory.get_byte_count() >= max_database_bytes {
             Some(ThrottlingCause::Flushes(max_database_bytes))
         } else if resource.try_acquire(memory.ordinary.get_consumer(), byte_count.max(1)).is_none()
         {

@@ -1,62 +1,126 @@
 //! Executes the jobs that the compaction and retention policies plan.
 //!
-//! A job reads one version of the layer map and publishes its outputs with one manifest update.
-//! The caller holds the maintenance lock, so only flushes, which add newer files, run beside it.
+//! A *step* plans jobs from one version of the layer map, and divides them into *batches* that run
+//! in parallel. A batch pipelines the uploads of all its jobs and publishes them with one manifest
+//! update, so a small job costs no round trip of its own.
+//!
+//! The caller holds the maintenance lock. The jobs of a step concern different partitions, except
+//! for a merge of recent deltas, which like a flush only adds newer files to them.
 
 use std::{ops::RangeInclusive, sync::Arc};
 
+use futures::future::join_all;
 use pagestore_layers::{BlockSource, CommitTable, CompactionJob, PartitionPlanner};
 use pagestore_manifest::LayerKind;
-use pagestore_types::{Lsn, Operation};
+use pagestore_scheduler::Permit;
+use pagestore_types::Lsn;
 
 use super::Attachment;
 use crate::{
     Result,
     files::{
-        BlockProvider, ChunkMerger, FileMap, Layer, OutputOptions, RunWriter, ScanProvider,
-        Uploader,
+        BlockProvider, COMPACTION_TASK, ChunkMerger, FileMap, Layer, OutputOptions, RunWriter,
+        ScanProvider, Uploader,
     },
     process::Priority,
 };
 
+/// A batch is full at this many times the target layer size, which bounds the time of a step.
+const BATCH_LAYER_COUNT: u64 = 4;
+const MAX_JOBS_PER_BATCH: usize = 256;
+
+pub(super) type Jobs<'a> = Box<dyn Iterator<Item = CompactionJob<Layer>> + 'a>;
+
+struct Batch {
+    jobs: Vec<CompactionJob<Layer>>,
+    byte_count: u64,
+    _permit: Permit,
+}
+
 impl Attachment {
-    /// Runs the job that `plan` chooses, if any. Returns whether there was one.
-    pub(super) async fn run_planned_job(
+    /// Runs the first jobs that `plan` returns. Returns whether there was one.
+    pub(super) async fn run_planned_jobs(
         self: &Arc<Self>,
-        plan: impl Fn(&FileMap) -> Option<CompactionJob<Layer>>,
+        plan: impl Fn(&FileMap) -> Jobs<'_>,
     ) -> Result<bool> {
-        let store = &self.store;
-        if plan(&*self.load_map()?).is_none() {
+        if plan(&*self.load_map()?).next().is_none() {
             return Ok(false);
         }
-        // The job is planned again because the wait may be long, and a job pins its input.
-        let _permit =
-            self.services.compactions.acquire(store.get_consumer(Priority::Compaction), 1).await;
+        // The jobs are planned again because the wait may be long, and a job pins its input.
+        let consumer = self.store.get_consumer(Priority::Compaction);
+        let permit = self.services.compactions.acquire(consumer, 1).await;
         let map = self.load_map()?;
-        let Some(job) = plan(&map) else { return Ok(false) };
-        self.store.reach_failpoint("compaction.before_upload").await?;
-        let mut superseded = Vec::new();
-        let (added, removed, counter) = match job {
-            CompactionJob::Merge { inputs } => {
-                (self.merge_deltas(&map, &inputs).await?, inputs, &store.counters.merges)
-            }
-            CompactionJob::Image { pages, lsn } => {
-                superseded = map.list_visible_files(&pages, lsn);
-                superseded.retain(|layer| {
-                    layer.descriptor.end_lsn <= lsn
-                        && pages.contains(&layer.descriptor.first_page)
-                        && pages.contains(&layer.descriptor.last_page)
-                });
-                (self.create_images(&map, pages, lsn).await?, Vec::new(), &store.counters.images)
-            }
+        let run_batch = |batch| {
+            let task = self.clone().run_batch(map.clone(), batch);
+            self.run_task(&self.scopes.maintenance, Priority::Compaction, COMPACTION_TASK, task)
         };
+        let tasks = Vec::from_iter(
+            self.create_batches(&map, plan(&map), permit).into_iter().map(run_batch),
+        );
         drop(map);
-        self.store.reach_failpoint("compaction.before_manifest").await?;
+        let outcomes: Result<Vec<()>> = join_all(tasks).await.into_iter().collect();
+        Ok(!outcomes?.is_empty())
+    }
+
+    /// A further batch is created when the last one is full and the server has an unused permit.
+    fn create_batches(&self, map: &FileMap, jobs: Jobs<'_>, permit: Permit) -> Vec<Batch> {
+        let max_bytes = BATCH_LAYER_COUNT * self.store.config.compaction.target_layer_bytes;
+        let consumer = self.store.get_consumer(Priority::Compaction);
+        let (mut batches, mut jobs, mut first_permit) = (Vec::new(), jobs.peekable(), Some(permit));
+        while jobs.peek().is_some()
+            && let Some(_permit) =
+                first_permit.take().or_else(|| self.services.compactions.try_acquire(consumer, 1))
+        {
+            let mut batch = Batch { jobs: Vec::new(), byte_count: 0, _permit };
+            for job in jobs.by_ref().take(MAX_JOBS_PER_BATCH) {
+                batch.byte_count += job.estimate_bytes(map);
+                batch.jobs.push(job);
+                if batch.byte_count >= max_bytes {
+                    break;
+                }
+            }
+            batches.push(batch);
+        }
+        batches
+    }
+
+    async fn run_batch(self: Arc<Self>, map: Arc<FileMap>, batch: Batch) -> Result<()> {
+        let store = &self.store;
+        store.reach_failpoint("compaction.before_upload").await?;
+        let consumer = store.get_consumer(Priority::Compaction);
+        let buffer = store.memory.acquire_file_buffer(consumer, batch.byte_count).await;
+        let mut uploader = self.create_uploader();
+        let (mut removed, mut superseded) = (Vec::new(), Vec::new());
+        let (mut merge_count, mut image_count) = (0, 0);
+        for job in batch.jobs {
+            match job {
+                CompactionJob::Merge { inputs } => {
+                    uploader = self.merge_deltas(&map, &inputs, uploader).await?;
+                    removed.extend(inputs);
+                    merge_count += 1;
+                }
+                CompactionJob::Image { pages, lsn } => {
+                    superseded.extend(map.list_visible_files(&pages, lsn).into_iter().filter(
+                        |layer| {
+                            layer.descriptor.end_lsn <= lsn
+                                && pages.contains(&layer.descriptor.first_page)
+                                && pages.contains(&layer.descriptor.last_page)
+                        },
+                    ));
+                    self.create_images(&map, pages, lsn, &mut uploader).await?;
+                    image_count += 1;
+                }
+            }
+        }
+        let added = uploader.finish().await?;
+        drop((map, buffer));
+        store.reach_failpoint("compaction.before_manifest").await?;
         self.update_manifest(Priority::Compaction, added, removed, |_| Ok(())).await?;
         superseded.iter().for_each(Layer::mark_as_superseded);
-        counter.add(1);
+        store.counters.merges.add(merge_count);
+        store.counters.images.add(image_count);
         self.update_read_depth();
-        Ok(true)
+        Ok(())
     }
 
     fn create_uploader(&self) -> Uploader<'_> {
@@ -71,32 +135,36 @@ impl Attachment {
     }
 
     /// Rewrites `inputs`, which are in LSN order, as one run of partitioned deltas.
-    async fn merge_deltas(&self, map: &FileMap, inputs: &[Arc<Layer>]) -> Result<Vec<Arc<Layer>>> {
+    async fn merge_deltas<'a>(
+        &self,
+        map: &FileMap,
+        inputs: &[Arc<Layer>],
+        uploader: Uploader<'a>,
+    ) -> Result<Uploader<'a>> {
         let store = &self.store;
-        let byte_count = inputs.iter().map(|layer| layer.descriptor.byte_count).sum();
-        let _buffer = store
-            .memory
-            .acquire_file_buffer(store.get_consumer(Priority::Compaction), byte_count)
-            .await;
         let mut provider = ScanProvider::new(store, Priority::Compaction);
         let mut commit_table = CommitTable::default();
         for layer in inputs {
             if let Some(range) = &layer.descriptor.commits {
                 let commits = provider.resolve(|source| source.list_commits(layer)).await?;
-                commit_table.extend(&commits, range.max_durability_delay_us);
+                let mut delay_us = range.max_durability_delay_us;
+                if layer.descriptor.name.is_provisional() {
+                    let now = store.process.environment.get_cluster_time().latest;
+                    delay_us = delay_us.max(now.0.saturating_sub(range.end_time.0));
+                }
+                commit_table.extend(&commits, delay_us);
             }
         }
 
         let (first, last) = (&inputs[0], &inputs[inputs.len() - 1]);
         let lsn_range = (first.descriptor.start_lsn, last.descriptor.end_lsn);
         let planner = PartitionPlanner::for_merge(map, &store.config.compaction, lsn_range.0);
-        let uploader = self.create_uploader();
         let mut writer = RunWriter::new(map, planner, uploader, lsn_range, commit_table);
         let mut merger = ChunkMerger::new(provider, inputs);
         while let Some(chunk) = merger.read_chunk().await? {
             writer.push_chunk(&chunk).await?;
         }
-        writer.finish().await
+        writer.end_run().await
     }
 
     /// Writes every page of one partition as of `lsn`. A partition that has outgrown one file is
@@ -106,50 +174,47 @@ impl Attachment {
         map: &FileMap,
         range: RangeInclusive<u64>,
         lsn: Lsn,
-    ) -> Result<Vec<Arc<Layer>>> {
+        uploader: &mut Uploader<'_>,
+    ) -> Result<()> {
         let store = &self.store;
         let mut provider = ScanProvider::new(store, Priority::Compaction);
         let mut pages = Vec::new();
         for layer in map.list_visible_files(&range, lsn) {
             let index = provider.resolve(|source| source.list_index_entries(&layer)).await?;
             pages.extend(index.iter().map(|entry| entry.get_page()).filter(|p| range.contains(p)));
+            // Each sort merges two ascending sequences.
+            pages.sort();
+            pages.dedup();
+            tokio::task::yield_now().await;
         }
-        pages.sort_unstable();
-        pages.dedup();
 
-        let page_size = u64::from(store.page_size);
-        let byte_count = pages.len() as u64 * page_size;
-        let _buffer = store
-            .memory
-            .acquire_file_buffer(store.get_consumer(Priority::Compaction), byte_count)
-            .await;
-        let file_count = byte_count.div_ceil(store.config.compaction.target_layer_bytes * 5 / 4);
-        let pages_per_file = pages.len().div_ceil(file_count.max(1) as usize);
-        let mut uploader = self.create_uploader();
+        let max_file_bytes = store.config.compaction.target_layer_bytes * 5 / 4;
         let (mut first_page, mut remaining_pages) = (*range.start(), &pages[..]);
         loop {
-            let file_pages;
-            (file_pages, remaining_pages) =
-                remaining_pages.split_at(pages_per_file.min(remaining_pages.len()));
             let mut file = uploader.create_file_writer();
-            for &page in file_pages {
+            let (total_count, mut page_count, mut byte_count) =
+                (remaining_pages.len() as u64, 0, 0);
+            while let Some(&page) = remaining_pages.split_off_first() {
                 let data =
                     provider.resolve(|source| map.reconstruct_page(source, page, lsn)).await?;
-                if data.iter().any(|&byte| byte != 0) {
-                    file.push(page, lsn, Operation::Image { data: &data });
-                }
+                byte_count += file.push_page(page, lsn, &data) as u64;
+                page_count += 1;
                 tokio::task::coop::consume_budget().await;
+                // The remaining pages are expected to be as large as those of this file.
+                let file_count = (byte_count * total_count / page_count).div_ceil(max_file_bytes);
+                if page_count * file_count >= total_count {
+                    break;
+                }
             }
-            let (name, no_commits) = (store.allocate_name(), CommitTable::default());
+            let (name, no_commits) = (uploader.allocate_name(), CommitTable::default());
             let (mut descriptor, content) =
                 file.finish(store.database_id, name, LayerKind::Image, (lsn, lsn), &no_commits);
             descriptor.first_page = first_page;
             descriptor.last_page = remaining_pages.first().map_or(*range.end(), |page| page - 1);
             uploader.push(descriptor, content).await?;
-            match remaining_pages.first() {
-                Some(&page) => first_page = page,
-                None => return uploader.finish().await,
-            }
+            let Some(&next_page) = remaining_pages.first() else { return Ok(()) };
+            first_page = next_page;
+            provider.drop_windows_below(first_page);
         }
     }
 }

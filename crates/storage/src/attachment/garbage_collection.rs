@@ -177,15 +177,21 @@ impl Attachment {
     }
 
     /// Drops the files that no retained read needs.
-    pub(super) async fn drop_garbage(self: &Arc<Self>) -> Result<()> {
+    pub(super) async fn drop_garbage(self: &Arc<Self>, erasure_lsn: Lsn) -> Result<()> {
         let map = self.load_map()?;
         if map.oldest_lsn == Lsn::ZERO {
             return Ok(());
         }
-        let garbage = map.list_garbage();
+        let (garbage, oldest_lsn) = (map.list_garbage(), map.oldest_lsn);
+        let completes_collection = map.collected_lsn < oldest_lsn
+            && map.plan_retention_images(erasure_lsn).next().is_none();
         drop(map);
         self.store.reach_failpoint("garbage_collection.before_manifest").await?;
-        self.update_manifest(Priority::Compaction, Vec::new(), garbage, |_| Ok(())).await
+        self.update_manifest(Priority::Compaction, Vec::new(), garbage, |_| Ok(())).await?;
+        if completes_collection {
+            self.update_map(|map| map.collected_lsn = oldest_lsn);
+        }
+        Ok(())
     }
 
     /// Deletes the objects whose last handle has been dropped.

@@ -76,6 +76,10 @@ struct QueuedEntry {
 pub(super) struct AdmissionState {
     pub is_closed: bool,
     pub has_opened_writer: bool,
+    /// The last commit stream that was begun.
+    pub stream: Option<Arc<super::commit_stream::CommitStream>>,
+    /// Nothing is appended to the log, because the manifest CAS of a streamed commit is in flight.
+    pub is_paused: bool,
     pub last_lsn: Lsn,
     /// Is dropped when `last_lsn` rises. It exists only while something waits for that.
     pub commit_signal: Option<tokio::sync::watch::Sender<()>>,
@@ -92,6 +96,8 @@ impl AdmissionState {
         Self {
             is_closed: false,
             has_opened_writer: false,
+            stream: None,
+            is_paused: false,
             last_lsn: durable.commit.lsn,
             commit_signal: None,
             last_time: durable.commit.time,

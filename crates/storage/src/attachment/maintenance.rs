@@ -15,11 +15,12 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
+use pagestore_layers::CompactionPolicy;
 use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
 use pagestore_types::{ErrorCode, Lsn};
 
-use super::Attachment;
+use super::{Attachment, compaction::Jobs};
 use crate::{
     Result,
     files::{COMPACTION_TASK, FileMap, Layer},
@@ -78,6 +79,19 @@ impl MaintenanceState {
 
     fn get_job(&self, job: Job) -> &JobState {
         &self.jobs[job as usize]
+    }
+}
+
+fn plan_jobs(
+    policy: CompactionPolicy,
+    map: &FileMap,
+    forced_lsn: Option<Lsn>,
+    erasure_lsn: Lsn,
+) -> Jobs<'_> {
+    let mut jobs = policy.plan_jobs(map, forced_lsn).peekable();
+    match jobs.peek() {
+        Some(_) => Box::new(jobs),
+        None => Box::new(map.plan_retention_images(erasure_lsn)),
     }
 }
 
@@ -201,15 +215,15 @@ impl Attachment {
             if is_erasure_due && expiry_outcome.is_ok() {
                 state.erasure_lsn.store(self.load_map()?.oldest_lsn.0, Ordering::Relaxed);
                 state.is_erasure_requested.store(false, Ordering::Relaxed);
+                // Earlier collections have tolerated small amounts of garbage.
+                self.update_map(|map| map.collected_lsn = Lsn::ZERO);
             }
             let erasure_lsn = Lsn(state.erasure_lsn.load(Ordering::Relaxed));
-            let plan = |map: &FileMap| {
-                (config.compaction.plan_job(map, forced_lsn)).or_else(|| {
-                    map.plan_retention_image(erasure_lsn.max(forced_lsn.unwrap_or_default()))
-                })
-            };
-            let has_run_job = is_compaction_enabled && self.run_planned_job(plan).await?;
-            self.drop_garbage().await?;
+            let erasure_lsn = erasure_lsn.max(forced_lsn.unwrap_or_default());
+            let jobs = self
+                .run_planned_jobs(|map| plan_jobs(config.compaction, map, forced_lsn, erasure_lsn));
+            let has_run_job = is_compaction_enabled && jobs.await?;
+            self.drop_garbage(erasure_lsn).await?;
             self.check_cleanup();
             if !has_run_job {
                 return expiry_outcome;

@@ -7,6 +7,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use pagestore_commit_log::Coverage;
 use pagestore_manifest::{
     CasOutcome, LayerCatalog, LayerEdit, LayerList, Manifest, ManifestError, StoredManifest,
@@ -17,6 +18,8 @@ use pagestore_types::envelope::StoredFormat;
 
 use super::{Attachment, ShutdownMode};
 use crate::{Result, files::Layer, process::Priority};
+
+const MAX_CONCURRENT_LIST_UPLOADS: usize = 64;
 
 /// The last manifest that this attachment knows to be stored.
 pub(crate) struct CommittedManifest {
@@ -67,7 +70,7 @@ impl Attachment {
         let manifest = &stored.manifest;
         self.update_map(|map| {
             for layer in &removed {
-                map.remove_file(layer.get_id());
+                map.remove_file(&layer.descriptor);
                 layer.set_listed(false);
                 layer.retire_cached_blocks();
             }
@@ -80,6 +83,9 @@ impl Attachment {
             map.set_flushed(manifest.flushed);
             map.oldest_lsn = manifest.oldest_lsn;
         });
+        if manifest.flushed.lsn > self.get_durable_lsn() {
+            self.publish_streamed_commit(manifest.flushed);
+        }
         let _ = store.reach_failpoint("manifest.after_publish").await;
         self.services.log.mark_covered(store.database_id, store.generation, get_coverage(manifest));
         let dropped_lists = (current.stored.manifest.layer_lists.iter())
@@ -95,8 +101,14 @@ impl Attachment {
 
     async fn store_layer_lists(&self, priority: Priority, lists: &[Arc<LayerList>]) -> Result<()> {
         let get_key = |list: &Arc<LayerList>| LayerList::get_key(self.get_id(), list.name);
-        for list in lists {
-            if let Err(error) = self.store.put_object(priority, &get_key(list), list.encode()).await
+        for group in lists.chunks(MAX_CONCURRENT_LIST_UPLOADS) {
+            let upload = |index: usize| async move {
+                self.store
+                    .put_object(priority, &get_key(&group[index]), group[index].encode())
+                    .await
+            };
+            if let Some(error) =
+                join_all((0..group.len()).map(upload)).await.into_iter().find_map(Result::err)
             {
                 self.store.objects.lock().deletable_keys.extend(lists.iter().map(get_key));
                 return Err(error);

@@ -11,6 +11,7 @@
 //! await.
 
 mod backpressure;
+mod commit_stream;
 mod compaction;
 mod diagnostics;
 mod flush;

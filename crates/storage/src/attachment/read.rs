@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagestore_layers::BlockSource;
-use pagestore_types::{ApiError, Lsn};
+use pagestore_types::{ApiError, Lsn, WrittenPages};
 use tokio::time::timeout;
 
 use super::Attachment;
@@ -79,6 +79,20 @@ impl Attachment {
         CacheProvider::for_client(&self.store)
             .resolve(|source| search_page(&map, source, page, lsn))
             .await?
+    }
+
+    /// Returns the next pages from `first_page` on that may have content at the durable `lsn`.
+    pub async fn list_written_pages(&self, first_page: u64, lsn: Lsn) -> Result<WrittenPages> {
+        self.ensure_active()?;
+        if lsn > self.get_durable_lsn() {
+            return Err(self.create_not_durable_error(lsn));
+        }
+        let map = self.load_map()?;
+        if lsn < map.oldest_lsn {
+            return Err(create_expired_error(lsn, map.oldest_lsn));
+        }
+        let mut provider = CacheProvider::for_client(&self.store);
+        provider.resolve(|source| map.find_written_pages(source, first_page, lsn)).await
     }
 
     /// Reads `pages` in order to leave their images in the memory layer, so that no client's read

@@ -318,7 +318,10 @@ impl Attachment {
             };
             let mut manifest = current.manifest.clone();
             manifest.ownership = Ownership::Released { successor: successor.clone() };
-            manifest.flushed = frozen.commit;
+            // The CAS of a streamed commit may have landed without having been published here.
+            if frozen.commit.lsn > start_lsn {
+                manifest.flushed = frozen.commit;
+            }
             manifest.writer_epochs.clone_from(&frozen.writer_epochs);
             // A failed upload of the final flush has scheduled a sweep, which the successor inherits.
             may_have_orphans |= store.objects.lock().sweeps.has_early_sweep();

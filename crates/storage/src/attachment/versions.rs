@@ -110,9 +110,14 @@ impl Attachment {
 
     /// Returns a map and a durable commit that it holds and has not expired.
     pub(super) fn load_map_at_durable_commit(&self) -> Result<(Arc<FileMap>, CommitInfo)> {
-        let commit = self.durable.borrow().commit;
+        let mut commit = self.durable.borrow().commit;
         let map = self.load_map()?;
-        let commit = if commit.lsn < map.flushed.lsn { map.flushed } else { commit };
+        if commit.lsn < map.flushed.lsn {
+            // The map has a streamed commit shortly before that is published as durable.
+            commit = std::cmp::min_by_key(map.flushed, self.durable.borrow().commit, |commit| {
+                commit.lsn
+            });
+        }
         Ok((map, commit))
     }
 

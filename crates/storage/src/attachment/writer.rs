@@ -14,7 +14,9 @@ use pagestore_types::{
     WriterToken,
 };
 
-use super::{Attachment, CommitTicket, DurableState};
+use super::{
+    Attachment, CommitTicket, DurableState, backpressure::ThrottlingCause, ingest::AdmissionState,
+};
 use crate::{Result, process::Priority};
 
 /// A writer that is more epochs behind than this is fenced without being told its final LSN.
@@ -110,6 +112,23 @@ impl DurableState {
     }
 }
 
+impl AdmissionState {
+    /// Returns whether a commit of `epoch` after `previous_lsn` would continue the log.
+    pub(super) fn is_next_commit(&self, epoch: WriterEpoch, previous_lsn: Lsn) -> bool {
+        epoch != WriterEpoch::ZERO
+            && epoch == get_last_epoch(&self.writer_epochs)
+            && previous_lsn == self.last_lsn
+    }
+
+    pub(super) fn ensure_not_paused(&self) -> Result<()> {
+        if self.is_paused {
+            let error = ApiError::throttled(ThrottlingCause::StreamedCommit.to_string());
+            return Err(error.with_retry_after_ms(THROTTLED_RETRY_AFTER_MS));
+        }
+        Ok(())
+    }
+}
+
 impl Attachment {
     /// Starts a new writer epoch, unless `token` has started one already. Returns the epoch and
     /// the durable LSN.
@@ -128,6 +147,7 @@ impl Attachment {
             if admission.is_closed || !self.is_active() {
                 return Err(self.store.create_refusal());
             }
+            admission.ensure_not_paused()?;
             let last_epoch = get_last_epoch(&admission.writer_epochs);
             if let Some(start) = admission.writer_epochs.iter().find(|start| start.token == token) {
                 (Ok(start.epoch), false, self.enqueue(&mut admission, None))
@@ -208,11 +228,8 @@ impl Attachment {
         if admission.is_closed || !self.is_active() {
             return Err(self.store.create_refusal());
         }
-        if is_within_log
-            || epoch == WriterEpoch::ZERO
-            || epoch != get_last_epoch(&admission.writer_epochs)
-            || commit.previous_lsn != admission.last_lsn
-        {
+        admission.ensure_not_paused()?;
+        if is_within_log || !admission.is_next_commit(epoch, commit.previous_lsn) {
             let barrier = self.enqueue(&mut admission, None);
             drop(admission);
             return self.start_resend_check(
@@ -241,7 +258,7 @@ impl Attachment {
         Ok(self.enqueue(&mut admission, Some((payload, peak_bytes))))
     }
 
-    fn start_resend_check(
+    pub(super) fn start_resend_check(
         self: &Arc<Self>,
         barrier: CommitTicket,
         epoch: WriterEpoch,

@@ -20,6 +20,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxBuildHasher;
 
 const SAMPLE_LENGTH: usize = 16;
+const MAX_BUCKETS_PER_ENTRY: usize = 16;
 /// The caller's estimate of a read rate counts as much as this many hits.
 const PRIOR_HIT_COUNT: f32 = 0.5;
 /// An entry is unlikely to miss more than this many of its expected reads in a row, so idle time
@@ -169,6 +170,11 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
     }
 
     fn evict_entry(&self, table: &mut Table<K, V>) -> Option<V> {
+        // After the capacity has fallen, a sample would scan a table of empty buckets.
+        if table.slots.num_buckets() > MAX_BUCKETS_PER_ENTRY * table.slots.len().max(SAMPLE_LENGTH)
+        {
+            table.slots.shrink_to(2 * table.slots.len(), |slot| FxBuildHasher.hash_one(slot.key));
+        }
         let (tick, bucket_count) = (self.tick.load(Relaxed), table.slots.num_buckets());
         let start = table.next_bucket_index;
         let (victim_index, score) = (start..start + bucket_count)

@@ -1,7 +1,7 @@
 //! Detects a manifest that the store has replaced by an older version while nobody owned it.
 //!
-//! Only durable commits are ever written to a layer. So no layer, not even an orphan, can end above
-//! the last commit of a current manifest and its log.
+//! Only durable commits are ever written to a layer that is not provisional. So no such layer, not
+//! even an orphan, can end above the last commit of a current manifest and its log.
 
 use std::collections::BTreeSet;
 
@@ -30,6 +30,7 @@ pub(super) async fn check_manifest_is_current(
     let candidates: Vec<_> = (objects.into_iter())
         .filter(|object| object.key.ends_with(".delta") || object.key.ends_with(".image"))
         .filter_map(|object| Some((ObjectName::parse(&object.key)?, object)))
+        .filter(|(name, _)| !name.is_provisional())
         .filter(|(name, _)| name.generation >= manifest.generation && !listed_names.contains(name))
         .collect();
     let check_object = |(name, ListedObject { key, byte_count, .. })| async move {

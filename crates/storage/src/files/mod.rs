@@ -3,6 +3,7 @@
 mod chunk_merger;
 mod disk_cache;
 mod fetch;
+mod large_commit;
 mod layer;
 mod load;
 mod local_file;
@@ -16,6 +17,7 @@ mod write_behind;
 
 pub(crate) use chunk_merger::{ChunkMerger, PageChunk};
 pub(crate) use disk_cache::DiskCache;
+pub(crate) use large_commit::LargeCommit;
 pub(crate) use layer::Layer;
 pub(crate) use provider::{BlockProvider, CacheProvider, ScanProvider};
 pub(crate) use remote_storage::RemoteStorage;

@@ -7,9 +7,11 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use pagestore_layers::{BaseKey, Block, BlockAddress, BlockKind, BlockSource, LayerHandle};
+use pagestore_layers::{
+    BaseKey, Block, BlockAddress, BlockKind, BlockSource, LayerHandle, PageReplay,
+};
 use pagestore_manifest::LayerId;
-
+use pagestore_types::Lsn;
 use rustc_hash::FxHashMap;
 
 use super::{Layer, LayerStore};
@@ -21,9 +23,34 @@ const MAX_SCAN_WINDOW_BYTES: u64 = 512 * 1024;
 
 type BlockRequest = (Arc<Layer>, BlockAddress);
 
-/// The blocks that one search has fetched.
+/// A long replay, with the page and the LSN of its read.
+type ReplayRequest = Box<((u64, Lsn), PageReplay)>;
+
+/// The blocks that one search has fetched, and the results of its long replays.
 #[derive(Default)]
-pub(crate) struct PinnedBlocks(FxHashMap<BaseKey, Block>);
+pub(crate) struct PinnedBlocks {
+    blocks: FxHashMap<BaseKey, Block>,
+    replay_results: FxHashMap<(u64, Lsn), Bytes>,
+}
+
+impl PinnedBlocks {
+    /// Yields the thread between two attempts, and runs the replay that the first has requested.
+    async fn run_requested_replay(&mut self, request: Option<ReplayRequest>) {
+        tokio::task::yield_now().await;
+        if let Some(request) = request {
+            self.replay_results.insert(request.0, run_replay(request.1).await);
+        }
+    }
+}
+
+pub(super) async fn run_replay(mut replay: PageReplay) -> Bytes {
+    loop {
+        match replay.run_slice() {
+            Some(page) => return page,
+            None => tokio::task::yield_now().await,
+        }
+    }
+}
 
 /// Supplies the blocks of layers.
 pub(crate) trait BlockProvider: Sized + Send + Sync {
@@ -43,7 +70,7 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
     /// Runs `search` once, without I/O.
     #[inline]
     fn try_resolve<T>(&self, search: impl FnOnce(&mut Attempt<Self>) -> Option<T>) -> Option<T> {
-        search(&mut Attempt { provider: self, pinned: None, missing: Vec::new() })
+        search(&mut Attempt { provider: self, pinned: None, missing: Vec::new(), replay: None })
     }
 
     /// Runs `search` until it ends or needs I/O.
@@ -52,12 +79,19 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
         search: impl Fn(&mut Attempt<Self>) -> Option<T> + Send,
     ) -> impl Future<Output = Option<T>> + Send {
         async move {
-            let pinned = PinnedBlocks::default();
+            let mut pinned = PinnedBlocks::default();
             loop {
-                let mut attempt =
-                    Attempt { provider: self, pinned: Some(&pinned), missing: Vec::new() };
+                let mut attempt = Attempt {
+                    provider: self,
+                    pinned: Some(&pinned),
+                    missing: Vec::new(),
+                    replay: None,
+                };
                 match search(&mut attempt) {
-                    None if attempt.missing.is_empty() => tokio::task::yield_now().await,
+                    None if attempt.missing.is_empty() => {
+                        let replay = attempt.replay;
+                        pinned.run_requested_replay(replay).await;
+                    }
                     value => return value,
                 }
             }
@@ -72,14 +106,18 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
         async move {
             let mut pinned = PinnedBlocks::default();
             loop {
-                let mut attempt =
-                    Attempt { provider: self, pinned: Some(&pinned), missing: Vec::new() };
+                let mut attempt = Attempt {
+                    provider: self,
+                    pinned: Some(&pinned),
+                    missing: Vec::new(),
+                    replay: None,
+                };
                 if let Some(value) = search(&mut attempt) {
                     return Ok(value);
                 }
-                let missing = attempt.missing;
+                let Attempt { missing, replay, .. } = attempt;
                 match missing.is_empty() {
-                    true => tokio::task::yield_now().await,
+                    true => pinned.run_requested_replay(replay).await,
                     false => self.fetch_blocks(missing, &mut pinned).await?,
                 }
             }
@@ -93,13 +131,14 @@ pub(crate) struct Attempt<'a, P> {
     /// `None` if no fetch will follow.
     pinned: Option<&'a PinnedBlocks>,
     missing: Vec<BlockRequest>,
+    replay: Option<ReplayRequest>,
 }
 
 impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
     #[inline]
     fn get_block(&mut self, layer: &Arc<Layer>, address: BlockAddress) -> Option<Block> {
         let Some(pinned) = self.pinned else { return self.provider.get_cached(layer, address) };
-        let block = pinned.0.get(&get_block_key(layer.get_cache_id(), address)).cloned();
+        let block = pinned.blocks.get(&get_block_key(layer.get_cache_id(), address)).cloned();
         let block = block.or_else(|| self.provider.get_cached(layer, address));
         if block.is_none() {
             self.missing.push((layer.clone(), address));
@@ -110,12 +149,21 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
     #[inline]
     fn get_base(&mut self, file: Option<&Layer>, key: BaseKey) -> Option<Bytes> {
         // A page that this search has fetched would otherwise count as used twice, and displace one that is.
-        let fetched = self.pinned.and_then(|pinned| pinned.0.get(&key));
+        let fetched = self.pinned.and_then(|pinned| pinned.blocks.get(&key));
         fetched.cloned().and_then(Block::into_image).or_else(|| self.provider.get_base(file, key))
     }
 
     fn put_base(&mut self, key: BaseKey, page: &[u8]) {
         self.provider.put_base(key, page);
+    }
+
+    #[cold]
+    fn get_replay_result(&mut self, page: u64, lsn: Lsn, replay: PageReplay) -> Option<Bytes> {
+        let result = self.pinned?.replay_results.get(&(page, lsn)).cloned();
+        if result.is_none() {
+            self.replay = Some(Box::new(((page, lsn), replay)));
+        }
+        result
     }
 }
 
@@ -163,13 +211,13 @@ impl BlockProvider for CacheProvider<'_> {
         let priority = self.priority;
         let fetch_block = move |request| fetch_block(priority, request);
         if requests.len() == 1 {
-            pinned.0.extend([fetch_block(requests.remove(0)).await?]);
+            pinned.blocks.extend([fetch_block(requests.remove(0)).await?]);
             return Ok(());
         }
         let mut blocks =
             stream::iter(requests).map(fetch_block).buffer_unordered(MAX_CONCURRENT_FETCHES);
         while let Some(block) = blocks.try_next().await? {
-            pinned.0.extend([block]);
+            pinned.blocks.extend([block]);
         }
         Ok(())
     }
@@ -192,8 +240,8 @@ pub(crate) struct ScanProvider<'a> {
     store: &'a LayerStore,
     priority: Priority,
     window_bytes: u64,
-    /// For each layer, the offset and content of the last range read.
-    windows: FxHashMap<LayerId, (u64, Bytes)>,
+    /// For each layer, its last page, and the offset and content of the last range read.
+    windows: FxHashMap<LayerId, (u64, (u64, Bytes))>,
 }
 
 impl<'a> ScanProvider<'a> {
@@ -212,6 +260,11 @@ impl<'a> ScanProvider<'a> {
         self.windows.remove(&layer.get_cache_id());
     }
 
+    /// Frees the windows of the layers that a scan has passed when it reaches `page`.
+    pub fn drop_windows_below(&mut self, page: u64) {
+        self.windows.retain(|_, (last_page, _)| *last_page >= page);
+    }
+
     async fn read_window(&mut self, layer: &Layer, address: BlockAddress) -> Result<Block> {
         let Range { start, end } = address.extent.get_range();
         let end = end.max((start + self.window_bytes).min(layer.descriptor.byte_count));
@@ -223,7 +276,7 @@ impl<'a> ScanProvider<'a> {
             Err(_) => layer.read_remote(self.priority, start..end, decode).await?,
         };
         self.store.counters.scanned_bytes.add(end - start);
-        self.windows.insert(layer.get_cache_id(), window);
+        self.windows.insert(layer.get_cache_id(), (layer.descriptor.last_stored_page, window));
         Ok(block)
     }
 }
@@ -236,7 +289,7 @@ impl BlockProvider for ScanProvider<'_> {
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
         let block = self.store.block_cache.peek(layer.get_cache_id(), address);
         block.or_else(|| layer.read_buffer(address)).or_else(|| {
-            let (offset, content) = self.windows.get(&layer.get_cache_id())?;
+            let (_, (offset, content)) = self.windows.get(&layer.get_cache_id())?;
             layer.decode_block(*offset, content, address).ok()
         })
     }
@@ -258,7 +311,7 @@ impl BlockProvider for ScanProvider<'_> {
                 Some(block) => block,
                 None => self.read_window(&layer, address).await?,
             };
-            pinned.0.insert(get_block_key(layer.get_cache_id(), address), block);
+            pinned.blocks.insert(get_block_key(layer.get_cache_id(), address), block);
         }
         Ok(())
     }

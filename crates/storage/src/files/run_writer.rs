@@ -6,11 +6,12 @@ use pagestore_layers::{
     CommitTable, FileContent, LayerFileWriter, MemoryContent, PartitionPlanner,
 };
 use pagestore_lifecycle::{TaskHandle, TaskScope};
-use pagestore_manifest::{LayerDescriptor, LayerKind};
+use pagestore_manifest::{LayerDescriptor, LayerKind, ObjectName};
 use pagestore_types::{Lsn, Operation};
 
 use super::{
-    BlockProvider, CacheProvider, FileMap, Layer, LayerStore, PageChunk, store::UPLOAD_TASK,
+    BlockProvider, CacheProvider, FileMap, Layer, LayerStore, PageChunk, provider::run_replay,
+    store::UPLOAD_TASK,
 };
 use crate::{Result, process::Priority};
 
@@ -34,11 +35,22 @@ pub(crate) struct Uploader<'a> {
     options: OutputOptions,
     uploads: VecDeque<TaskHandle<Result<()>>>,
     layers: Vec<Arc<Layer>>,
+    is_provisional: bool,
 }
 
 impl<'a> Uploader<'a> {
     pub fn new(store: &'a Arc<LayerStore>, options: OutputOptions) -> Self {
-        Self { store, options, uploads: VecDeque::new(), layers: Vec::new() }
+        Self { store, options, uploads: VecDeque::new(), layers: Vec::new(), is_provisional: false }
+    }
+
+    /// Marks the files as written before their records were a whole, durable commit.
+    pub fn into_provisional(self) -> Self {
+        Self { is_provisional: true, ..self }
+    }
+
+    pub fn allocate_name(&self) -> ObjectName {
+        let name = self.store.allocate_name();
+        if self.is_provisional { name.into_provisional() } else { name }
     }
 
     pub fn create_file_writer(&self) -> LayerFileWriter {
@@ -239,7 +251,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
                     == Some(image_lsn)
         });
         let image = match replayed {
-            Some((_, image)) => Some(image),
+            Some((_, replay)) => Some(run_replay(replay).await),
             None if self.uploader.options.is_urgent => {
                 provider.resolve_from_memory(|source| map.reconstruct_page(source, page, lsn)).await
             }
@@ -260,7 +272,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         let commit_table = std::mem::take(&mut self.commit_table);
         let (descriptor, content) = file.finish(
             store.database_id,
-            store.allocate_name(),
+            self.uploader.allocate_name(),
             kind,
             self.lsn_range,
             &commit_table,
@@ -274,7 +286,8 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         self.end_run().await?.finish().await
     }
 
-    async fn end_run(mut self) -> Result<Uploader<'store>> {
+    /// Returns the uploader, whose last uploads are still in flight.
+    pub async fn end_run(mut self) -> Result<Uploader<'store>> {
         self.end_long_chunk().await;
         self.end_file(self.planner.get_kind()).await?;
         Ok(self.uploader)

@@ -37,7 +37,7 @@ impl Layer {
         let Ok(_memory) =
             store.memory.new_files.acquire_within(consumer, byte_count, BUFFER_TIMEOUT).await
         else {
-            return self.fill_block_cache(&content);
+            return self.cache_new_blocks(&content);
         };
         self.record_access(store.disk_cache.get_clock_s());
         self.buffer.store(Some(Arc::new(LayerBuffer { content, _memory })));
@@ -45,6 +45,13 @@ impl Layer {
             store.disk_cache.delayed_layers.0.lock().push(Arc::downgrade(self));
         } else {
             self.clone().start_write();
+        }
+    }
+
+    /// The files of a commit that does not fit in memory would only displace other blocks.
+    fn cache_new_blocks(&self, content: &FileContent) {
+        if !self.descriptor.name.is_provisional() {
+            self.fill_block_cache(content);
         }
     }
 
@@ -64,7 +71,7 @@ impl Layer {
                 && !self.is_obsolete(self.store.disk_cache.get_clock_s())
             {
                 let write = self.write_local_file(buffer.content.clone(), Priority::Flush);
-                tokio::join!(biased; write, async { self.fill_block_cache(&buffer.content) });
+                tokio::join!(biased; write, async { self.cache_new_blocks(&buffer.content) });
             }
             self.buffer.store(None);
         };

@@ -55,3 +55,38 @@ async fn a_read_of_a_page_with_very_many_records_in_one_commit_yields_its_thread
     assert_eq!(database.attachment.try_read_page(0, Lsn(1)), Ok(None));
     database.verify(&[0]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_many_copy_records_in_a_file_without_images_yields_its_thread() {
+    use pagestore_reference::{Operation, Record};
+
+    let (mut cluster, a, _, _) =
+        start_cluster(pagestore_storage::StorageConfig::new(1 << 30, 0)).await;
+    let mut database =
+        cluster.create_database_with_page_size(&a, pagestore_types::PageSize::MAX).await;
+    database.create_deltas(1).await;
+    let mut commit = create_additions(2, 4, vec![0; 20_000]);
+    let operation = Operation::Copy { source: 0, destination: 3, length: 60_000 };
+    commit.records = Vec::from_iter(
+        commit
+            .records
+            .into_iter()
+            .flat_map(|addition| [addition, Record { page: 0, operation: operation.clone() }]),
+    );
+    database.commit(commit).await;
+    // The replay after a crash does not read the older delta, so it can add no image.
+    cluster.config.is_page_cache_enabled = false;
+    let restarted = cluster.crash_and_restart(&a, false).await;
+    database.attach(&restarted).await;
+    database.verify(&[0]).await;
+
+    // Every block is cached now, so the read is pending only where it yields.
+    assert_eq!(database.attachment.try_read_page(0, Lsn(2)), Ok(None));
+    let (mut read, mut poll_count) = (Box::pin(database.attachment.read_page(0, Lsn(2))), 0);
+    let outcome = std::future::poll_fn(|context| {
+        poll_count += 1;
+        read.as_mut().poll(context)
+    });
+    database.check_read(0, 2, outcome.await);
+    assert!(poll_count > 50, "1.2 GB were copied in {poll_count} slices");
+}

@@ -3,7 +3,9 @@
 //! A race test holds one side at a failpoint or an intercepted request and waits until it has been
 //! reached, so it cannot pass by missing the race. `docs/guarantees.md` maps failures to tests.
 
+mod amplification;
 mod cold_reads;
+mod commit_streams;
 mod compaction;
 mod compaction_races;
 mod damage;

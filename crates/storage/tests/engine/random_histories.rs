@@ -124,16 +124,43 @@ async fn verify_changes(database: &Database) {
     }
 }
 
-async fn run_history(config: StorageConfig, steps: Vec<Step>) {
+/// Checks that every page that the listing of a retained LSN omits is zeros.
+async fn verify_written_pages(database: &Database) {
+    let oldest_lsn = database.attachment.describe().status.oldest_lsn;
+    for lsn in (oldest_lsn.0..=database.history.get_last_lsn()).rev().step_by(5) {
+        for first_page in [0, 9, 1 << 40] {
+            let written = match database.attachment.list_written_pages(first_page, Lsn(lsn)).await {
+                Ok(written) => written,
+                Err(error) => return database.check_read(0, lsn, Err(error)),
+            };
+            assert!(written.end_page > first_page);
+            for page in list_pages()
+                .into_iter()
+                .filter(|page| (first_page..written.end_page).contains(page))
+            {
+                let is_zeros = database
+                    .history
+                    .read_page(page, lsn)
+                    .is_none_or(|data| data == [0; PAGE_BYTES]);
+                assert!(is_zeros || written.ranges.iter().any(|range| range.contains(&page)));
+            }
+        }
+    }
+}
+
+async fn run_history(config: StorageConfig, steps: Vec<Step>, streams_commits: bool) {
     let (mut cluster, mut owner, mut other, mut database) = start_cluster(config).await;
     // For each commit, when it was submitted; and the shortest retention there has been.
     let (mut submissions, mut min_retention_s) = (Vec::new(), None);
     for (step_index, step) in steps.iter().enumerate() {
         match *step {
-            Step::Commit { .. } => {
+            Step::Commit { seed, .. } => {
                 let commit = generate_commit(&database, step);
                 submissions.push((commit.lsn, Instant::now()));
-                database.commit(commit).await;
+                match streams_commits && seed % 4 == 0 {
+                    true => database.commit_as_stream(commit).await,
+                    false => database.commit(commit).await,
+                }
             }
             Step::Flush => database.attachment.flush().await.unwrap(),
             Step::Compact => database.attachment.compact().await.unwrap(),
@@ -171,6 +198,7 @@ async fn run_history(config: StorageConfig, steps: Vec<Step>) {
     }
     database.verify(&list_pages()).await;
     verify_changes(&database).await;
+    verify_written_pages(&database).await;
 
     // With all history expired, one image of the written pages is all that stays.
     database.attachment.set_retention(Some(0)).await.unwrap();
@@ -192,10 +220,11 @@ proptest! {
         target_layer_bytes in prop::sample::select(vec![2048, 4096, 16_384, 1 << 20]),
         shared_memory_bytes in prop::sample::select(vec![0, 8 << 20]),
         is_compression_enabled: bool,
+        streams_commits: bool,
     ) {
         let mut config = StorageConfig { shared_memory_bytes, is_compression_enabled, ..create_small_config() };
         config.compaction.target_layer_bytes = target_layer_bytes;
         let mut runtime = tokio::runtime::Builder::new_current_thread();
-        runtime.enable_time().start_paused(true).build().unwrap().block_on(run_history(config, steps));
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(run_history(config, steps, streams_commits));
     }
 }

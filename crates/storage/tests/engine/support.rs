@@ -17,8 +17,8 @@ use pagestore_storage::{
     AttachMode, Attachment, CommitTicket, StorageConfig, StorageEngine, StorageServices,
 };
 use pagestore_types::{
-    ApiError, Commit, DatabaseId, ErrorCode, Lsn, PageSize, ServerAddress, VersionQuery,
-    WriterEpoch, WriterToken, envelope::FormatLevel,
+    ApiError, Commit, CommitHeader, DatabaseId, ErrorCode, Lsn, PageSize, ServerAddress, StreamId,
+    StreamState, VersionQuery, WriterEpoch, WriterToken, envelope::FormatLevel,
 };
 use tokio::{
     runtime::Handle,
@@ -225,12 +225,20 @@ impl Cluster {
 
     /// Creates a database on `server` and opens its writer.
     pub async fn create_database(&self, server: &Server) -> Database {
+        self.create_database_with_page_size(server, PAGE_SIZE).await
+    }
+
+    pub async fn create_database_with_page_size(
+        &self,
+        server: &Server,
+        page_size: PageSize,
+    ) -> Database {
         let id = DatabaseId(server.environment.generate_u128());
-        let manifest = Manifest::new(id, PAGE_SIZE, None, Some(server.address.clone()));
+        let manifest = Manifest::new(id, page_size, None, Some(server.address.clone()));
         create_manifest(&self.store.connect(), manifest).await.unwrap();
         let attachment = server.engine.attach(id, AttachMode::OnDemand).await.unwrap();
         let (epoch, _) = attachment.open_writer(WriterToken(1)).await.unwrap();
-        Database { id, attachment, epoch, history: reference::History::new(PAGE_BYTES) }
+        Database { id, attachment, epoch, history: reference::History::new(page_size.as_usize()) }
     }
 }
 
@@ -274,6 +282,44 @@ impl Database {
         self.attachment.wait_for_ingest_capacity(encoded.get_byte_count() as u64).await;
         let ticket = self.attachment.submit_commit(self.epoch, encoded).unwrap();
         assert_eq!(ticket.await, Ok(Lsn(commit.lsn)));
+        self.history.append_commit(commit);
+    }
+
+    /// Sends `commit` as a stream with two records per part. Returns its id and its part count.
+    pub async fn send_stream(&self, commit: &reference::Commit) -> (StreamId, u64) {
+        let (previous_lsn, lsn) = (Lsn(self.history.get_last_lsn()), Lsn(commit.lsn));
+        let header = CommitHeader { previous_lsn, lsn, page_count: commit.page_count };
+        let (id, mut part_count) = (StreamId(rand::random()), 0);
+        assert_eq!(
+            self.attachment.begin_stream(id, self.epoch, header).await,
+            Ok(StreamState::Open)
+        );
+        for batch in commit.records.chunks(2).flat_map(reference::encode_records) {
+            let state = self.attachment.add_stream_part(id, part_count, batch).await;
+            assert_eq!(state, Ok(StreamState::Open));
+            part_count += 1;
+        }
+        (id, part_count)
+    }
+
+    pub fn start_stream_commit(
+        &self,
+        (id, part_count): (StreamId, u64),
+    ) -> JoinHandle<Result<StreamState, ApiError>> {
+        let attachment = self.attachment.clone();
+        tokio::spawn(async move {
+            loop {
+                match attachment.finish_stream(id, part_count).await {
+                    Ok(StreamState::Open) => {}
+                    outcome => return outcome,
+                }
+            }
+        })
+    }
+
+    pub async fn commit_as_stream(&mut self, commit: reference::Commit) {
+        let outcome = self.start_stream_commit(self.send_stream(&commit).await).await.unwrap();
+        assert_eq!(outcome, Ok(StreamState::Committed { durable_lsn: Lsn(commit.lsn) }));
         self.history.append_commit(commit);
     }
 

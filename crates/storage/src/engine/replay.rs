@@ -4,8 +4,6 @@
 //! time is therefore that of the slower transfer. The memory depends only on this server's layer
 //! size, and not on the size of the log or of any commit in it (I10).
 
-mod large_commit;
-
 use std::{collections::VecDeque, pin::pin, sync::Arc};
 
 use futures::TryStreamExt;
@@ -13,11 +11,10 @@ use pagestore_commit_log::{CommitPart, EntryReader, RecoveredEntry};
 use pagestore_layers::MemoryLayer;
 use pagestore_types::{Commit, CommitInfo, Lsn, RecordBatch, Timestamp, WriterEpochStart};
 
-use self::large_commit::LargeCommit;
 use crate::{
     attachment::record_writer_epoch,
     engine::takeover::AttemptError,
-    files::{FileMap, Layer, LayerStore, OutputOptions, RunWriter, Uploader},
+    files::{FileMap, LargeCommit, Layer, LayerStore, OutputOptions, RunWriter, Uploader},
     process::Priority,
 };
 
@@ -133,7 +130,7 @@ impl ReplayWriter<'_> {
         }
         for batch in std::mem::take(&mut commit.batches) {
             if self.slice.1 >= self.store.config.compaction.target_layer_bytes {
-                self.store_slice(&commit, time).await?;
+                self.store_slice(&commit).await?;
             }
             let part = Commit { batches: vec![batch], ..commit };
             let record_count = part
@@ -149,23 +146,24 @@ impl ReplayWriter<'_> {
         Ok(())
     }
 
-    async fn store_slice(&mut self, header: &Commit, time: Timestamp) -> Result<()> {
+    async fn store_slice(&mut self, header: &Commit) -> Result<()> {
         self.start_run().await?;
         let slice = Commit { batches: std::mem::take(&mut self.slice).0, ..*header };
-        let create = || LargeCommit::new(self.store, self.options.clone(), &self.replay.map);
-        Ok(self.large_commit.get_or_insert_with(create).add_slice(slice, time).await?)
+        let create = || {
+            LargeCommit::new(self.store, self.options.clone(), (header.previous_lsn, header.lsn))
+        };
+        Ok(self.large_commit.get_or_insert_with(create).add_slice(slice).await?)
     }
 
     async fn complete_commit(&mut self, header: Commit, time: Timestamp) -> Result<()> {
         if self.large_commit.is_some() {
-            self.store_slice(&header, time).await?;
+            self.store_slice(&header).await?;
         }
         if let Some(large_commit) = self.large_commit.take() {
-            let layers = large_commit.merge_slices(&self.replay.map).await?;
-            self.replay.add_run(
-                &layers,
-                CommitInfo { lsn: header.lsn, time, page_count: header.page_count },
-            );
+            let commit = CommitInfo { lsn: header.lsn, time, page_count: header.page_count };
+            let uploader = Uploader::new(self.store, self.options.clone());
+            let layers = large_commit.merge_slices(&self.replay.map, commit, uploader).await?;
+            self.replay.add_run(&layers, commit);
             return Ok(());
         }
         let (store, map) = (&self.store, &self.replay.map);

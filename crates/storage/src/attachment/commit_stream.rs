@@ -1,0 +1,323 @@
+//! Streamed commits, which bypass the memory layers and the commit log.
+//!
+//! One task per stream sorts the parts into provisional layers while they arrive. After the last
+//! part it flushes all earlier commits, merges the layers, and commits them with one manifest CAS.
+//!
+//! Invariants:
+//! - Until that CAS, a stream has no effect on the database, and any other write supersedes it.
+//! - The CAS is sent only if the commit continues the log in the current epoch. From that check until
+//!   the outcome is known, `is_paused` keeps commits and epochs out of the log. A shutdown in between
+//!   leaves the outcome to the manifest, which every later owner must replace before it writes.
+//! - The parts are consumed in the order of their indexes, each once.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use pagestore_layers::MemoryLayer;
+use pagestore_scheduler::{Consumer, Permit, WorkClass};
+use pagestore_types::{
+    ApiError, CommitHeader, CommitInfo, MAX_STREAM_PART_BYTES, RecordBatch, StreamId, StreamState,
+    WriterEpoch,
+};
+use tokio::{
+    sync::{Notify, mpsc, watch},
+    time::timeout,
+};
+
+use super::Attachment;
+use crate::{
+    Result,
+    files::{FLUSH_TASK, LargeCommit, Layer, OutputOptions, Uploader},
+    process::Priority,
+};
+
+/// A stream is dropped if its next part does not arrive within this time.
+const PART_TIMEOUT: Duration = Duration::from_secs(60);
+/// A request waits this long for the stream's task. The client then repeats it.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_QUEUED_PART_COUNT: usize = 8;
+/// A smaller part counts as this much against the size limit, which bounds the number of parts.
+const MIN_PART_BYTES: usize = 64;
+
+pub(super) struct CommitStream {
+    id: StreamId,
+    epoch: WriterEpoch,
+    header: CommitHeader,
+    /// `None` follows the last part.
+    parts: mpsc::Sender<Option<RecordBatch>>,
+    progress: watch::Sender<Progress>,
+    replacement_signal: Notify,
+}
+
+#[derive(Default)]
+struct Progress {
+    part_count: u64,
+    is_complete: bool,
+    outcome: Option<Result<StreamState>>,
+}
+
+impl CommitStream {
+    fn get_state(&self) -> Result<StreamState> {
+        self.progress.borrow().outcome.clone().unwrap_or(Ok(StreamState::Open))
+    }
+
+    /// Queues a part, or the end of the stream, once all earlier parts are queued.
+    async fn queue_part(&self, index: u64, part: Option<RecordBatch>) -> Result<()> {
+        let is_due =
+            |it: &Progress| it.part_count >= index || it.is_complete || it.outcome.is_some();
+        let _ = self.progress.subscribe().wait_for(is_due).await;
+        let is_next = |it: &Progress| it.part_count == index && !it.is_complete;
+        let is_end = part.is_none();
+        if is_next(&self.progress.borrow()) {
+            let Ok(slot) = self.parts.reserve().await else { return Ok(()) };
+            self.progress.send_modify(|progress| {
+                if is_next(progress) {
+                    progress.part_count += u64::from(!is_end);
+                    progress.is_complete = is_end;
+                    slot.send(part);
+                }
+            });
+        }
+        let Progress { part_count, ref outcome, .. } = *self.progress.borrow();
+        match is_end {
+            _ if outcome.is_some() => Ok(()),
+            true if index != part_count => Err(ApiError::invalid_argument(format!(
+                "part_count is {index}, but the stream has {part_count} parts"
+            ))),
+            false if index >= part_count => Err(ApiError::invalid_argument(format!(
+                "part_index is {index}, but the stream has ended with part_count {part_count}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn create_superseded_error() -> ApiError {
+    ApiError::unavailable("another write has superseded the commit stream")
+}
+
+impl Attachment {
+    /// Begins a stream, which replaces any other. A commit that does not continue the log gets the
+    /// answer that [`Self::submit_commit`] would give, so a stored one is acknowledged.
+    pub async fn begin_stream(
+        self: &Arc<Self>,
+        id: StreamId,
+        epoch: WriterEpoch,
+        header: CommitHeader,
+    ) -> Result<StreamState> {
+        let commit = header.with_batches(Vec::new());
+        commit.validate_lsns()?;
+        let barrier = {
+            let mut admission = self.admission.lock();
+            self.ensure_active()?;
+            admission.ensure_not_paused()?;
+            if admission.is_next_commit(epoch, header.previous_lsn) {
+                if let Some(stream) = &admission.stream {
+                    if (stream.id, stream.epoch, stream.header) == (id, epoch, header) {
+                        return stream.get_state();
+                    }
+                    stream.replacement_signal.notify_one();
+                }
+                admission.stream = Some(self.start_stream(id, epoch, header)?);
+                return Ok(StreamState::Open);
+            }
+            self.enqueue(&mut admission, None)
+        };
+        let durable_lsn = self.start_resend_check(barrier, epoch, commit)?.await?;
+        Ok(StreamState::Committed { durable_lsn })
+    }
+
+    /// Adds the records that follow those of the part before `index`. A repeated part is ignored.
+    pub async fn add_stream_part(
+        &self,
+        id: StreamId,
+        index: u64,
+        batch: RecordBatch,
+    ) -> Result<StreamState> {
+        if batch.0.len() > MAX_STREAM_PART_BYTES {
+            return Err(ApiError::too_large(format!(
+                "the part has {} bytes; the limit is {MAX_STREAM_PART_BYTES}",
+                batch.0.len()
+            )));
+        }
+        let Some(stream) = self.find_stream(id)? else { return Ok(StreamState::Unknown) };
+        match self.wait_while_active(stream.queue_part(index, Some(batch)), REQUEST_TIMEOUT).await?
+        {
+            Some(outcome) => outcome.and_then(|()| stream.get_state()),
+            None => Err(ApiError::throttled(format!(
+                "the parts before part_index {index} are not stored yet"
+            ))),
+        }
+    }
+
+    /// Commits a stream of `part_count` parts. The caller repeats the call while the result is `Open`.
+    pub async fn finish_stream(&self, id: StreamId, part_count: u64) -> Result<StreamState> {
+        let Some(stream) = self.find_stream(id)? else { return Ok(StreamState::Unknown) };
+        let wait = async {
+            stream.queue_part(part_count, None).await?;
+            let _ = stream.progress.subscribe().wait_for(|it| it.outcome.is_some()).await;
+            Result::<()>::Ok(())
+        };
+        self.wait_while_active(wait, REQUEST_TIMEOUT).await?.transpose()?;
+        stream.get_state()
+    }
+
+    fn find_stream(&self, id: StreamId) -> Result<Option<Arc<CommitStream>>> {
+        self.ensure_active()?;
+        Ok(self.admission.lock().stream.clone().filter(|stream| stream.id == id))
+    }
+
+    fn start_stream(
+        self: &Arc<Self>,
+        id: StreamId,
+        epoch: WriterEpoch,
+        header: CommitHeader,
+    ) -> Result<Arc<CommitStream>> {
+        let memory = self.reserve_stream_memory()?;
+        let (parts, mut receiver) = mpsc::channel(MAX_QUEUED_PART_COUNT);
+        let (progress, replacement_signal) = Default::default();
+        let stream =
+            Arc::new(CommitStream { id, epoch, header, parts, progress, replacement_signal });
+        let (attachment, task_stream) = (self.clone(), stream.clone());
+        let task = async move {
+            let outcome = match attachment.store_stream(&task_stream, &mut receiver).await {
+                Ok(()) => Ok(StreamState::Committed { durable_lsn: header.lsn }),
+                Err(error) if error.is_retryable() => Ok(StreamState::Unknown),
+                Err(error) => Err(error),
+            };
+            drop(memory);
+            task_stream.progress.send_modify(|progress| progress.outcome = Some(outcome));
+        };
+        self.spawn_task(&self.scopes.maintenance, Priority::Flush, FLUSH_TASK, task);
+        Ok(stream)
+    }
+
+    /// Streams last long, so they leave half of the memory for large commits to the others.
+    fn reserve_stream_memory(&self) -> Result<Permit> {
+        let (config, resource) = (&self.store.config, &self.store.memory.large_commits);
+        // One slice, the file that is built from it, and the files that are being uploaded.
+        let layer_count = config.get_max_buffered_file_count() as u64 + 2;
+        let byte_count = layer_count * config.compaction.target_layer_bytes
+            + (MAX_QUEUED_PART_COUNT * MAX_STREAM_PART_BYTES) as u64;
+        let max_bytes = resource.get_capacity() / 2;
+        let consumer = Consumer::new(WorkClass::Commit, self.get_id());
+        let permit = resource.try_acquire(consumer, byte_count.min(max_bytes));
+        self.store.memory.pressure.notify_one();
+        Ok(permit
+            .filter(|_| resource.get_usage() <= max_bytes)
+            .ok_or_else(|| resource.record_refusal())?)
+    }
+
+    async fn store_stream(
+        self: &Arc<Self>,
+        stream: &CommitStream,
+        parts: &mut mpsc::Receiver<Option<RecordBatch>>,
+    ) -> Result<()> {
+        let (commit, layers, byte_count) = tokio::select! {
+            biased;
+            () = stream.replacement_signal.notified() => return Err(create_superseded_error()),
+            result = self.write_stream_layers(stream, parts) => result?,
+        };
+        self.store.reach_failpoint("stream.before_manifest").await?;
+        // A flush that has loaded the map would store its own flushed commit over this one.
+        let _flusher = self.flush_lock.lock().await;
+        {
+            let mut admission = self.admission.lock();
+            if !self.is_active()
+                || !admission.is_next_commit(stream.epoch, stream.header.previous_lsn)
+            {
+                return Err(create_superseded_error());
+            }
+            admission.is_paused = true;
+        }
+        let update = self.update_manifest(Priority::Flush, layers, Vec::new(), |manifest| {
+            manifest.flushed = commit;
+            Ok(())
+        });
+        // After an error, either no CAS was sent or shutdown has begun.
+        let outcome = update.await;
+        self.admission.lock().is_paused = false;
+        self.store.memory.flushed.notify_waiters();
+        outcome?;
+        self.ingested_bytes.add(byte_count);
+        self.store.counters.ingested_bytes.add(byte_count);
+        self.update_read_depth();
+        self.schedule_maintenance();
+        self.ensure_active()
+    }
+
+    /// Returns the commit, its uploaded layers and the size of its records.
+    async fn write_stream_layers(
+        self: &Arc<Self>,
+        &CommitStream { epoch, header, .. }: &CommitStream,
+        parts: &mut mpsc::Receiver<Option<RecordBatch>>,
+    ) -> Result<(CommitInfo, Vec<Arc<Layer>>, u64)> {
+        let (store, CommitHeader { previous_lsn, lsn, page_count }) = (&self.store, header);
+        let scope = self.scopes.maintenance.clone();
+        let options =
+            OutputOptions { scope, priority: Priority::Flush, is_urgent: false, is_cached: true };
+        let mut large_commit = LargeCommit::new(store, options.clone(), (previous_lsn, lsn));
+        let (mut slice, mut slice_bytes, mut byte_count, mut part_index) = (Vec::new(), 0, 0, 0);
+        let create_timeout_error = |_| ApiError::unavailable("the commit stream is idle");
+        while let Some(batch) =
+            timeout(PART_TIMEOUT, parts.recv()).await.map_err(create_timeout_error)?.flatten()
+        {
+            if !self.admission.lock().is_next_commit(epoch, previous_lsn) {
+                return Err(create_superseded_error());
+            }
+            byte_count += batch.0.len().max(MIN_PART_BYTES) as u64;
+            let max_bytes = store.config.max_streamed_commit_bytes;
+            if byte_count > max_bytes {
+                return Err(ApiError::too_large(format!(
+                    "the commit has at least {byte_count} record bytes; max_streamed_commit_bytes is {max_bytes}"
+                )));
+            }
+            let part = header.with_batches(vec![batch]);
+            let record_count = part.validate_records(store.page_size).map_err(|error| {
+                ApiError::invalid_argument(format!("part {part_index}: {}", error.message))
+            })?;
+            part_index += 1;
+            slice_bytes += MemoryLayer::estimate_max_bytes(&part, record_count as u64);
+            slice.extend(part.batches);
+            if slice_bytes >= store.config.compaction.target_layer_bytes {
+                slice_bytes = 0;
+                large_commit.add_slice(header.with_batches(std::mem::take(&mut slice))).await?;
+            }
+        }
+        let now = store.process.environment.get_cluster_time().earliest;
+        large_commit.add_slice(header.with_batches(slice)).await?;
+
+        self.wait_for_ingest_capacity(0).await;
+        let barrier = self.enqueue(&mut self.admission.lock(), None);
+        barrier.await?;
+        self.flush().await?;
+        let map = self.load_map()?;
+        if map.flushed.lsn != previous_lsn {
+            return Err(create_superseded_error());
+        }
+        let commit = CommitInfo { lsn, time: now.max(map.flushed.time), page_count };
+        let uploader = Uploader::new(store, options).into_provisional();
+        Ok((commit, large_commit.merge_slices(&map, commit, uploader).await?, byte_count))
+    }
+
+    /// Makes `commit`, which the stored manifest and the map have, the end of the log.
+    pub(super) fn publish_streamed_commit(&self, commit: CommitInfo) {
+        let mut applied = self.applied.lock();
+        if applied.is_closed {
+            return;
+        }
+        {
+            let mut admission = self.admission.lock();
+            (admission.last_lsn, admission.last_time) = (commit.lsn, commit.time);
+            admission.commit_signal = None;
+            self.durable.send_modify(|state| {
+                self.durable_lsn.store(commit.lsn.0, Ordering::Release);
+                state.commit = commit;
+            });
+        }
+        self.freeze(&mut applied);
+        self.lsn_waiters.wake_through(commit.lsn);
+    }
+}

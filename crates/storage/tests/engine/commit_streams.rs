@@ -1,0 +1,226 @@
+//! Streamed commits, and their races with other writes, moves, crashes and fencing.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagestore_manifest::get_manifest_key;
+use pagestore_reference as reference;
+use pagestore_storage::{AttachMode, StorageConfig};
+use pagestore_types::{
+    ApiError, CommitHeader, ErrorCode, Lsn, RecordBatch, StreamId, StreamState, WriterToken,
+};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+const HEADER: CommitHeader = CommitHeader { previous_lsn: Lsn(1), lsn: Lsn(2), page_count: 40 };
+const COMMITTED: Result<StreamState, ApiError> = Ok(StreamState::Committed { durable_lsn: Lsn(2) });
+const PAGES: [u64; 4] = [0, 3, 17, 39];
+
+/// Returns a database with one unflushed commit, and the commit of `HEADER`. Its records are in no
+/// page order, and their result depends on their order within a page.
+async fn start_with_config(
+    config: StorageConfig,
+) -> (Cluster, Server, Server, Database, reference::Commit) {
+    let (cluster, a, b, mut database) = start_cluster(config).await;
+    database.commit_additions(4).await;
+    let create_records = |index: u64| {
+        let shift = reference::Operation::Copy { source: 0, destination: 1, length: 100 };
+        [reference::Operation::Add { offset: 0, value: index }, shift]
+            .map(|operation| reference::Record { page: index * 7 % 40, operation })
+    };
+    let records = (0..600).flat_map(create_records).collect();
+    (cluster, a, b, database, reference::Commit { lsn: 2, page_count: 40, records })
+}
+
+async fn start_database() -> (Cluster, Server, Server, Database, reference::Commit) {
+    start_with_config(create_small_config()).await
+}
+
+async fn begin_again(database: &Database) -> Result<StreamState, ApiError> {
+    database.attachment.begin_stream(StreamId(1), database.epoch, HEADER).await
+}
+
+async fn expect_no_orphans(cluster: &Cluster, database: &Database) {
+    sleep(Duration::from_secs(200)).await;
+    assert_eq!(cluster.list_layer_keys(database).len(), database.attachment.describe().layer_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_streamed_commit_between_logged_ones_survives_a_crash() {
+    let (mut cluster, a, _, mut database, commit) = start_database().await;
+    database.commit_as_stream(commit).await;
+    database.commit_additions(40).await;
+    cluster.verify_after_crash(&a, &mut database).await;
+    database.verify(&PAGES).await;
+    assert_eq!(begin_again(&database).await, Ok(StreamState::Committed { durable_lsn: Lsn(3) }));
+    expect_no_orphans(&cluster, &database).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reordered_and_repeated_parts_are_applied_once_in_order() {
+    let (_cluster, _a, _, mut database, commit) = start_database().await;
+    let batches: Vec<_> = commit.records.chunks(300).flat_map(reference::encode_records).collect();
+    assert_eq!(begin_again(&database).await, Ok(StreamState::Open));
+    let add_part = |index: usize| {
+        database.attachment.add_stream_part(StreamId(1), index as u64, batches[index].clone())
+    };
+    for outcome in join_all([3, 1, 1, 2, 0, 0, 3].map(add_part)).await {
+        assert_eq!(outcome, Ok(StreamState::Open));
+    }
+    assert_eq!(begin_again(&database).await, Ok(StreamState::Open));
+    let error = database.attachment.finish_stream(StreamId(1), 3).await.unwrap_err();
+    assert_eq!(error.message, "part_count is 3, but the stream has 4 parts");
+    assert_eq!(database.attachment.finish_stream(StreamId(1), 5).await, Ok(StreamState::Open));
+    database.verify(&PAGES).await;
+
+    assert_eq!(database.start_stream_commit((StreamId(1), 4)).await.unwrap(), COMMITTED);
+    database.history.append_commit(commit);
+    database.verify(&PAGES).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_invalid_oversized_or_abandoned_stream_leaves_nothing() {
+    let config = StorageConfig { max_streamed_commit_bytes: 50_000, ..create_small_config() };
+    let (cluster, _a, _, database, commit) = start_with_config(config).await;
+    for (byte_count, expected_code) in
+        [(3, ErrorCode::InvalidArgument), (50_000, ErrorCode::TooLarge)]
+    {
+        let (id, part_count) = database.send_stream(&commit).await;
+        let _ = database
+            .attachment
+            .add_stream_part(id, part_count, RecordBatch(vec![255; byte_count].into()))
+            .await;
+        let outcome = database.start_stream_commit((id, part_count + 1)).await.unwrap();
+        assert_eq!(outcome.unwrap_err().code, expected_code);
+    }
+    let stream = database.send_stream(&commit).await;
+    expect_no_orphans(&cluster, &database).await;
+    assert_eq!(database.start_stream_commit(stream).await.unwrap(), Ok(StreamState::Unknown));
+    database.verify(&PAGES).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_writer_or_another_commit_supersedes_a_stream() {
+    for expected_code in [ErrorCode::WriterFenced, ErrorCode::LsnConflict] {
+        let (cluster, a, _, mut database, commit) = start_database().await;
+        let (pause, epoch) = (a.pause_at("stream.before_manifest", &database), database.epoch);
+        let outcome = database.start_stream_commit(database.send_stream(&commit).await);
+        pause.wait_until_reached().await;
+        if expected_code == ErrorCode::WriterFenced {
+            database.epoch = database.attachment.open_writer(WriterToken(2)).await.unwrap().0;
+        } else {
+            database.commit(create_additions(5, 4, 0..4)).await;
+        }
+        drop(pause);
+        assert_eq!(outcome.await.unwrap(), Ok(StreamState::Unknown));
+        let outcome = database.attachment.begin_stream(StreamId(1), epoch, HEADER).await;
+        assert_eq!(outcome.unwrap_err().code, expected_code);
+        database.verify(&PAGES).await;
+        expect_no_orphans(&cluster, &database).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_enters_the_log_while_the_outcome_of_a_stream_is_unknown() {
+    let (mut cluster, a, _, mut database, commit) = start_database().await;
+    database.attachment.flush().await.unwrap();
+    let pause = a.pause_at("manifest.before_publish", &database);
+    let outcome = database.start_stream_commit(database.send_stream(&commit).await);
+    pause.wait_until_reached().await;
+    assert_retryable(database.submit_next().1);
+    assert_retryable(database.attachment.open_writer(WriterToken(2)).await);
+    assert_retryable(begin_again(&database).await);
+    drop(pause);
+    assert_eq!(outcome.await.unwrap(), COMMITTED);
+    database.history.append_commit(commit);
+    cluster.verify_after_crash(&a, &mut database).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_keeps_a_streamed_commit_if_and_only_if_its_manifest_is_stored() {
+    for (failpoint, is_stored) in [
+        ("stream.before_manifest", false),
+        ("manifest.before_publish", true),
+        ("manifest.after_publish", true),
+    ] {
+        let (cluster, a, b, mut database, commit) = start_database().await;
+        database.attachment.flush().await.unwrap();
+        let pause = a.pause_at(failpoint, &database);
+        let outcome = database.start_stream_commit(database.send_stream(&commit).await);
+        pause.wait_until_reached().await;
+        expect_prompt(database.move_between(&a, &b)).await;
+        assert_retryable(outcome.await.unwrap());
+        if is_stored {
+            assert_eq!(begin_again(&database).await, COMMITTED);
+            database.history.append_commit(commit);
+        } else {
+            database.verify(&PAGES).await;
+            database.commit_as_stream(commit).await;
+        }
+        database.verify(&PAGES).await;
+        expect_no_orphans(&cluster, &database).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_owner_cannot_commit_a_stream_and_its_layers_do_not_block_the_failover() {
+    let (cluster, a, b, mut database, commit) = start_database().await;
+    let pause = a.pause_at("stream.before_manifest", &database);
+    let outcome = database.start_stream_commit(database.send_stream(&commit).await);
+    pause.wait_until_reached().await;
+    cluster.fail_over(&mut database, &a, &b).await;
+    database.commit_additions(4).await;
+    drop(pause);
+    assert_ne!(outcome.await.unwrap(), COMMITTED);
+    expect_no_orphans(&cluster, &database).await;
+    database.verify(&PAGES).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_commits_during_a_failover_is_kept() {
+    let (cluster, a, b, mut database, commit) = start_database().await;
+    let stream_pause = a.pause_at("stream.before_manifest", &database);
+    let attach_pause = b.pause_at("attach.before_manifest", &database);
+    let outcome = database.start_stream_commit(database.send_stream(&commit).await);
+    stream_pause.wait_until_reached().await;
+    let finish_stream = async {
+        attach_pause.wait_until_reached().await;
+        drop(stream_pause);
+        assert_eq!(outcome.await.unwrap(), COMMITTED);
+        drop(attach_pause);
+    };
+    tokio::join!(cluster.fail_over(&mut database, &a, &b), finish_stream);
+    database.history.append_commit(commit);
+    expect_no_orphans(&cluster, &database).await;
+    database.verify(&PAGES).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_from_before_a_streamed_commit_is_refused() {
+    let (mut cluster, a, _, mut database, commit) = start_database().await;
+    database.attachment.flush().await.unwrap();
+    let key = get_manifest_key(database.id);
+    let old_manifest = cluster.store.connect().get(&key).await.unwrap().unwrap().content;
+    database.commit_as_stream(commit).await;
+    sleep(Duration::from_secs(1)).await;
+    let restarted = cluster.crash_and_restart(&a, false).await;
+    cluster.store.set_object(&key, old_manifest);
+    let outcome = restarted.engine.attach(database.id, AttachMode::OnDemand).await;
+    assert_eq!(outcome.err().map(|error| error.code), Some(ErrorCode::DataCorrupt));
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_counts_from_when_a_slow_streamed_commit_became_durable() {
+    let (_cluster, a, _, database, commit) = start_database().await;
+    database.attachment.set_retention(Some(100)).await.unwrap();
+    let pause = a.pause_at("stream.before_manifest", &database);
+    let outcome = database.start_stream_commit(database.send_stream(&commit).await);
+    sleep(Duration::from_secs(500)).await;
+    drop(pause);
+    assert_eq!(outcome.await.unwrap(), COMMITTED);
+    for (delay_s, expected_lsn) in [(90, Lsn(1)), (30, Lsn(2))] {
+        sleep(Duration::from_secs(delay_s)).await;
+        assert_eq!(database.attachment.describe().status.oldest_lsn, expected_lsn);
+    }
+}
