@@ -25,12 +25,16 @@ use crate::retry::describe_timeout;
 
 /// What an entry costs besides its records, so that empty commits are bounded too.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
-const MAX_BATCH_BYTES: usize = MAX_REQUEST_FRAME_BYTES / 2;
+pub(crate) const MAX_BATCH_BYTES: usize = MAX_REQUEST_FRAME_BYTES / 2;
 
-/// Validates the records of a commit, and splits batches that would not fit in a frame.
-pub(crate) fn prepare_commit(mut commit: Commit, page_size: PageSize) -> Result<Commit, ApiError> {
+/// Validates the records of a commit, and splits batches that exceed `max_batch_bytes`.
+pub(crate) fn prepare_commit(
+    mut commit: Commit,
+    page_size: PageSize,
+    max_batch_bytes: usize,
+) -> Result<Commit, ApiError> {
     commit.validate_records(page_size)?;
-    if commit.batches.iter().any(|batch| batch.0.len() > MAX_BATCH_BYTES) {
+    if commit.batches.iter().any(|batch| batch.0.len() > max_batch_bytes) {
         let mut builder = RecordBatchBuilder::default();
         for Record { page, operation } in
             commit.batches.iter().flat_map(RecordBatch::iter).flatten()

@@ -16,14 +16,14 @@ use pagestore_protocol::{
 use pagestore_types::{
     ApiError, ChangeSet, Commit, CommitInfo, DatabaseDiagnostics, DatabaseId, DatabaseStatus,
     ErrorCode, Lsn, PageSize, ReservationOutcome, ServerAddress, VersionQuery, WriterEpoch,
-    WriterToken,
+    WriterToken, WrittenPages,
 };
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
 use crate::{
     ClientConfig, Writer,
-    commit_queue::{decode_acknowledgement, prepare_commit},
+    commit_queue::{MAX_BATCH_BYTES, decode_acknowledgement, prepare_commit},
     config::MAX_TIMEOUT,
     read::MAX_SERVER_WAIT_COUNT,
     retry::Retry,
@@ -153,6 +153,17 @@ impl Database {
     pub async fn find_version(&self, query: VersionQuery) -> Result<CommitInfo, ApiError> {
         self.call_server(ServerRequest::FindVersion { query }, self.shared.config.request_timeout)
             .await
+    }
+
+    /// Returns the next pages from `first_page` on that may have content at the durable `lsn`. A
+    /// server of release 0.1.0 refuses it with `invalid_argument`.
+    pub async fn list_written_pages(
+        &self,
+        first_page: u64,
+        lsn: Lsn,
+    ) -> Result<WrittenPages, ApiError> {
+        let request = ServerRequest::ListWrittenPages { first_page, lsn };
+        self.call_server(request, self.shared.config.request_timeout).await
     }
 
     /// Returns what changed after `after_lsn`, including every commit that was acknowledged before
@@ -299,7 +310,7 @@ impl Database {
             epoch,
             is_pipelined: false,
             part_count: 0,
-            commit: prepare_commit(commit, self.get_page_size())?,
+            commit: prepare_commit(commit, self.get_page_size(), MAX_BATCH_BYTES)?,
         });
         let durable_lsn = decode_acknowledgement(self.send_request(&request).await?, lsn)?;
         self.record_durable_lsn(durable_lsn);
@@ -346,7 +357,7 @@ impl Database {
         .await
     }
 
-    async fn send_request(&self, request: &Request) -> Result<Response, ApiError> {
+    pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ApiError> {
         self.call_with_timeout(request, self.shared.config.request_timeout).await
     }
 
@@ -359,7 +370,7 @@ impl Database {
         self.shared.route.call(&mut retry, Duration::ZERO, |_| request.clone()).await
     }
 
-    async fn call_server<T: DeserializeOwned>(
+    pub(crate) async fn call_server<T: DeserializeOwned>(
         &self,
         request: ServerRequest,
         timeout: Duration,

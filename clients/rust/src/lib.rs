@@ -12,6 +12,7 @@
 mod client;
 mod commit_queue;
 mod commit_sender;
+mod commit_stream;
 mod config;
 mod controller_call;
 mod database;
@@ -36,9 +37,10 @@ pub use pagestore_protocol::{
     },
 };
 pub use pagestore_types::{
-    ApiError, ChangeSet, Commit, CommitInfo, DatabaseId, DatabaseName, DatabaseStatus, ErrorCode,
-    Lsn, Operation, PageSize, Record, RecordBatch, RecordBatchBuilder, ReservationOutcome, Secret,
-    ServerId, Timestamp, VersionQuery, WriterEpoch, WriterToken,
+    ApiError, ChangeSet, Commit, CommitHeader, CommitInfo, DatabaseId, DatabaseName,
+    DatabaseStatus, ErrorCode, Lsn, Operation, PageSize, Record, RecordBatch, RecordBatchBuilder,
+    ReservationOutcome, Secret, ServerId, Timestamp, VersionQuery, WriterEpoch, WriterToken,
+    WrittenPages,
 };
 pub use read::ReadOptions;
 pub use writer::Writer;

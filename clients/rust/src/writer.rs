@@ -2,12 +2,13 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
+use futures::Stream;
 use pagestore_protocol::WriterState;
-use pagestore_types::{ApiError, Commit, ErrorCode, Lsn, RecordBatch, WriterEpoch};
+use pagestore_types::{ApiError, Commit, CommitHeader, ErrorCode, Lsn, RecordBatch, WriterEpoch};
 
 use crate::{
     CommitAcknowledgement, Database,
-    commit_queue::{CommitQueue, prepare_commit},
+    commit_queue::{CommitQueue, MAX_BATCH_BYTES, create_stopped_error, prepare_commit},
     commit_sender::CommitSender,
 };
 
@@ -64,7 +65,7 @@ impl Writer {
     /// see [`Self::wait_for_capacity`].
     pub fn submit_commit(&self, commit: Commit) -> Result<CommitAcknowledgement, ApiError> {
         commit.validate_lsns()?;
-        let commit = prepare_commit(commit, self.0.database.get_page_size())?;
+        let commit = prepare_commit(commit, self.0.database.get_page_size(), MAX_BATCH_BYTES)?;
         let mut queue = self.0.queue.lock();
         self.0.check_usable(&queue)?;
         if !self.has_capacity(&queue) {
@@ -78,6 +79,40 @@ impl Writer {
         drop(queue);
         self.0.submission_signal.notify_one();
         Ok(acknowledgement)
+    }
+
+    /// Sends a commit of any size after the submitted ones, and returns once it is durable. See
+    /// [`Database::commit_stream`].
+    ///
+    /// An error or a cancellation ends the writer, since the commit may be stored.
+    pub async fn commit_stream<Records>(
+        &mut self,
+        lsn: Lsn,
+        page_count: u64,
+        read_records: impl FnMut() -> Records,
+    ) -> Result<(), ApiError>
+    where
+        Records: Stream<Item = Result<Vec<RecordBatch>, ApiError>>,
+    {
+        let header = CommitHeader { previous_lsn: self.get_submitted_lsn(), lsn, page_count };
+        header.with_batches(Vec::new()).validate_lsns()?;
+        self.wait_until(|queue| {
+            queue.failure.is_none() && queue.durable_lsn == header.previous_lsn
+        })
+        .await?;
+        self.0.queue.lock().failure = Some(create_stopped_error());
+        let result = self.0.database.commit_stream(self.0.epoch, header, read_records).await;
+        // In both cases the log has passed `lsn` in this epoch, so the commit is stored.
+        let is_stored =
+            |error: &ApiError| error.code == ErrorCode::LsnExpired || error.final_lsn == Some(lsn);
+        let failure = result.err().filter(|error| !is_stored(error));
+        self.0.update_queue(|queue| {
+            queue.failure.clone_from(&failure);
+            if failure.is_none() {
+                (queue.submitted_lsn, queue.durable_lsn) = (lsn, lsn);
+            }
+        });
+        failure.map_or(Ok(()), Err)
     }
 
     /// Waits, without a timeout, until the writer accepts another commit or has failed.

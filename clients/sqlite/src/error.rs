@@ -27,6 +27,8 @@ pub enum Error {
     UnknownCommitOutcome { lsn: Lsn, cause: ApiError },
     #[error("the transaction is not stored: its changes exceed max_commit_bytes {0}")]
     CommitTooLarge(u64),
+    #[error("the transaction is not stored: {0}")]
+    CommitRefusedAsTooLarge(ApiError),
     #[error(
         "the transaction is not stored: it changes several attached databases, which cannot \
          commit atomically"
@@ -83,7 +85,7 @@ impl Error {
             Self::Interrupted => ffi::SQLITE_INTERRUPT,
             Self::Open(_) => ffi::SQLITE_CANTOPEN,
             Self::UnknownCommitOutcome { .. } => ffi::SQLITE_IOERR_FSYNC,
-            Self::CommitTooLarge(_) => ffi::SQLITE_FULL,
+            Self::CommitTooLarge(_) | Self::CommitRefusedAsTooLarge(_) => ffi::SQLITE_FULL,
             Self::SeveralDatabases => ffi::SQLITE_IOERR_COMMIT_ATOMIC,
             Self::Io(error) if error.kind() == io::ErrorKind::StorageFull => ffi::SQLITE_FULL,
             Self::Api(error)

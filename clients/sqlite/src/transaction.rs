@@ -1,8 +1,15 @@
 //! The pages that a write transaction has written, and their commit.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, mpsc},
+};
 
-use pagestore_client::{ChangeSet, Commit, Operation, RecordBatchBuilder};
+use futures::{StreamExt, stream};
+use pagestore_client::{
+    ApiError, ChangeSet, CommitHeader, Database, Operation, RecordBatchBuilder, WriterEpoch,
+};
+use tokio::sync::oneshot;
 
 use crate::{
     connection_state::WriteRegistration,
@@ -20,13 +27,9 @@ pub struct Transaction {
     database: Arc<DatabaseHandle>,
     snapshot: Snapshot,
     lock: WriteLock,
-    /// The offset in `content` of each written page.
-    page_offsets: BTreeMap<u64, u64>,
-    content: TemporaryFile,
+    pages: ChangedPages,
     /// The size of the file in bytes.
     size: u64,
-    /// The smallest page count so far. Unwritten pages from here on are zeros.
-    min_page_count: u64,
     /// The offset after the last byte that has been written.
     pub written_size: u64,
     /// A commit is attempted only once.
@@ -40,10 +43,8 @@ impl Transaction {
         Self {
             lock,
             snapshot,
-            page_offsets: BTreeMap::new(),
-            content: TemporaryFile::default(),
+            pages: ChangedPages { min_page_count: snapshot.page_count, ..ChangedPages::default() },
             size: snapshot.page_count * database.get_page_size() as u64,
-            min_page_count: snapshot.page_count,
             written_size: 0,
             is_commit_started: false,
             registration,
@@ -58,7 +59,7 @@ impl Transaction {
     }
 
     pub fn has_written_page(&self, page: u64) -> bool {
-        self.page_offsets.contains_key(&page)
+        self.pages.page_offsets.contains_key(&page)
     }
 
     pub fn get_size(&self) -> u64 {
@@ -67,19 +68,15 @@ impl Transaction {
 
     /// Reads part of `page`. Returns `false` if it has the content of the snapshot instead.
     pub fn read_page(&mut self, page: u64, offset: usize, buffer: &mut [u8]) -> Result<bool> {
-        match self.page_offsets.get(&page) {
-            Some(page_offset) => self.content.read_at(buffer, page_offset + offset as u64)?,
-            None if page >= self.min_page_count => buffer.fill(0),
-            None => return Ok(false),
-        }
-        Ok(true)
+        self.pages.read_page(page, offset, buffer)
     }
 
     /// Replaces `page`, and extends the file to at least `min_size` bytes.
     pub fn write_page(&mut self, page: u64, content: &[u8], min_size: u64) -> Result<()> {
-        let offset = self.page_offsets.get(&page).copied().unwrap_or(self.content.get_size());
-        self.content.write_at(content, offset)?;
-        self.page_offsets.insert(page, offset);
+        let offset =
+            self.pages.page_offsets.get(&page).copied().unwrap_or(self.pages.content.get_size());
+        self.pages.content.write_at(content, offset)?;
+        self.pages.page_offsets.insert(page, offset);
         self.size = self.size.max(min_size);
         self.written_size = self.written_size.max(min_size);
         Ok(())
@@ -88,8 +85,8 @@ impl Transaction {
     pub fn truncate(&mut self, size: u64) {
         self.size = size;
         let page_count = self.get_page_count();
-        self.page_offsets.split_off(&page_count);
-        self.min_page_count = self.min_page_count.min(page_count);
+        self.pages.page_offsets.split_off(&page_count);
+        self.pages.min_page_count = self.pages.min_page_count.min(page_count);
     }
 
     fn get_page_count(&self) -> u64 {
@@ -103,17 +100,20 @@ impl Transaction {
             return Err(Error::FencedWithRollback(self.snapshot.lsn));
         }
         let (page_count, lsn) = (self.get_page_count(), self.snapshot.lsn.next());
-        let (records, pages) = self.encode_changes()?;
-        if pages.is_empty() && page_count == self.snapshot.page_count {
-            return Ok(self.snapshot);
-        }
-        let previous_lsn = self.snapshot.lsn;
-        let writer_epoch = self.lock.send_commit(Commit {
-            previous_lsn,
-            lsn,
-            page_count,
-            batches: records.finish(),
-        })?;
+        let header = CommitHeader { previous_lsn: self.snapshot.lsn, lsn, page_count };
+        let candidates = self.list_candidate_pages();
+        let (writer_epoch, pages) = match self.encode_small_commit(&candidates)? {
+            None => (self.stream_commit(header, &candidates)?, candidates),
+            Some((_, pages)) if pages.is_empty() && page_count == self.snapshot.page_count => {
+                return Ok(self.snapshot);
+            }
+            Some((records, pages)) => {
+                let commit = header.with_batches(records.finish());
+                let send =
+                    |remote: Database, epoch| async move { remote.commit(epoch, commit).await };
+                (self.lock.send_commit(header, send, || {})?, pages)
+            }
+        };
 
         let changes = ChangeSet {
             lsn,
@@ -134,34 +134,114 @@ impl Transaction {
         Ok(snapshot)
     }
 
-    /// Returns the records, and the pages that they change.
-    fn encode_changes(&mut self) -> Result<(RecordBatchBuilder, Vec<u64>)> {
+    /// Returns the pages that may differ from the snapshot, in order.
+    fn list_candidate_pages(&self) -> Vec<u64> {
         // A commit has one page count, so pages that were dropped and added again need a record.
         let regrown_pages =
-            self.min_page_count..self.snapshot.page_count.min(self.get_page_count());
+            self.pages.min_page_count..self.snapshot.page_count.min(self.get_page_count());
         let mut candidates: Vec<u64> =
-            self.page_offsets.keys().copied().chain(regrown_pages).collect();
+            self.pages.page_offsets.keys().copied().chain(regrown_pages).collect();
         candidates.sort_unstable();
         candidates.dedup();
+        candidates
+    }
 
+    /// Returns the records and the pages that they change, or `None` if the commit must be streamed.
+    fn encode_small_commit(
+        &mut self,
+        candidates: &[u64],
+    ) -> Result<Option<(RecordBatchBuilder, Vec<u64>)>> {
         let (mut records, mut pages) = (RecordBatchBuilder::default(), Vec::new());
-        let mut content = vec![0; self.database.get_page_size()];
-        for page in candidates {
-            self.read_page(page, 0, &mut content)?;
-            let old_content = (page < self.snapshot.page_count)
-                .then(|| self.database.get_store().get_page(self.snapshot, page));
-            let operations = match old_content.flatten() {
-                Some(old_content) => compute_operations(&old_content, &content),
-                None => vec![Operation::Image { data: &content }],
-            };
-            if !operations.is_empty() {
+        for &page in candidates {
+            if self.pages.encode_page(&self.database, self.snapshot, page, &mut records)? {
                 pages.push(page);
             }
-            operations.into_iter().for_each(|operation| records.push(page, operation));
-            if records.get_byte_count() as u64 > self.lock.get_max_commit_bytes() {
-                return Err(Error::CommitTooLarge(self.lock.get_max_commit_bytes()));
+            if self.lock.is_stream_needed(records.get_byte_count() as u64)? {
+                return Ok(None);
             }
         }
-        Ok((records, pages))
+        Ok(Some((records, pages)))
+    }
+
+    /// The sending task requests the records from an index of `candidates` on, and this thread
+    /// answers with one batch and the next index.
+    fn stream_commit(&mut self, header: CommitHeader, candidates: &[u64]) -> Result<WriterEpoch> {
+        let ((request_sender, requests), end_index) = (mpsc::channel(), candidates.len());
+        let send = |remote: Database, epoch| async move {
+            let request_sender = &request_sender;
+            let request_records = |index: usize| async move {
+                if index == end_index {
+                    return Ok(None);
+                }
+                let (reply, response) = oneshot::channel();
+                let _ = request_sender.send((index, reply));
+                let result: Result<_> =
+                    response.await.unwrap_or(Err(Error::Internal("encoding has stopped")));
+                result.map(Some).map_err(|error| ApiError::unavailable(error.to_string()))
+            };
+            remote
+                .commit_stream(epoch, header, || stream::try_unfold(0, request_records).boxed())
+                .await
+        };
+        let mut encode_batch = |mut index: usize| {
+            let mut records = RecordBatchBuilder::with_capacity(usize::MAX);
+            while index < end_index
+                && records.get_byte_count() < RecordBatchBuilder::TARGET_BATCH_BYTES
+            {
+                self.pages.encode_page(
+                    &self.database,
+                    self.snapshot,
+                    candidates[index],
+                    &mut records,
+                )?;
+                index += 1;
+            }
+            Ok((records.finish(), index))
+        };
+        self.lock.send_commit(header, send, || {
+            for (index, reply) in requests {
+                let _ = reply.send(encode_batch(index));
+            }
+        })
+    }
+}
+
+#[derive(Default)]
+struct ChangedPages {
+    /// The offset in `content` of each written page.
+    page_offsets: BTreeMap<u64, u64>,
+    content: TemporaryFile,
+    /// The smallest page count so far. Unwritten pages from here on are zeros.
+    min_page_count: u64,
+}
+
+impl ChangedPages {
+    fn read_page(&mut self, page: u64, offset: usize, buffer: &mut [u8]) -> Result<bool> {
+        match self.page_offsets.get(&page) {
+            Some(page_offset) => self.content.read_at(buffer, page_offset + offset as u64)?,
+            None if page >= self.min_page_count => buffer.fill(0),
+            None => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// Adds the records that change `page` from its content in `snapshot`. Returns whether there are any.
+    fn encode_page(
+        &mut self,
+        database: &DatabaseHandle,
+        snapshot: Snapshot,
+        page: u64,
+        records: &mut RecordBatchBuilder,
+    ) -> Result<bool> {
+        let mut content = vec![0; database.get_page_size()];
+        self.read_page(page, 0, &mut content)?;
+        let old_content =
+            (page < snapshot.page_count).then(|| database.get_store().get_page(snapshot, page));
+        let operations = match old_content.flatten() {
+            Some(old_content) => compute_operations(&old_content, &content),
+            None => vec![Operation::Image { data: &content }],
+        };
+        operations.iter().for_each(|&operation| records.push(page, operation));
+        Ok(!operations.is_empty())
     }
 }

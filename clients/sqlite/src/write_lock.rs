@@ -10,8 +10,8 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_client::{
-    ApiError, Commit, ErrorCode, Lsn, ReservationRequest, TransactionStart, WriterCondition,
-    WriterEpoch, WriterToken,
+    ApiError, CommitHeader, Database, ErrorCode, Lsn, ReservationRequest, TransactionStart,
+    WriterCondition, WriterEpoch, WriterToken,
 };
 use pagestore_platform::Environment;
 
@@ -28,6 +28,9 @@ const RESERVATION_DURATION: Duration = Duration::from_secs(3);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// After this long in the server's queue, a request is repeated.
 const MAX_QUEUE_WAIT: Duration = Duration::from_secs(60);
+
+/// A larger commit is streamed, which bounds the memory that it needs here and on the server.
+const MAX_BUFFERED_COMMIT_BYTES: u64 = 32 << 20;
 
 #[derive(Clone)]
 struct Holder {
@@ -76,6 +79,7 @@ impl Holder {
                 previous_lsn: outcome.durable_lsn,
                 epoch: outcome.writer_epoch,
                 max_commit_bytes: outcome.max_commit_bytes,
+                max_streamed_commit_bytes: outcome.max_streamed_commit_bytes,
             });
             let is_current = match &reply.changes {
                 Some(changes) => database.apply_changes(base, changes, true),
@@ -125,6 +129,7 @@ struct Reservation {
     /// The current writer epoch at the time of the grant.
     epoch: WriterEpoch,
     max_commit_bytes: u64,
+    max_streamed_commit_bytes: u64,
     /// `None` once the reservation has ended.
     renewal: Option<BackgroundTask>,
 }
@@ -199,18 +204,32 @@ impl WriteLock {
         *renewal = renewal.take().map(|_| holder.start_renewal(*previous_lsn));
     }
 
-    pub fn get_max_commit_bytes(&self) -> u64 {
-        self.0.max_commit_bytes
+    /// Returns whether a commit of `byte_count` bytes is sent as a stream.
+    pub fn is_stream_needed(&self, byte_count: u64) -> Result<bool> {
+        let Reservation { max_commit_bytes, max_streamed_commit_bytes, .. } = self.0;
+        let max_bytes = max_commit_bytes.max(max_streamed_commit_bytes);
+        if byte_count > max_bytes {
+            return Err(Error::CommitTooLarge(max_bytes));
+        }
+        Ok(max_streamed_commit_bytes > 0
+            && byte_count > max_commit_bytes.min(MAX_BUFFERED_COMMIT_BYTES))
     }
 
-    /// Returns the epoch of `commit` once it is durable. An interrupt does not end the wait, since
-    /// the outcome would be unknown.
-    pub fn send_commit(&mut self, commit: Commit) -> Result<WriterEpoch> {
+    /// Runs `send` in the runtime and `supply_records` on this thread. Returns the epoch of the commit
+    /// once it is durable. An interrupt does not end the wait, since the outcome would be unknown.
+    pub fn send_commit<Task>(
+        &mut self,
+        CommitHeader { previous_lsn, lsn, .. }: CommitHeader,
+        send: impl FnOnce(Database, WriterEpoch) -> Task,
+        supply_records: impl FnOnce(),
+    ) -> Result<WriterEpoch>
+    where
+        Task: Future<Output = std::result::Result<Lsn, ApiError>> + Send + 'static,
+    {
         let database = self.get_database().clone();
-        let (previous_lsn, lsn) = (commit.previous_lsn, commit.lsn);
-        let (remote, epoch) = (database.remote.clone(), self.claim_lsn(previous_lsn, lsn)?);
-        let task =
-            database.get_runtime().spawn_task(async move { remote.commit(epoch, commit).await })?;
+        let epoch = self.claim_lsn(previous_lsn, lsn)?;
+        let task = database.get_runtime().spawn_task(send(database.remote.clone(), epoch))?;
+        supply_records();
         let result = task.wait_for_result();
         self.0.renewal = None;
         let error =
@@ -228,6 +247,10 @@ impl WriteLock {
                 ) => {
                     self.0.holder.start_release(previous_lsn)?.wait_for_result()?;
                     Error::Fenced(previous_lsn)
+                }
+                Err(cause) if cause.code == ErrorCode::TooLarge => {
+                    self.0.holder.start_release(previous_lsn)?.wait_for_result()?;
+                    Error::CommitRefusedAsTooLarge(cause)
                 }
                 Err(cause) => {
                     self.0.holder.start_release(previous_lsn)?;

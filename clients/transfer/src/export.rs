@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Write},
+    io::{self, Seek, Write},
     os::fd::AsRawFd,
     path::{self, Path},
 };
@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 
 use crate::{
     PageSource, Progress, Result, TransferError,
-    source::{run_blocking, stream_chunks},
+    source::{iter_zeros, run_blocking, stream_extents},
     sqlite_file::{find_pending_log, is_locked},
 };
 
@@ -20,15 +20,36 @@ const WRITEBACK_INTERVAL_BYTES: usize = 8 << 20;
 /// Writes all pages to `output` in order, and returns it flushed.
 pub async fn export_to_stream<Output: Write + Send + 'static>(
     source: &impl PageSource,
-    mut output: Output,
+    output: Output,
     progress: Progress<'_>,
 ) -> Result<Output> {
-    let mut chunks = stream_chunks(source, 0, |chunk| chunk.content);
+    let write_zeros = |output: &mut Output, byte_count| {
+        iter_zeros(byte_count).try_for_each(|zeros| output.write_all(&zeros))
+    };
+    write_pages(source, output, write_zeros, progress).await
+}
+
+/// Calls `append_zeros` for the pages that were never written.
+async fn write_pages<Output: Write + Send + 'static>(
+    source: &impl PageSource,
+    mut output: Output,
+    append_zeros: fn(&mut Output, u64) -> io::Result<()>,
+    progress: Progress<'_>,
+) -> Result<Output> {
+    let mut chunks = stream_extents(source);
     let mut byte_count = 0;
-    while let Some(content) = chunks.try_next().await? {
-        byte_count += content.len() as u64;
-        let write = move || output.write_all(&content).and(output.flush()).map(|()| output);
-        output = run_blocking(write).await.map_err(TransferError::Output)?;
+    while let Some(extents) = chunks.try_next().await? {
+        let write = move || {
+            for (offset, content) in extents {
+                if offset > byte_count {
+                    append_zeros(&mut output, offset - byte_count)?;
+                }
+                output.write_all(&content)?;
+                byte_count = offset + content.len() as u64;
+            }
+            output.flush().map(|()| (output, byte_count))
+        };
+        (output, byte_count) = run_blocking(write).await.map_err(TransferError::Output)?;
         progress(byte_count);
     }
     source.check_unchanged().await?;
@@ -51,10 +72,12 @@ pub async fn export_to_file(
         tempfile::Builder::new().prefix(".pagestore-export-").tempfile_in(&directory);
     let (file, temporary_path) = temporary_file.map_err(&to_error)?.into_parts();
     let output = WritebackFile { file, dirty_byte_count: 0 };
-    let output = export_to_stream(source, output, progress).await.map_err(|error| match error {
-        TransferError::Output(error) => to_error(error),
-        error => error,
-    })?;
+    let output = write_pages(source, output, WritebackFile::append_hole, progress).await.map_err(
+        |error| match error {
+            TransferError::Output(error) => to_error(error),
+            error => error,
+        },
+    )?;
     run_blocking(move || output.file.sync_all()).await.map_err(&to_error)?;
     // A program may have opened the destination during the transfer.
     check_destination(source, path, may_overwrite)?;
@@ -92,6 +115,14 @@ fn check_destination(source: &impl PageSource, path: &Path, may_overwrite: bool)
 struct WritebackFile {
     file: File,
     dirty_byte_count: usize,
+}
+
+impl WritebackFile {
+    fn append_hole(&mut self, byte_count: u64) -> io::Result<()> {
+        let size = self.file.stream_position()?.saturating_add(byte_count);
+        self.file.set_len(size)?;
+        self.file.seek(io::SeekFrom::End(0)).map(drop)
+    }
 }
 
 impl Write for WritebackFile {

@@ -3,13 +3,15 @@
 //! The protection is a lease in the database's manifest, which a task renews. If the lease expires
 //! anyway, reads may fail with `lsn_expired`, but they never return another version.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use pagestore_client::{ApiError, CommitInfo, Database, ErrorCode, Lsn, PageSize, VersionQuery};
+use pagestore_client::{
+    ApiError, CommitInfo, Database, ErrorCode, Lsn, PageSize, VersionQuery, WrittenPages,
+};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{PageSource, Result};
+use crate::{PageSource, Result, source::list_all_pages};
 
 /// How long a killed process keeps history from being collected.
 const HOLD_DURATION: Duration = Duration::from_secs(600);
@@ -94,8 +96,18 @@ impl PageSource for HeldVersion {
         format!("database id {} at LSN {}", self.database.get_id(), self.commit.lsn)
     }
 
-    async fn read_pages(&self, pages: Range<u64>) -> Result<Bytes> {
-        Ok(self.database.read_pages(&Vec::from_iter(pages), self.commit.lsn).await?.content)
+    async fn list_written_pages(&self, first_page: u64) -> Result<WrittenPages> {
+        match self.database.list_written_pages(first_page, self.commit.lsn).await {
+            // A server of release 0.1.0 does not know that request.
+            Err(error) if error.code == ErrorCode::InvalidArgument => {
+                Ok(list_all_pages(first_page))
+            }
+            result => Ok(result?),
+        }
+    }
+
+    async fn read_pages(&self, pages: &[u64]) -> Result<Bytes> {
+        Ok(self.database.read_pages(pages, self.commit.lsn).await?.content)
     }
 
     async fn check_unchanged(&self) -> Result<()> {

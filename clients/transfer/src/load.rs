@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_client::{
     Client, CreateOptions, Database, DatabaseId, DatabaseName, DatabaseState, DatabaseUpdate, Lsn,
     Operation, PageSize, RecordBatch, RecordBatchBuilder, VersionQuery,
@@ -96,9 +96,14 @@ async fn append_pages(
     let report_progress = |page_count| progress(page_count * u64::from(source.get_page_size()));
     report_progress(first_page);
 
-    let mut commits = stream_chunks(source, first_page, encode_chunk);
-    let mut pending_commits = VecDeque::new();
-    while let Some((page_count, batches)) = commits.try_next().await? {
+    // The last commit adds the unwritten pages at the end, if there are any.
+    let last_commit = stream::iter([Ok((source.get_page_count(), Vec::new()))]);
+    let mut commits = stream_chunks(source, first_page, encode_chunk).chain(last_commit);
+    let (mut pending_commits, mut submitted_page_count) = (VecDeque::new(), first_page);
+    while submitted_page_count < source.get_page_count()
+        && let Some((page_count, batches)) = commits.try_next().await?
+    {
+        submitted_page_count = page_count;
         writer.wait_for_capacity().await?;
         let lsn = writer.get_submitted_lsn().next();
         pending_commits.push_back((page_count, writer.submit(lsn, page_count, batches)?));
@@ -121,12 +126,12 @@ async fn append_pages(
 /// Returns the page count after `chunk`, and its records. A page of zeros needs no record.
 fn encode_chunk(Chunk { pages, content }: Chunk) -> (u64, Vec<RecordBatch>) {
     static ZERO_PAGE: [u8; PageSize::MAX.as_usize()] = [0; _];
-    let page_size = content.len() / (pages.end - pages.start) as usize;
+    let page_size = content.len() / pages.len();
     let mut builder = RecordBatchBuilder::with_capacity(content.len());
-    for (page, data) in pages.clone().zip(content.chunks_exact(page_size)) {
+    for (&page, data) in pages.iter().zip(content.chunks_exact(page_size)) {
         if data != &ZERO_PAGE[..page_size] {
             builder.push(page, Operation::Image { data });
         }
     }
-    (pages.end, builder.finish())
+    (pages[pages.len() - 1] + 1, builder.finish())
 }

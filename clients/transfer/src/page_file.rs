@@ -6,7 +6,6 @@
 
 use std::{
     fs::{self, File, Metadata},
-    ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
@@ -162,7 +161,8 @@ impl PageSource for PageFile {
         format!("the file with {} bytes and digest {}", self.get_byte_count(), hasher.finalize())
     }
 
-    async fn read_pages(&self, pages: Range<u64>) -> Result<Bytes> {
+    async fn read_pages(&self, pages: &[u64]) -> Result<Bytes> {
+        let pages = pages[0]..pages[0] + pages.len() as u64;
         let index = pages.start * u64::from(self.page_size) / CHUNK_BYTES as u64;
         let (content, hash) = self.read_chunk(index).await?;
         self.ensure_unchanged(hash == self.chunk_hashes[index as usize])?;

@@ -25,6 +25,8 @@ pub enum Profile {
     Damage,
     /// Like `small`, with the commit logs on log servers
     Replicated,
+    /// Like `small` or `replicated`, and some commits are sent as streams
+    Streaming,
 }
 
 #[derive(Debug)]
@@ -40,6 +42,7 @@ pub(crate) struct Scenario {
     pub max_record_count: usize,
     /// The share of commits that are large enough to be sent in parts.
     pub large_commit_probability: f64,
+    pub has_streamed_commits: bool,
     /// How long the workload and the faults run.
     pub duration: Duration,
     pub request_timeout: Duration,
@@ -81,6 +84,11 @@ impl Scenario {
             Profile::Replicated => {
                 Self { log_server_count: random.choose_one(&[3, 3, 4, 5]), ..small }
             }
+            Profile::Streaming => Self {
+                has_streamed_commits: true,
+                log_server_count: random.choose_one(&[0, 0, 3]),
+                ..small
+            },
             Profile::Damage => {
                 let write_faults = vec![Fault::StoreWriteFaults; small.faults.len() / 2 + 1];
                 Self { faults: [&small.faults[..], &write_faults].concat(), ..small }
@@ -102,6 +110,7 @@ impl Scenario {
             max_page_count: random.choose_one(&[2, 8, 40]),
             max_record_count: 20,
             large_commit_probability: if random.generate_bool(0.04) { 0.03 } else { 0.0 },
+            has_streamed_commits: false,
             duration: random.generate_duration(3000..=30_000),
             request_timeout: random.generate_duration(1000..=30_000),
             max_commit_interval_ms: random.choose_one(&[300, 1000, 4000]),

@@ -55,6 +55,11 @@ fn promises_hold_with_log_servers() {
 }
 
 #[test]
+fn promises_hold_with_streamed_commits() {
+    check_seeds(Profile::Streaming, 32, &["stream acknowledged", "stream refused", "move"]);
+}
+
+#[test]
 fn damaged_store_gives_the_right_answer_or_an_error_that_names_the_object() {
     check_seeds(Profile::Damage, 48, &["damage reported", "read verified"]);
 }

@@ -5,6 +5,7 @@
 
 mod attachments;
 mod concurrency;
+mod large_transactions;
 mod parameters;
 mod random_sql;
 mod refusals;

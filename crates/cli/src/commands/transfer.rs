@@ -59,6 +59,9 @@ pub enum TransferCommand {
         /// Flush and evict first, so that the server reads from object storage
         #[arg(long)]
         cold: bool,
+        /// Omit the hash, whose cost includes the pages that were never written
+        #[arg(long)]
+        no_hash: bool,
     },
 }
 
@@ -170,7 +173,7 @@ impl TransferCommand {
                     format!("Read {}.\n{}", source.format_summary(), format_load_report(&report))
                 })
             }
-            Self::Verify { source, file, cold } => {
+            Self::Verify { source, file, cold, no_hash } => {
                 let verification = source.run_with_version(client, async |version, progress| {
                     let open_file = |path| PageFile::open(path, Some(version.get_page_size()));
                     let expected_file =
@@ -179,16 +182,16 @@ impl TransferCommand {
                         version.get_database().flush().await?;
                         version.get_database().evict().await?;
                     }
-                    verify_pages(version, expected_file.as_ref(), progress)
+                    verify_pages(version, expected_file.as_ref(), !no_hash, progress)
                         .await
                         .map_err(convert_error)
                 });
                 let (hash, report) = verification.await?;
                 let mut value = json!(report);
-                value["blake3"] = hash.to_string().into();
-                output.print(&value, |_| {
-                    format!("Verified {}, BLAKE3 {hash}.", report.format_summary())
-                })
+                value["blake3"] = hash.map(|hash| hash.to_string()).into();
+                let hash_text = hash.map(|hash| format!(", BLAKE3 {hash}")).unwrap_or_default();
+                output
+                    .print(&value, |_| format!("Verified {}{hash_text}.", report.format_summary()))
             }
         }
     }

@@ -3,7 +3,7 @@
 
 use std::{
     fs,
-    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
@@ -131,8 +131,8 @@ impl<Source: PageSource> PageSource for HookedSource<Source> {
         self.source.get_identity()
     }
 
-    async fn read_pages(&self, pages: Range<u64>) -> pagestore_transfer::Result<Bytes> {
-        if pages.end > self.first_page {
+    async fn read_pages(&self, pages: &[u64]) -> pagestore_transfer::Result<Bytes> {
+        if pages.last() >= Some(&self.first_page) {
             self.hook_result.get_or_init(|| (self.hook)()).await;
         }
         self.source.read_pages(pages).await
@@ -486,4 +486,58 @@ async fn verify_reports_a_difference_and_a_corrupt_object() {
     fixture.expect_failure("verify input", "data_corrupt").await;
     fixture.expect_failure("export input output", "data_corrupt").await;
     assert_eq!(fs::read_dir(&fixture.directory).unwrap().count(), 3, "an output file remains");
+}
+
+/// Creates a database of 512-byte pages in which each of `pages` starts with `hello`.
+async fn create_sparse_database(fixture: &Fixture, name: &str, page_count: u64, pages: &[u64]) {
+    fixture.run_command(&format!("create {name} --page-size 512")).await;
+    let database = fixture.open_database(name).await;
+    let writer = database.open_writer().await.unwrap();
+    // The last page stays in a memory layer.
+    for pages in pages.chunks(pages.len() - 1) {
+        database.flush().await.unwrap();
+        let mut records = RecordBatchBuilder::default();
+        pages
+            .iter()
+            .for_each(|&page| records.push(page, Operation::Write { offset: 0, data: b"hello" }));
+        let lsn = writer.get_submitted_lsn().next();
+        writer.submit(lsn, page_count, records.finish()).unwrap().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn restore_export_and_verify_skip_the_pages_that_were_never_written() {
+    let fixture = Fixture::start(1).await;
+    let pages = Vec::from_iter((0..10_000).map(|index| index * 100_003));
+    create_sparse_database(&fixture, "sparse", 1 << 31, &pages).await;
+    assert_eq!(fixture.run_command("restore sparse copy").await["page_count"], 1_u64 << 31);
+    assert_eq!(fixture.run_command("verify copy --no-hash").await["blake3"], Value::Null);
+    fixture.run_command("export copy output").await;
+
+    let file = fs::File::open(fixture.get_path("output")).unwrap();
+    let metadata = file.metadata().unwrap();
+    assert!(metadata.len() == 1 << 40 && metadata.blocks() * 512 < 1 << 31);
+    for page in pages {
+        let mut content = [1; 6];
+        file.read_exact_at(&mut content, page * 512).unwrap();
+        assert_eq!(&content, b"hello\0");
+    }
+}
+
+#[tokio::test]
+async fn unwritten_pages_are_exported_hashed_and_compared_as_zeros() {
+    let (fixture, pages) = (Fixture::start(1).await, [3, 4, 5000, 9001]);
+    create_sparse_database(&fixture, "sparse", 10_000, &pages).await;
+    let mut content = vec![0; 10_000 * 512];
+    for page in pages {
+        content[page as usize * 512..][..5].copy_from_slice(b"hello");
+    }
+    assert!(fixture.export_content("sparse").await == content);
+    fs::write(fixture.get_path("expected"), &content).unwrap();
+    let report = fixture.run_command("verify sparse expected").await;
+    assert_eq!(report["blake3"], blake3::hash(&content).to_string());
+
+    content[7000 * 512 + 9] = 1;
+    fs::write(fixture.get_path("expected"), &content).unwrap();
+    fixture.expect_failure("verify sparse expected", "page 7000 at offset 9").await;
 }

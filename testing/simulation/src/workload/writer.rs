@@ -97,6 +97,28 @@ impl<'a> Session<'a> {
             database.record_event("commit acknowledged", format_args!("epoch {epoch} {lsn}"));
             database.get_model().check_acknowledgement(before, epoch, lsn)?;
         }
+        if context.scenario.has_streamed_commits && context.random.generate_bool(0.5) {
+            return self.commit_stream().await;
+        }
         Ok(true)
+    }
+
+    /// Returns whether the commit succeeded.
+    async fn commit_stream(&mut self) -> Result<bool, Violation> {
+        let (database, epoch) = (self.database, self.writer.get_epoch());
+        let (context, before) = (&database.context, database.get_knowledge());
+        let commit = generate_commit(context, self.writer.get_submitted_lsn().0, self.page_count);
+        let (lsn, batches) =
+            (commit.lsn, encode_records(&commit.records, commit.records.len() / 8 + 1));
+        self.page_count = commit.page_count;
+        database.get_model().record_submission(epoch, commit);
+        let read_records = || futures::stream::iter([Ok(batches.clone())]);
+        if let Err(error) = self.writer.commit_stream(Lsn(lsn), self.page_count, read_records).await
+        {
+            database.record_event("stream refused", format_args!("epoch {epoch} {lsn}: {error}"));
+            return self.check_error(lsn, &error).map(|()| false);
+        }
+        database.record_event("stream acknowledged", format_args!("epoch {epoch} {lsn}"));
+        database.get_model().check_acknowledgement(before, epoch, lsn).map(|()| true)
     }
 }
