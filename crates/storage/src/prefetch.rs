@@ -38,14 +38,19 @@ pub struct HotSet {
     /// Layers that end above this LSN were written after the list was made, and are hot too.
     #[serde(default)]
     flushed_lsn: Option<Lsn>,
-    /// The source is about to exit, so the loads go before other background work.
+    /// If the source is about to exit, how long it can still wait for the destination.
     #[serde(default)]
-    pub(crate) is_urgent: bool,
+    pub(crate) remaining_time: Option<Duration>,
 }
 
 impl HotSet {
     /// Loads those of `layers` that are hot. After `load_timeout` it starts no further load.
-    pub(crate) async fn load_layers(&self, layers: &[Arc<Layer>], load_timeout: Duration) {
+    pub(crate) async fn load_layers(
+        &self,
+        layers: &[Arc<Layer>],
+        priority: Priority,
+        load_timeout: Duration,
+    ) {
         let is_new = |layer: &&Arc<Layer>| {
             self.flushed_lsn.is_some_and(|lsn| layer.descriptor.end_lsn > lsn)
         };
@@ -56,7 +61,6 @@ impl HotSet {
         let hot_layers: Vec<Arc<Layer>> = (new_ids.chain(self.layers.iter().copied()))
             .filter_map(|id| layers_by_id.get(&id).copied().cloned())
             .collect();
-        let priority = if self.is_urgent { Priority::Handover } else { Priority::Prefetch };
         let loads = stream::iter(hot_layers).for_each_concurrent(
             MAX_CONCURRENT_DOWNLOADS,
             |layer| async move {
@@ -86,7 +90,7 @@ impl Attachment {
         let layers = select_recent_layers(current_layers, MAX_HOT_SET_BYTES)
             .chain(select_recent_layers(history_layers, MAX_HOT_HISTORY_BYTES));
         let layers = layers.take(MAX_HOT_LAYER_COUNT).collect();
-        Ok(HotSet { layers, flushed_lsn: Some(map.flushed.lsn), is_urgent: false })
+        Ok(HotSet { layers, flushed_lsn: Some(map.flushed.lsn), remaining_time: None })
     }
 }
 
@@ -139,7 +143,11 @@ pub(crate) async fn prefetch_layers(
         .map(|d| Layer::new(&store, LayerDescriptor::clone(d), true))
         .collect();
     store.adopt_spare_directory(&layers).await;
-    hot_set.load_layers(&layers, download_timeout).await;
+    let (priority, load_timeout) = match hot_set.remaining_time {
+        Some(remaining_time) => (Priority::Handover, download_timeout.min(remaining_time)),
+        None => (Priority::Prefetch, download_timeout),
+    };
+    hot_set.load_layers(&layers, priority, load_timeout).await;
     store.close().await;
     drop(layers);
     store.dispose_of_directory(true).await;

@@ -45,7 +45,7 @@ impl Class {
             Self::UrgentRecovery => (4096, 2048),
             Self::Create | Self::Delete | Self::RequestedMove => (512, 256),
             Self::Shutdown => (1024, 384),
-            Self::IdleRecovery => (1024, 128),
+            Self::IdleRecovery => (1024, 768),
             Self::Drain | Self::Refill => (1024, 64),
         };
         Limits { fleet_count, server_count }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use pagestore_bucket::{MemoryFaults, RequestKind};
 use pagestore_commit_log::LogRecovery;
 use pagestore_manifest::Ownership;
@@ -40,6 +41,27 @@ async fn the_databases_of_a_dead_server_are_spread_over_the_survivors() {
     let counts = cluster.list_database_counts().await;
     assert!(counts[0] == 0 && counts[1..].iter().all(|&count| count > 500), "{counts:?}");
     assert_eq!(list_untrimmed_logs(&cluster).await.len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "slow; it prints the simulated durations"]
+async fn one_survivor_recovers_20000_databases_from_a_slow_store() {
+    let cluster = Cluster::new();
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(30)));
+    let mut cluster = cluster.start_nodes(2).await;
+    let mut counters: Vec<_> = stream::iter(0..20_000)
+        .map(async |index| cluster.create_counter(&format!("counter-{index}"), 0).await)
+        .buffered(256)
+        .collect()
+        .await;
+    let start_time = Instant::now();
+    cluster.kill_server(0).await;
+    verify_all(&mut counters[..2000]).await;
+    let active_duration = start_time.elapsed();
+    wait_until(async || cluster.list_database_counts().await[0] == 0).await;
+    let total_duration = start_time.elapsed();
+    println!("databases with traffic: {active_duration:?}; all: {total_duration:?}");
+    assert!(active_duration < Duration::from_secs(3) && total_duration < Duration::from_secs(10));
 }
 
 /// F31.

@@ -204,6 +204,12 @@ impl BlockCache {
         self.entries.get(&get_file_key(layer_id), false).is_some()
     }
 
+    /// Like [`Self::has_file`], but `false` if the cache is so full that it may have dropped blocks.
+    pub fn has_whole_file(&self, layer_id: LayerId) -> bool {
+        self.entries.get_used_bytes() < self.entries.get_capacity_bytes() / 8 * 7
+            && self.has_file(layer_id)
+    }
+
     /// Returns whether `byte_count` more bytes leave a margin for expansion and for other borrowers.
     pub fn has_free_space(&self, byte_count: u64) -> bool {
         self.entries.get_used_bytes() + byte_count <= self.entries.get_capacity_bytes() / 4 * 3

@@ -51,8 +51,10 @@ use crate::{
     process::{Priority, Process},
 };
 
-/// More are no faster, and their new connections delay the commit log. See journal/fleet-runs.md.
-const MAX_CONCURRENT_ATTACHES: u64 = 192;
+/// More concurrent attaches than sustain this rate are no faster, and their new connections delay the
+/// commit log. See `journal/fleet-runs.md`.
+const MAX_ATTACHES_PER_S: f64 = 8000.0;
+const CONCURRENT_ATTACH_RANGE: (u64, u64) = (192, 1024);
 /// How long a request waits for a release in progress, so that its refusal can name the successor.
 const HANDOVER_WAIT: Duration = Duration::from_millis(250);
 /// The same during a read period, which also includes the successor's attach.
@@ -109,6 +111,14 @@ impl Slot {
     }
 }
 
+/// Derives the number of concurrent attaches from the latency of the requests during start-up.
+fn compute_attach_limit(bucket: &Bucket) -> u64 {
+    let reads = bucket.get_statistics().get;
+    let round_trip_s = reads.duration_us as f64 / 1e6 / reads.request_count.max(1) as f64;
+    let (min_count, max_count) = CONCURRENT_ATTACH_RANGE;
+    ((MAX_ATTACHES_PER_S * 2.0 * round_trip_s) as u64).clamp(min_count, max_count)
+}
+
 pub struct StorageEngine {
     files: Arc<FileServices>,
     attachments: Arc<AttachmentServices>,
@@ -138,7 +148,7 @@ impl StorageEngine {
             foreground,
             background,
         } = services;
-        let scheduler = Scheduler::default();
+        let (scheduler, attach_limit) = (Scheduler::default(), compute_attach_limit(&bucket));
         let files = Arc::new(FileServices {
             process: Process::new(environment, log.get_id(), foreground.clone(), background),
             counters: Default::default(),
@@ -157,7 +167,7 @@ impl StorageEngine {
             files,
             attachments,
             slots: RwLock::default(),
-            attaches: scheduler.create_resource("attaches", MAX_CONCURRENT_ATTACHES),
+            attaches: scheduler.create_resource("attaches", attach_limit),
             scheduler,
             layer_count: AtomicU64::new(0),
             redirects: Redirects::default(),

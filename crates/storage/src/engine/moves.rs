@@ -63,7 +63,7 @@ impl StorageEngine {
             return Ok(HotSet::default());
         };
         let mut hot_set = attachment.prepare_move().await?;
-        hot_set.is_urgent = deadline.is_some();
+        hot_set.remaining_time = deadline.map(|&deadline| deadline - Instant::now());
         Ok(hot_set)
     }
 
@@ -71,14 +71,13 @@ impl StorageEngine {
     pub async fn prefetch(
         self: &Arc<Self>,
         database_id: DatabaseId,
-        mut hot_set: HotSet,
+        hot_set: HotSet,
         load_timeout: Duration,
     ) -> Result<()> {
         if let Some(attachment) = self.get_attachment(database_id).filter(|it| it.is_active()) {
             // The database's commits wait for this step of the move.
-            hot_set.is_urgent = true;
             let layers: Vec<_> = attachment.load_map()?.iter_files().cloned().collect();
-            hot_set.load_layers(&layers, load_timeout).await;
+            hot_set.load_layers(&layers, Priority::Handover, load_timeout).await;
             return Ok(());
         }
         let prefetch = prefetch_layers(self.files.clone(), database_id, hot_set, load_timeout);

@@ -48,7 +48,7 @@ impl Layer {
         priority: Priority,
         address: BlockAddress,
     ) -> Result<Block> {
-        if priority == Priority::Foreground && self.load_state.is_cold() {
+        if priority == Priority::Foreground && self.needs_load() {
             return Box::pin(self.fetch_cold_block(address)).await;
         }
         self.fetch_single_block(priority, address).await

@@ -84,7 +84,7 @@ impl Layer {
     pub fn new(store: &Arc<LayerStore>, descriptor: LayerDescriptor, is_listed: bool) -> Arc<Self> {
         store.objects.lock().live_ids.insert(descriptor.name.id);
         store.block_cache.set_layer_retired(descriptor.name.id, false);
-        let is_cold = is_listed && !store.block_cache.has_file(descriptor.name.id);
+        let is_cold = is_listed && !store.block_cache.has_whole_file(descriptor.name.id);
         Arc::new(Self {
             descriptor,
             load_state: LoadState::new(is_cold),

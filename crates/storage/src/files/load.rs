@@ -16,6 +16,7 @@ use std::sync::{
 
 use bytes::Bytes;
 use pagestore_layers::{Block, BlockAddress, FileContent, LayerHandle};
+use pagestore_lifecycle::TaskScope;
 use pagestore_types::ErrorCode;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -60,19 +61,31 @@ impl Drop for Load {
 }
 
 /// Dropping it does not cancel the load.
-pub(crate) struct LoadHandle(watch::Receiver<LoadProgress>);
+pub(crate) struct LoadHandle {
+    progress: watch::Receiver<LoadProgress>,
+    scope: TaskScope,
+}
 
 impl LoadHandle {
     /// Returns `None` if the load has ended.
-    async fn wait_for_content(mut self) -> Option<Bytes> {
-        match &*self.0.wait_for(|it| !matches!(it, LoadProgress::Reading)).await.ok()? {
-            LoadProgress::Available(content) => Some(content.clone()),
+    async fn wait_for_content(self) -> Option<Bytes> {
+        match self.wait_until(|it| !matches!(it, LoadProgress::Reading)).await? {
+            LoadProgress::Available(content) => Some(content),
             _ => None,
         }
     }
 
-    pub async fn wait_until_finished(mut self) {
-        _ = self.0.wait_for(|it| matches!(it, LoadProgress::Finished)).await;
+    pub async fn wait_until_finished(self) {
+        self.wait_until(|it| matches!(it, LoadProgress::Finished)).await;
+    }
+
+    /// A shutdown ends the wait even if the load is stuck and cannot be dropped.
+    async fn wait_until(mut self, condition: fn(&LoadProgress) -> bool) -> Option<LoadProgress> {
+        tokio::select! {
+            biased;
+            progress = self.progress.wait_for(condition) => progress.ok().map(|it| it.clone()),
+            () = self.scope.cancelled() => None,
+        }
     }
 }
 
@@ -120,11 +133,12 @@ impl Layer {
 
     /// Starts a load, or joins the one in progress.
     pub fn start_load(self: &Arc<Self>, priority: Priority) -> LoadHandle {
+        let scope = self.store.scope.clone();
         let mut current = self.load_state.current.lock();
         if let Some(load) = current.upgrade() {
-            return LoadHandle(load.0.subscribe());
+            return LoadHandle { progress: load.0.subscribe(), scope };
         }
-        let (sender, receiver) = watch::channel(LoadProgress::Reading);
+        let (sender, progress) = watch::channel(LoadProgress::Reading);
         let (layer, load) = (self.clone(), Arc::new(Load(sender)));
         *current = Arc::downgrade(&load);
         drop(current);
@@ -132,8 +146,8 @@ impl Layer {
             _ = layer.run_load(&load, priority).await;
             layer.load_state.is_cold.store(false, Relaxed);
         };
-        _ = self.store.spawn(&self.store.scope, priority, "download", task);
-        LoadHandle(receiver)
+        _ = self.store.spawn(&scope, priority, "download", task);
+        LoadHandle { progress, scope }
     }
 
     async fn run_load(self: &Arc<Self>, load: &Load, priority: Priority) -> Result<()> {

@@ -64,3 +64,17 @@ async fn one_cold_read_does_not_download_a_large_layer() {
     wait_for_background_work().await;
     assert_eq!(server.engine.get_statistics().downloaded_bytes, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_moves_back_to_a_full_cache_is_prefetched_again() {
+    let config = StorageConfig { shared_memory_bytes: 64 << 10, ..create_manual_config() };
+    let (_cluster, a, b, mut database) = start_cluster(config).await;
+    database.commit_additions(2000).await;
+    database.attachment.flush().await.unwrap();
+    for (source, destination) in [(&a, &b), (&b, &a)] {
+        let hot_set = source.engine.prepare_move(database.id).await.unwrap();
+        destination.engine.prefetch(database.id, hot_set, Duration::MAX).await.unwrap();
+        database.move_between(source, destination).await;
+        assert_eq!(destination.disk.list_files().len(), 1);
+    }
+}

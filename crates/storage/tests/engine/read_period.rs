@@ -45,7 +45,10 @@ async fn a_layer_that_the_destination_has_deleted_is_a_retryable_refusal() {
     let (cluster, a, b, mut database) = start_read_period().await;
     let source = database.attachment.clone();
     database.attach(&b).await;
-    cluster.store.connect().delete(&cluster.list_layer_keys(&database)).await.unwrap();
+    let released_keys = cluster.list_layer_keys(&database);
+    database.attachment.set_retention(Some(0)).await.unwrap();
+    database.attachment.compact().await.unwrap();
+    assert!(cluster.list_layer_keys(&database).iter().all(|key| !released_keys.contains(key)));
     assert!(source.is_readable());
     assert_retryable(source.read_page(0, Lsn(2)).await);
     assert_eq!(a.engine.get_statistics().corrupt_objects, 0);
