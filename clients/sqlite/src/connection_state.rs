@@ -20,7 +20,7 @@ use crate::{
     options::Credentials,
 };
 
-/// By the id of the connection. Only a connection's own files upgrade its entry, so the state ends
+/// By the id of the connection. Only a connection's own callbacks upgrade its entry, so the state ends
 /// before the id can be reused.
 static STATES: Mutex<BTreeMap<usize, Entry>> = Mutex::new(BTreeMap::new());
 
@@ -84,6 +84,11 @@ impl ConnectionState {
         })
     }
 
+    /// Returns `None` if the connection has no pagestore database.
+    pub fn find_by_id(connection_id: usize) -> Option<Arc<Self>> {
+        STATES.lock().get(&connection_id)?.state.upgrade()
+    }
+
     pub fn get_credentials(&self) -> Option<Credentials> {
         self.inner.lock().credentials.clone()
     }
@@ -132,10 +137,7 @@ impl ConnectionState {
         let others = connection.list_write_locked_databases();
         let changed_count = others.iter().filter(|other| **other == OtherDatabase::Changed).count()
             + usize::from(connection.find_journal().is_none_or(JournalHandle::is_open));
-        if changed_count > 1
-            || (changed_count > 0 && others.contains(&OtherDatabase::Wal))
-            || others.contains(&OtherDatabase::Unlisted)
-        {
+        if changed_count > 1 || (changed_count > 0 && others.contains(&OtherDatabase::Wal)) {
             return Err(Error::SeveralDatabases);
         }
         connection.omit_super_journal_records(state);
@@ -157,7 +159,7 @@ impl WriteRegistration {
         let may_have_changed = |other: &OtherDatabase| match other {
             OtherDatabase::Temporary => false,
             OtherDatabase::Unjournaled => inner.may_lack_journal,
-            OtherDatabase::Changed | OtherDatabase::Wal | OtherDatabase::Unlisted => true,
+            OtherDatabase::Changed | OtherDatabase::Wal => true,
         };
         // With a super-journal, SQLite ignores errors in the second phase.
         if others.contains(&OtherDatabase::Changed)

@@ -40,6 +40,12 @@ pub enum Error {
     )]
     ExclusiveLocking,
     #[error(
+        "a connection whose main database is in memory or temporary can use an attached pagestore \
+         database only if it was opened after the extension was loaded and has no authorizer; open \
+         a new connection, or make a file or the pagestore database the main database"
+    )]
+    UnobservedPragmas,
+    #[error(
         "a URI was opened as a file name; turn on URIs in the driver, for example with uri=true \
          or SQLITE_USE_URI=1"
     )]

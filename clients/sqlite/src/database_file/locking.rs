@@ -11,6 +11,7 @@ use crate::{
     transaction::Transaction,
     virtual_file::VirtualFile,
     write_lock::WriteLock,
+    write_prediction::starts_with_keyword,
 };
 
 impl DatabaseFile {
@@ -23,6 +24,18 @@ impl DatabaseFile {
         let may_have_changed = !self.is_main || !self.has_checked_locking_mode;
         if may_have_changed && !is_repeated_write && self.connection.has_exclusive_locking_mode() {
             return Err(Error::ExclusiveLocking);
+        }
+        // No pragma can run during a transaction that only loads the schema.
+        if !self.is_main
+            && !is_repeated_write
+            && !self.connection.has_main_file()
+            && self
+                .connection
+                .list_running_statements()
+                .any(|(sql, _)| !starts_with_keyword(sql, "attach"))
+            && self.connection.lacks_authorizer()
+        {
+            return Err(Error::UnobservedPragmas);
         }
         self.has_checked_locking_mode = true;
         Ok(())

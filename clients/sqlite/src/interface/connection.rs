@@ -13,6 +13,7 @@ use std::{
 };
 
 use super::{
+    authorizer::take_pragma_observation,
     ffi,
     host::{Host, copy_string, create_c_string},
     io_methods::OpenFile,
@@ -61,8 +62,6 @@ pub enum OtherDatabase {
     Changed,
     /// It is in WAL mode, where changes show only once they are written.
     Wal,
-    /// Stands for the attached databases, which SQLite before 3.39 cannot list.
-    Unlisted,
 }
 
 /// A statement that is finalized when it is dropped.
@@ -147,16 +146,9 @@ impl Connection {
         unsafe { OpenFile::downcast(file) }.map(|file| file.use_content(body))
     }
 
-    fn can_list_databases(self) -> bool {
-        self.host.version_number >= ffi::DB_NAME_VERSION_NUMBER
-    }
-
-    /// Returns the schema name and file of each open database that SQLite can list.
+    /// Returns the schema name and file of each open database.
     fn list_databases(&self) -> impl Iterator<Item = (&CStr, *mut ffi::File)> {
         let get_schema = move |index| {
-            if !self.can_list_databases() {
-                return (index == 0).then_some(c"main");
-            }
             // SAFETY: the result is null, or a string that lasts until the next `DETACH`.
             unsafe {
                 let schema = self.host.api.db_name()(self.pointer, index);
@@ -193,16 +185,26 @@ impl Connection {
         path.is_none_or(|first_byte| *first_byte == 0)
     }
 
-    fn may_be_write_locked(self, schema: &CStr) -> bool {
-        self.host.version_number < ffi::TXN_STATE_VERSION_NUMBER
-            // SAFETY: this version has the routine.
-            || unsafe { self.host.api.txn_state()(self.pointer, schema.as_ptr()) }
-                == ffi::SQLITE_TXN_WRITE
+    /// Returns false if the main database is in memory or temporary.
+    pub fn has_main_file(self) -> bool {
+        !self.is_temporary(c"main")
     }
 
-    /// Returns whether the connection is known to have no other database, not even in memory.
+    /// Returns whether a pragma can run without passing through the authorizer of this library.
+    pub fn lacks_authorizer(self) -> bool {
+        take_pragma_observation();
+        // While a schema is being loaded, SQLite calls no authorizer and refuses the schema name.
+        self.query_text("PRAGMA main.locking_mode").is_some() && !take_pragma_observation()
+    }
+
+    fn is_write_locked(self, schema: &CStr) -> bool {
+        // SAFETY: `schema` is NUL-terminated.
+        unsafe { self.host.api.txn_state()(self.pointer, schema.as_ptr()) == ffi::SQLITE_TXN_WRITE }
+    }
+
+    /// Returns whether the connection has no other database, not even in memory.
     pub fn is_only_database(self) -> bool {
-        self.can_list_databases() && self.list_databases().count() == 1
+        self.list_databases().count() == 1
     }
 
     pub fn find_journal(self) -> Option<JournalHandle> {
@@ -220,9 +222,8 @@ impl Connection {
                 true => OtherDatabase::Changed,
             }
         };
-        (self.list_other_files().filter(|(schema, _)| self.may_be_write_locked(schema)))
+        (self.list_other_files().filter(|(schema, _)| self.is_write_locked(schema)))
             .map(classify_file)
-            .chain((!self.can_list_databases()).then_some(OtherDatabase::Unlisted))
             .collect()
     }
 

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::{
     Connection,
+    authorizer::install_authorizer,
     default_vfs::guard_default_vfs,
     ffi,
     functions::register_functions,
@@ -38,7 +39,7 @@ unsafe extern "C" fn sqlite3_extension_init(
         };
         let version_number = api.libversion_number()();
         if version_number < ffi::MIN_VERSION_NUMBER {
-            return refuse_load(c"the pagestore VFS requires SQLite 3.31.0 or later");
+            return refuse_load(c"the pagestore VFS requires SQLite 3.39.0 or later");
         }
         let system_vfs = api.vfs_find()(c"unix".as_ptr());
         if system_vfs.is_null() {
@@ -55,6 +56,10 @@ unsafe extern "C" fn sqlite3_extension_init(
             host
         });
         register_functions(host, connection);
+        // The shell restricts statements with an authorizer only in safe mode, which refuses `.load`.
+        if host.is_shell && !Connection::new(host, connection).has_main_file() {
+            install_authorizer(host, connection);
+        }
     }
     ffi::SQLITE_OK_LOAD_PERMANENTLY
 }
@@ -91,6 +96,9 @@ unsafe extern "C" fn initialize_connection(
     host.run_callback(ffi::SQLITE_CANTOPEN, || unsafe {
         register_functions(host, pointer);
         let connection = Connection::new(host, pointer);
+        if !connection.has_main_file() {
+            install_authorizer(host, pointer);
+        }
         let Err(error) = open_main_database(connection) else { return Ok(ffi::SQLITE_OK) };
         host.report_error(&error, ffi::SQLITE_CANTOPEN);
         if !host.is_shell {
@@ -129,4 +137,38 @@ extern "C" fn deny_statement(
     _: *const c_char,
 ) -> c_int {
     ffi::SQLITE_DENY
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_that_cannot_list_databases_is_refused() {
+        extern "C" fn get_version_number() -> c_int {
+            3_038_005
+        }
+        extern "C" fn find_no_vfs(_: *const c_char) -> *mut ffi::Vfs {
+            ptr::null_mut()
+        }
+        let mut routines = [ptr::null::<c_void>(); 142];
+        routines[67] = get_version_number as *const c_void;
+        routines[69] = rusqlite::ffi::sqlite3_mprintf as *const c_void;
+        routines[141] = find_no_vfs as *const c_void;
+        let mut message = ptr::null_mut();
+        // SAFETY: `ApiRoutines` is a pointer to the table, which has every routine of a refused load.
+        unsafe {
+            let api =
+                std::mem::transmute::<*const *const c_void, ffi::ApiRoutines>(routines.as_ptr());
+            assert_eq!(
+                sqlite3_extension_init(ptr::null_mut(), &mut message, api),
+                ffi::SQLITE_ERROR
+            );
+            assert_eq!(
+                CStr::from_ptr(message),
+                c"the pagestore VFS requires SQLite 3.39.0 or later"
+            );
+            rusqlite::ffi::sqlite3_free(message.cast());
+        }
+    }
 }

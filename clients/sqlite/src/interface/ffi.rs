@@ -3,11 +3,9 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
-/// 3.31.0 added `sqlite3_uri_key`.
-pub const MIN_VERSION_NUMBER: c_int = 3_031_000;
-/// The versions that added the routines which are newer than that.
-pub const TXN_STATE_VERSION_NUMBER: c_int = 3_034_000;
-pub const DB_NAME_VERSION_NUMBER: c_int = 3_039_000;
+/// 3.39.0 added `sqlite3_db_name`, without which changes to several databases cannot be refused.
+pub const MIN_VERSION_NUMBER: c_int = 3_039_000;
+/// The version that added `sqlite3_is_interrupted`.
 pub const IS_INTERRUPTED_VERSION_NUMBER: c_int = 3_041_000;
 
 pub const SQLITE_OK: c_int = 0;
@@ -52,6 +50,7 @@ pub const SQLITE_FCNTL_JOURNAL_POINTER: c_int = 28;
 pub const SQLITE_FCNTL_PDB: c_int = 30;
 
 pub const SQLITE_DENY: c_int = 1;
+pub const SQLITE_PRAGMA: c_int = 19;
 pub const SQLITE_STMTSTATUS_RUN: c_int = 6;
 pub const SQLITE_TRANSIENT: isize = -1;
 pub const SQLITE_TXN_WRITE: c_int = 2;
@@ -79,7 +78,7 @@ pub struct Value([u8; 0]);
 pub type EntryPoint = unsafe extern "C" fn(*mut Sqlite, *mut *mut c_char, ApiRoutines) -> c_int;
 pub type SqlFunction = unsafe extern "C" fn(*mut Context, c_int, *mut *mut Value);
 type Text = *const c_char;
-pub type Authorizer = extern "C" fn(*mut c_void, c_int, Text, Text, Text, Text) -> c_int;
+pub type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Text, Text, Text, Text) -> c_int;
 
 /// The argument of `SQLITE_FCNTL_BUSYHANDLER`.
 #[derive(Clone, Copy)]

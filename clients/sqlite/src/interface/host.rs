@@ -20,6 +20,14 @@ pub fn get_last_error() -> String {
     LAST_ERROR.with_borrow(String::clone)
 }
 
+/// Writes `message` to standard error, and makes it this thread's last failure.
+pub fn record_error_message(message: String) {
+    if env::var_os("PAGESTORE_SQLITE_QUIET").is_none() {
+        let _ = writeln!(io::stderr(), "pagestore: {message}");
+    }
+    let _ = LAST_ERROR.try_with(|last_error| last_error.replace(message));
+}
+
 pub struct Host {
     pub api: ffi::ApiRoutines,
     pub version_number: c_int,
@@ -49,13 +57,10 @@ impl Host {
         let result_code = error.get_result_code(default_code);
         if !error.is_routine() {
             let message = error.to_string();
-            if env::var_os("PAGESTORE_SQLITE_QUIET").is_none() {
-                let _ = writeln!(io::stderr(), "pagestore: {message}");
-            }
             let text = create_c_string(&message);
             // SAFETY: the format consumes exactly one NUL-terminated string.
             unsafe { self.api.log()(result_code, c"pagestore: %s".as_ptr(), text.as_ptr()) };
-            let _ = LAST_ERROR.try_with(|last_error| last_error.replace(message));
+            record_error_message(message);
         }
         result_code
     }

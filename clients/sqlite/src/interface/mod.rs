@@ -1,5 +1,6 @@
 //! The C interface, with every `unsafe` call into SQLite.
 
+mod authorizer;
 mod connection;
 mod default_vfs;
 mod extension;

@@ -147,6 +147,30 @@ fn exclusive_locking_never_gives_an_attached_database_stale_rows() {
 }
 
 #[test]
+fn exclusive_locking_is_refused_in_a_transaction_without_a_main_file() {
+    let cluster = TestCluster::start(1);
+    for main_uri in [":memory:", "", "file:/main?vfs=memdb"] {
+        let connection = open_pair(main_uri, &cluster.create_uri("first", ""));
+        connection.execute_batch("BEGIN; SELECT * FROM other.items").unwrap();
+        let result = connection.query_row("PRAGMA Locking_Mode = EXCLUSIVE", [], |_| Ok(()));
+        connection.execute_batch("COMMIT").unwrap();
+        cluster.open_connection("first", "").execute_batch("INSERT INTO items VALUES (1)").unwrap();
+        assert_eq!(count_rows(&connection), [0, 1], "{main_uri:?}: {result:?}");
+        assert_last_error(&connection, "locking_mode EXCLUSIVE");
+    }
+}
+
+#[test]
+fn a_connection_whose_pragmas_cannot_be_observed_is_refused() {
+    let cluster = TestCluster::start(1);
+    let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
+    // SAFETY: the connection is open, and a null callback removes the authorizer.
+    unsafe { sqlite3_set_authorizer(connection.handle(), None, std::ptr::null_mut()) };
+    assert_failure(&connection, "SELECT * FROM other.items", SQLITE_IOERR_READ);
+    assert_last_error(&connection, "has no authorizer");
+}
+
+#[test]
 fn only_a_uri_that_names_the_vfs_creates_another_database() {
     let cluster = TestCluster::start(1);
     let connection = cluster.open_connection("first", "");
