@@ -262,3 +262,15 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket }
             exp_annotations: { summary: "Commits wait for object storage, because fewer than three zones have a working log server." }
+
+  - name: a damaged file of the object server
+    interval: 1m
+    input_series:
+      - { series: 'pagestore_object_server_damaged_objects{instance="a"}', values: "0x9 1x5" }
+    alert_rule_test:
+      - { alertname: PagestoreObjectServerDamagedObjects, eval_time: 9m }
+      - alertname: PagestoreObjectServerDamagedObjects
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: a }
+            exp_annotations: { summary: "Object files on a are damaged or missing. Its log has their keys." }

@@ -103,6 +103,12 @@ groups:
         annotations:
           summary: Work on {{ $labels.instance }} is refused for lack of {{ $labels.resource }}. `pagestore db show` names its heaviest users.
 
+      - alert: PagestoreObjectServerDamagedObjects
+        expr: pagestore_object_server_damaged_objects > 0
+        labels: { severity: page }
+        annotations:
+          summary: Object files on {{ $labels.instance }} are damaged or missing. Its log has their keys.
+
       - alert: PagestoreLogServerDiskFailed
         expr: pagestore_log_server_is_failed == 1
         for: 1m
