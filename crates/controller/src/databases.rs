@@ -177,9 +177,7 @@ impl Leader {
         let id = match (state.select_database(selector), principal) {
             (Ok(record), _) => record.id,
             // The same refusal as for another tenant's name, so that it reveals no name.
-            (Err(_), Principal::Database(grant))
-                if selector.id.is_none() && state.databases.contains_key(&grant.database_id) =>
-            {
+            (Err(_), Principal::Database(grant)) if selector.id.is_none() => {
                 return Err(grant.create_lookup_denial());
             }
             (Err(_), _) => self.resolve_database(selector).await?,

@@ -143,6 +143,22 @@ async fn a_lookup_reveals_nothing_of_another_database_during_its_failover() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_token_of_a_deleted_database_cannot_tell_which_names_exist() {
+    let cluster = Cluster::start(1).await;
+    let own = cluster.create_counter("own", 0).await;
+    cluster.create_counter("other", 0).await;
+    let issued = cluster.client.issue_token(own.id, Access::Read, Duration::from_secs(600)).await;
+    let client = create_client(&cluster.network, issued.unwrap().token.expose());
+    cluster.client.delete_database(own.id).await.unwrap();
+    let expected = client.get_database(parse_name("other")).await.unwrap_err();
+    for name in ["unused", "own"] {
+        assert_eq!(client.get_database(parse_name(name)).await.unwrap_err(), expected);
+    }
+    let result = client.get_database(own.id).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::DatabaseNotFound));
+}
+
 /// The clock is simulated, so these bounds count sequential round trips.
 #[tokio::test(start_paused = true)]
 async fn create_move_and_delete_take_few_round_trips() {
