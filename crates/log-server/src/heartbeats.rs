@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use pagestore_node::ProcessMarker;
 use pagestore_protocol::{
     ControllerLink,
     control::{ControllerRequest, LogServerHeartbeat, LogServerHeartbeatReply, LogServerRequest},
@@ -21,19 +22,22 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Every owner asks the controller about its ensemble within this time.
 const OWNER_POLL_PERIOD: Duration = Duration::from_millis(750);
+/// A controller refuses a process whose marker is lost, so failing heartbeats store it again.
+const MARKER_WRITE_INTERVAL: Duration = Duration::from_secs(5);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Heartbeats {
     node: Arc<Node>,
     link: ControllerLink,
+    marker: Arc<ProcessMarker>,
     is_registered: AtomicBool,
     is_stopping: AtomicBool,
 }
 
 impl Heartbeats {
-    pub fn new(node: Arc<Node>, link: ControllerLink) -> Self {
+    pub fn new(node: Arc<Node>, link: ControllerLink, marker: Arc<ProcessMarker>) -> Self {
         let is_registered = node.settings.controller_addresses.is_empty().into();
-        Self { node, link, is_registered, is_stopping: false.into() }
+        Self { node, link, marker, is_registered, is_stopping: false.into() }
     }
 
     /// Succeeds from the first accepted heartbeat until the shutdown, while the disk works.
@@ -48,7 +52,7 @@ impl Heartbeats {
     }
 
     pub async fn send_heartbeats(self: Arc<Self>) {
-        let mut was_accepted = None;
+        let (mut was_accepted, mut marker_write_time) = (None, Instant::now());
         loop {
             let result = self.send_heartbeat().await;
             if was_accepted.replace(result.is_ok()) != Some(result.is_ok()) {
@@ -56,6 +60,10 @@ impl Heartbeats {
                     Ok(_) => tracing::info!("a controller accepts heartbeats"),
                     Err(error) => tracing::warn!(%error, "no controller accepts heartbeats"),
                 }
+            }
+            if result.is_err() && marker_write_time.elapsed() >= MARKER_WRITE_INTERVAL {
+                marker_write_time = Instant::now();
+                let _ = timeout(ATTEMPT_TIMEOUT, self.marker.store_marker()).await;
             }
             sleep(result.map_or(RETRY_INTERVAL, |reply| Duration::from_millis(reply.interval_ms)))
                 .await;

@@ -4,10 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::{Bucket, wait_for_cluster};
 use pagestore_commit_log::LogRecovery;
-use pagestore_node::{Acceptor, create_monitoring_router};
+use pagestore_node::{Acceptor, ProcessMarker, create_monitoring_router};
 use pagestore_platform::Environment;
 use pagestore_protocol::{Authenticator, ConnectionLimits, ControllerLink};
-use pagestore_types::{DiskId, Incarnation, LogMember};
+use pagestore_types::{DiskId, Incarnation, LogMember, ProcessId};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Notify, task::JoinSet, time::timeout};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -65,9 +65,15 @@ impl LogServer {
 
         let LogServerServices { environment, authenticator, journal_runtime, .. } = services;
         let controller_addresses = node.settings.controller_addresses.clone();
+        // Only the link verifies its peer, because an owner must reconnect during a store outage.
+        let cluster_id = node.bucket.get_cluster_id().expect("the bucket has been verified");
+        let process_id = ProcessId(node.member.incarnation.0);
+        let marker =
+            ProcessMarker::create(node.bucket.clone(), &environment, cluster_id, process_id).await;
+        let link_authenticator = authenticator.clone().with_store_binding(marker.clone());
         let link =
-            ControllerLink::new(environment.clone(), authenticator.clone(), controller_addresses);
-        let heartbeats = Arc::new(Heartbeats::new(node.clone(), link));
+            ControllerLink::new(environment.clone(), link_authenticator, controller_addresses);
+        let heartbeats = Arc::new(Heartbeats::new(node.clone(), link, marker));
         let (health, metrics_node) = (heartbeats.clone(), node.clone());
         let acceptor = Acceptor {
             environment,
