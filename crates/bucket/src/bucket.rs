@@ -28,6 +28,7 @@ use crate::{
     BucketError, BucketStatistics, ListedObject, ObjectVersion, Payload, RequestKind, Result,
     RetryPolicy, StorePosition, StoredObject, WriteOutcome,
     backend::{Backend, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
+    cluster::BucketPairing,
     memory::OverlayBackend,
     request_context::CLUSTER_ID,
     routing::Routes,
@@ -50,6 +51,7 @@ pub struct Bucket {
     clock_observer: Arc<OnceLock<Environment>>,
     format_level: Arc<AtomicU32>,
     cluster_id: Arc<OnceLock<ClusterId>>,
+    pairing: Option<Arc<BucketPairing>>,
 }
 
 impl Bucket {
@@ -63,6 +65,7 @@ impl Bucket {
             list_page_size: MAX_KEYS_PER_REQUEST,
             format_level: Arc::new(AtomicU32::new(FormatLevel::V1.0)),
             cluster_id: Arc::default(),
+            pairing: None,
         }
     }
 
@@ -198,6 +201,14 @@ impl Bucket {
 
     pub(crate) fn with_list_page_size(self, list_page_size: usize) -> Self {
         Self { list_page_size, ..self }
+    }
+
+    pub(crate) fn with_pairing(self, pairing: Option<BucketPairing>) -> Self {
+        Self { pairing: pairing.map(Arc::new), ..self }
+    }
+
+    pub(crate) fn get_pairing(&self) -> Option<&BucketPairing> {
+        self.pairing.as_deref()
     }
 
     pub(crate) fn get_main_bucket_name(&self) -> Option<&str> {

@@ -59,6 +59,11 @@ pub struct BucketConfig {
     /// URLs of the stores that hold the log bucket [default: --s3-endpoints]
     #[arg(long, value_name = "URL", value_delimiter = ',', requires = "s3_log_bucket")]
     pub s3_log_endpoints: Vec<String>,
+
+    /// Accept the main bucket and the log bucket as a pair after a change of a name or URL. The
+    /// refusal at start-up shows the id
+    #[arg(long, value_name = "ID")]
+    pub s3_confirm_pairing: Option<String>,
 }
 
 impl BucketConfig {
@@ -77,6 +82,7 @@ impl BucketConfig {
             s3_ca_file: None,
             s3_log_bucket: None,
             s3_log_endpoints: Vec::new(),
+            s3_confirm_pairing: None,
         }
     }
 

@@ -5,7 +5,9 @@ mod support;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestore_bucket::{Bucket, BucketConfig, BucketError, RetryPolicy, verify_cluster};
+use pagestore_bucket::{
+    Bucket, BucketConfig, BucketError, RetryPolicy, VerificationError, verify_cluster,
+};
 use pagestore_object_server::{AdminClient, AdminError};
 use pagestore_platform::Environment;
 use support::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, generate_content, wait_until};
@@ -85,6 +87,62 @@ async fn stores_logs_in_the_log_bucket() {
     bucket.put("logs/1/header", "content").await.unwrap();
     assert_eq!(bucket.list_directories("logs/").await.unwrap(), ["1"]);
     assert_eq!(server.connect().list("logs/").await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn a_copy_of_one_bucket_is_refused_with_the_original_of_the_other() {
+    let names = ["main", "log", "main-copy", "log-copy"].map(String::from);
+    let live = TestServer::start_with(|config| config.buckets.extend(names.clone())).await;
+    let remote = TestServer::start_with(|config| config.buckets.extend(names.clone())).await;
+    type Location<'a> = (&'a TestServer, &'a str);
+    let create_config = |(server, name): Location| BucketConfig {
+        s3_bucket: name.to_owned(),
+        ..server.get_bucket_config()
+    };
+    let connect_pair = |main: Location, log: Location, s3_confirm_pairing| {
+        let config = BucketConfig {
+            s3_log_bucket: Some(log.1.to_owned()),
+            s3_log_endpoints: create_config(log).s3_endpoints,
+            s3_confirm_pairing,
+            ..create_config(main)
+        };
+        Bucket::connect(&config).unwrap()
+    };
+    let (main, log, environment) = ((&live, "main"), (&live, "log"), &Environment::system());
+    verify_cluster(&connect_pair(main, log, None), environment).await.unwrap();
+
+    let mut last_pairing_id = None;
+    for (main_copy, log_copy) in
+        [((&live, "main-copy"), (&live, "log-copy")), ((&remote, "main"), (&remote, "log"))]
+    {
+        for locations in [[main, main_copy], [log, log_copy]] {
+            let [source, destination] =
+                locations.map(|location| Bucket::connect(&create_config(location)).unwrap());
+            for object in source.list("").await.unwrap() {
+                let content = source.get(&object.key).await.unwrap().unwrap().content;
+                destination.put(&object.key, content).await.unwrap();
+            }
+        }
+        for bucket in [connect_pair(main_copy, log, None), connect_pair(main, log_copy, None)] {
+            let start_error = verify_cluster(&bucket, environment).await.unwrap_err();
+            let recovery_error = bucket.restore_markers(environment, None).await.unwrap_err();
+            assert_eq!(start_error.to_string(), recovery_error.to_string());
+            let VerificationError::UnconfirmedPairing { pairing_id, .. } = start_error else {
+                panic!("expected UnconfirmedPairing: {start_error}");
+            };
+            last_pairing_id = Some(pairing_id);
+        }
+        verify_cluster(&connect_pair(main_copy, log_copy, None), environment).await.unwrap();
+        verify_cluster(&connect_pair(main, log, None), environment).await.unwrap();
+    }
+
+    // A confirmation applies to one pairing, and is needed once.
+    let other_pair = connect_pair((&remote, "main"), log, last_pairing_id.clone());
+    verify_cluster(&other_pair, environment).await.unwrap_err();
+    for pairing_id in [last_pairing_id, None] {
+        let bucket = connect_pair(main, (&remote, "log"), pairing_id);
+        verify_cluster(&bucket, environment).await.unwrap();
+    }
 }
 
 #[tokio::test]

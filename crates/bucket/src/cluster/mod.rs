@@ -6,6 +6,7 @@
 //! create the first store's marker, create the others, then set `is_complete` in the first.
 
 mod marker;
+mod pairing;
 mod probe;
 mod restore;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use pagestore_types::{
     ClusterId,
     envelope::{FormatError, FormatLevel},
 };
+pub(crate) use pairing::BucketPairing;
 pub use probe::StoreDefect;
 use probe::{ProbeError, probe_store};
 
@@ -67,6 +69,13 @@ pub enum VerificationError {
          of the bucket"
     )]
     MisplacedCluster { bucket_name: String },
+    #[error(
+        "the cluster has used bucket {main_name:?} with log bucket {log_name:?}, and a name or URL \
+         now differs. A copy of one bucket with the original of the other would lose commits, so a \
+         copy needs copies of both. If no other cluster uses either configured bucket, start once \
+         with --s3-confirm-pairing={pairing_id}"
+    )]
+    UnconfirmedPairing { main_name: String, log_name: String, pairing_id: String },
 }
 
 type Result<T> = std::result::Result<T, VerificationError>;
@@ -102,6 +111,7 @@ pub async fn create_cluster_at_level(
         Some(result) => result?,
         None => complete_cluster(bucket, &stores, initial_level).await?,
     };
+    bucket.verify_pairing().await?;
     bucket.raise_format_level(marker.format_level);
     bucket.bind_to_cluster(marker.cluster_id);
     Ok(marker.cluster_id)

@@ -30,6 +30,7 @@ use self::{
 use crate::{
     Bucket, BucketConfig, ConfigError, ListedObject, ObjectVersion, Payload,
     backend::{Backend, Download, ListCursor, ListPage, ListRequest, Precondition, RequestError},
+    cluster::BucketPairing,
     routing::Routes,
 };
 
@@ -67,7 +68,8 @@ impl Bucket {
             (Some(bucket_name), endpoints) => create_backends(endpoints, bucket_name)?,
         };
         let main_backends = create_backends(&config.s3_endpoints, &config.s3_bucket)?;
-        Ok(Self::new(Routes::new(main_backends, log_backends)))
+        Ok(Self::new(Routes::new(main_backends, log_backends))
+            .with_pairing(BucketPairing::from_config(config)))
     }
 }
 

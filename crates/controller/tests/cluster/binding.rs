@@ -1,14 +1,16 @@
 //! Nodes and clients that use another store, a copy of the store, or another process's server id.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::MemoryStore;
 use pagestore_client::{Client, ClientConfig};
+use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
-    Connection,
+    Authenticator, Connection,
     control::{
-        ControllerRequest, DatabaseInfo, Heartbeat, HeartbeatReply, ServerRequest, ServerState,
+        ControllerRequest, DatabaseInfo, Heartbeat, HeartbeatReply, LogServerInfo,
+        LogServerRequest, ServerRequest, ServerState,
     },
 };
 use pagestore_types::{ApiError, ErrorCode, LogId, Lsn, ServerAddress};
@@ -197,4 +199,32 @@ async fn a_lookup_through_a_copy_names_the_cause_of_its_timeout() {
     cluster.create_counter("orders", 0).await;
     let copy = start_copy(&cluster, COPY_CONTROLLER).await;
     assert_names_store_mismatch(copy.client.open_database(parse_name("orders")).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_on_a_copy_cannot_drain_a_log_server_that_reaches_it() {
+    let mut cluster = Cluster::start(0).await;
+    let _copy = start_copy(&cluster, COPY_CONTROLLER).await;
+    let settings = LogServerSettings {
+        controller_addresses: [CONTROLLER, COPY_CONTROLLER].map(|host| format!("{host}:1")).into(),
+        ..LogServerSettings::new("log-server".parse().unwrap(), "log-server:1")
+    };
+    let drain =
+        ControllerRequest::LogServer(LogServerRequest::Drain { server: settings.id.clone() });
+    let services = LogServerServices {
+        environment: Environment::simulated(&cluster.network, "log-server"),
+        authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
+        bucket: cluster.store.connect(),
+        disk: Arc::new(SimulatedJournalDisk::default()),
+        journal_runtime: tokio::runtime::Handle::current(),
+    };
+    let _log_server = LogServer::start(settings, services).await.unwrap();
+    cluster.crash_controller(CONTROLLER);
+    sleep(Duration::from_secs(10)).await;
+    cluster.call_controller::<LogServerInfo>(COPY_CONTROLLER, drain.clone()).await.unwrap_err();
+
+    cluster.store.list_keys("processes/").iter().for_each(|key| cluster.store.remove_object(key));
+    cluster.start_controller(CONTROLLER).await;
+    sleep(Duration::from_secs(20)).await;
+    cluster.call_controller::<LogServerInfo>(CONTROLLER, drain).await.unwrap();
 }

@@ -1,0 +1,75 @@
+//! Binds a separate log bucket to its main bucket.
+//!
+//! A copy of a bucket has the same content as the original, so only the configuration can show
+//! that a process combines a copy of one bucket with the original of the other. Both buckets record
+//! each accepted combination as an object. A new one that may share exactly one bucket with a
+//! recorded one needs the operator's confirmation.
+
+use pagestore_types::compute_checksum;
+
+use super::{Result, VerificationError};
+use crate::{Bucket, BucketConfig};
+
+const PAIRING_PREFIX: &str = "pairings/";
+
+/// The configured combination of a main bucket and a separate log bucket.
+pub(crate) struct BucketPairing {
+    main_name: String,
+    log_name: String,
+    key: String,
+    confirmed_id: Option<String>,
+}
+
+impl BucketPairing {
+    /// Returns `None` if `config` has no separate log bucket.
+    pub fn from_config(config: &BucketConfig) -> Option<Self> {
+        let (main_name, log_name) = (config.s3_bucket.clone(), config.s3_log_bucket.clone()?);
+        let (main_urls, log_urls) =
+            (config.s3_endpoints.join(","), config.s3_log_endpoints.join(","));
+        // Shared URLs may change, because that applies to both buckets.
+        let url_checksum = match log_urls.is_empty() || log_urls == main_urls {
+            true => 0,
+            false => compute_checksum(format!("{main_urls} {log_urls}").as_bytes()),
+        };
+        let key = format!("{PAIRING_PREFIX}{main_name}/{log_name}/{url_checksum:08x}");
+        Some(Self { main_name, log_name, key, confirmed_id: config.s3_confirm_pairing.clone() })
+    }
+
+    /// Returns the bucket names in `recorded_key` if either is also configured.
+    fn match_bucket_names<'a>(&self, recorded_key: &'a str) -> Option<(&'a str, &'a str)> {
+        let (main_name, rest) = recorded_key.strip_prefix(PAIRING_PREFIX)?.split_once('/')?;
+        let (log_name, _) = rest.split_once('/')?;
+        (main_name == self.main_name || log_name == self.log_name).then_some((main_name, log_name))
+    }
+}
+
+impl Bucket {
+    /// Returns the first store of the main bucket and the first store of the log bucket.
+    fn iter_first_stores(&self) -> impl Iterator<Item = Self> {
+        (self.split_into_stores())
+            .filter(|(position, _)| [0, position.main_store_count].contains(&position.index))
+            .map(|(_, store)| store)
+    }
+
+    /// Fails if one configured bucket may be a copy while the other is the original. Otherwise it
+    /// records their combination.
+    pub(super) async fn verify_pairing(&self) -> Result<()> {
+        let Some(pairing) = self.get_pairing() else { return Ok(()) };
+        let mut keys = Vec::new();
+        for store in self.iter_first_stores() {
+            keys.extend(store.list(PAIRING_PREFIX).await?.into_iter().map(|object| object.key));
+        }
+        let pairing_id = format!("pairing-{:08x}", compute_checksum(pairing.key.as_bytes()));
+        if !keys.contains(&pairing.key)
+            && pairing.confirmed_id.as_ref() != Some(&pairing_id)
+            && let Some(names) = keys.iter().find_map(|key| pairing.match_bucket_names(key))
+        {
+            let (main_name, log_name) = (names.0.to_owned(), names.1.to_owned());
+            return Err(VerificationError::UnconfirmedPairing { main_name, log_name, pairing_id });
+        }
+        for store in self.iter_first_stores() {
+            store.put(&pairing.key, "accepted").await?;
+        }
+        Ok(())
+    }
+}
