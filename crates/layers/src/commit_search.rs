@@ -86,7 +86,7 @@ impl<L: LayerHandle> LayerMap<L> {
 
     /// Returns the files whose commit tables may have a shrink above `floor_lsn` through `lsn`
     /// that dropped `page`, newest first.
-    fn iter_shrink_layers(
+    pub(crate) fn iter_shrink_layers(
         &self,
         page: u64,
         floor_lsn: Lsn,

@@ -190,7 +190,12 @@ impl CompactionPolicy {
 impl<L: LayerHandle> LayerMap<L> {
     /// Returns whether no file is damaged that an image of one partition at `lsn` would read.
     pub(crate) fn is_intact(&self, pages: &RangeInclusive<u64>, lsn: Lsn) -> bool {
-        self.list_visible_files(pages, lsn).iter().all(|layer| !layer.is_damaged())
+        // The commit table with a shrink may be in a file of another partition.
+        let image = self.get_partition(*pages.start()).find_image(lsn);
+        let image_lsn = image.map_or(Lsn::ZERO, |image| image.get_descriptor().end_lsn);
+        let files = self.list_visible_files(pages, lsn);
+        let shrink_layers = self.iter_shrink_layers(*pages.end(), image_lsn, lsn);
+        files.iter().chain(shrink_layers).all(|layer| !layer.is_damaged())
     }
 
     /// Returns the most runs that a read of the latest version may have to search.

@@ -65,6 +65,19 @@ impl<L: LayerHandle> LayerMap<L> {
         Some(search_commit_table(layer, source, was_durable)?.lsn.max(self.oldest_lsn))
     }
 
+    /// Returns the LSN of the last commit at or before `held_lsn` that is known without reading a
+    /// damaged file. `None` if `source` lacks a block.
+    pub fn find_held_commit_lsn(
+        &self,
+        source: &mut impl BlockSource<L>,
+        held_lsn: Lsn,
+    ) -> Option<Lsn> {
+        match self.commit_layers.get_prev(&held_lsn) {
+            Some((&start_lsn, layer)) if layer.is_damaged() => Some(start_lsn),
+            _ => Some(self.find_commit(source, |lsn, _| lsn <= held_lsn)?.lsn),
+        }
+    }
+
     /// Returns the commit layers that have a shrink and lie wholly in expired history.
     fn iter_expired_shrink_layers(&self) -> impl Iterator<Item = &Arc<L>> {
         let layers = self.shrink_layers.values();

@@ -162,8 +162,7 @@ impl Attachment {
             provider.resolve(|source| map.find_retention_lsn(source, cutoff_time)).await?;
         if held_lsn < lsn {
             // `oldest_lsn` is always the LSN of a commit.
-            let is_held = |lsn, _| lsn <= held_lsn;
-            lsn = provider.resolve(|source| map.find_commit(source, is_held)).await?.lsn;
+            lsn = provider.resolve(|source| map.find_held_commit_lsn(source, held_lsn)).await?;
         }
         self.update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |manifest| {
             // The settings may have changed during the search.

@@ -142,6 +142,54 @@ async fn a_damaged_layer_fails_only_its_pages() {
     }
 }
 
+/// Fails if background work still requests `key` after its retries have had time to end.
+async fn assert_no_retries(cluster: &Cluster, key: &str) {
+    sleep(Duration::from_secs(600)).await;
+    cluster.store.take_requests();
+    wait_for_background_work().await;
+    let requests = cluster.store.take_requests();
+    assert_eq!(requests.iter().filter(|request| request.key.contains(key)).count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_does_not_retry_a_damaged_shrink_layer_of_another_partition() {
+    let (cluster, server, _, mut database) = start_cluster(create_small_config()).await;
+    database.commit_additions(64).await;
+    database.attachment.compact().await.unwrap();
+    let earlier_keys = cluster.list_layer_keys(&database);
+    database.commit(create_additions(2, 62, [0])).await;
+    database.attachment.flush().await.unwrap();
+    let mut keys = cluster.list_layer_keys(&database);
+    keys.retain(|key| !earlier_keys.contains(key));
+    cluster.store.remove_object(&keys[0]);
+    database.attachment.evict().await.unwrap();
+    for lsn in 3..40 {
+        let data = (0..PAGE_BYTES as u64 / 4)
+            .flat_map(|index| compute_checksum(&(lsn << 16 | index).to_le_bytes()).to_le_bytes());
+        let operation = reference::Operation::Image { data: data.collect() };
+        let records = [60, 61].map(|page| reference::Record { page, operation: operation.clone() });
+        let commit = reference::Commit { lsn, page_count: 62, records: records.into() };
+        expect_timely(database.commit(commit)).await;
+        database.attachment.flush().await.unwrap();
+    }
+    assert_no_retries(&cluster, &keys[0]).await;
+    assert_eq!(server.engine.list_damaged_objects(10), keys);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expiry_does_not_retry_the_damaged_layer_of_a_held_version() {
+    let (cluster, server, _, mut database) = start_cluster(create_small_config()).await;
+    database.commit_additions(4).await;
+    database.create_deltas(1).await;
+    let keys = cluster.list_layer_keys(&database);
+    database.attachment.hold_version(1, Lsn(1), Duration::from_secs(3600), None).await.unwrap();
+    cluster.store.remove_object(&keys[0]);
+    database.attachment.evict().await.unwrap();
+    database.attachment.set_retention(Some(1)).await.unwrap();
+    assert_no_retries(&cluster, &keys[0]).await;
+    assert_eq!(server.engine.list_damaged_objects(10), keys);
+}
+
 #[tokio::test(start_paused = true)]
 async fn failing_deletes_delay_neither_compaction_nor_commits() {
     let (cluster, server, _, mut database) = start_cluster(create_small_config()).await;
