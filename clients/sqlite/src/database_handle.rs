@@ -170,7 +170,11 @@ impl DatabaseHandle {
         if cache.get_latest_snapshot().history != base.snapshot.history {
             return false;
         }
-        cache.apply_changes(self.get_store(), base.snapshot, changes);
+        // Every restore closes the connection. Without a reconnection, the epoch is only too old.
+        let may_be_restored = changes.is_start_unknown
+            && self.remote.get_connection_count() != self.verified_connection_count.load(Relaxed);
+        let diverged = may_be_restored.then(|| ChangeSet { is_diverged: true, ..changes.clone() });
+        cache.apply_changes(self.get_store(), base.snapshot, diverged.as_ref().unwrap_or(changes));
         drop(cache);
         self.verified_connection_count.store(self.remote.get_connection_count(), Relaxed);
         if is_confirmed {

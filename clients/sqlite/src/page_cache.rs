@@ -224,6 +224,7 @@ mod tests {
                     min_page_count: min_page_count.unwrap(),
                     writer_epoch: WriterEpoch::ZERO,
                     is_diverged: false,
+                    is_start_unknown: false,
                     pages: random
                         .random_bool(0.98)
                         .then(|| range.iter().map(|version| version.1).collect()),

@@ -122,6 +122,7 @@ impl Transaction {
             pages: Some(pages),
             writer_epoch,
             is_diverged: false,
+            is_start_unknown: false,
         };
         let snapshot = self.database.apply_commit(self.snapshot, &changes);
         let mut buffer = vec![0; self.database.get_page_size()];

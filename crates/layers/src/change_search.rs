@@ -23,6 +23,7 @@ impl<L: LayerHandle> LayerMap<L> {
             min_page_count: 0,
             pages: None,
             is_diverged: false,
+            is_start_unknown: false,
             writer_epoch,
         };
         if start_lsn < self.oldest_lsn {
@@ -67,6 +68,14 @@ impl<L: LayerHandle> LayerMap<L> {
         pages.sort_unstable();
         pages.dedup();
         let pages = (pages.len() <= max_page_count).then_some(pages);
-        Some(ChangeSet { lsn, page_count, min_page_count, pages, is_diverged: false, writer_epoch })
+        Some(ChangeSet {
+            lsn,
+            page_count,
+            min_page_count,
+            pages,
+            is_diverged: false,
+            is_start_unknown: false,
+            writer_epoch,
+        })
     }
 }

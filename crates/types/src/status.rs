@@ -104,6 +104,9 @@ pub struct ChangeSet {
     /// The version that the request named is known not to be in the database's history.
     #[serde(default)]
     pub is_diverged: bool,
+    /// The server cannot confirm that version: it has diverged, or its epoch is no longer remembered.
+    #[serde(default)]
+    pub is_start_unknown: bool,
     /// The current epoch. With `lsn` it identifies this version, even if the bucket is later
     /// restored and the LSN reused. A server of release 0.1.0 reports 0.
     #[serde(default)]

@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use pagestore_client::WriterToken;
 use pagestore_local_cluster::Role;
 use rusqlite::ffi::*;
 
@@ -62,4 +63,46 @@ fn open_connections_never_mix_the_discarded_history_with_the_new_one() {
         assert_eq!(values, "current,new");
         assert_integrity(&connection);
     }
+}
+
+#[test]
+fn a_restore_is_detected_after_the_server_has_forgotten_the_epoch() {
+    let cluster = TestCluster::start(1);
+    let [writer, reader] = [(); 2].map(|()| cluster.open_isolated_connection("items", ""));
+    let sql = "CREATE TABLE first AS SELECT 0 AS value; CREATE TABLE second AS SELECT 0 AS value";
+    writer.execute_batch(sql).unwrap();
+    let update_tables = |value: u32| {
+        let sql = format!(
+            "BEGIN; UPDATE first SET value = {value}; UPDATE second SET value = {value}; COMMIT"
+        );
+        writer.execute_batch(&sql).unwrap();
+    };
+    run_offline(&cluster, r#"cp -a "$0" "$0.copy""#);
+    update_tables(1);
+    reader.execute_batch("BEGIN").unwrap();
+    assert_eq!(query_value::<i64>(&reader, "SELECT value FROM first"), 1);
+    let database = cluster.open_database("items");
+    let get_epoch = || cluster.runtime.block_on(database.get_status()).unwrap().writer_epoch;
+    let discarded_epoch = get_epoch();
+    run_offline(&cluster, r#"rm -r "$0"; mv "$0.copy" "$0""#);
+    update_tables(2);
+    // Each attachment starts its epochs after a random gap.
+    while get_epoch() < discarded_epoch {
+        run_offline(&cluster, "true");
+        update_tables(3);
+        update_tables(2);
+    }
+    cluster.runtime.block_on(async {
+        let mut requests = tokio::task::JoinSet::new();
+        for token in 1..=1100 {
+            let database = database.clone();
+            requests.spawn(async move { database.open_epoch(WriterToken(token)).await });
+            if requests.len() >= 32 {
+                requests.join_next().await;
+            }
+        }
+        requests.join_all().await;
+    });
+    assert_failure(&reader, "SELECT * FROM second WHERE value = 1", SQLITE_IOERR_READ);
+    assert_last_error(&reader, "discarded by a restore");
 }

@@ -146,6 +146,7 @@ impl Attachment {
                 min_page_count: 0,
                 pages: None,
                 is_diverged,
+                is_start_unknown: true,
                 writer_epoch,
             });
         }
