@@ -202,7 +202,7 @@ pub fn decompress_chunk(stored: &[u8]) -> Result<Vec<u8>, FormatError> {
 
 /// The root block of a layer file.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Summary {
+pub struct Summary<RunEnd = Option<bool>> {
     pub database_id: DatabaseId,
     pub name: ObjectName,
     pub page_size: PageSize,
@@ -211,6 +211,23 @@ pub struct Summary {
     pub commit_blocks: Vec<CommitBlockReference>,
     /// The commits of the commit table that lowered the page count, in LSN order.
     pub shrinks: ShrinkList,
+    /// False if the flush or merge continued in another file. Version 1 does not store it.
+    pub is_last_of_run: RunEnd,
+}
+
+impl<RunEnd> Summary<RunEnd> {
+    pub(crate) fn with_run_end<T>(self, is_last_of_run: T) -> Summary<T> {
+        Summary {
+            database_id: self.database_id,
+            name: self.name,
+            page_size: self.page_size,
+            page_filter: self.page_filter,
+            index_blocks: self.index_blocks,
+            commit_blocks: self.commit_blocks,
+            shrinks: self.shrinks,
+            is_last_of_run,
+        }
+    }
 }
 
 impl Summary {
@@ -219,19 +236,20 @@ impl Summary {
     }
 }
 
-/// The version is that of the whole file. Both versions have the same fields.
+/// The version is that of the whole file.
 impl StoredFormat for Summary {
     const MAGIC: [u8; 4] = *b"PSLS";
     const FORMAT_VERSION: u32 = 2;
 
     fn decode_earlier_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
-        (version == SummaryV1::FORMAT_VERSION).then(|| decode_body(body))
+        let convert = |SummaryV1(summary)| summary.with_run_end(None);
+        (version == SummaryV1::FORMAT_VERSION).then(|| decode_body(body).map(convert))
     }
 }
 
 /// The summary of a file that has only CRC-32C checksums.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SummaryV1(pub Summary);
+pub(crate) struct SummaryV1(pub Summary<()>);
 
 impl StoredFormat for SummaryV1 {
     const MAGIC: [u8; 4] = Summary::MAGIC;

@@ -109,6 +109,7 @@ pub struct LayerFileWriter {
     content: Vec<u8>,
     index: Vec<IndexEntry>,
     open_chunk: Option<OpenChunk>,
+    is_last_of_run: bool,
 }
 
 impl LayerFileWriter {
@@ -127,7 +128,13 @@ impl LayerFileWriter {
             content: Vec::new(),
             index: Vec::new(),
             open_chunk: None,
+            is_last_of_run: true,
         }
+    }
+
+    /// Sets [`Summary::is_last_of_run`], which is true by default.
+    pub fn set_last_of_run(&mut self, is_last_of_run: bool) {
+        self.is_last_of_run = is_last_of_run;
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -329,10 +336,11 @@ impl LayerFileWriter {
             index_blocks,
             commit_blocks,
             shrinks: shrinks.into(),
+            is_last_of_run: (),
         };
         let summary = match self.checksum_kind {
             ChecksumKind::Crc32c => SummaryV1(summary).encode(),
-            ChecksumKind::Xxh3 => summary.encode(),
+            ChecksumKind::Xxh3 => summary.with_run_end(Some(self.is_last_of_run)).encode(),
         };
         let summary = self.append_block(&summary, self.checksum_kind);
         self.content.extend_from_slice(&summary.length.to_le_bytes());

@@ -60,6 +60,7 @@ pub struct LayerFileDescription {
     pub record_count: usize,
     pub shrinks: Vec<Shrink>,
     pub commits: Vec<CommitInfo>,
+    pub is_last_of_run: Option<bool>,
 }
 
 /// Verifies every block of a layer file without its manifest, and describes the file. Trailing
@@ -73,7 +74,8 @@ pub fn describe_layer_file(content: &[u8]) -> Result<LayerFileDescription, Forma
     let (rest, length) = rest.split_last_chunk().ok_or(FormatError::Truncated)?;
     let length = u32::from_le_bytes(*length);
     let offset = rest.len().checked_sub(length as usize).ok_or(FormatError::Truncated)?;
-    let Summary { database_id, name, page_size, shrinks, .. } = Summary::decode(&rest[offset..])?;
+    let Summary { database_id, name, page_size, shrinks, is_last_of_run, .. } =
+        Summary::decode(&rest[offset..])?;
     let checksum_kind =
         match rest[offset + 4..].starts_with(&SummaryV1::FORMAT_VERSION.to_le_bytes()) {
             true => ChecksumKind::Crc32c,
@@ -117,6 +119,7 @@ pub fn describe_layer_file(content: &[u8]) -> Result<LayerFileDescription, Forma
         record_count,
         shrinks: shrinks.into(),
         commits,
+        is_last_of_run,
     })
 }
 

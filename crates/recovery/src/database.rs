@@ -22,6 +22,9 @@ use crate::{
 };
 
 const LOG_BATCH_BYTES: u64 = 1 << 20;
+/// Has an object for each database whose manifest was unusable while a log was damaged. A later
+/// recovery needs it, because it finds the salvaged log intact.
+const LOG_DAMAGE_PREFIX: &str = "log-damage/";
 
 /// Why a check or a rebuild has stopped.
 enum Failure {
@@ -189,7 +192,9 @@ impl DatabaseRecovery<'_> {
         let page_size = page_size.ok_or_else(|| {
             Failure::Damage("the catalog does not list the database, so it may be deleted".into())
         })?;
+        let log_damage_key = format!("{LOG_DAMAGE_PREFIX}{}", self.id);
         if let Some(key) = &self.log_index.damaged_key {
+            self.cluster.bucket.put(&log_damage_key, "damaged").await?;
             return Err(Failure::Damage(format!(
                 "{key} is damaged too; run the recovery again to use what is left of that log"
             )));
@@ -211,6 +216,8 @@ impl DatabaseRecovery<'_> {
             None => None,
         };
         let selection = select_layers(&layers, logged_lsns).map_err(Failure::Damage)?;
+        let are_logs_intact = self.cluster.bucket.get(&log_damage_key).await?.is_none();
+        selection.check_runs_complete(&layers, are_logs_intact).map_err(Failure::Damage)?;
         if let Some(current) = current
             && (selection.last_lsn < current.flushed.lsn
                 || selection.oldest_lsn.min(current.flushed.lsn) > current.oldest_lsn
@@ -285,7 +292,7 @@ impl DatabaseRecovery<'_> {
         {
             return Err(Failure::Damage(format!("{key} has the content of another layer")));
         }
-        Ok(StoredLayer { descriptor, commits: file.commits })
+        Ok(StoredLayer { descriptor, commits: file.commits, is_last_of_run: file.is_last_of_run })
     }
 
     /// Returns the LSNs from which, and to which, the last consecutive commits of a stream lead.

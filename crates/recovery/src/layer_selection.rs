@@ -1,10 +1,12 @@
 //! Chooses, among the layer objects of a database without a manifest, a set that is provably its
-//! history. It assumes that no layer is lost and that the logs are intact.
+//! history. It assumes that no layer is lost.
 //!
 //! The objects include the output of jobs that never finished, and inputs that were about to be
 //! deleted. These facts separate them:
 //! - A delta with a commit table states its LSN range. One without belongs to a run of several
 //!   files, and nothing but the manifest shows whether that run is complete.
+//! - A delta that is not the last of its run is incomplete by itself. Version 1 does not state that,
+//!   so there only an intact log shows whether the newest flush has finished.
 //! - A log drops commits only after their flush has finished. The commits that it still has are
 //!   therefore replayed, and not taken from a delta.
 //! - A merge deletes its inputs only after it has finished, so inputs are preferred to its output.
@@ -20,6 +22,7 @@ pub(crate) struct StoredLayer {
     /// For an image, it has the range of the stored pages.
     pub descriptor: LayerDescriptor,
     pub commits: Vec<CommitInfo>,
+    pub is_last_of_run: Option<bool>,
 }
 
 #[derive(Debug)]
@@ -95,11 +98,32 @@ pub(crate) fn select_layers(
         })
 }
 
+impl Selection {
+    /// Fails unless each selected delta is provably the only file of its run.
+    pub fn check_runs_complete(
+        &self,
+        layers: &[StoredLayer],
+        are_logs_intact: bool,
+    ) -> Result<(), String> {
+        let is_unproven = |StoredLayer { descriptor, is_last_of_run, .. }: &&StoredLayer| {
+            !is_last_of_run.unwrap_or(are_logs_intact || descriptor.end_lsn < self.flushed.lsn)
+                && !descriptor.is_image()
+                && self.layers.iter().any(|selected| selected.name == descriptor.name)
+        };
+        layers.iter().find(is_unproven).map_or(Ok(()), |layer| {
+            Err(format!(
+                "layer {} may be the first of several files of a flush or a merge, and no other exists",
+                layer.descriptor.name
+            ))
+        })
+    }
+}
+
 /// Fails unless all tables are parts of one history.
 fn merge_commit_tables(layers: &[StoredLayer]) -> Result<BTreeMap<Lsn, CommitInfo>, String> {
     let all_commits = layers.iter().flat_map(|layer| &layer.commits);
     let commits: BTreeMap<_, _> = all_commits.map(|commit| (commit.lsn, *commit)).collect();
-    for StoredLayer { descriptor, commits: table } in layers {
+    for StoredLayer { descriptor, commits: table, .. } in layers {
         let merged = commits.range(descriptor.start_lsn..).map(|(_, commit)| commit);
         if !merged.take(table.len()).eq(table) {
             return Err(format!("layer {} and another have different commits", descriptor.name));
@@ -169,7 +193,7 @@ mod tests {
             rebuild_descriptor(&content.list_pieces().concat(), kind).unwrap().0,
             descriptor
         );
-        StoredLayer { descriptor, commits }
+        StoredLayer { descriptor, commits, is_last_of_run: Some(true) }
     }
 
     fn create_delta(lsns: &[u64]) -> StoredLayer {

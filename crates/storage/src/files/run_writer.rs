@@ -217,7 +217,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         if !is_same_page
             && let Some(kind) = self.planner.advance(page, self.file.get_byte_count() as u64)
         {
-            self.end_file(kind).await?;
+            self.end_file(kind, false).await?;
         }
         self.file.push(page, lsn, operation);
         if self.file.get_byte_count() >= self.next_yield_bytes {
@@ -262,11 +262,12 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         }
     }
 
-    async fn end_file(&mut self, kind: LayerKind) -> Result<()> {
+    async fn end_file(&mut self, kind: LayerKind, is_last_of_run: bool) -> Result<()> {
         let byte_count = self.file.get_byte_count() as u64;
         if byte_count == 0 && self.commit_table.commits.is_empty() {
             return Ok(());
         }
+        self.file.set_last_of_run(is_last_of_run);
         let file = std::mem::replace(&mut self.file, self.uploader.create_file_writer());
         let store = self.uploader.store;
         let commit_table = std::mem::take(&mut self.commit_table);
@@ -289,7 +290,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
     /// Returns the uploader, whose last uploads are still in flight.
     pub async fn end_run(mut self) -> Result<Uploader<'store>> {
         self.end_long_chunk().await;
-        self.end_file(self.planner.get_kind()).await?;
+        self.end_file(self.planner.get_kind(), true).await?;
         Ok(self.uploader)
     }
 }

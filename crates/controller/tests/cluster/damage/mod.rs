@@ -318,3 +318,26 @@ fn recovery_without_a_head_or_a_backup_takes_the_names_from_the_chunks() {
         });
     }
 }
+
+#[test]
+fn recovery_without_a_manifest_or_a_log_accepts_only_a_provably_complete_flush() {
+    for (level, page_count, expected) in [
+        (FormatLevel::V2, 16, Outcome::NotRecovered),
+        (FormatLevel::V1, 16, Outcome::NotRecovered),
+        (FormatLevel::V2, 2, Outcome::PossibleLoss),
+    ] {
+        let mut snapshot = run_paused(Snapshot::create_with_one_flush(level, page_count));
+        let deltas = snapshot.objects.iter().filter(|(key, _)| key.ends_with(".delta"));
+        // The first file is full, and has the commit table.
+        let first_key = deltas.max_by_key(|(_, content)| content.len()).unwrap().0.clone();
+        snapshot.objects.retain(|key, _| {
+            *key == first_key || !(key.starts_with("logs/") || key.starts_with("databases/"))
+        });
+        run_paused(snapshot.run_recovery(false)).unwrap();
+        let findings = run_paused(snapshot.run_recovery(false)).unwrap();
+        let outcomes: Vec<_> = findings.iter().map(|finding| finding.outcome).collect();
+        assert_eq!(outcomes, [expected], "{level:?}, page_count {page_count}: {findings:?}");
+        let has_cause = findings[0].detail.contains("first of several files");
+        assert_eq!(has_cause, expected == Outcome::NotRecovered, "{findings:?}");
+    }
+}

@@ -105,6 +105,35 @@ impl Snapshot {
         (snapshot, history)
     }
 
+    /// Returns a crashed cluster with one database, whose only flush has `page_count` pages of
+    /// incompressible data. About ten pages fill a file.
+    pub async fn create_with_one_flush(level: FormatLevel, page_count: u64) -> Self {
+        let mut snapshot = Self::default();
+        let mut cluster = snapshot.create_cluster();
+        let environment = Environment::simulated(&cluster.network, "creator");
+        create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
+        cluster.start_controller(CONTROLLER).await;
+        cluster.start_server_with(0, |options| {
+            options.settings.storage.compaction.target_layer_bytes = 4096;
+        });
+        sleep(Duration::from_secs(5)).await;
+        let options = CreateOptions { page_size: Some(PageSize::MIN), ..CreateOptions::default() };
+        let id = cluster.client.create_database(parse_name("orders"), options).await.unwrap().id;
+        let database = cluster.client.open_database(id).await.unwrap();
+        let epoch = database.open_epoch(WriterToken(1)).await.unwrap().epoch;
+        let mut records = RecordBatchBuilder::default();
+        for page in 0..page_count {
+            let data = [(); 512].map(|()| environment.generate_u64() as u8);
+            records.push(page, Operation::Image { data: &data });
+        }
+        let commit =
+            Commit { previous_lsn: Lsn::ZERO, lsn: Lsn(1), page_count, batches: records.finish() };
+        database.commit(epoch, commit).await.unwrap();
+        cluster.call_server(0, id, ServerRequest::Flush).await.unwrap();
+        snapshot.capture_state(&cluster);
+        snapshot
+    }
+
     pub async fn run_cluster(&mut self) -> Result<Answers, String> {
         self.run_cluster_for(Duration::ZERO).await
     }
