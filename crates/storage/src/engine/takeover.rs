@@ -36,6 +36,9 @@ use crate::{
 
 /// Attaches that lose this many races in a row fail with a retryable error.
 const MAX_ATTEMPT_COUNT: usize = 8;
+/// One connection to object storage transfers about this much in the time of a round trip.
+const MAX_PRELOADED_BYTES: u64 = 2 << 20;
+const MAX_PRELOADED_LAYER_COUNT: usize = 16;
 const MAX_FOREGROUND_REPLAY_BYTES: u64 = 1 << 20;
 
 pub(crate) fn create_not_found_error(database_id: DatabaseId) -> ApiError {
@@ -198,7 +201,7 @@ impl Takeover {
             let store =
                 LayerStore::new(self.files.clone(), database_id, generation, manifest.page_size);
             let cancel_guard = store.cancel_on_drop();
-            let outcome = self.try_attach(&store, &stored, listing, priority).await;
+            let outcome = self.try_attach(&store, &stored, listing, mode, priority).await;
             cancel_guard.disarm();
             let error = match outcome {
                 Ok(attachment) => {
@@ -237,6 +240,7 @@ impl Takeover {
         store: &Arc<LayerStore>,
         current: &StoredManifest,
         listing: Listing<'_>,
+        mode: AttachMode,
         priority: Priority,
     ) -> Result<Arc<Attachment>, AttemptError> {
         let bucket = self.files.remote.get_bucket(priority);
@@ -253,6 +257,16 @@ impl Takeover {
         let mut map = FileMap::new(previous.page_size, previous.flushed, previous.oldest_lsn);
         map.insert_files(layers.iter().cloned());
         store.adopt_spare_directory(&layers).await;
+        // A request is waiting, so the layers of a small database are downloaded during the CAS.
+        if mode == AttachMode::OnDemand
+            && layers.len() <= MAX_PRELOADED_LAYER_COUNT
+            && map.get_stored_bytes() <= MAX_PRELOADED_BYTES
+        {
+            for layer in layers.iter().filter(|layer| !layer.is_local() && layer.fits_block_cache())
+            {
+                layer.start_load(priority);
+            }
+        }
 
         let mut manifest = previous.clone();
         manifest.generation = store.generation;

@@ -95,7 +95,7 @@ impl Layer {
         self.load_state.is_cold() && (!self.is_local() || self.fits_block_cache())
     }
 
-    fn fits_block_cache(&self) -> bool {
+    pub fn fits_block_cache(&self) -> bool {
         self.store.block_cache.has_free_space(self.descriptor.byte_count)
     }
 

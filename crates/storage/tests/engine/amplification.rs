@@ -242,3 +242,17 @@ fn compare_policies_under_uniform_writes() {
         }
     });
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_first_read_of_a_cold_small_database_takes_two_round_trips() {
+    const ROUND_TRIP: Duration = Duration::from_millis(30);
+    let (cluster, a, b, mut database) = start_cluster(create_config(8 << 20)).await;
+    database.create_deltas(3).await;
+    a.engine.release(database.id, Some(b.address.clone())).await.unwrap();
+    wait_for_background_work().await;
+    cluster.store.set_faults(MemoryFaults::with_latency(ROUND_TRIP));
+    let start_time = Instant::now();
+    database.attach(&b).await;
+    database.check_read(0, 3, database.attachment.read_page(0, Lsn(3)).await);
+    assert!(start_time.elapsed() < 3 * ROUND_TRIP, "{:?}", start_time.elapsed());
+}
