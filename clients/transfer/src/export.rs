@@ -3,11 +3,13 @@
 use std::{
     fs::File,
     io::{self, Seek, Write},
-    os::fd::AsRawFd,
-    path::{self, Path},
+    os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
+    path::{self, Path, PathBuf},
 };
 
 use futures::TryStreamExt;
+use rustix::fs::{AtFlags, CWD, linkat};
+use tempfile::TempPath;
 
 use crate::{
     PageSource, Progress, Result, TransferError,
@@ -15,6 +17,7 @@ use crate::{
     sqlite_file::{find_pending_log, is_locked},
 };
 
+const TEMPORARY_PREFIX: &str = ".pagestore-export-";
 const WRITEBACK_INTERVAL_BYTES: usize = 8 << 20;
 
 /// Writes all pages to `output` in order, and returns it flushed.
@@ -68,9 +71,7 @@ pub async fn export_to_file(
     check_destination(source, path, may_overwrite)?;
     let absolute_path = path::absolute(path).map_err(&to_error)?;
     let directory = absolute_path.parent().unwrap_or(&absolute_path).to_owned();
-    let temporary_file =
-        tempfile::Builder::new().prefix(".pagestore-export-").tempfile_in(&directory);
-    let (file, temporary_path) = temporary_file.map_err(&to_error)?.into_parts();
+    let (file, temporary_path) = create_temporary_file(&directory).map_err(&to_error)?;
     let output = WritebackFile { file, dirty_byte_count: 0 };
     let output = write_pages(source, output, WritebackFile::append_hole, progress).await.map_err(
         |error| match error {
@@ -78,10 +79,14 @@ pub async fn export_to_file(
             error => error,
         },
     )?;
-    run_blocking(move || output.file.sync_all()).await.map_err(&to_error)?;
+    let file = run_blocking(move || output.file.sync_all().map(|()| output.file))
+        .await
+        .map_err(&to_error)?;
     // A program may have opened the destination during the transfer.
     check_destination(source, path, may_overwrite)?;
     let publish = move || -> io::Result<()> {
+        let temporary_path =
+            temporary_path.map_or_else(|| link_unnamed_file(&file, &directory), Ok)?;
         if may_overwrite {
             temporary_path.persist(absolute_path)?;
         } else {
@@ -90,6 +95,31 @@ pub async fn export_to_file(
         File::open(directory)?.sync_all()
     };
     run_blocking(publish).await.map_err(to_error)
+}
+
+/// Where the file system allows it, the file has no path, so that a crash leaves nothing behind.
+fn create_temporary_file(directory: &Path) -> io::Result<(File, Option<TempPath>)> {
+    match File::options().write(true).mode(0o600).custom_flags(libc::O_TMPFILE).open(directory) {
+        Ok(file) if get_descriptor_path(&file).exists() => Ok((file, None)),
+        _ => {
+            let named_file =
+                tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(directory)?;
+            let (file, path) = named_file.into_parts();
+            Ok((file, Some(path)))
+        }
+    }
+}
+
+fn get_descriptor_path(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+fn link_unnamed_file(file: &File, directory: &Path) -> io::Result<TempPath> {
+    let create_link = |path: &Path| {
+        Ok(linkat(CWD, get_descriptor_path(file), CWD, path, AtFlags::SYMLINK_FOLLOW)?)
+    };
+    let link = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).make_in(directory, create_link)?;
+    Ok(link.into_temp_path())
 }
 
 fn check_destination(source: &impl PageSource, path: &Path, may_overwrite: bool) -> Result<()> {
@@ -142,5 +172,20 @@ impl Write for WritebackFile {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_temporary_file_has_no_directory_entry_until_it_is_linked() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let (mut file, _path) = create_temporary_file(directory.path()).unwrap();
+        file.write_all(b"content").unwrap();
+        assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+        let path = link_unnamed_file(&file, directory.path()).unwrap();
+        assert_eq!(std::fs::read(&path).unwrap(), b"content");
     }
 }
