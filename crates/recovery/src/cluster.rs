@@ -163,9 +163,15 @@ impl ClusterRecovery {
         let mut results = stream::iter(ids).map(repair).buffered(DATABASE_CONCURRENCY);
         let mut index = ManifestIndex::default();
         while let Some((manifest, finding)) = results.try_next().await? {
+            let is_unusable =
+                finding.as_ref().is_some_and(|finding| finding.outcome == Outcome::NotRecovered);
             findings.extend(finding);
             let Some(manifest) = manifest else { continue };
             let id = manifest.database_id;
+            // It may have replaced a tombstone, so it is no evidence against the catalog.
+            if is_unusable && catalog.excludes_database(id) {
+                continue;
+            }
             if let Ownership::Owned { log_id, .. } = manifest.ownership {
                 index.flushed_lsns.entry(log_id).or_default().push((id, manifest.flushed.lsn));
             }

@@ -156,6 +156,11 @@ impl CatalogRecovery {
         records.map(|record| (record.id, record.page_size)).collect()
     }
 
+    /// Returns whether the catalog is intact and has no record of `id`.
+    pub fn excludes_database(&self, id: DatabaseId) -> bool {
+        self.damage.is_none() && !self.state.databases.contains_key(&id)
+    }
+
     pub fn get_database_name(&self, id: DatabaseId) -> Option<DatabaseName> {
         self.state.databases.get(&id).map(|record| record.name.clone())
     }

@@ -341,3 +341,21 @@ fn recovery_without_a_manifest_or_a_log_accepts_only_a_provably_complete_flush()
         assert_eq!(has_cause, expected == Outcome::NotRecovered, "{findings:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn recovery_does_not_list_a_deleted_database_whose_tombstone_is_overwritten() {
+    let cluster = crate::harness::Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    cluster.call_server(0, id, pagestore_protocol::control::ServerRequest::Flush).await.unwrap();
+    let key = pagestore_manifest::get_manifest_key(id);
+    let older_content = cluster.store.get_object(&key).unwrap();
+    cluster.client.delete_database(id).await.unwrap();
+    cluster.wait_until_settled().await;
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    snapshot.objects.insert(key, older_content);
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    let outcomes: Vec<_> = findings.iter().map(|finding| finding.outcome).collect();
+    assert_eq!(outcomes, [Outcome::NotRecovered], "{findings:?}");
+    assert_eq!(findings[0].database_name, None);
+}

@@ -176,7 +176,7 @@ impl Snapshot {
         Cluster::with_parts(SimulatedNetwork::new(self.start_count), store)
     }
 
-    fn capture_state(&mut self, cluster: &Cluster) {
+    pub fn capture_state(&mut self, cluster: &Cluster) {
         self.objects = copy_objects(&cluster.store);
         self.copy_disks();
     }
