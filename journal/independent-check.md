@@ -269,10 +269,7 @@ the next sweep. Refusing every attach with a missing layer was rejected, because
 
 ### Not fixed
 
-- A copy of the main bucket that shares the original's log bucket seals and trims the original's logs. The original's durable LSN then
-  fell from 6 to 3 without an error.
 - A server that starts on an outdated copy while no controller answers serves that copy to clients that still have its route.
-- `cluster recover` lists a deleted database again if its tombstone was replaced by an older manifest.
 
 A 680 MB commit that 0.1.0 had acknowledged was still being replayed after 69 s on a saturated machine, within the limit of 2 GiB. The
 run ended there.
