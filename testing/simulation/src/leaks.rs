@@ -27,13 +27,17 @@ pub(crate) async fn wait_for_cleanup(
     // Sweeps become rarer with the time since an upload has failed.
     let has_late_uploads = context.scenario.faults.contains(&Fault::LateUploads);
     let sweep_interval_ms = if has_late_uploads { 4 * MAX_UPLOAD_DELAY_MS } else { 0 };
-    let timeout = CLEANUP_TIMEOUT + Duration::from_millis(sweep_interval_ms.into());
-    let (client, deadline) = (create_client(context), Instant::now() + timeout);
+    let (client, deadline) = (create_client(context), Instant::now() + CLEANUP_TIMEOUT);
+    let sweep_deadline = deadline + Duration::from_millis(sweep_interval_ms.into());
     loop {
-        match find_leak(context, cluster, workload, &client).await {
-            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-            result => return result,
+        let (result, deadline) = match find_leak(context, cluster, workload, &client).await {
+            Ok(()) => (find_orphan(context, workload).await, sweep_deadline),
+            leak => (leak, deadline),
+        };
+        if result.is_ok() || Instant::now() >= deadline {
+            return result;
         }
+        sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -85,6 +89,14 @@ async fn find_leak(
             files.retain(|(path, _)| path.to_string_lossy().contains(&id.to_string()));
             ensure!(files.is_empty(), "{} caches {files:?} of the deleted {database}", host.name);
         }
+    }
+    Ok(())
+}
+
+async fn find_orphan(context: &Context, workload: &Workload) -> Result<(), Violation> {
+    for database in workload.list_databases() {
+        let (id, is_live) =
+            (database.info.id, database.get_knowledge().existence == Existence::Live);
         let listed_names =
             list_referenced_objects(context, id).await.map_err(|error| error.to_string())?;
         for key in context.store.list_keys(&get_layer_prefix(id)) {

@@ -42,6 +42,8 @@ struct Scenario {
     connection: Connection,
     request_log_path: PathBuf,
     other_databases: Vec<Database>,
+    /// Whether databases are released as in a move, after which the source still serves reads.
+    has_read_period: bool,
 }
 
 impl Scenario {
@@ -64,7 +66,7 @@ impl Scenario {
             .buffered(SETUP_CONCURRENCY)
             .collect()
             .await;
-        Self { cluster, connection, request_log_path, other_databases }
+        Self { cluster, connection, request_log_path, other_databases, has_read_period: false }
     }
 
     async fn call_server(
@@ -99,14 +101,14 @@ impl Scenario {
 
     /// Releases `database` and all others at once, and prints how long they took.
     async fn shut_down_databases(&self, description: &str, database: &Database) {
+        let shutdown_count = self.cluster.get_metric("shutdowns_total").await;
         let start_time = Instant::now();
-        let release_database = async |database| {
-            self.call_server(
-                database,
-                ServerRequest::Release { successor: None, has_read_period: false },
-            )
-            .await
-            .unwrap();
+        let release_database = async |database: &Database| {
+            let has_read_period = self.has_read_period;
+            let successor = has_read_period.then(|| database.get_server());
+            self.call_server(database, ServerRequest::Release { successor, has_read_period })
+                .await
+                .unwrap();
             start_time.elapsed()
         };
         let databases = [database].into_iter().chain(&self.other_databases);
@@ -118,6 +120,12 @@ impl Scenario {
         );
         assert!(duration.max(other_duration) < SHUTDOWN_LIMIT);
         self.cluster.wait_for_metric("attachment_count", |count| count == 0).await;
+        // Such a release is answered before its shutdown has ended.
+        if self.has_read_period {
+            let expected = shutdown_count + durations.len() as u64;
+            self.cluster.wait_for_metric("shutdowns_total", |count| count == expected).await;
+            assert!(start_time.elapsed() < SHUTDOWN_LIMIT);
+        }
     }
 
     /// Returns the server's log lines that report stuck tasks of `database`.
@@ -267,6 +275,15 @@ async fn stuck_eviction_delays_no_shutdown_and_starts_nothing_later() {
 #[tokio::test]
 async fn stuck_download_delays_no_shutdown_and_starts_nothing_later() {
     check_failpoint(DOWNLOAD).await;
+}
+
+#[tokio::test]
+async fn stuck_task_starts_nothing_after_a_read_period() {
+    let check_stuck_task = async |failpoint| {
+        let scenario = Scenario { has_read_period: true, ..Scenario::start(2).await };
+        scenario.check_stuck_task(failpoint, FailpointAction::Block).await;
+    };
+    join_all([INGEST, FLUSH, COMPACTION, EVICTION, DOWNLOAD].map(check_stuck_task)).await;
 }
 
 #[tokio::test]

@@ -117,6 +117,24 @@ async fn shutdown_moves_databases_to_another_server() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn idle_server_learns_from_a_heartbeat_that_it_is_fenced() {
+    let cluster = Cluster::new();
+    let _controller = cluster.start_controller().await;
+    let mut nodes = Vec::new();
+    for id in ["server-0", "server-1", "server-2"] {
+        nodes.push(cluster.start_server(id).await);
+        wait_until_healthy(nodes.last().unwrap()).await;
+    }
+    cluster.create_database(&nodes[0]).await;
+    sleep(Duration::from_secs(30)).await;
+    cluster.store.set_disconnected("server-0", true);
+    cluster.network.partition_hosts("server-0", "controller");
+    assert!(timeout(Duration::from_secs(30), nodes[0].server.wait_until_fenced()).await.is_err());
+    cluster.network.heal_all();
+    timeout(Duration::from_secs(10), nodes[0].server.wait_until_fenced()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn idle_server_learns_from_the_store_that_it_is_fenced() {
     let cluster = Cluster::new();
     let _controller = cluster.start_controller().await;

@@ -9,6 +9,12 @@ use crate::support::*;
 
 #[tokio::test]
 async fn client_that_never_reads_does_not_delay_a_move() {
+    for has_read_period in [false, true] {
+        check_move_with_unread_responses(has_read_period).await;
+    }
+}
+
+async fn check_move_with_unread_responses(has_read_period: bool) {
     let node = TestServer::start(|_| {}).await;
     let id = node.create_database(128).await;
     let node = node.restart().await;
@@ -18,8 +24,7 @@ async fn client_that_never_reads_does_not_delay_a_move() {
     while node.get_metric("connection_buffer_bytes").await == 0 {}
 
     let successor = ServerAddress { id: "next".parse().unwrap(), address: "next:1".to_owned() };
-    let release =
-        ServerRequest::Release { successor: Some(successor.clone()), has_read_period: false };
+    let release = ServerRequest::Release { successor: Some(successor.clone()), has_read_period };
     admin.call(create_control(id, release)).await.unwrap();
     assert_eq!(node.get_metric("stuck_shutdowns_total").await, 0);
     assert!(node.get_metric("connection_buffer_bytes").await < 6 << 20);
@@ -30,7 +35,12 @@ async fn client_that_never_reads_does_not_delay_a_move() {
             outcome => assert_pages(outcome, 1, 0..128),
         }
     }
-    let error = client.call(create_read(id, 1, [0])).await.unwrap_err();
+    let error = loop {
+        match client.call(create_read(id, 1, [0])).await {
+            outcome @ Ok(_) if has_read_period => assert_pages(outcome, 1, [0]),
+            outcome => break outcome.unwrap_err(),
+        }
+    };
     assert_eq!(error.owner, Some(Box::new(successor)));
 }
 

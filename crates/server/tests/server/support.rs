@@ -76,9 +76,9 @@ impl TestServer {
             authenticator: create_authenticator(),
             reactors: vec![Handle::current(); 2],
             storage: StorageResources {
-                log_bucket: store.connect(),
-                bucket: store.connect(),
-                background_bucket: store.connect(),
+                log_bucket: store.connect_as(settings.id.as_str()),
+                bucket: store.connect_as(settings.id.as_str()),
+                background_bucket: store.connect_as(settings.id.as_str()),
                 disk: Arc::new(MemoryDisk::new()),
                 foreground: Handle::current().into(),
                 background: Handle::current().into(),
