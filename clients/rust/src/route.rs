@@ -47,6 +47,9 @@ const CONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// For this long after a failure, `throttled` is taken to result from the backlog of the failure and
 /// from cold caches. Both pass, so the retry budget does not apply.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(10);
+/// Bounds the rate of a database's retries, however many calls wait. A refusal costs a server about
+/// 5 µs, so they take at most 2% of one of its CPUs.
+const MIN_THROTTLED_RETRY_INTERVAL: Duration = Duration::from_micros(250);
 
 /// Counts retry rounds and changes of the server.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +85,8 @@ pub(crate) struct Route {
     /// Whether a request has failed since the last success.
     is_failing: AtomicBool,
     retry_budget: RetryBudget,
+    /// Has a reference for each call that waits for its retry after `throttled`.
+    throttled_calls: Arc<()>,
     round_leader: tokio::sync::Mutex<()>,
     /// Signals a new server or a `lookup_refusal`.
     change_signal: Notify,
@@ -117,6 +122,7 @@ impl Route {
             state: Mutex::new(state),
             is_failing: AtomicBool::new(false),
             retry_budget: RetryBudget::default(),
+            throttled_calls: Arc::default(),
             round_leader: tokio::sync::Mutex::new(()),
             change_signal: Notify::new(),
         }
@@ -264,7 +270,9 @@ impl Route {
                     self.finish_round(round, &error, failure_start, may_redirect_at_once).await
                 }
                 ErrorCode::Throttled => {
-                    sleep(self.generate_delay(failure_start, &error)).await;
+                    let calls = self.throttled_calls.clone();
+                    let min_delay = MIN_THROTTLED_RETRY_INTERVAL * Arc::strong_count(&calls) as u32;
+                    sleep(self.generate_delay(failure_start, &error).max(min_delay)).await;
                     Ok(())
                 }
                 ErrorCode::Unauthenticated if self.discard_stale_connection(round) => Ok(()),

@@ -230,7 +230,7 @@ impl Traffic {
         self.record_send_lag(operation.intended_time_s);
         let accepts_refusals =
             self.context.plan.workload.streams[operation.stream_index].accepts_refusals;
-        let handle = &operation.database.handle;
+        let handle = operation.database.handle.with_retry_budget(accepts_refusals);
         let result = handle.read_pages(&pages, lsn).await;
         if accepts_refusals
             && result.as_ref().is_err_and(|error| error.code == ErrorCode::Throttled)
