@@ -26,7 +26,8 @@ pub use cluster_clock::{ClockReading, ClockSource, TimeBounds};
 pub use descriptor_limit::raise_descriptor_limit;
 pub use disk::{
     DirectoryEntry, Disk, DiskCaller, DiskFile, DiskOperation, DiskOperationKind, DiskOptions,
-    MemoryDisk, OperationGuard, SystemDisk, is_disk_unavailable, shrink_file_gradually,
+    MemoryDisk, OperationGuard, SystemDisk, get_disk_queue_age, is_disk_unavailable,
+    shrink_file_gradually,
 };
 pub use environment::Environment;
 pub use executor::{Executor, get_runtime_busy_time};

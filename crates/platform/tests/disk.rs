@@ -169,7 +169,7 @@ async fn revoked_operation_makes_no_further_system_call() {
     disk.remove_file(path, create_revoked_guard()).await.unwrap_err();
     assert_eq!(list_names(&disk, "").await, ["layer"]);
     let content = std::fs::read(directory.path().join(path)).unwrap();
-    assert_eq!(content.iter().filter(|&&byte| byte == 1).count(), 128 << 10);
+    assert_eq!(content.iter().filter(|&&byte| byte == 1).count(), 256 << 10);
 }
 
 #[tokio::test]

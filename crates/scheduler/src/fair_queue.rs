@@ -108,6 +108,10 @@ impl FairQueue {
         }
     }
 
+    pub fn get_share(&self, class: WorkClass) -> u64 {
+        self.classes[class as usize].share
+    }
+
     pub fn set_share(&mut self, class: WorkClass, share: u64) {
         self.classes[class as usize].share = share;
     }

@@ -33,7 +33,9 @@ pub struct Overloaded {
 
 impl From<Overloaded> for ApiError {
     fn from(error: Overloaded) -> Self {
-        Self::throttled(error.to_string())
+        // A standing queue takes this long to drain, so an earlier retry would be refused again.
+        let retry_after_ms = (READ_QUEUE_TIMEOUT / 2).as_millis() as u32;
+        Self::throttled(error.to_string()).with_retry_after_ms(retry_after_ms)
     }
 }
 
@@ -52,6 +54,8 @@ struct State {
     queue: FairQueue,
     refusal_count: u64,
     last_refusal_time: Option<Instant>,
+    /// See [`Resource::set_private_queue_active`].
+    private_queue_count: isize,
     /// Since when there have been waiters.
     saturation_start: Option<Instant>,
     /// The length of the earlier periods with waiters.
@@ -65,6 +69,7 @@ impl Resource {
             queue: FairQueue::new(capacity),
             refusal_count: 0,
             last_refusal_time: None,
+            private_queue_count: 0,
             saturation_start: None,
             saturated_time: Duration::ZERO,
         };
@@ -151,6 +156,13 @@ impl Resource {
         Overloaded { resource_name: self.name }
     }
 
+    /// Reports that work has started or stopped to wait in a queue of the caller, which counts as
+    /// saturation. The calls for one queue must alternate, starting with `true`.
+    pub fn set_private_queue_active(&self, is_active: bool) {
+        self.state.lock().private_queue_count += if is_active { 1 } else { -1 };
+        self.update_without_grants(|_| ());
+    }
+
     pub fn get_name(&self) -> &'static str {
         self.name
     }
@@ -200,6 +212,11 @@ impl Resource {
         report
     }
 
+    /// Returns the current weight of `class`, which has a meaning only relative to another.
+    pub fn get_share(&self, class: WorkClass) -> u64 {
+        self.state.lock().queue.get_share(class)
+    }
+
     pub(crate) fn set_share(&self, class: WorkClass, share: u64) {
         self.state.lock().queue.set_share(class, share);
     }
@@ -233,7 +250,7 @@ impl Resource {
     pub(crate) fn update_without_grants<T>(&self, update: impl FnOnce(&mut FairQueue) -> T) -> T {
         let mut state = self.state.lock();
         let result = update(&mut state.queue);
-        if state.queue.get_waiter_count() > 0 {
+        if state.queue.get_waiter_count() > 0 || state.private_queue_count > 0 {
             state.saturation_start.get_or_insert_with(Instant::now);
         } else if let Some(start_time) = state.saturation_start.take() {
             state.saturated_time += start_time.elapsed();

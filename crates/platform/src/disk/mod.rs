@@ -18,7 +18,7 @@ use pagestore_lifecycle::GateGuard;
 use pagestore_scheduler::{Consumer, Resource, WorkClass};
 
 pub use memory::{DiskOperation, DiskOperationKind, MemoryDisk};
-pub use system::{DiskOptions, SystemDisk, shrink_file_gradually};
+pub use system::{DiskOptions, SystemDisk, get_disk_queue_age, shrink_file_gradually};
 
 /// On whose behalf an operation runs.
 pub trait DiskCaller: Send + Sync + 'static {

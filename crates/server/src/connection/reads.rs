@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, TryStreamExt, future::BoxFuture, stream::FuturesOrdered};
+use pagestore_platform::get_disk_queue_age;
 use pagestore_protocol::{ReadRequest, RequestId};
 use pagestore_scheduler::{Consumer, READ_QUEUE_TIMEOUT, WorkClass};
 use pagestore_storage::Attachment;
@@ -234,12 +235,12 @@ impl Connection {
     }
 
     /// While a database waits for the disk, its further reads wait here, where one is refused whole and
-    /// before it has cost anything. If the disk's queue is standing, they go to object storage instead.
+    /// before it has cost anything. A short wait does not count, since reads that wait here are a backlog.
     fn is_waiting_for_disk(&self, database_id: DatabaseId) -> bool {
         let (disk_time, consumer) =
             (&self.server.resources.disk_time, Consumer::new(WorkClass::Read, database_id));
-        let queue_age = disk_time.as_ref().and_then(|it| it.get_queue_age(consumer));
-        queue_age.is_some_and(|age| age < READ_QUEUE_TIMEOUT / 2)
+        let queue_age = disk_time.as_ref().and_then(|it| get_disk_queue_age(it, consumer));
+        queue_age.is_some_and(|age| age >= READ_QUEUE_TIMEOUT / 10)
     }
 
     fn record_fetch_refusal(&self) -> ApiError {

@@ -7,9 +7,11 @@
 
 use std::time::Duration;
 
-/// Reads and writes are issued in pieces of this size. At equal bandwidth, pieces of 1 MiB raise the
-/// p99 of concurrent reads by 1.8 times or more.
+/// Reads and writes are issued in pieces of at least this size.
 pub(super) const PIECE_BYTES: usize = 128 << 10;
+/// Each piece costs about 70 µs of CPU time, mostly for its thread's wake-up. At equal bandwidth,
+/// pieces of 1 MiB raise the p99 of concurrent reads by 1.8 times or more.
+const MAX_PIECE_BYTES: usize = 256 << 10;
 /// Below the 256 requests that a block device commonly has. An io_uring submission beyond those
 /// blocks its reactor, and with it every cached read.
 pub(super) const MAX_TRANSFERS_IN_FLIGHT: usize = 192;
@@ -71,6 +73,13 @@ impl CostModel {
     /// Returns the disk time that may be in the device at once.
     pub fn get_capacity_ns(&self) -> u64 {
         self.latency_goal.as_nanos() as u64
+    }
+
+    /// Returns the size of the pieces of a large transfer: the larger one if it takes at most a
+    /// quarter of the latency goal.
+    pub fn get_piece_bytes(&self) -> usize {
+        let is_fast = self.compute_cost_ns(MAX_PIECE_BYTES) <= self.get_capacity_ns() / 4;
+        if is_fast { MAX_PIECE_BYTES } else { PIECE_BYTES }
     }
 
     /// No transfer costs more than half of the capacity, so that reads continue beside it.

@@ -1,19 +1,19 @@
 //! What all operations on one disk share: its threads and its time.
 //!
 //! Invariant: every transfer holds a permit of `disk_time` for its modelled cost while it is in the
-//! device. The device thus holds only what it finishes within the latency goal. The rest waits in the
-//! fair queue, where a read can overtake a flush and a light database a heavy one.
+//! device. The device thus holds about what it finishes within the latency goal. The rest waits in the
+//! queue of its reactor's ring, or else in the fair queue.
 
 use std::{
     io,
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, Wake, Waker},
     thread::{self, Thread},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use pagestore_scheduler::{Consumer, Permit, READ_QUEUE_TIMEOUT, Resource, WorkClass};
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 
 use super::{
     cost_model::{CostModel, Transfer},
-    thread_pool::{JobContext, STALL_TIMEOUT, ThreadPool},
+    thread_pool::{JobContext, ThreadPool},
 };
 
 pub(super) struct Device {
@@ -31,6 +31,8 @@ pub(super) struct Device {
     /// The io_uring reads that have exceeded the stall timeout and have not completed.
     pub stalled_read_count: AtomicUsize,
     pub disk_time: Resource,
+    /// The part of the usage of `disk_time` that rings hold.
+    pub ring_time_ns: AtomicU64,
     model: Mutex<CostModel>,
     /// Whether a transfer has waited for `disk_time` since the last estimate.
     was_limiting: AtomicBool,
@@ -45,49 +47,79 @@ impl Device {
             write_pool: ThreadPool::new("disk-write", cpus),
             stalled_read_count: AtomicUsize::new(0),
             disk_time: Resource::new("disk_time_ns", model.get_capacity_ns()),
+            ring_time_ns: AtomicU64::new(0),
             model: Mutex::new(model),
             was_limiting: AtomicBool::new(false),
             creation_time: Instant::now(),
         })
     }
 
-    /// Waits until a transfer of `byte_count` bytes may enter the device. A client's read is refused
-    /// much sooner than background work.
+    pub fn get_piece_bytes(&self) -> usize {
+        self.model.lock().get_piece_bytes()
+    }
+
+    /// Returns the time for a read of `byte_count` bytes on a ring that holds `held_ns`, unless that
+    /// is more than all rings leave free. One ring thus gets half of the device's queue, and six leave
+    /// a seventh of it for other transfers.
+    pub fn try_acquire_ring_time(
+        &self,
+        consumer: Consumer,
+        byte_count: usize,
+        held_ns: u64,
+    ) -> Option<Permit> {
+        let model = self.model.lock();
+        let (cost, capacity_ns) = (model.compute_cost_ns(byte_count), model.get_capacity_ns());
+        drop(model);
+        if held_ns > capacity_ns.saturating_sub(self.ring_time_ns.load(Relaxed) + cost) {
+            self.was_limiting.store(true, Relaxed);
+            return None;
+        }
+        self.ring_time_ns.fetch_add(cost, Relaxed);
+        Some(self.disk_time.force_acquire(consumer, cost))
+    }
+
+    /// Waits until a client's read of `byte_count` bytes may enter the device, or refuses it.
     pub async fn acquire_time(&self, consumer: Consumer, byte_count: usize) -> io::Result<Permit> {
         let cost = match self.try_acquire_time(consumer, byte_count) {
             Ok(permit) => return Ok(permit),
             Err(cost) => cost,
         };
-        let queue_timeout =
-            if consumer.class == WorkClass::Read { READ_QUEUE_TIMEOUT } else { STALL_TIMEOUT };
-        let result = self.disk_time.acquire_within(consumer, cost, queue_timeout).await;
+        let result = self.disk_time.acquire_within(consumer, cost, READ_QUEUE_TIMEOUT).await;
         result.map_err(|error| io::Error::new(io::ErrorKind::ResourceBusy, error))
     }
 
     /// Like [`Self::acquire_time`], on a thread of a pool. The thread uses the time as soon as it is
     /// granted, whereas a background task would hold it until its runtime polls it.
-    pub fn acquire_time_blocking(
-        &self,
-        job: &JobContext<'_>,
-        byte_count: usize,
-    ) -> io::Result<Permit> {
+    ///
+    /// A piece spends one latency goal in a saturated device. It first yields to the reads of rings
+    /// for so long that its part of the time is the ratio of its class's share to theirs.
+    pub fn acquire_time_blocking(&self, job: &JobContext<'_>, byte_count: usize) -> Permit {
         let cost = match self.try_acquire_time(job.get_consumer(), byte_count) {
-            Ok(permit) => return Ok(permit),
+            Ok(permit) => return permit,
             Err(cost) => cost,
         };
         let mut request = pin!(self.disk_time.acquire(job.get_consumer(), cost));
         let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
-        // Shorter than the stall timeout, so that waiting for time does not stall the pool.
-        let deadline = Instant::now() + STALL_TIMEOUT / 2;
+        let [read_share, share] =
+            [WorkClass::Read, job.get_consumer().class].map(|it| self.disk_time.get_share(it));
+        let max_wait = Duration::from_nanos(
+            self.disk_time.get_capacity() * read_share.saturating_sub(share) / share,
+        );
+        let mut deadline = Instant::now() + max_wait;
         loop {
             if let Poll::Ready(permit) = request.as_mut().poll(&mut Context::from_waker(&waker)) {
-                return Ok(permit);
+                return permit;
             }
-            let Some(remaining_time) = deadline.checked_duration_since(Instant::now()) else {
-                let refusal = self.disk_time.record_refusal();
-                return Err(io::Error::new(io::ErrorKind::ResourceBusy, refusal));
-            };
-            thread::park_timeout(remaining_time);
+            let now = Instant::now();
+            if now >= deadline {
+                // Rings do not wait in the fair queue, so it cannot make them yield.
+                if self.ring_time_ns.load(Relaxed) + cost > self.disk_time.get_capacity() {
+                    return self.disk_time.force_acquire(job.get_consumer(), cost);
+                }
+                job.record_progress();
+                deadline = now + Duration::from_nanos(self.disk_time.get_capacity());
+            }
+            thread::park_timeout(deadline - now);
         }
     }
 

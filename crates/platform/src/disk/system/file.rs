@@ -14,12 +14,13 @@ use bytes::Bytes;
 use pagestore_scheduler::WorkClass;
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use tokio::{sync::oneshot, time::timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     MAX_ALIGNMENT,
     cost_model::PIECE_BYTES,
     device::Device,
-    read::ReadOperation,
+    read::{ReadOperation, ReadRequest},
     ring::{self, RingRead},
     thread_pool::{JobContext, STALL_TIMEOUT, create_stall_error},
 };
@@ -99,24 +100,6 @@ impl SystemFile {
             uses_io_uring,
         })
     }
-
-    /// Waits for an io_uring read. One that exceeds the stall timeout makes all later reads fail at
-    /// once, until it completes.
-    async fn wait_for_completion(
-        &self,
-        mut completion: oneshot::Receiver<io::Result<Bytes>>,
-    ) -> io::Result<Bytes> {
-        if let Ok(result) = timeout(STALL_TIMEOUT, &mut completion).await {
-            return result.map_err(|_| io::Error::other("the runtime shut down during a read"))?;
-        }
-        let device = self.descriptor.device.clone();
-        device.stalled_read_count.fetch_add(1, Relaxed);
-        tokio::spawn(async move {
-            let _ = completion.await;
-            device.stalled_read_count.fetch_sub(1, Relaxed);
-        });
-        Err(create_stall_error())
-    }
 }
 
 #[async_trait]
@@ -131,28 +114,63 @@ impl DiskFile for SystemFile {
         if length == 0 {
             return Ok(Bytes::new());
         }
-        let (device, consumer) = (&self.descriptor.device, guard.get_consumer());
+        let device = &self.descriptor.device;
         if device.stalled_read_count.load(Relaxed) > 0 {
             return Err(create_stall_error());
         }
-        let is_one_piece = length <= PIECE_BYTES;
-        let ring = (self.uses_io_uring && is_one_piece).then(ring::get_current_queue).flatten();
-        // A client's read waits in the fair queue, where it occupies no thread and has a timeout.
-        let permit = match ring.is_some() || consumer.class == WorkClass::Read {
-            true => Some(device.acquire_time(consumer, length.min(PIECE_BYTES)).await?),
-            false => None,
+        let request = ReadRequest {
+            descriptor: self.descriptor.clone(),
+            offset,
+            length,
+            alignment: self.alignment,
         };
-        let operation = ReadOperation::new(self.descriptor.clone(), offset, length, self.alignment);
-        match (ring, permit) {
-            (Some(ring), Some(permit)) => {
+        let uses_ring = self.uses_io_uring && length <= PIECE_BYTES;
+        match uses_ring.then(ring::get_current_ring).flatten() {
+            Some(ring) => {
                 let (reply, completion) = oneshot::channel();
-                // A refused read is dropped, which `completion` reports.
-                drop(ring.send(RingRead { operation, permit, guard, reply }));
-                self.wait_for_completion(completion).await
+                ring.start_read(RingRead { request, guard, reply });
+                drop(ring);
+                wait_for_completion(device, completion).await
             }
-            (_, permit) => {
-                device.read_pool.run_job(guard, |job| operation.read_remainder(job, permit)).await
-            }
+            None => Box::pin(read_on_thread(request, guard)).await,
         }
     }
+}
+
+async fn read_on_thread(request: ReadRequest, guard: OperationGuard) -> io::Result<Bytes> {
+    let (device, consumer) = (request.descriptor.device.clone(), guard.get_consumer());
+    if consumer.class != WorkClass::Read {
+        return device
+            .read_pool
+            .run_job(guard, |job| ReadOperation::new(request).read_remainder(job, None))
+            .await;
+    }
+    // A client's read waits in the fair queue, where it occupies no thread and has a timeout. It needs
+    // a task of its own: the device would idle while a caller that is rarely polled holds its time.
+    let task = AbortOnDropHandle::new(tokio::spawn(async move {
+        let permit = device.acquire_time(consumer, request.length.min(PIECE_BYTES)).await?;
+        device
+            .read_pool
+            .run_job(guard, |job| ReadOperation::new(request).read_remainder(job, Some(permit)))
+            .await
+    }));
+    task.await.map_err(io::Error::other)?
+}
+
+/// Waits for an io_uring read. One that exceeds the stall timeout makes all later reads fail at
+/// once, until it completes.
+async fn wait_for_completion(
+    device: &Arc<Device>,
+    mut completion: oneshot::Receiver<io::Result<Bytes>>,
+) -> io::Result<Bytes> {
+    if let Ok(result) = timeout(STALL_TIMEOUT, &mut completion).await {
+        return result.map_err(|_| io::Error::other("the runtime shut down during a read"))?;
+    }
+    let device = device.clone();
+    device.stalled_read_count.fetch_add(1, Relaxed);
+    tokio::spawn(async move {
+        let _ = completion.await;
+        device.stalled_read_count.fetch_sub(1, Relaxed);
+    });
+    Err(create_stall_error())
 }

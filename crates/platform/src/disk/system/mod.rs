@@ -7,6 +7,7 @@ mod cost_model;
 mod device;
 mod file;
 mod read;
+mod read_queue;
 mod ring;
 mod thread_pool;
 mod write;
@@ -22,13 +23,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use pagestore_scheduler::Resource;
 
-pub use self::write::shrink_file_gradually;
 use self::{
     device::Device,
     file::{SystemFile, detect_direct_alignment},
     thread_pool::JobContext,
     write::{ContentReader, WriteMode},
 };
+pub use self::{ring::get_disk_queue_age, write::shrink_file_gradually};
 use super::{DirectoryEntry, Disk, DiskFile, OperationGuard, validate_path};
 use crate::list_allowed_cpus;
 

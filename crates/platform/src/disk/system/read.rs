@@ -17,6 +17,14 @@ use rustix::io::{pread, retry_on_intr};
 
 use super::{cost_model::PIECE_BYTES, device::Device, file::Descriptor, thread_pool::JobContext};
 
+/// A read that has no buffer yet.
+pub(super) struct ReadRequest {
+    pub descriptor: Arc<Descriptor>,
+    pub offset: u64,
+    pub length: usize,
+    pub alignment: usize,
+}
+
 pub(super) struct ReadOperation {
     descriptor: Arc<Descriptor>,
     /// Padding up to an aligned address, then the bytes read so far.
@@ -30,7 +38,7 @@ pub(super) struct ReadOperation {
 }
 
 impl ReadOperation {
-    pub fn new(descriptor: Arc<Descriptor>, offset: u64, length: usize, alignment: usize) -> Self {
+    pub fn new(ReadRequest { descriptor, offset, length, alignment }: ReadRequest) -> Self {
         let prefix_length = (offset % alignment as u64) as usize;
         let aligned_length = (prefix_length + length).next_multiple_of(alignment);
         let mut buffer = Vec::<u8>::with_capacity(aligned_length + alignment - 1);
@@ -91,9 +99,13 @@ impl ReadOperation {
         let (file, device) = (descriptor.get_file(), &descriptor.device);
         while !self.is_complete() {
             let (offset, space) = self.get_remainder();
-            let length = space.len().min(PIECE_BYTES);
+            let length = space.len().min(if permit.is_some() {
+                PIECE_BYTES
+            } else {
+                device.get_piece_bytes()
+            });
             let _permit =
-                permit.take().map_or_else(|| device.acquire_time_blocking(job, length), Ok)?;
+                permit.take().unwrap_or_else(|| device.acquire_time_blocking(job, length));
             let read = || pread(file, &mut space[..length], offset).map(|(data, _)| data.len());
             match device.make_transfer(job, length, || Ok(retry_on_intr(read)?))? {
                 0 => return Err(ErrorKind::UnexpectedEof.into()),

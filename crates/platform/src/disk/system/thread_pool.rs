@@ -82,8 +82,13 @@ impl JobContext<'_> {
 
     /// Makes one system call even if nobody waits for the job, unless it is revoked.
     pub fn make_cleanup_call<T>(&self, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        self.pool.state.lock().call_start_times.insert(self.job_id, Instant::now());
+        self.record_progress();
         if self.caller.is_revoked() { Err(create_revocation_error()) } else { call() }
+    }
+
+    /// Shows that the job is not blocked in a system call.
+    pub fn record_progress(&self) {
+        self.pool.state.lock().call_start_times.insert(self.job_id, Instant::now());
     }
 
     pub fn get_consumer(&self) -> Consumer {

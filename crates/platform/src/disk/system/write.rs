@@ -95,12 +95,13 @@ fn write_pieces(
             }
         })?;
     }
-    let mut allocation = vec![0; padded_length.min(PIECE_BYTES) + alignment];
+    let piece_bytes = device.get_piece_bytes();
+    let mut allocation = vec![0; padded_length.min(piece_bytes) + alignment];
     let start = allocation.as_ptr().align_offset(alignment);
-    for offset in (0..padded_length).step_by(PIECE_BYTES) {
-        let piece = &mut allocation[start..][..(padded_length - offset).min(PIECE_BYTES)];
+    for offset in (0..padded_length).step_by(piece_bytes) {
+        let piece = &mut allocation[start..][..(padded_length - offset).min(piece_bytes)];
         content.copy_next_bytes(piece)?;
-        let _permit = device.acquire_time_blocking(job, piece.len())?;
+        let _permit = device.acquire_time_blocking(job, piece.len());
         device.make_transfer(job, piece.len(), || file.write_all(piece))?;
     }
     shrink_file(device, job, &file, padded_length as u64)
@@ -143,7 +144,7 @@ fn shrink_file(
     let length = job.make_call(|| file.metadata())?.len();
     iter_shrink_steps(length, min_length).try_for_each(|length| {
         // A discard occupies the device about as long as a write of the same blocks.
-        let _permit = device.acquire_time_blocking(job, SHRINK_STEP_BYTES as usize)?;
+        let _permit = device.acquire_time_blocking(job, SHRINK_STEP_BYTES as usize);
         job.make_call(|| file.set_len(length))
     })
 }
