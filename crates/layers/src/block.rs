@@ -157,6 +157,16 @@ impl Block {
         matches!(self, Self::Chunk(chunk) if !chunk.image.is_empty() && chunk.records.is_empty())
     }
 
+    /// Returns the address of the block's main allocation.
+    pub fn get_heap_address(&self) -> usize {
+        match self {
+            Self::Summary(summary) => Arc::as_ptr(summary).addr(),
+            Self::Index(entries) => entries.as_ptr().addr(),
+            Self::Commits(entries) => entries.as_ptr().addr(),
+            Self::Chunk(chunk) => chunk.get_image().unwrap_or(&chunk.records).as_ptr().addr(),
+        }
+    }
+
     /// Returns the heap memory that the block occupies.
     pub fn get_byte_count(&self) -> usize {
         match self {

@@ -17,6 +17,7 @@ use pagestore_types::{
     Commit, CommitInfo, Lsn, Operation, PageSize, Record, RecordBatch, Timestamp,
 };
 use parking_lot::{RwLock, RwLockReadGuard};
+use smallvec::SmallVec;
 
 use crate::{
     CommitTable, Shrink,
@@ -88,6 +89,16 @@ impl MemoryContent {
         let groups =
             self.get_records(page).chunks(GROUP_LENGTH).inspect(|group| self.load_records(group));
         groups.flatten().map(|record| (record.lsn, self.get_operation(record)))
+    }
+
+    /// Brings the first records of each of `pages` into the CPU cache. Most lists are too short for
+    /// [`Self::iter_records`] to overlap their misses.
+    pub fn load_pages(&self, pages: &[u64]) {
+        let lists: SmallVec<[_; GROUP_LENGTH]> =
+            pages.iter().map(|&page| self.get_records(page)).collect();
+        let mut records = SmallVec::<[_; 8 * GROUP_LENGTH]>::new();
+        lists.iter().for_each(|list| records.extend_from_slice(&list[..list.len().min(8)]));
+        self.load_records(&records);
     }
 
     /// Returns the page of each record above `lsn`.

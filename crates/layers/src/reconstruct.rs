@@ -216,7 +216,7 @@ impl<'a> Search<'a> {
                 let replay = PageReplay { page, chunks: chunks.collect() };
                 page = PageBuffer::new(source.get_replay_result(self.page, self.lsn, replay)?);
                 if let Some(key) = self.chunk_steps[0].base_key {
-                    source.put_base(key, page.as_slice());
+                    source.put_base(key, page.as_slice(), SLICE_WORK);
                 }
                 break;
             }
@@ -224,7 +224,7 @@ impl<'a> Search<'a> {
             if let Some(key) = step.base_key.filter(|_| Some(index) == newest_base_index)
                 && work >= MIN_WORK_FOR_BASE
             {
-                source.put_base(key, page.as_slice());
+                source.put_base(key, page.as_slice(), work);
             }
         }
         for MemoryStep { layer, record_indexes } in self.memory_steps.into_iter().rev() {
@@ -237,6 +237,7 @@ impl<'a> Search<'a> {
                 records[..record_indexes.start].last().is_some_and(|record| record.is_image());
             for index in record_indexes.clone() {
                 page.apply(content.get_operation(&records[index]));
+                work += 1;
                 let position = index + 1;
                 if layer.is_image_position(position) {
                     layer.insert_replayed_image(self.page, position, page.as_slice());
@@ -246,7 +247,7 @@ impl<'a> Search<'a> {
                 {
                     let key =
                         BaseKey { layer_id: layer.id, page: self.page, position: position as u64 };
-                    source.put_base(key, page.as_slice());
+                    source.put_base(key, page.as_slice(), work);
                 }
             }
         }

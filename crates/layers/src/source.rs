@@ -40,8 +40,9 @@ pub trait BlockSource<L: LayerHandle> {
     /// the layer of `key`, unless that is in memory.
     fn get_base(&mut self, file: Option<&L>, key: BaseKey) -> Option<Bytes>;
 
-    /// Offers a reconstructed page that would shorten later reads.
-    fn put_base(&mut self, key: BaseKey, page: &[u8]);
+    /// Offers a reconstructed page that would save later reads `work`, where that of applying one
+    /// record is 1.
+    fn put_base(&mut self, key: BaseKey, page: &[u8], work: usize);
 
     /// Returns the result of the long `replay` that a read of `page` at `lsn` needs. Returning
     /// `None` obliges the source to run it before the next attempt.

@@ -7,6 +7,7 @@ mod balancer;
 mod busy_poll;
 mod connection;
 mod control;
+mod descriptors;
 mod error;
 mod failpoint_control;
 mod membership;

@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     ServerError, ServerServices, ServerSettings, StorageResources,
     connection::serve_connection,
+    descriptors::lend_unused_descriptors,
     failpoint_control::FailpointControl,
     membership::{LoadReport, Membership, sample_load},
     metrics::{MetricSources, RequestMetrics, encode_metrics},
@@ -135,6 +136,7 @@ impl Server {
         });
 
         tasks.spawn_on(sample_load(state.clone(), report_sender), state.foreground.get_runtime());
+        tasks.spawn_on(lend_unused_descriptors(state.clone()), state.foreground.get_runtime());
         if membership.has_controllers() {
             let monitor_store = membership.clone().monitor_store(marker, reports.clone());
             tasks.spawn_on(monitor_store, state.foreground.get_runtime());

@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use crate::StorageConfig;
 
 /// Each update returns one part in this many of the recent peak to the cache.
-const PEAK_DECAY_DIVISOR: u64 = 32;
+const PEAK_DECAY_DIVISOR: u64 = 128;
 
 pub(crate) struct MemoryPool {
     total_bytes: u64,
@@ -40,7 +40,8 @@ impl MemoryPool {
             total_bytes: shared_memory_bytes,
             unflushed: create_resource("unflushed_bytes", config.max_unflushed_bytes),
             large_commits: create_resource("large_commit_bytes", config.get_large_commit_bytes()),
-            file_buffers: create_resource("file_buffer_bytes", file_buffer_bytes),
+            // Three compactions can hold `file_buffer_bytes`, and must leave room for a flush.
+            file_buffers: create_resource("file_buffer_bytes", file_buffer_bytes / 3 * 4),
             // One database may hold only four fifths of a resource.
             new_files: create_resource(
                 "new_file_bytes",
@@ -58,11 +59,11 @@ impl MemoryPool {
         }
     }
 
-    /// Waits until a job may hold `byte_count` bytes of layer files. One job gets at most a third
+    /// Waits until a job may hold `byte_count` bytes of layer files. One job gets at most a quarter
     /// of the buffers, so that a stuck job leaves enough for the others.
     pub async fn acquire_file_buffer(&self, consumer: Consumer, byte_count: u64) -> Permit {
         self.file_buffers
-            .acquire(consumer, byte_count.min(self.file_buffers.get_capacity() / 3))
+            .acquire(consumer, byte_count.min(self.file_buffers.get_capacity() / 4))
             .await
     }
 
@@ -83,7 +84,7 @@ impl MemoryPool {
     }
 
     /// Returns what is left for the cache. It leaves room for the recent peak of the borrowers,
-    /// because the scattered blocks that it would free on demand are of little use to an allocator.
+    /// because it loses useful entries whenever it shrinks.
     pub fn update_cache_capacity(&self) -> u64 {
         let peak_bytes = self.peak_borrowed_bytes.load(Relaxed);
         let peak_bytes =

@@ -121,5 +121,5 @@ impl BlockSource<LayerDescriptor> for RepairingSource<'_> {
         None
     }
 
-    fn put_base(&mut self, _key: BaseKey, _page: &[u8]) {}
+    fn put_base(&mut self, _key: BaseKey, _page: &[u8], _work: usize) {}
 }

@@ -26,7 +26,7 @@ const INTERVAL: Duration = Duration::from_millis(10);
 const CHECKS_PER_SAMPLE: u32 = (SAMPLE_INTERVAL.as_millis() / INTERVAL.as_millis()) as u32;
 const CHECKS_PER_PERIOD: u32 = 4 * CHECKS_PER_SAMPLE;
 /// The cache gets back one part in this many of what is withheld, per period.
-const RELEASE_DIVISOR: u64 = 64;
+const RELEASE_DIVISOR: u64 = 32;
 const MIB: u64 = 1 << 20;
 
 struct MemoryLimits {
@@ -38,7 +38,7 @@ struct MemoryLimits {
 impl MemoryLimits {
     fn new(limit_bytes: u64) -> Self {
         // The kernel charges the rest to the process for sockets, page tables and files.
-        let max_resident_bytes = limit_bytes - (limit_bytes / 32 + 64 * MIB).min(limit_bytes / 4);
+        let max_resident_bytes = limit_bytes - (limit_bytes / 32 + 32 * MIB).min(limit_bytes / 4);
         let heap_bytes =
             max_resident_bytes - (max_resident_bytes / 16 + 36 * MIB).min(limit_bytes / 4);
         // The rest absorbs bursts, and the free ranges that are too short for an allocation.
@@ -75,8 +75,7 @@ fn manage_memory(
             withheld_bytes -= withheld_bytes.div_ceil(RELEASE_DIVISOR);
             base_bytes = withheld_bytes;
         }
-        // Scattered blocks free whole pages only gradually, so half the excess counts per period.
-        let mut excess_bytes = get_active_bytes().saturating_sub(max_active_bytes) / 2;
+        let mut excess_bytes = get_active_bytes().saturating_sub(max_active_bytes);
         // A failure, as when descriptors are exhausted, skips this one check.
         if let Ok(resident_bytes) = get_resident_bytes()
             && resident_bytes > max_resident_bytes

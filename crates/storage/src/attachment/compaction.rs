@@ -49,7 +49,9 @@ impl Attachment {
         // The jobs are planned again because the wait may be long, and a job pins its input.
         let consumer = self.store.get_consumer(Priority::Compaction);
         let permit = self.services.compactions.acquire(consumer, 1).await;
-        let map = self.load_map()?;
+        let mut map = self.load_map()?;
+        // A job reads only files, and would keep these allocated after their flush.
+        Arc::make_mut(&mut map).memory_layers.clear();
         let run_batch = |batch| {
             let task = self.clone().run_batch(map.clone(), batch);
             self.run_task(&self.scopes.maintenance, Priority::Compaction, COMPACTION_TASK, task)

@@ -38,6 +38,8 @@ fn describe_layers(map: &FileMap, has_open_layer: bool) -> Vec<LayerDiagnostics>
     files.chain(memory_layers).collect()
 }
 
+const READS_PER_RATE_UPDATE: u64 = 16;
+
 impl Attachment {
     pub fn get_load(&self) -> DatabaseLoad {
         DatabaseLoad {
@@ -54,6 +56,19 @@ impl Attachment {
         let page_count = self.durable.borrow().commit.page_count.max(1);
         let rate = read_count as f32 / interval.as_secs_f32() / page_count as f32;
         self.store.set_page_reads_per_s(rate.max(self.store.get_page_reads_per_s() / 2.0));
+    }
+
+    /// Raises the read rate before the next sample, which is at most a second away.
+    /// The cache would otherwise evict the first pages
+    /// that it fetches for a database which has just become busy.
+    pub(super) fn raise_read_rate(&self) {
+        let read_count =
+            self.read_count.get().saturating_sub(self.sampled_read_count.load(Ordering::Relaxed));
+        if read_count.is_multiple_of(READS_PER_RATE_UPDATE) {
+            let page_count = self.durable.borrow().commit.page_count.max(1);
+            let rate = read_count as f32 / page_count as f32;
+            self.store.set_page_reads_per_s(rate.max(self.store.get_page_reads_per_s()));
+        }
     }
 
     /// Describes the local state. It makes no request and waits for no task.

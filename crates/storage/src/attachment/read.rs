@@ -74,6 +74,7 @@ impl Attachment {
         }
         let map = self.load_map()?;
         self.read_count.add(1);
+        self.raise_read_rate();
         self.store.counters.uncached_page_reads.add(1);
         self.store.reach_failpoint("read.after_map_load").await?;
         CacheProvider::for_client(&self.store)

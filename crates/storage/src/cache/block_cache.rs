@@ -16,7 +16,10 @@ use pagestore_manifest::LayerId;
 use pagestore_types::envelope::FormatError;
 use rustc_hash::FxBuildHasher;
 
-use super::sampled_cache::{CacheKey, Estimate, SampledCache};
+use super::{
+    chunk_group::{ChunkGroup, get_group_index},
+    sampled_cache::{CacheKey, CacheValue, Estimate, SampledCache},
+};
 use crate::{
     StorageConfig,
     byte_budget::{ByteBudget, Reservation},
@@ -30,14 +33,21 @@ const MIN_FETCHED_READS_PER_S: f32 = 1.0 / 60.0;
 const MIN_WRITTEN_READS_PER_S: f32 = 1.0 / 3600.0;
 /// With skewed reads, a page that no read has selected is read less often than the mean.
 const WRITTEN_RATE_FACTOR: f32 = 0.25;
+/// The mean of the several pages of a chunk group is closer to that of their database.
+const GROUP_RATE_FACTOR: f32 = 0.5;
+/// A read of history needs a given overwritten chunk only if its LSN is within that chunk.
+const HISTORY_RATE_FACTOR: f32 = WRITTEN_RATE_FACTOR / 16.0;
 /// The `page` of a key that names a block. No page has this number, since it is below a count.
 const BLOCK_MARKER: u64 = u64::MAX;
+/// Is set in the `position` of a key that names a chunk group. No file has 2^61 bytes.
+const GROUP_FLAG: u64 = 1 << 63;
 
 #[derive(Clone)]
 enum Entry {
     Decoded(Block),
     /// A verified chunk that is one page, as it is stored.
     CompressedPage(Arc<[u8]>),
+    Group(ChunkGroup),
 }
 
 impl Entry {
@@ -45,17 +55,28 @@ impl Entry {
         match self {
             Self::Decoded(block) => block.get_byte_count(),
             Self::CompressedPage(stored) => stored.len(),
+            Self::Group(group) => group.get_byte_count(),
         }
     }
 
     #[inline]
-    fn into_block(self) -> Block {
+    fn into_block(self) -> Option<Block> {
         match self {
-            Self::Decoded(block) => block,
+            Self::Decoded(block) => Some(block),
             Self::CompressedPage(stored) => {
-                let page = decompress_chunk(&stored).expect("the chunk has been decoded before");
-                Block::Chunk(Chunk::from_image(page.into()))
+                Some(Block::Chunk(Chunk::from_image(decompress_chunk(&stored).ok()?.into())))
             }
+            Self::Group(_) => None,
+        }
+    }
+}
+
+impl CacheValue for Entry {
+    fn get_heap_address(&self) -> usize {
+        match self {
+            Self::Decoded(block) => block.get_heap_address(),
+            Self::CompressedPage(stored) => stored.as_ptr().addr(),
+            Self::Group(group) => group.get_heap_address(),
         }
     }
 }
@@ -79,12 +100,16 @@ fn get_file_key(layer_id: LayerId) -> BaseKey {
     BaseKey::for_file(layer_id, BLOCK_MARKER)
 }
 
+fn get_group_key(layer_id: LayerId, group_index: u64) -> BaseKey {
+    BaseKey { layer_id, page: BLOCK_MARKER, position: GROUP_FLAG | group_index }
+}
+
 fn create_estimate(byte_count: usize, reads_per_s: f32) -> Estimate {
     // Allocators have four size classes between two powers of two.
     let allocated_bytes = byte_count.next_multiple_of((byte_count.next_power_of_two() / 8).max(1));
     let byte_count =
         u32::try_from(allocated_bytes).unwrap_or(u32::MAX).saturating_add(ENTRY_OVERHEAD_BYTES);
-    Estimate { byte_count, reads_per_s }
+    Estimate { byte_count, reads_per_s, is_irreplaceable: false }
 }
 
 /// Returns about how many pages need a block in order to be read.
@@ -95,6 +120,11 @@ fn count_dependent_pages(address: BlockAddress) -> f32 {
     }
 }
 
+/// A layer whose blocks can be verified.
+pub(crate) trait CachedLayer: LayerHandle {
+    fn get_identity(&self) -> LayerIdentity;
+}
+
 pub(crate) struct BlockCache {
     entries: SampledCache<BaseKey, Entry>,
     /// The summaries that layer handles hold.
@@ -102,6 +132,7 @@ pub(crate) struct BlockCache {
     max_pinned_bytes: u64,
     is_page_cache_enabled: bool,
     keeps_pages_compressed: bool,
+    shrinks_by_address: bool,
 }
 
 impl BlockCache {
@@ -112,27 +143,47 @@ impl BlockCache {
             max_pinned_bytes: config.shared_memory_bytes / 32,
             is_page_cache_enabled: config.is_page_cache_enabled,
             keeps_pages_compressed: config.keeps_pages_compressed,
+            shrinks_by_address: config.shrinks_cache_by_address,
         }
     }
 
     #[inline]
-    pub fn get(&self, layer_id: LayerId, address: BlockAddress) -> Option<Block> {
-        self.entries.get(&get_block_key(layer_id, address), true).map(Entry::into_block)
+    pub fn get(&self, layer: &impl CachedLayer, address: BlockAddress) -> Option<Block> {
+        self.find_block(layer, address, true)
     }
 
     /// Like [`Self::get`], but does not count as a read of the block.
-    pub fn peek(&self, layer_id: LayerId, address: BlockAddress) -> Option<Block> {
-        self.entries.get(&get_block_key(layer_id, address), false).map(Entry::into_block)
+    pub fn peek(&self, layer: &impl CachedLayer, address: BlockAddress) -> Option<Block> {
+        self.find_block(layer, address, false)
+    }
+
+    #[inline]
+    fn find_block(
+        &self,
+        layer: &impl CachedLayer,
+        address: BlockAddress,
+        counts_as_read: bool,
+    ) -> Option<Block> {
+        let layer_id = layer.get_cache_id();
+        if let Some(index) = get_group_index(address)
+            && let Some(Entry::Group(group)) =
+                self.entries.get(&get_group_key(layer_id, index), counts_as_read)
+            && let Some(stored) = group.find_member(address)
+            && let Ok(block) = Block::decode(address, stored, &layer.get_identity())
+        {
+            return Some(block);
+        }
+        self.entries.get(&get_block_key(layer_id, address), counts_as_read)?.into_block()
     }
 
     #[inline]
     pub fn get_base(&self, key: BaseKey) -> Option<Bytes> {
-        self.entries.get(&key, true)?.into_block().into_image()
+        self.entries.get(&key, true)?.into_block()?.into_image()
     }
 
     /// Like [`Self::get_base`], but does not count as a read of the page.
     pub fn peek_base(&self, key: BaseKey) -> Option<Bytes> {
-        self.entries.get(&key, false)?.into_block().into_image()
+        self.entries.get(&key, false)?.into_block()?.into_image()
     }
 
     /// Adds a block that a read has fetched. `stored` is what it was decoded from, if known.
@@ -153,50 +204,99 @@ impl BlockCache {
         );
     }
 
-    pub fn insert_base(&self, key: BaseKey, page: &[u8], page_reads_per_s: f32) {
-        if self.is_page_cache_enabled {
+    /// Adds a reconstructed page that saves each of its reads the time of `saved_read_count` disk
+    /// reads, unless the entries that it would displace save more.
+    pub fn insert_base(
+        &self,
+        key: BaseKey,
+        page: &[u8],
+        page_reads_per_s: f32,
+        saved_read_count: f32,
+    ) {
+        let reads_per_s = page_reads_per_s.max(MIN_FETCHED_READS_PER_S);
+        let estimate = create_estimate(page.len(), reads_per_s * saved_read_count.min(1.0));
+        if self.is_page_cache_enabled
+            && (saved_read_count >= 1.0 || self.entries.is_worth_inserting(estimate))
+        {
             let block = Block::Chunk(Chunk::from_image(Bytes::copy_from_slice(page)));
-            self.insert_entry(
-                key,
-                Entry::Decoded(block),
-                page_reads_per_s.max(MIN_FETCHED_READS_PER_S),
-            );
+            self.entries.insert(key, Entry::Decoded(block), estimate);
         }
     }
 
-    /// Adds those blocks of a file in memory that are worth more than what they would displace.
+    /// Adds the indexes of a file in memory, and those chunks that are worth more than what they
+    /// would displace.
     pub fn insert_file(
         &self,
-        layer: &impl LayerHandle,
-        identity: &LayerIdentity,
+        layer: &impl CachedLayer,
         content: &FileContent,
         page_reads_per_s: f32,
     ) -> Result<(), FormatError> {
-        let page_reads_per_s =
-            (page_reads_per_s * WRITTEN_RATE_FACTOR).max(MIN_WRITTEN_READS_PER_S);
-        let is_selected = |address: BlockAddress| {
-            self.entries.is_worth_inserting(create_estimate(
-                address.extent.length as usize,
-                page_reads_per_s,
-            ))
-        };
-        let insert = |address: BlockAddress, block| {
-            let entry = self.create_entry(address, block, content.get_block(address.extent).ok());
+        let (layer_id, identity) = (layer.get_cache_id(), layer.get_identity());
+        let page_reads_per_s = page_reads_per_s.max(MIN_WRITTEN_READS_PER_S);
+        let mut index_blocks = Vec::new();
+        let insert_index = |address, block: Block| {
+            if let Block::Index(entries) = &block {
+                index_blocks.push(entries.clone());
+            }
             let reads_per_s = page_reads_per_s * count_dependent_pages(address);
-            self.insert_entry(get_block_key(layer.get_cache_id(), address), entry, reads_per_s);
+            self.insert_entry(get_block_key(layer_id, address), Entry::Decoded(block), reads_per_s);
         };
-        self.insert_entry(
-            get_file_key(layer.get_cache_id()),
-            Entry::Decoded(Block::Index(Arc::default())),
-            page_reads_per_s,
-        );
-        visit_blocks(
-            content,
-            BlockAddress::for_summary(layer.get_descriptor()),
-            identity,
-            is_selected,
-            insert,
-        )
+        let marker = Entry::Decoded(Block::Index(Arc::default()));
+        self.insert_entry(get_file_key(layer_id), marker, page_reads_per_s * WRITTEN_RATE_FACTOR);
+        let summary_address = BlockAddress::for_summary(layer.get_descriptor());
+        visit_blocks(content, summary_address, &identity, |_| false, insert_index)?;
+
+        let mut index = index_blocks.concat();
+        index.sort_by_key(|entry| entry.get_address().extent.offset);
+        let mut members = Vec::new();
+        for entries in index.chunk_by(|a, b| a.get_page() == b.get_page()) {
+            let last_image_index = entries.iter().rposition(IndexEntry::has_image).unwrap_or(0);
+            for (entry_index, entry) in entries.iter().enumerate() {
+                // Only reads of history need the chunks below an image.
+                let is_current = entry_index >= last_image_index;
+                let (address, factor) = (
+                    entry.get_address(),
+                    if is_current { WRITTEN_RATE_FACTOR } else { HISTORY_RATE_FACTOR },
+                );
+                let stored = content.get_block(address.extent)?;
+                let reads_per_s = page_reads_per_s * factor;
+                let is_member = get_group_index(address).is_some();
+                let is_selected = (is_member && is_current)
+                    || self.entries.is_worth_inserting(create_estimate(stored.len(), reads_per_s));
+                if is_selected && is_member {
+                    members.push((address, stored));
+                } else if is_selected {
+                    let block = Block::decode(address, stored, &identity)?;
+                    let entry = self.create_entry(address, block, Some(stored));
+                    self.insert_entry(get_block_key(layer_id, address), entry, reads_per_s);
+                }
+            }
+        }
+        self.insert_groups(layer_id, &members, page_reads_per_s);
+        Ok(())
+    }
+
+    fn insert_groups(
+        &self,
+        layer_id: LayerId,
+        members: &[(BlockAddress, &[u8])],
+        page_reads_per_s: f32,
+    ) {
+        for members in members.chunk_by(|(a, _), (b, _)| get_group_index(*a) == get_group_index(*b))
+        {
+            let byte_count = members.iter().map(|(_, stored)| stored.len()).sum();
+            let reads_per_s = page_reads_per_s * GROUP_RATE_FACTOR * members.len() as f32;
+            if let Some(index) = get_group_index(members[0].0)
+                && self.entries.is_worth_inserting(create_estimate(byte_count, reads_per_s))
+            {
+                let entry = Entry::Group(ChunkGroup::new(members));
+                let estimate = Estimate {
+                    is_irreplaceable: true,
+                    ..create_estimate(entry.get_byte_count(), reads_per_s)
+                };
+                self.entries.insert(get_group_key(layer_id, index), entry, estimate);
+            }
+        }
     }
 
     /// Returns whether [`Self::insert_file`] has recently been called for a layer.
@@ -248,9 +348,11 @@ impl BlockCache {
     }
 
     pub async fn set_capacity(&self, capacity_bytes: u64) {
-        self.entries
-            .set_capacity(capacity_bytes.saturating_sub(self.pinned_memory.get_used_bytes()))
-            .await;
+        let capacity_bytes = capacity_bytes.saturating_sub(self.pinned_memory.get_used_bytes());
+        match self.shrinks_by_address {
+            true => self.entries.set_capacity_by_address(capacity_bytes).await,
+            false => self.entries.set_capacity(capacity_bytes).await,
+        }
     }
 
     pub fn get_used_bytes(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! The memory cache of blocks and pages, which all attachments share.
 
 mod block_cache;
+mod chunk_group;
 mod sampled_cache;
 
-pub(crate) use block_cache::{BlockCache, get_block_key};
+pub(crate) use block_cache::{BlockCache, CachedLayer, get_block_key};

@@ -10,6 +10,7 @@
 //!   insertion is skipped instead, which costs one read an I/O and does not stall its thread.
 
 use std::{
+    collections::VecDeque,
     hash::{BuildHasher, Hash},
     sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
@@ -26,15 +27,30 @@ const PRIOR_HIT_COUNT: f32 = 0.5;
 /// An entry is unlikely to miss more than this many of its expected reads in a row, so idle time
 /// bounds its rate however often it was read before.
 const MAX_SKIPPED_READ_COUNT: f32 = 3.0;
+/// An estimate from a few hits can be too low by about this factor.
+const IRREPLACEABLE_WEIGHT: f32 = 3.0;
 const TICK_S: f32 = 0.1;
 const MAX_EVICTIONS_PER_INSERTION: usize = 8;
 const RETIRED_GROUP_SLOT_COUNT: usize = 1 << 14;
 /// The share of its reads that an entry of a retired group is expected to keep.
 const RETIRED_RATE_FACTOR: f32 = 1.0 / 16.0;
+/// A sweep evicts useful entries, so it is made only after a loss of one part in this many. The free
+/// part of the heap absorbs less.
+const MIN_SWEEP_DIVISOR: u64 = 16;
+/// New entries get the lowest free addresses, so a smaller cache also vacates the highest ones by
+/// itself. Each update assumes that for one part in this many.
+const SPAN_DECAY_DIVISOR: u64 = 64;
+/// The addresses of this many entries determine the limit of a sweep, to about a sixteenth of the
+/// smallest excess.
+const ADDRESS_SAMPLE_LENGTH: usize = 4096;
 
 pub(super) trait CacheKey: Copy + Eq + Hash {
     /// Identifies the entries that lose their readers together.
     fn get_group_hash(&self) -> u64;
+}
+
+pub(super) trait CacheValue: Clone {
+    fn get_heap_address(&self) -> usize;
 }
 
 /// The size of a new entry, and how often it is expected to be read.
@@ -42,6 +58,8 @@ pub(super) trait CacheKey: Copy + Eq + Hash {
 pub(super) struct Estimate {
     pub byte_count: u32,
     pub reads_per_s: f32,
+    /// A miss does not bring the entry back, so a wrong eviction costs all its later reads.
+    pub is_irreplaceable: bool,
 }
 
 struct Slot<K, V> {
@@ -92,6 +110,8 @@ pub(super) struct SampledCache<K, V> {
 struct Usage {
     capacity_bytes: AtomicU64,
     used_bytes: AtomicU64,
+    /// The estimated size of the heap range over which the entries are scattered.
+    span_bytes: AtomicU64,
     /// The bits of the moving average of the victims' reads per second and byte.
     victim_score: AtomicU32,
 }
@@ -129,9 +149,11 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         Some(slot.value.clone())
     }
 
-    /// Returns whether an entry fits, or is worth more than the entries that are being evicted.
-    pub fn is_worth_inserting(&self, Estimate { byte_count, reads_per_s }: Estimate) -> bool {
-        !self.is_over_capacity(byte_count)
+    /// Returns whether an entry fits easily, or is worth more than the entries that are being evicted.
+    pub fn is_worth_inserting(&self, Estimate { byte_count, reads_per_s, .. }: Estimate) -> bool {
+        // The capacity of a full cache fluctuates, and misses fill a small gap within milliseconds.
+        let capacity_bytes = self.usage.capacity_bytes.load(Relaxed);
+        self.get_used_bytes() + u64::from(byte_count) <= capacity_bytes - capacity_bytes / 16
             || reads_per_s / byte_count as f32
                 > f32::from_bits(self.usage.victim_score.load(Relaxed))
     }
@@ -200,7 +222,8 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         let group_hash = slot.key.get_group_hash();
         let is_retired = self.find_group_slot(group_hash).load(Relaxed) == group_hash;
         let factor = if is_retired { RETIRED_RATE_FACTOR } else { 1.0 };
-        factor * slot.estimate_reads_per_s(tick) / slot.estimate.byte_count as f32
+        let weight = if slot.estimate.is_irreplaceable { IRREPLACEABLE_WEIGHT } else { 1.0 };
+        weight * factor * slot.estimate_reads_per_s(tick) / slot.estimate.byte_count as f32
     }
 
     fn find_group_slot(&self, group_hash: u64) -> &AtomicU64 {
@@ -247,6 +270,62 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
     }
 }
 
+impl<K: CacheKey, V: CacheValue> SampledCache<K, V> {
+    /// Like [`Self::set_capacity`], but after a large loss it evicts the entries with the highest heap
+    /// addresses. The worst entries are scattered, so evicting those would free no range that
+    /// a large allocation can use.
+    pub async fn set_capacity_by_address(&self, capacity_bytes: u64) {
+        let (capacity, used_bytes) = (&self.usage.capacity_bytes, self.get_used_bytes());
+        let gap_bytes = self.usage.span_bytes.load(Relaxed).saturating_sub(used_bytes);
+        let span_bytes = used_bytes + gap_bytes - gap_bytes.div_ceil(SPAN_DECAY_DIVISOR);
+        if span_bytes <= capacity_bytes + capacity_bytes / MIN_SWEEP_DIVISOR {
+            self.usage.span_bytes.store(span_bytes, Relaxed);
+            return self.set_capacity(capacity_bytes).await;
+        }
+        self.usage.span_bytes.store(0, Relaxed);
+        let address_limit = self.find_address_quantile(capacity_bytes as f64 / span_bytes as f64);
+        let is_victim = |slot: &mut Slot<K, V>| slot.value.get_heap_address() >= address_limit;
+        let mut shards = VecDeque::from_iter(&self.shards);
+        // A shard that stays locked is skipped in the end.
+        for _ in 0..2 * self.shards.len() {
+            let Some(shard) = shards.pop_front() else { return };
+            if let Some(mut table) = shard.0.try_write() {
+                let victims = Vec::from_iter(table.slots.extract_if(is_victim));
+                let byte_count =
+                    victims.iter().map(|slot| u64::from(slot.estimate.byte_count)).sum();
+                self.usage.used_bytes.fetch_sub(byte_count, Relaxed);
+                capacity.fetch_min(self.get_used_bytes().max(capacity_bytes), Relaxed);
+                drop(table);
+            } else {
+                shards.push_back(shard);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    /// Returns the address below which about `fraction` of the cached bytes are.
+    fn find_address_quantile(&self, fraction: f64) -> usize {
+        let mut samples = Vec::new();
+        for table in self.shards.iter().filter_map(|shard| shard.0.try_read()) {
+            let slots = table.slots.iter().take(ADDRESS_SAMPLE_LENGTH);
+            samples.extend(
+                slots.map(|it| (it.value.get_heap_address(), f64::from(it.estimate.byte_count))),
+            );
+            if samples.len() >= ADDRESS_SAMPLE_LENGTH {
+                break;
+            }
+        }
+        samples.sort_unstable_by_key(|&(address, _)| address);
+        let mut remaining_bytes =
+            fraction * samples.iter().map(|(_, byte_count)| byte_count).sum::<f64>();
+        let first_excess = samples.iter().find(|(_, byte_count)| {
+            remaining_bytes -= byte_count;
+            remaining_bytes < 0.0
+        });
+        first_excess.map_or(usize::MAX, |&(address, _)| address)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
@@ -260,7 +339,13 @@ mod tests {
     }
 
     fn insert_entries(cache: &SampledCache<u64, ()>, keys: Range<u64>, byte_count: u32) {
-        keys.for_each(|key| cache.insert(key, (), Estimate { byte_count, reads_per_s: 0.1 }));
+        keys.for_each(|key| {
+            cache.insert(
+                key,
+                (),
+                Estimate { byte_count, reads_per_s: 0.1, is_irreplaceable: false },
+            )
+        });
     }
 
     fn count_entries(
@@ -280,8 +365,16 @@ mod tests {
         insert_entries(&cache, 1000..20_000, 1000);
         assert_eq!(count_entries(&cache, 0..200, false), 200);
         assert_eq!(cache.get_used_bytes(), 1_000_000);
-        assert!(!cache.is_worth_inserting(Estimate { byte_count: 1000, reads_per_s: 0.05 }));
-        assert!(cache.is_worth_inserting(Estimate { byte_count: 100, reads_per_s: 0.05 }));
+        assert!(!cache.is_worth_inserting(Estimate {
+            byte_count: 1000,
+            reads_per_s: 0.05,
+            is_irreplaceable: false
+        }));
+        assert!(cache.is_worth_inserting(Estimate {
+            byte_count: 100,
+            reads_per_s: 0.05,
+            is_irreplaceable: false
+        }));
     }
 
     #[test]
@@ -292,6 +385,29 @@ mod tests {
         cache.set_clock(Duration::from_secs(60));
         insert_entries(&cache, 100..300, 1000);
         assert_eq!(count_entries(&cache, 0..100, false), 0);
+    }
+
+    impl CacheValue for usize {
+        fn get_heap_address(&self) -> usize {
+            *self
+        }
+    }
+
+    #[tokio::test]
+    async fn a_large_excess_evicts_the_highest_addresses() {
+        let cache = SampledCache::new(1_000_000);
+        for key in 0..1000_u64 {
+            cache.insert(
+                key,
+                key as usize,
+                Estimate { byte_count: 1000, reads_per_s: 0.1, is_irreplaceable: false },
+            );
+        }
+        for (capacity_bytes, expected_count) in [(1_000_000, 1000), (750_000, 750), (0, 0)] {
+            cache.set_capacity_by_address(capacity_bytes).await;
+            assert!((0..1000).filter_map(|key| cache.get(&key, false)).eq(0..expected_count));
+            assert_eq!(cache.get_used_bytes(), expected_count as u64 * 1000);
+        }
     }
 
     #[tokio::test]

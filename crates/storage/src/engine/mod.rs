@@ -367,6 +367,15 @@ impl StorageEngine {
         self.files.block_cache.get_used_bytes() + self.files.memory.get_borrowed_bytes()
     }
 
+    /// Allows up to `count` open files beyond `max_open_file_count`, and at most twice that number.
+    pub fn set_extra_descriptor_count(&self, count: usize) {
+        let base_count = self.files.config.max_open_file_count;
+        self.files
+            .disk_cache
+            .open_files
+            .set_capacity((base_count + count.min(2 * base_count)) as u64);
+    }
+
     /// Makes the cache smaller than its share by `byte_count`, for a process that is near its limit.
     pub fn withhold_cache_memory(&self, byte_count: u64) {
         self.files.memory.set_withheld_bytes(byte_count);

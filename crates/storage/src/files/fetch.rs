@@ -12,13 +12,14 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use pagestore_bucket::{Bucket, BucketError};
-use pagestore_layers::{Block, BlockAddress, BlockKind, LayerHandle};
+use pagestore_layers::{Block, BlockAddress, BlockKind};
 use pagestore_manifest::{LayerCatalog, Manifest, Ownership, read_existing_manifest};
 use pagestore_platform::is_disk_unavailable;
+use pagestore_scheduler::Overloaded;
 use pagestore_types::{ApiError, envelope::FormatError};
 
 use super::{Layer, shared_window::WindowRole};
-use crate::{Result, process::Priority};
+use crate::{Result, cache::CachedLayer, process::Priority};
 
 /// Reading this much from object storage costs about as much as reading one block.
 const REQUEST_EQUIVALENT_BYTES: u64 = 256 * 1024;
@@ -29,16 +30,11 @@ const READS_BEFORE_DOWNLOAD: u32 = 4;
 /// A download evicts layers only if they are read this many times less often.
 const MIN_READ_RATE_RATIO: u32 = 4;
 
-/// A client's read that the disk has refused takes this share of the store's reads. A read from the
-/// store costs ten times the CPU, so the overflow of a fast disk must be refused, not redirected.
-const OVERFLOW_SHARE_DIVISOR: u64 = 32;
-
 /// Why the local file cannot supply a block.
-#[derive(PartialEq, Eq)]
 pub(super) enum LocalMiss {
     /// There is no local file, it was bad, or the disk is stalled.
     Unreadable,
-    Overloaded,
+    Overloaded(Overloaded),
 }
 
 impl Layer {
@@ -68,13 +64,11 @@ impl Layer {
                     store.counters.disk_block_reads.add(1);
                     (block, Some(stored))
                 }
-                Err(miss) => {
-                    let (reads, mut _overflow_permit) = (&store.remote.reads, None);
-                    if miss == LocalMiss::Overloaded && priority == Priority::Foreground {
-                        let cost = reads.get_capacity() / OVERFLOW_SHARE_DIVISOR;
-                        let permit = reads.try_acquire(store.get_consumer(priority), cost);
-                        _overflow_permit = Some(permit.ok_or_else(|| reads.record_refusal())?);
-                    }
+                // A read from the store costs ten times the CPU, so redirecting would spread the overload.
+                Err(LocalMiss::Overloaded(error)) if priority == Priority::Foreground => {
+                    return Err(error.into());
+                }
+                Err(_) => {
                     let fetch = self.clone().fetch_remote_block(priority, address);
                     (
                         Box::pin(store.run_task(&store.scope, priority, "remote read", fetch))
@@ -98,7 +92,7 @@ impl Layer {
             Ok(Ok(value)) => return Ok(value),
             Ok(Err(error)) => error.to_string(),
             Err(error) if error.kind() == ErrorKind::ResourceBusy => {
-                return Err(LocalMiss::Overloaded);
+                return Err(error.downcast().map_or(LocalMiss::Unreadable, LocalMiss::Overloaded));
             }
             Err(error)
                 if is_disk_unavailable(&error) || self.store.scope.get_gate().is_closed() =>
@@ -172,7 +166,7 @@ impl Layer {
         let (range, byte_count) = (address.extent.get_range(), self.descriptor.byte_count);
         if byte_count <= REQUEST_EQUIVALENT_BYTES {
             let _download = self.download_lock.lock().await;
-            if let Some(block) = store.block_cache.get(self.get_cache_id(), address) {
+            if let Some(block) = store.block_cache.get(&*self, address) {
                 return Ok(block);
             }
             if self.remote_read_count.fetch_add(1, Ordering::Relaxed) == 0 {

@@ -22,7 +22,7 @@ use super::{
     shared_window::SharedWindows,
     write_behind::{LayerBuffer, MAX_DELAY_S},
 };
-use crate::{byte_budget::Reservation, process::Priority};
+use crate::{byte_budget::Reservation, cache::CachedLayer, process::Priority};
 
 /// A superseded layer is obsolete once it has not been read for half as long as it was current, and
 /// at least for this long.
@@ -80,6 +80,14 @@ impl LayerHandle for Layer {
     }
 }
 
+impl CachedLayer for Layer {
+    #[inline]
+    fn get_identity(&self) -> LayerIdentity {
+        let LayerStore { database_id, page_size, .. } = *self.store;
+        LayerIdentity { database_id, name: self.descriptor.name, page_size }
+    }
+}
+
 impl Layer {
     pub fn new(store: &Arc<LayerStore>, descriptor: LayerDescriptor, is_listed: bool) -> Arc<Self> {
         store.objects.lock().live_ids.insert(descriptor.name.id);
@@ -109,12 +117,6 @@ impl Layer {
     #[inline]
     pub fn get_id(&self) -> LayerId {
         self.descriptor.name.id
-    }
-
-    #[inline]
-    pub fn get_identity(&self) -> LayerIdentity {
-        let LayerStore { database_id, page_size, .. } = *self.store;
-        LayerIdentity { database_id, name: self.descriptor.name, page_size }
     }
 
     pub fn get_key(&self) -> String {
@@ -167,12 +169,7 @@ impl Layer {
     /// that needs it.
     pub(super) fn fill_block_cache(&self, content: &FileContent) {
         let store = &self.store;
-        let _ = store.block_cache.insert_file(
-            self,
-            &self.get_identity(),
-            content,
-            store.get_page_reads_per_s(),
-        );
+        let _ = store.block_cache.insert_file(self, content, store.get_page_reads_per_s());
     }
 
     pub(super) fn cache_block(&self, address: BlockAddress, block: Block, stored: Option<&[u8]>) {

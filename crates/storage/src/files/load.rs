@@ -15,7 +15,7 @@ use std::sync::{
 };
 
 use bytes::Bytes;
-use pagestore_layers::{Block, BlockAddress, FileContent, LayerHandle};
+use pagestore_layers::{Block, BlockAddress, FileContent};
 use pagestore_lifecycle::TaskScope;
 use pagestore_types::ErrorCode;
 use parking_lot::Mutex;
@@ -121,7 +121,7 @@ impl Layer {
         let load = load.unwrap_or_else(|| self.start_load(Priority::Handover));
         let block = match load.wait_for_content().await {
             Some(content) => self.decode_block(0, &content, address).ok(),
-            None => store.block_cache.get(self.get_cache_id(), address),
+            None => store.block_cache.get(&**self, address),
         };
         // The single read also reports why a load has failed.
         let Some(block) = block else { return fetch_single_block().await };

@@ -18,7 +18,7 @@ use std::{
 use bytes::Bytes;
 use pagestore_layers::{FileContent, LayerHandle};
 use pagestore_manifest::ObjectName;
-use pagestore_platform::is_disk_unavailable;
+use pagestore_platform::{DiskFile, is_disk_unavailable};
 use tokio::time::timeout;
 
 use super::{Layer, LayerStore, disk_cache::SpareDirectory};
@@ -40,16 +40,17 @@ impl LocalFile {
         Self { store: store.clone(), copy_id, path, reservation: Some(reservation) }
     }
 
+    async fn open(&self, priority: Priority) -> io::Result<Arc<dyn DiskFile>> {
+        let (disk, guard) = self.store.enter_disk(priority, "open file")?;
+        let file = disk.open_file(&self.path, guard).await?;
+        self.store.disk_cache.open_files.insert(self.copy_id, file.clone());
+        Ok(file)
+    }
+
     pub async fn read_range(&self, priority: Priority, range: Range<u64>) -> io::Result<Bytes> {
-        let open_files = &self.store.disk_cache.open_files;
-        let file = match open_files.get(&self.copy_id) {
+        let file = match self.store.disk_cache.open_files.get(&self.copy_id) {
             Some(file) => file,
-            None => {
-                let (disk, guard) = self.store.enter_disk(priority, "open file")?;
-                let file = disk.open_file(&self.path, guard).await?;
-                open_files.insert(self.copy_id, file.clone());
-                file
-            }
+            None => self.open(priority).await?,
         };
         let (_, guard) = self.store.enter_disk(priority, "read file")?;
         file.read_range(range.start, (range.end - range.start) as usize, guard).await
@@ -177,6 +178,10 @@ impl Layer {
         let (disk, guard) = store.enter_disk(priority, "rename file")?;
         disk.rename(&file.path, &path, guard).await?;
         file.path = path;
+        if !store.block_cache.has_free_space(self.descriptor.byte_count) {
+            // Reads will need the file, and concurrent ones would each open it. They report a failure.
+            let _ = file.open(priority).await;
+        }
         Ok(file)
     }
 }

@@ -20,6 +20,8 @@ use crate::{Result, cache::get_block_key, process::Priority};
 const MAX_CONCURRENT_FETCHES: usize = 64;
 const MIN_SCAN_WINDOW_BYTES: u64 = 32 * 1024;
 const MAX_SCAN_WINDOW_BYTES: u64 = 512 * 1024;
+/// A disk read takes about 20 µs of CPU time, as long as applying this many records.
+const DISK_READ_WORK: f32 = 200.0;
 
 type BlockRequest = (Arc<Layer>, BlockAddress);
 
@@ -65,12 +67,12 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
 
     fn get_base(&self, file: Option<&Layer>, key: BaseKey) -> Option<Bytes>;
 
-    fn put_base(&self, key: BaseKey, page: &[u8]);
+    fn put_base(&self, key: BaseKey, page: &[u8], work: usize);
 
     /// Runs `search` once, without I/O.
     #[inline]
     fn try_resolve<T>(&self, search: impl FnOnce(&mut Attempt<Self>) -> Option<T>) -> Option<T> {
-        search(&mut Attempt { provider: self, pinned: None, missing: Vec::new(), replay: None })
+        search(&mut Attempt::new(self, None))
     }
 
     /// Runs `search` until it ends or needs I/O.
@@ -81,12 +83,7 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
         async move {
             let mut pinned = PinnedBlocks::default();
             loop {
-                let mut attempt = Attempt {
-                    provider: self,
-                    pinned: Some(&pinned),
-                    missing: Vec::new(),
-                    replay: None,
-                };
+                let mut attempt = Attempt::new(self, Some(&pinned));
                 match search(&mut attempt) {
                     None if attempt.missing.is_empty() => {
                         let replay = attempt.replay;
@@ -106,12 +103,7 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
         async move {
             let mut pinned = PinnedBlocks::default();
             loop {
-                let mut attempt = Attempt {
-                    provider: self,
-                    pinned: Some(&pinned),
-                    missing: Vec::new(),
-                    replay: None,
-                };
+                let mut attempt = Attempt::new(self, Some(&pinned));
                 if let Some(value) = search(&mut attempt) {
                     return Ok(value);
                 }
@@ -132,12 +124,25 @@ pub(crate) struct Attempt<'a, P> {
     pinned: Option<&'a PinnedBlocks>,
     missing: Vec<BlockRequest>,
     replay: Option<ReplayRequest>,
+    /// A block is missing and no fetch will follow, so further lookups are useless.
+    has_failed: bool,
+}
+
+impl<'a, P> Attempt<'a, P> {
+    #[inline]
+    fn new(provider: &'a P, pinned: Option<&'a PinnedBlocks>) -> Self {
+        Self { provider, pinned, missing: Vec::new(), replay: None, has_failed: false }
+    }
 }
 
 impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
     #[inline]
     fn get_block(&mut self, layer: &Arc<Layer>, address: BlockAddress) -> Option<Block> {
-        let Some(pinned) = self.pinned else { return self.provider.get_cached(layer, address) };
+        let Some(pinned) = self.pinned else {
+            let block = (!self.has_failed).then(|| self.provider.get_cached(layer, address))?;
+            self.has_failed = block.is_none();
+            return block;
+        };
         let block = pinned.blocks.get(&get_block_key(layer.get_cache_id(), address)).cloned();
         let block = block.or_else(|| self.provider.get_cached(layer, address));
         if block.is_none() {
@@ -153,8 +158,8 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
         fetched.cloned().and_then(Block::into_image).or_else(|| self.provider.get_base(file, key))
     }
 
-    fn put_base(&mut self, key: BaseKey, page: &[u8]) {
-        self.provider.put_base(key, page);
+    fn put_base(&mut self, key: BaseKey, page: &[u8], work: usize) {
+        self.provider.put_base(key, page, work);
     }
 
     #[cold]
@@ -191,7 +196,7 @@ impl BlockProvider for CacheProvider<'_> {
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
         layer.record_access(self.store.disk_cache.get_clock_s());
         let block_cache = &self.store.block_cache;
-        let block = block_cache.get(layer.get_cache_id(), address).or_else(|| {
+        let block = block_cache.get(layer, address).or_else(|| {
             // A chunk is cheap to decode again, and unlikely to be read often before it is superseded.
             let is_chunk = matches!(address.kind, BlockKind::Chunk { .. });
             let block = layer.read_buffer(address)?;
@@ -222,8 +227,13 @@ impl BlockProvider for CacheProvider<'_> {
         Ok(())
     }
 
-    fn put_base(&self, key: BaseKey, page: &[u8]) {
-        self.store.block_cache.insert_base(key, page, self.store.get_page_reads_per_s());
+    fn put_base(&self, key: BaseKey, page: &[u8], work: usize) {
+        self.store.block_cache.insert_base(
+            key,
+            page,
+            self.store.get_page_reads_per_s(),
+            work as f32 / DISK_READ_WORK,
+        );
     }
 }
 
@@ -287,7 +297,7 @@ impl BlockProvider for ScanProvider<'_> {
     }
 
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
-        let block = self.store.block_cache.peek(layer.get_cache_id(), address);
+        let block = self.store.block_cache.peek(layer, address);
         block.or_else(|| layer.read_buffer(address)).or_else(|| {
             let (_, (offset, content)) = self.windows.get(&layer.get_cache_id())?;
             layer.decode_block(*offset, content, address).ok()
@@ -316,5 +326,5 @@ impl BlockProvider for ScanProvider<'_> {
         Ok(())
     }
 
-    fn put_base(&self, _key: BaseKey, _page: &[u8]) {}
+    fn put_base(&self, _key: BaseKey, _page: &[u8], _work: usize) {}
 }

@@ -18,6 +18,8 @@ use crate::{Result, process::Priority};
 /// A job yields after writing this much, so that it can be cancelled and shares its thread.
 const YIELD_INTERVAL_BYTES: usize = 256 * 1024;
 const MAX_CONCURRENT_UPLOADS: usize = 64;
+/// The records of this many pages are loaded together, so that their CPU cache misses overlap.
+const PAGE_GROUP_LENGTH: usize = 32;
 
 #[derive(Clone)]
 pub(crate) struct OutputOptions {
@@ -193,8 +195,11 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         let planner = PartitionPlanner::for_flush(map, policy, &pages, byte_count);
         let lsn_range = (first_commit.lsn, last_commit.lsn);
         let mut writer = RunWriter::new(map, planner, uploader, lsn_range, commit_table);
-        for page in pages {
+        for (index, &page) in pages.iter().enumerate() {
             for content in contents {
+                if index % PAGE_GROUP_LENGTH == 0 {
+                    content.load_pages(&pages[index..pages.len().min(index + PAGE_GROUP_LENGTH)]);
+                }
                 for (lsn, operation) in content.iter_records(page) {
                     writer.push(page, lsn, operation).await?;
                 }

@@ -16,13 +16,13 @@ use pagestore_scheduler::Permit;
 use parking_lot::Mutex;
 
 use super::Layer;
-use crate::process::Priority;
+use crate::{cache::CachedLayer, process::Priority};
 
 /// The longest that a write is delayed.
 pub(super) const MAX_DELAY_S: u32 = 30;
 /// How long a job waits for earlier layers to be written. A disk that needs longer for one layer
 /// would limit ingest, so the job's layer gets no local copy.
-const BUFFER_TIMEOUT: Duration = Duration::from_millis(500);
+const BUFFER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct LayerBuffer {
     content: FileContent,
