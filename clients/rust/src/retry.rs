@@ -10,7 +10,10 @@ use std::{
 
 use pagestore_platform::Environment;
 use pagestore_types::ApiError;
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, timeout_at},
+};
 
 use crate::config::MAX_TIMEOUT;
 
@@ -75,6 +78,8 @@ pub(crate) struct Retry {
     pub failure_count: u32,
     /// Whether the [`RetryBudget`] can end the call.
     pub uses_budget: bool,
+    /// Held from the first retry after `throttled` until the call ends.
+    pub throttling_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Retry {
@@ -90,6 +95,7 @@ impl Retry {
             throttling_start: None,
             failure_count: 0,
             uses_budget: false,
+            throttling_permit: None,
         }
     }
 

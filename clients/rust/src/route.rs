@@ -47,9 +47,11 @@ const CONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// For this long after a failure, `throttled` is taken to result from the backlog of the failure and
 /// from cold caches. Both pass, so the retry budget does not apply.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(10);
-/// Bounds the rate of a database's retries, however many calls wait. A refusal costs a server about
-/// 5 µs, so they take at most 2% of one of its CPUs.
-const MIN_THROTTLED_RETRY_INTERVAL: Duration = Duration::from_micros(250);
+/// This many throttled calls of a database retry at once, and each of the others starts when one of
+/// them ends. Retries thus cost an overloaded server little, and drain as fast as it recovers.
+const MAX_THROTTLED_RETRY_COUNT: usize = 64;
+/// A call retries without a permit after this long, since the holders may be long waits.
+const RETRY_PERMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Counts retry rounds and changes of the server.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,8 +87,7 @@ pub(crate) struct Route {
     /// Whether a request has failed since the last success.
     is_failing: AtomicBool,
     retry_budget: RetryBudget,
-    /// Has a reference for each call that waits for its retry after `throttled`.
-    throttled_calls: Arc<()>,
+    retry_permits: Arc<tokio::sync::Semaphore>,
     round_leader: tokio::sync::Mutex<()>,
     /// Signals a new server or a `lookup_refusal`.
     change_signal: Notify,
@@ -122,7 +123,7 @@ impl Route {
             state: Mutex::new(state),
             is_failing: AtomicBool::new(false),
             retry_budget: RetryBudget::default(),
-            throttled_calls: Arc::default(),
+            retry_permits: Arc::new(tokio::sync::Semaphore::new(MAX_THROTTLED_RETRY_COUNT)),
             round_leader: tokio::sync::Mutex::new(()),
             change_signal: Notify::new(),
         }
@@ -264,22 +265,31 @@ impl Route {
             failure_start = retry.record_throttling();
         }
         let may_redirect_at_once = retry.failure_count <= MAX_IMMEDIATE_REDIRECTS;
+        let mut permit = retry.throttling_permit.take();
         let step = async {
             match error.code {
                 ErrorCode::Unavailable => {
                     self.finish_round(round, &error, failure_start, may_redirect_at_once).await
                 }
                 ErrorCode::Throttled => {
-                    let calls = self.throttled_calls.clone();
-                    let min_delay = MIN_THROTTLED_RETRY_INTERVAL * Arc::strong_count(&calls) as u32;
-                    sleep(self.generate_delay(failure_start, &error).max(min_delay)).await;
+                    sleep(self.generate_delay(failure_start, &error)).await;
+                    if permit.is_none() {
+                        let acquire = self.retry_permits.clone().acquire_owned();
+                        permit = tokio::time::timeout(RETRY_PERMIT_TIMEOUT, acquire)
+                            .await
+                            .ok()
+                            .and_then(Result::ok);
+                    }
                     Ok(())
                 }
                 ErrorCode::Unauthenticated if self.discard_stale_connection(round) => Ok(()),
                 _ => Err(error.clone()),
             }
         };
-        if error.is_retryable() { retry.run_step(step, &error).await } else { step.await }
+        let result =
+            if error.is_retryable() { retry.run_step(step, &error).await } else { step.await };
+        retry.throttling_permit = permit;
+        result
     }
 
     fn is_catching_up(&self) -> bool {

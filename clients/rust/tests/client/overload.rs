@@ -93,6 +93,18 @@ async fn retry_budget_hides_rare_refusals_and_does_not_multiply_frequent_ones() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn backlog_of_throttled_reads_retries_little_and_drains_at_once() {
+    let cluster = MockCluster::start(1).await;
+    let database = cluster.open_database().await.with_retry_budget(false);
+    cluster.lock_model().throttled_read_count = usize::MAX;
+    let reads = offer_reads(&database, 1, 1000).await;
+    let request_count = cluster.lock_model().get_request_count("server-a");
+    assert!(request_count < 4000, "{request_count}");
+    cluster.lock_model().throttled_read_count = 0;
+    expect_successes(reads, 1300).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn waiting_reads_delay_neither_their_commit_nor_other_reads() {
     let cluster = MockCluster::start(1).await;
     let database = cluster.open_database().await;
