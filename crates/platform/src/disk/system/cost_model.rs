@@ -155,8 +155,11 @@ mod tests {
         let service_s = 1.0 / device.iops + byte_count as f64 / device.bytes_per_s;
         let (mut now, mut latencies) = (Duration::ZERO, Vec::new());
         model.interval = Interval::default();
+        let mut depth = 0;
         while now < Duration::from_secs(3) {
-            let depth = (model.get_capacity_ns() / model.compute_cost_ns(byte_count)) as u32;
+            // The device starts empty, so the first transfers wait for fewer others.
+            depth = ((model.get_capacity_ns() / model.compute_cost_ns(byte_count)) as u32)
+                .min(depth + 1);
             assert!(depth as usize <= MAX_TRANSFERS_IN_FLIGHT);
             let latency_s = device.unloaded_latency_s.max(service_s * f64::from(depth));
             let min_latency = Duration::from_secs_f64(latency_s);
