@@ -11,7 +11,7 @@
 //! - The parts are consumed in the order of their indexes, each once.
 
 use std::{
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, Weak, atomic::Ordering},
     time::Duration,
 };
 
@@ -21,12 +21,13 @@ use pagestore_types::{
     ApiError, CommitHeader, CommitInfo, MAX_STREAM_PART_BYTES, RecordBatch, StreamId, StreamState,
     WriterEpoch,
 };
+use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc, watch},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
-use super::Attachment;
+use super::{Attachment, ingest::AdmissionState};
 use crate::{
     Result,
     files::{FLUSH_TASK, LargeCommit, Layer, OutputOptions, Uploader},
@@ -35,6 +36,11 @@ use crate::{
 
 /// A stream is dropped if its next part does not arrive within this time.
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same, while the stream holds memory and no further stream could get its own.
+const CONTENDED_PART_TIMEOUT: Duration = Duration::from_secs(5);
+/// A stream that needs more than this part of the most reserves the most. So streams that have
+/// grown halfway do not wait for each other.
+const SMALL_STREAM_DIVISOR: u64 = 16;
 /// A request waits this long for the stream's task. The client then repeats it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUEUED_PART_COUNT: usize = 8;
@@ -49,6 +55,18 @@ pub(super) struct CommitStream {
     parts: mpsc::Sender<Option<RecordBatch>>,
     progress: watch::Sender<Progress>,
     replacement_signal: Notify,
+    /// Owned by the task.
+    memory: Weak<Mutex<Permit>>,
+}
+
+impl AdmissionState {
+    /// Ends the stream, which another write has superseded.
+    #[inline]
+    pub(super) fn end_stream(&mut self) {
+        if let Some(stream) = self.stream.take() {
+            stream.replacement_signal.notify_one();
+        }
+    }
 }
 
 #[derive(Default)]
@@ -114,13 +132,13 @@ impl Attachment {
             self.ensure_active()?;
             admission.ensure_not_paused()?;
             if admission.is_next_commit(epoch, header.previous_lsn) {
-                if let Some(stream) = &admission.stream {
-                    if (stream.id, stream.epoch, stream.header) == (id, epoch, header) {
-                        return stream.get_state();
-                    }
-                    stream.replacement_signal.notify_one();
+                if let Some(stream) = &admission.stream
+                    && (stream.id, stream.epoch, stream.header) == (id, epoch, header)
+                {
+                    return stream.get_state();
                 }
-                admission.stream = Some(self.start_stream(id, epoch, header)?);
+                admission.end_stream();
+                admission.stream = Some(self.start_stream(id, epoch, header));
                 return Ok(StreamState::Open);
             }
             self.enqueue(&mut admission, None)
@@ -143,6 +161,7 @@ impl Attachment {
             )));
         }
         let Some(stream) = self.find_stream(id)? else { return Ok(StreamState::Unknown) };
+        self.reserve_part_memory(&stream, batch.0.len())?;
         match self.wait_while_active(stream.queue_part(index, Some(batch)), REQUEST_TIMEOUT).await?
         {
             Some(outcome) => outcome.and_then(|()| stream.get_state()),
@@ -174,12 +193,21 @@ impl Attachment {
         id: StreamId,
         epoch: WriterEpoch,
         header: CommitHeader,
-    ) -> Result<Arc<CommitStream>> {
-        let memory = self.reserve_stream_memory()?;
+    ) -> Arc<CommitStream> {
+        let consumer = Consumer::new(WorkClass::Commit, self.get_id());
+        let memory =
+            Arc::new(Mutex::new(self.store.memory.large_commits.force_acquire(consumer, 0)));
         let (parts, mut receiver) = mpsc::channel(MAX_QUEUED_PART_COUNT);
         let (progress, replacement_signal) = Default::default();
-        let stream =
-            Arc::new(CommitStream { id, epoch, header, parts, progress, replacement_signal });
+        let stream = Arc::new(CommitStream {
+            id,
+            epoch,
+            header,
+            parts,
+            progress,
+            replacement_signal,
+            memory: Arc::downgrade(&memory),
+        });
         let (attachment, task_stream) = (self.clone(), stream.clone());
         let task = async move {
             let outcome = match attachment.store_stream(&task_stream, &mut receiver).await {
@@ -191,23 +219,59 @@ impl Attachment {
             task_stream.progress.send_modify(|progress| progress.outcome = Some(outcome));
         };
         self.spawn_task(&self.scopes.maintenance, Priority::Flush, FLUSH_TASK, task);
-        Ok(stream)
+        stream
     }
 
-    /// Streams last long, so they leave half of the memory for large commits to the others.
-    fn reserve_stream_memory(&self) -> Result<Permit> {
-        let (config, resource) = (&self.store.config, &self.store.memory.large_commits);
+    /// Returns the most memory that one stream needs, and that all may have. Streams last long, so
+    /// they leave half of the memory for large commits to the others.
+    fn get_stream_memory_limits(&self) -> (u64, u64) {
+        let config = &self.store.config;
         // One slice, the file that is built from it, and the files that are being uploaded.
         let layer_count = config.get_max_buffered_file_count() as u64 + 2;
-        let byte_count = layer_count * config.compaction.target_layer_bytes
+        let stream_bytes = layer_count * config.compaction.target_layer_bytes
             + (MAX_QUEUED_PART_COUNT * MAX_STREAM_PART_BYTES) as u64;
-        let max_bytes = resource.get_capacity() / 2;
-        let consumer = Consumer::new(WorkClass::Commit, self.get_id());
-        let permit = resource.try_acquire(consumer, byte_count.min(max_bytes));
-        self.store.memory.pressure.notify_one();
-        Ok(permit
-            .filter(|_| resource.get_usage() <= max_bytes)
-            .ok_or_else(|| resource.record_refusal())?)
+        let total_bytes = self.store.memory.large_commits.get_capacity() / 2;
+        (stream_bytes.min(total_bytes), total_bytes)
+    }
+
+    fn reserve_part_memory(&self, stream: &CommitStream, part_bytes: usize) -> Result<()> {
+        let Some(memory) = stream.memory.upgrade() else { return Ok(()) };
+        let (mut memory, resource) = (memory.lock(), &self.store.memory.large_commits);
+        let (stream_bytes, total_bytes) = self.get_stream_memory_limits();
+        let mut byte_count =
+            memory.get_cost() + MemoryLayer::MAX_EXPANSION * part_bytes.max(MIN_PART_BYTES) as u64;
+        if byte_count > stream_bytes / SMALL_STREAM_DIVISOR {
+            byte_count = stream_bytes;
+        }
+        if byte_count > memory.get_cost() {
+            let permit =
+                resource.try_acquire(memory.get_consumer(), byte_count - memory.get_cost());
+            let permit = permit.filter(|_| resource.get_usage() <= total_bytes);
+            memory.merge(permit.ok_or_else(|| resource.record_refusal())?);
+            self.store.memory.pressure.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Returns `None` after the last part.
+    async fn receive_part(
+        &self,
+        stream: &CommitStream,
+        parts: &mut mpsc::Receiver<Option<RecordBatch>>,
+    ) -> Result<Option<RecordBatch>> {
+        let (start_time, (stream_bytes, total_bytes)) =
+            (Instant::now(), self.get_stream_memory_limits());
+        loop {
+            if let Ok(part) = timeout(CONTENDED_PART_TIMEOUT, parts.recv()).await {
+                return Ok(part.flatten());
+            }
+            let is_contended = self.store.memory.large_commits.get_usage() + stream_bytes
+                > total_bytes
+                && stream.memory.upgrade().is_some_and(|memory| memory.lock().get_cost() > 0);
+            if is_contended || start_time.elapsed() >= PART_TIMEOUT {
+                return Err(ApiError::unavailable("the commit stream is idle"));
+            }
+        }
     }
 
     async fn store_stream(
@@ -251,22 +315,17 @@ impl Attachment {
     /// Returns the commit, its uploaded layers and the size of its records.
     async fn write_stream_layers(
         self: &Arc<Self>,
-        &CommitStream { epoch, header, .. }: &CommitStream,
+        stream: &CommitStream,
         parts: &mut mpsc::Receiver<Option<RecordBatch>>,
     ) -> Result<(CommitInfo, Vec<Arc<Layer>>, u64)> {
+        let header = stream.header;
         let (store, CommitHeader { previous_lsn, lsn, page_count }) = (&self.store, header);
         let scope = self.scopes.maintenance.clone();
         let options =
             OutputOptions { scope, priority: Priority::Flush, is_urgent: false, is_cached: true };
         let mut large_commit = LargeCommit::new(store, options.clone(), (previous_lsn, lsn));
         let (mut slice, mut slice_bytes, mut byte_count, mut part_index) = (Vec::new(), 0, 0, 0);
-        let create_timeout_error = |_| ApiError::unavailable("the commit stream is idle");
-        while let Some(batch) =
-            timeout(PART_TIMEOUT, parts.recv()).await.map_err(create_timeout_error)?.flatten()
-        {
-            if !self.admission.lock().is_next_commit(epoch, previous_lsn) {
-                return Err(create_superseded_error());
-            }
+        while let Some(batch) = self.receive_part(stream, parts).await? {
             byte_count += batch.0.len().max(MIN_PART_BYTES) as u64;
             let max_bytes = store.config.max_streamed_commit_bytes;
             if byte_count > max_bytes {

@@ -159,6 +159,7 @@ impl Attachment {
                     false => generate_first_epoch(last_epoch, &self.store.process.environment),
                 };
                 let start = WriterEpochStart { epoch, start_lsn: admission.last_lsn, token };
+                admission.end_stream();
                 record_writer_epoch(Arc::make_mut(&mut admission.writer_epochs), start);
                 (
                     Ok(epoch),
@@ -254,6 +255,7 @@ impl Attachment {
         admission.last_lsn = commit.lsn;
         admission.last_time = time;
         admission.commit_signal = None;
+        admission.end_stream();
         let payload = LogPayload::Commit { commit: Arc::new(commit), time };
         Ok(self.enqueue(&mut admission, Some((payload, peak_bytes))))
     }

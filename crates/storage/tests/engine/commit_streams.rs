@@ -224,3 +224,38 @@ async fn retention_counts_from_when_a_slow_streamed_commit_became_durable() {
         assert_eq!(database.attachment.describe().status.oldest_lsn, expected_lsn);
     }
 }
+
+/// Begins a stream in a new database, and sends one part of `record_count` records.
+async fn start_stream(
+    cluster: &Cluster,
+    server: &Server,
+    record_count: usize,
+) -> (Database, Result<StreamState, ApiError>) {
+    let mut database = cluster.create_database(server).await;
+    database.commit_additions(4).await;
+    assert_eq!(begin_again(&database).await, Ok(StreamState::Open));
+    let batch = reference::encode_records(&create_additions(2, 40, vec![0; record_count]).records)
+        .remove(0);
+    let outcome = database.attachment.add_stream_part(StreamId(1), 0, batch).await;
+    (database, outcome)
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_superseded_and_idle_streams_do_not_block_others() {
+    let (cluster, a, _, _) = start_cluster(StorageConfig::new(1 << 30, 0)).await;
+    for _ in 0..100 {
+        assert_eq!(start_stream(&cluster, &a, 10).await.1, Ok(StreamState::Open));
+    }
+    let mut databases = Vec::new();
+    while let (database, Ok(_)) = start_stream(&cluster, &a, 40_000).await {
+        databases.push(database);
+        assert!(databases.len() < 10, "the memory for streams has no limit");
+    }
+    databases[0].commit_additions(4).await;
+    databases[1].attachment.open_writer(WriterToken(2)).await.unwrap();
+    for is_accepted in [true, true, false] {
+        assert_eq!(start_stream(&cluster, &a, 40_000).await.1.is_ok(), is_accepted);
+    }
+    sleep(Duration::from_secs(6)).await;
+    assert_eq!(start_stream(&cluster, &a, 40_000).await.1, Ok(StreamState::Open));
+}
