@@ -46,7 +46,16 @@ impl ServerState {
         database_id: DatabaseId,
         attach_timeout: Duration,
     ) -> Result<Arc<Attachment>, ApiError> {
-        let attach = self.engine.attach(database_id, AttachMode::OnDemand);
+        self.attach_within(database_id, AttachMode::OnDemand, attach_timeout).await
+    }
+
+    pub async fn attach_within(
+        &self,
+        database_id: DatabaseId,
+        mode: AttachMode,
+        attach_timeout: Duration,
+    ) -> Result<Arc<Attachment>, ApiError> {
+        let attach = self.engine.attach(database_id, mode);
         timeout(attach_timeout, attach).await.unwrap_or_else(|_| {
             Err(ApiError::unavailable(format!(
                 "database {database_id} is still attaching after {attach_timeout:?}"

@@ -11,7 +11,7 @@ use futures::{TryFutureExt, TryStreamExt, future::BoxFuture, stream::FuturesOrde
 use pagestore_platform::get_disk_queue_age;
 use pagestore_protocol::{ReadRequest, RequestId};
 use pagestore_scheduler::{Consumer, READ_QUEUE_TIMEOUT, WorkClass};
-use pagestore_storage::Attachment;
+use pagestore_storage::{AttachMode, Attachment};
 use pagestore_types::{ApiError, DatabaseId, Lsn};
 use smallvec::{SmallVec, smallvec};
 use tokio::time::Instant;
@@ -137,7 +137,7 @@ impl Connection {
                 let (server, database_id) = (self.server.clone(), request.database_id);
                 let timeout = get_wait_timeout(request.timeout_ms).max(MIN_ATTACH_TIMEOUT);
                 ReadSource::Attach(Box::pin(async move {
-                    server.wait_for_attachment(database_id, timeout).await
+                    server.attach_within(database_id, AttachMode::ForRead, timeout).await
                 }))
             }
         };

@@ -80,6 +80,8 @@ pub struct StorageServices {
 pub enum AttachMode {
     /// For a client's request: only if the manifest names this server.
     OnDemand,
+    /// Like `OnDemand`, for a page read. The layers of a small database are downloaded meanwhile.
+    ForRead,
     /// For the controller: also if the database is released to another server, or its owner's
     /// log is sealed.
     Ordered,
@@ -277,13 +279,13 @@ impl StorageEngine {
             if attachment.is_active() {
                 return Ok(attachment);
             }
-            if mode == AttachMode::OnDemand
+            if mode != AttachMode::Ordered
                 && (!attachment.is_shutdown_finished() || self.scope.is_cancelled())
             {
                 return Err(self.explain_shutdown(&attachment).await);
             }
         }
-        if mode == AttachMode::OnDemand
+        if mode != AttachMode::Ordered
             && let Some(destination) = self.redirects.use_redirect(database_id)
         {
             return Err(create_not_owner_error(database_id, Some(destination)));
@@ -294,7 +296,7 @@ impl StorageEngine {
             // A failure whose attempt began after this request arrived is its answer too.
             if let Some((number, error)) = last_failure.as_ref()
                 && *number > arrival_number
-                && mode == AttachMode::OnDemand
+                && mode != AttachMode::Ordered
             {
                 return Err(error.clone());
             }
@@ -330,8 +332,7 @@ impl StorageEngine {
             return Ok(attachment);
         }
         // A database with a waiting request goes before the rest of a failover.
-        let class =
-            if mode == AttachMode::OnDemand { WorkClass::Read } else { WorkClass::Prefetch };
+        let class = if mode != AttachMode::Ordered { WorkClass::Read } else { WorkClass::Prefetch };
         let _permit = self.attaches.acquire(Consumer::new(class, database_id), 1).await;
         let (priority, _foreground_permit) = self.attachments.select_handover_priority(database_id);
         let engine = self.clone();

@@ -191,7 +191,7 @@ impl Takeover {
             };
             let manifest = &stored.manifest;
             let named_server = manifest.ownership.get_server();
-            if mode == AttachMode::OnDemand
+            if mode != AttachMode::Ordered
                 && named_server.is_none_or(|s| !self.is_this_server(s))
                 && self.damaged_versions.lock().get(&database_id) != Some(&manifest.version)
             {
@@ -257,8 +257,8 @@ impl Takeover {
         let mut map = FileMap::new(previous.page_size, previous.flushed, previous.oldest_lsn);
         map.insert_files(layers.iter().cloned());
         store.adopt_spare_directory(&layers).await;
-        // A request is waiting, so the layers of a small database are downloaded during the CAS.
-        if mode == AttachMode::OnDemand
+        // These downloads overlap the CAS, which saves the read a round trip.
+        if mode == AttachMode::ForRead
             && layers.len() <= MAX_PRELOADED_LAYER_COUNT
             && map.get_stored_bytes() <= MAX_PRELOADED_BYTES
         {

@@ -6,7 +6,7 @@ use pagestore_bucket::{MemoryFaults, RequestKind};
 use pagestore_layers::CompactionPolicy;
 use pagestore_manifest::{LayerDescriptor, LayerList, Manifest, get_manifest_key};
 use pagestore_reference as reference;
-use pagestore_storage::StorageConfig;
+use pagestore_storage::{AttachMode, StorageConfig};
 use pagestore_types::{
     Commit, DatabaseId, Lsn, Operation, PageSize, RecordBatchBuilder,
     envelope::{FormatLevel, StoredFormat},
@@ -252,7 +252,7 @@ async fn the_first_read_of_a_cold_small_database_takes_two_round_trips() {
     wait_for_background_work().await;
     cluster.store.set_faults(MemoryFaults::with_latency(ROUND_TRIP));
     let start_time = Instant::now();
-    database.attach(&b).await;
+    database.attachment = b.engine.attach(database.id, AttachMode::ForRead).await.unwrap();
     database.check_read(0, 3, database.attachment.read_page(0, Lsn(3)).await);
     assert!(start_time.elapsed() < 3 * ROUND_TRIP, "{:?}", start_time.elapsed());
 }
