@@ -76,7 +76,7 @@ These are single runs on two virtual machines. Planning now starts at the deepes
 below the depth at which a job can be due. A flag per partition that says whether it has a job would
 also skip deep partitions without one. It was not built, because it needs the policy inside the map.
 
-Once history has expired, garbage collection still visits every partition and file in each step.
+Garbage collection got [its own index](large-database-compaction.md#garbage-collection) later.
 
 ## Boundaries that are not stored
 
