@@ -92,3 +92,16 @@ impl ContinuityCheck {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_ends_when_no_node_reports_a_missing_write() {
+        let check = ContinuityCheck::default();
+        check.check_sequence(5, 6).unwrap_err();
+        check.missing_write.write().as_mut().unwrap().0 -= REFUSAL_PERIOD;
+        check.check_sequence(5, 5).unwrap();
+    }
+}

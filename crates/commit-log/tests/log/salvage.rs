@@ -1,5 +1,6 @@
 //! The explicit recovery of what is left of a damaged log.
 
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_commit_log::{LogClosed, SalvageReport};
 
 use crate::fixture::*;
@@ -70,4 +71,24 @@ async fn log_without_any_object_becomes_an_empty_sealed_log() {
     fixture.list_keys("").iter().for_each(|key| fixture.store.remove_object(key));
     assert_eq!(salvage_log(&fixture).await.unwrap().databases, []);
     fixture.assert_only_fences_remain().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_in_flight_below_the_last_segment_is_fenced() {
+    let fixture = create_log().await;
+    let stall = fixture.intercept_owner_puts(&fixture.get_segment_key(10), Interception::Stall);
+    let stalled_ticket = fixture.append(FIRST, create_small_commit(6));
+    stall.wait_until_reached().await;
+    let later_ticket = fixture.append(SECOND, create_small_commit(6));
+    while fixture.store.get_object(&fixture.get_segment_key(11)).is_none() {
+        tokio::time::sleep(LATENCY).await;
+    }
+    fixture.store.remove_object(&fixture.list_keys("header")[0]);
+    // The owner must be fenced by a seal at position 10, and not by a read of the header.
+    let header_reads = RequestFilter::new(RequestKind::Get, "header").with_client("owner");
+    let _header_stall = fixture.store.intercept_requests(header_reads, Interception::Stall);
+    let report = salvage_log(&fixture).await.unwrap();
+    assert_eq!(report.databases[0].recovered_lsn.0, 5);
+    drop(stall);
+    assert_eq!(tokio::join!(stalled_ticket, later_ticket), (Err(LogClosed), Err(LogClosed)));
 }

@@ -95,6 +95,15 @@ async fn an_import_is_invisible_until_it_is_published() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_abandoned_import_can_be_deleted_by_name() {
+    let cluster = Cluster::start(1).await;
+    let options = CreateOptions { import_key: Some("file".into()), ..CreateOptions::default() };
+    cluster.client.create_database(parse_name("orders"), options).await.unwrap();
+    cluster.client.delete_database(parse_name("orders")).await.unwrap();
+    assert_eq!(cluster.client.list_all_databases(true).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn protection_refuses_a_delete() {
     let cluster = Cluster::start(1).await;
     let mut counter = cluster.create_counter("orders", 0).await;

@@ -188,3 +188,36 @@ async fn a_database_returns_after_a_late_attach_has_taken_it_elsewhere() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_route_check_does_not_replace_a_running_move() {
+    for step in MOVE_FAILPOINTS {
+        let cluster = Cluster::start(2).await;
+        let counter = cluster.create_counter("orders", 0).await;
+        let failpoint = cluster.pause_at(step, None);
+        cluster.run_until_failpoint(request_move(&counter, 1), &failpoint).await;
+        let get_operation = async || {
+            let operation = cluster.client.get_cluster().await.unwrap().operations.remove(0);
+            (operation.kind, operation.destination)
+        };
+        let expected = get_operation().await;
+        // A lookup by id queues a route check.
+        cluster.client.get_database(counter.id).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(get_operation().await, expected, "{step}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retried_delete_goes_to_the_owner_that_the_manifest_names() {
+    let cluster = Cluster::start(2).await;
+    let info =
+        cluster.client.create_database(parse_name("orders"), Default::default()).await.unwrap();
+    cluster.call_server(1, info.id, ServerRequest::Attach).await.unwrap();
+    let failpoint = cluster.panic_at("delete.before_tombstone");
+    let request = ControllerRequest::DeleteDatabase { database: info.id.into() };
+    cluster.run_until_failpoint(request, &failpoint).await;
+    failpoint.release();
+    sleep(Duration::from_secs(5)).await;
+    cluster.assert_deleted(info.id).await;
+}

@@ -289,3 +289,11 @@ fn abandoned_upload_creates_nothing() {
     assert_eq!(open_store(&directory).get_usage().object_count, 0);
     assert!(list_nonempty_files(&directory).is_empty());
 }
+
+/// S3 answers `If-Match` on an absent key with 404, and on another version with 412.
+#[test]
+fn version_precondition_distinguishes_an_absent_key_from_another_version() {
+    let check_version = |current| Precondition::Version(Version(1)).check_version(current);
+    assert!(matches!(check_version(None), Err(CommitError::NotFound)));
+    assert!(matches!(check_version(Some(Version(2))), Err(CommitError::PreconditionFailed)));
+}

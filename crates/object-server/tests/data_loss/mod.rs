@@ -2,7 +2,7 @@
 
 use std::{path::Path, process::Command, time::Duration};
 
-use pagestore_bucket::{Bucket, BucketError, RetryPolicy, verify_cluster};
+use pagestore_bucket::{Bucket, BucketError, CLUSTER_KEY, RetryPolicy, verify_cluster};
 use pagestore_object_server::ObjectServer;
 use pagestore_platform::Environment;
 
@@ -70,4 +70,14 @@ async fn older_copy_of_the_directory_is_an_outage() {
     assert_unavailable(&idle_bucket, "a node has seen write").await;
     let _server = switch_directory(server, "data", |_| {}).await;
     assert_eq!(bucket.get("key").await.unwrap().unwrap().content, "content");
+}
+
+#[tokio::test]
+async fn marker_of_another_cluster_is_an_outage_without_a_restart() {
+    let (server, other_server) = (TestServer::start().await, TestServer::start().await);
+    let (bucket, other_bucket) = (connect_node(&server).await, connect_node(&other_server).await);
+    bucket.put("key", "content").await.unwrap();
+    let other_marker = other_bucket.get(CLUSTER_KEY).await.unwrap().unwrap();
+    server.connect().put(CLUSTER_KEY, other_marker.content).await.unwrap();
+    assert_unavailable(&bucket, "belongs to cluster").await;
 }

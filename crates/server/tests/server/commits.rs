@@ -1,8 +1,11 @@
 use std::time::Duration;
 
-use pagestore_protocol::{Request, Response, control::ServerRequest};
+use pagestore_protocol::{
+    Request, Response,
+    control::{ReservationReply, ReservationRequest, ServerRequest},
+};
 use pagestore_server::ServerSettings;
-use pagestore_types::{DatabaseId, ErrorCode};
+use pagestore_types::{DatabaseId, ErrorCode, Lsn};
 
 use crate::support::*;
 
@@ -111,4 +114,23 @@ async fn refused_and_abandoned_parts_return_their_memory() {
     drop(abandoning_client);
     while node.get_metric("connections").await > 1 {}
     assert_eq!(client.call(create_commit(id, 2, 200)).await, create_acknowledgement(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reservation_lasts_for_its_duration_of_at_most_60_seconds() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let id = node.create_database(1).await;
+    let reserve_commit = async |holder_id, duration_ms| {
+        let request =
+            ReservationRequest { holder_id, previous_lsn: Lsn(1), duration_ms, transaction: None };
+        let request = create_control(id, ServerRequest::ReserveCommit(request));
+        let response = node.connect().await.call(request).await.map_err(|error| error.code)?;
+        Ok(response.decode_json::<ReservationReply>().unwrap().outcome.is_granted)
+    };
+    assert_eq!(reserve_commit(1, 60_001).await, Err(ErrorCode::InvalidArgument));
+    assert_eq!(reserve_commit(1, 60_000).await, Ok(true));
+    for (delay_s, expected) in [(59, false), (2, true)] {
+        tokio::time::sleep(Duration::from_secs(delay_s)).await;
+        assert_eq!(reserve_commit(2, 1000).await, Ok(expected));
+    }
 }

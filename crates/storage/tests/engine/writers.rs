@@ -154,3 +154,10 @@ async fn a_hinted_read_waits_for_the_commit_that_adds_its_page() {
     let wait = attachment.wait_for_lsn(&[0, 5], Lsn(2), Some(Lsn(1)), max_wait);
     assert_eq!(tokio::join!(wait, database.commit(create_additions(2, 6, [1]))).0, Ok(Lsn(2)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_with_epoch_zero_is_invalid() {
+    let (_cluster, _server, _, database) = start_cluster(create_small_config()).await;
+    let error = submit(&database, WriterEpoch::ZERO, 0, 1).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::InvalidArgument);
+}

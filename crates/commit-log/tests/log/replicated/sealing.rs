@@ -206,3 +206,21 @@ async fn older_header_does_not_truncate_a_replicated_log() {
     let error = cluster.seal_and_read(FIRST).await.unwrap_err();
     assert!(matches!(error, LogError::Corrupt { .. }), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn stale_sealer_does_not_report_a_trimmed_checkpoint_as_corruption() {
+    let cluster = Cluster::start().await;
+    cluster.measure_commits(1..=3).await;
+    advance_until_idle().await;
+    let filter = RequestFilter::new(RequestKind::Get, ".checkpoint").with_client("sealer");
+    let stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    let close_log = async {
+        stall.wait_until_reached().await;
+        cluster.log.mark_covered(FIRST, GENERATION, Coverage::All);
+        cluster.log.close().await.unwrap();
+        assert!(cluster.list_keys(".checkpoint").is_empty());
+        drop(stall);
+    };
+    let sealer = cluster.create_sealer();
+    assert_eq!(tokio::join!(sealer.seal(cluster.log.get_id()), close_log).0, Ok(()));
+}

@@ -112,3 +112,25 @@ async fn running_controllers_wait_until_the_right_head_is_back() {
     }
     assert!(!standby.is_finished());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tombstone_is_no_evidence_of_an_older_head() {
+    let (store, _) = create_store(FormatLevel::V1).await;
+    let mut tombstone = Manifest::new(DatabaseId(u128::MAX), PageSize::DEFAULT, None, None);
+    tombstone.mark_deleted();
+    create_manifest(&store.connect(), tombstone).await.unwrap();
+    let (catalog, _commits) = open_catalog(&store, "first").await;
+    assert_eq!(catalog.get_state().databases.len(), 1201);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_head_is_not_accepted_while_manifest_reads_fail() {
+    let (store, older_head) = create_store(FormatLevel::V1).await;
+    store.set_object(HEAD_KEY, older_head);
+    let filter = RequestFilter::new(RequestKind::Get, "databases/");
+    let failure = store.intercept_requests(filter, Interception::Fail);
+    let mut candidate = create_candidate(&store, "first").await;
+    assert!(timeout(Duration::from_secs(600), candidate.wait_for_leadership()).await.is_err());
+    drop(failure);
+    assert_eq!(expect_damage(&store).await, HEAD_KEY);
+}
