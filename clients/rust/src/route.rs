@@ -68,7 +68,7 @@ struct State {
     round: Round,
     /// Valid while `Route::is_failing` is set.
     failure_start: Instant,
-    /// When a request last failed because the database was unavailable.
+    /// When the database was last unavailable, or its connection was lost.
     last_failure_time: Option<Instant>,
     is_lookup_running: bool,
     last_lookup_start: Option<Instant>,
@@ -221,6 +221,9 @@ impl Route {
             };
             let mut state = self.state.lock();
             if Arc::ptr_eq(&state.endpoint, &endpoint) {
+                if state.connection.as_ref().is_some_and(Connection::is_closed) {
+                    state.last_failure_time = Some(Instant::now());
+                }
                 state.connection = result.as_ref().ok().cloned();
                 state.connection_count += 1;
                 return (round, result);
