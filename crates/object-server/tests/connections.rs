@@ -143,6 +143,21 @@ async fn a_copy_of_one_bucket_is_refused_with_the_original_of_the_other() {
         let bucket = connect_pair(main, (&remote, "log"), pairing_id);
         verify_cluster(&bucket, environment).await.unwrap();
     }
+
+    // After a move of either bucket, its former location is an outdated copy.
+    let expect_refusal =
+        async |main, log| match verify_cluster(&connect_pair(main, log, None), environment).await {
+            Err(VerificationError::UnconfirmedPairing { pairing_id, .. }) => pairing_id,
+            result => panic!("expected UnconfirmedPairing: {result:?}"),
+        };
+    expect_refusal(main, log).await;
+    let (moved_main, moved_log) = ((&live, "main-copy"), (&remote, "log"));
+    for pairing_id in [Some(expect_refusal(moved_main, moved_log).await), None] {
+        verify_cluster(&connect_pair(moved_main, moved_log, pairing_id), environment)
+            .await
+            .unwrap();
+        expect_refusal(main, moved_log).await;
+    }
 }
 
 #[tokio::test]

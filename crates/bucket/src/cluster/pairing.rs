@@ -2,8 +2,9 @@
 //!
 //! A copy of a bucket has the same content as the original, so only the configuration can show
 //! that a process combines a copy of one bucket with the original of the other. Both buckets record
-//! each accepted combination as an object. A new one that may share exactly one bucket with a
-//! recorded one needs the operator's confirmation.
+//! the accepted combination as an object. A new one that may share exactly one bucket with a
+//! recorded one needs the operator's confirmation, and replaces it, because the former location of
+//! a moved bucket is an outdated copy.
 
 use pagestore_types::compute_checksum;
 
@@ -52,16 +53,18 @@ impl Bucket {
     }
 
     /// Fails if one configured bucket may be a copy while the other is the original. Otherwise it
-    /// records their combination.
+    /// records their combination, and deletes every other that has one of their names.
     pub(super) async fn verify_pairing(&self) -> Result<()> {
         let Some(pairing) = self.get_pairing() else { return Ok(()) };
         let mut keys = Vec::new();
         for store in self.iter_first_stores() {
             keys.extend(store.list(PAIRING_PREFIX).await?.into_iter().map(|object| object.key));
         }
+        keys.retain(|key| *key != pairing.key && pairing.match_bucket_names(key).is_some());
+        keys.sort_unstable();
+        keys.dedup();
         let pairing_id = format!("pairing-{:08x}", compute_checksum(pairing.key.as_bytes()));
-        if !keys.contains(&pairing.key)
-            && pairing.confirmed_id.as_ref() != Some(&pairing_id)
+        if pairing.confirmed_id.as_ref() != Some(&pairing_id)
             && let Some(names) = keys.iter().find_map(|key| pairing.match_bucket_names(key))
         {
             let (main_name, log_name) = (names.0.to_owned(), names.1.to_owned());
@@ -69,6 +72,7 @@ impl Bucket {
         }
         for store in self.iter_first_stores() {
             store.put(&pairing.key, "accepted").await?;
+            store.delete(&keys).await?;
         }
         Ok(())
     }
