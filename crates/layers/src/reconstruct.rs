@@ -156,7 +156,7 @@ impl<'a> Search<'a> {
         source: &mut impl BlockSource<L>,
     ) {
         let descriptor = layer.get_descriptor();
-        let (page, layer_id) = (self.page, descriptor.name.id);
+        let (page, layer_id) = (self.page, layer.get_cache_id());
         if descriptor.stored_page_count == 0
             || !(descriptor.first_page..=descriptor.last_stored_page).contains(&page)
         {

@@ -295,14 +295,14 @@ async fn newer_database_or_log_format_is_refused_and_left_unchanged() {
     }
 }
 
-fn connect_to_bucket(cluster: &TestCluster) -> Bucket {
+pub(crate) fn connect_to_bucket(cluster: &TestCluster) -> Bucket {
     let url = cluster.processes.get_node(Role::ObjectServer, 0).get_url();
     let secrets = cluster.processes.get_secrets();
     Bucket::connect(&BucketConfig::new(url, &secrets.access_key_id, &secrets.secret_access_key))
         .unwrap()
 }
 
-async fn read_object(bucket: &Bucket, key: &str) -> Vec<u8> {
+pub(crate) async fn read_object(bucket: &Bucket, key: &str) -> Vec<u8> {
     bucket.get(key).await.unwrap().expect(key).content.into()
 }
 

@@ -21,7 +21,10 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::{process::Command, sync::OnceCell};
 
-use crate::support::{TestCluster, expect_failure, expect_success, wait_until};
+use crate::{
+    formats::{connect_to_bucket, read_object},
+    support::{TestCluster, expect_failure, expect_success, wait_until},
+};
 
 const MIB: usize = 1 << 20;
 
@@ -158,6 +161,24 @@ async fn overwrite_database(database: &Database, byte: u8) -> Lsn {
     records.push(0, Operation::Image { data: &vec![byte; database.get_page_size().as_usize()] });
     let writer = database.open_writer().await.unwrap();
     writer.submit(writer.get_submitted_lsn().next(), 1, records.finish()).unwrap().await.unwrap()
+}
+
+#[tokio::test]
+async fn cold_verification_detects_a_damaged_page_that_is_cached() {
+    let fixture = Fixture::start(1).await;
+    let content = fixture.create_file("pages", MIB / 2);
+    fixture.run_command("import pages").await;
+    fixture.open_database("pages").await.compact().await.unwrap();
+    fixture.run_command("verify pages pages").await;
+    let bucket = connect_to_bucket(&fixture.cluster);
+    let mut objects = bucket.list("databases/").await.unwrap();
+    objects.retain(|object| object.key.ends_with(".image"));
+    assert_eq!(objects.len(), 1);
+    let mut image = read_object(&bucket, &objects[0].key).await;
+    let offset = image.windows(32).position(|window| window == &content[100..132]).unwrap();
+    image[offset] ^= 1;
+    bucket.put(&objects[0].key, image).await.unwrap();
+    fixture.expect_failure("verify pages --cold", &objects[0].key).await;
 }
 
 #[tokio::test]
