@@ -275,3 +275,44 @@ A 680 MB commit that 0.1.0 had acknowledged was still being replayed after 69 s 
 run ended there.
 
 This pass did not try log servers, frozen disks, TLS, MinIO, defective gateways or power loss.
+
+## Safety checks of 0.2.0, second pass
+
+Another model that wrote none of the code reused the first pass's harness with an optimized build from about `fc7c2d1`, and with data on a
+virtual disk. It added a page model with all four record types, and an HTTP gateway that alters, caches, truncates or denies S3 requests.
+Other jobs saturated the machine, so the durations are not benchmarks.
+
+### What held
+
+| Input | Result |
+|---|---|
+| The scenarios of the first pass's fixes | Each is refused, or loses only what `cluster recover` reports. Commit times are within 0.1 s in eight cases of a wrong clock. |
+| A 680 MB commit of 16-byte writes that 0.1.0 stored with 8 GiB | A server with 2,048 MiB serves it after 152 s, with a peak of 1,882 MiB. 300 sampled pages are right, and the temporary layers are deleted. |
+| 203 streamed commits of 512-byte, 8 KiB and 64 KiB pages, with SIGKILL, SIGTERM, moves, new writers, compaction, resends and shrinks | Each is whole or absent, and none that was acknowledged is lost. 35,447 pages match the model, sparse ones included. |
+| 48 rounds of restore, export and verify on those sparse databases | The files match the model. `verify` reports a changed byte in a random page and in the last one. |
+| A stream's manifest CAS is delayed or loses its response, during SIGKILL, SIGTERM, a move, a new writer, a commit or a delete | All 12 cases have one outcome, which does not change later. |
+| Nine ways to end a stream without a commit | Its bytes are gone from the bucket within 40 s, and within 70 s if it was abandoned. |
+| 0.1.0 on the streamed commits and sparse images of a cluster that is not finalized | It reads and compacts them correctly. |
+| A gateway denies DELETE or LIST, reports versioning, or caches objects, 404s or listings; a bucket name in the URL | Servers and controllers refuse to start. |
+| 140 altered uploads, and 92 listings truncated without a token | No commit is lost, and a delete leaves only the tombstone. |
+| `describe`, `reserve_commit`, `find_version`, `read_changes` and a stream on a former owner | None succeeds. |
+| 300 flushed commits beside a corrupt image | All succeed. One page fails, and a metric names the object. |
+| Another database's layer list; one catalog chunk copied over another | The error names the object. No layer is deleted, and a recovery lists all 902 databases. |
+| Eight imports with a write through a shared mapping | Three fail, and five have a consistent state. |
+| SQLite readers with `max_lag_ms` and another token or timeout; a cached `pagestore_lsn()` statement | None of 600 reads misses a commit, and the LSN follows each one. |
+| `not_modified_since` for a page that a commit in flight adds | `lsn_not_durable`, and then the page |
+
+### What failed
+
+| Input | Result | Fix |
+|---|---|---|
+| The main bucket is moved and confirmed, and nodes then start with its former name | They were accepted and trimmed the shared log. The durable LSN fell from 6 to 3 without an error. | A confirmed pairing replaces the earlier ones. |
+| `db verify --cold` after a bit flip in a page of a layer object | It succeeded in five of five cases. An eviction changes a layer's cache id, but whole pages were looked up by its layer id. The existing test damaged only the summary. | The lookup uses the cache id. |
+
+### What cannot be detected
+
+These cases leave the same objects as a legitimate state, and [docs/recovery.md](../docs/recovery.md#what-cannot-be-detected) now lists them:
+a server on an outdated copy without a controller, a controller on an empty store, a tombstone replaced by a manifest whose layers all
+exist, and a manifest rolled back over a streamed commit before the next flush or compaction. The last lowered the durable LSN from 2 to 1.
+
+This pass did not try log servers, frozen disks, TLS, MinIO, virtual-hosted endpoints or power loss.
