@@ -290,6 +290,8 @@ impl<L: LayerHandle> LayerMap<L> {
 
 #[cfg(test)]
 mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
     use pagestore_manifest::ObjectName;
     use pagestore_types::{
         DatabaseId, Generation, LogId, Operation, Timestamp, envelope::FormatLevel,
@@ -322,6 +324,22 @@ mod tests {
             let files = map.list_visible_files(&(merged_page..=merged_page), Lsn(79));
             assert_eq!(files, [image, merged].map(Arc::new));
             map.check_invariants();
+        }
+    }
+
+    #[test]
+    fn the_invariant_check_accepts_overlapping_lsns_only_within_one_run() {
+        for (page, start_lsn, end_lsn, is_valid) in
+            [(0, 5, 8, true), (1, 0, 5, true), (0, 0, 5, false), (1, 3, 8, false)]
+        {
+            let mut older = create_file(LayerKind::UnpartitionedDelta, 0, 0, 5);
+            older.name.id.sequence = 0;
+            let newer = create_file(LayerKind::UnpartitionedDelta, page, start_lsn, end_lsn);
+            let flushed = CommitInfo { lsn: Lsn(8), time: Timestamp(0), page_count: 2 };
+            let mut map = LayerMap::new(PageSize::MIN, flushed, Lsn(8));
+            map.insert_files([older, newer].map(Arc::new));
+            let result = catch_unwind(AssertUnwindSafe(|| map.check_invariants()));
+            assert_eq!(result.is_ok(), is_valid, "page {page}, LSNs {start_lsn} to {end_lsn}");
         }
     }
 }

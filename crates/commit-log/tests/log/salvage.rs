@@ -76,6 +76,8 @@ async fn log_without_any_object_becomes_an_empty_sealed_log() {
 #[tokio::test(start_paused = true)]
 async fn write_in_flight_below_the_last_segment_is_fenced() {
     let fixture = create_log().await;
+    // The checkpoint deletes all segments below position 10.
+    advance_until_idle().await;
     let stall = fixture.intercept_owner_puts(&fixture.get_segment_key(10), Interception::Stall);
     let stalled_ticket = fixture.append(FIRST, create_small_commit(6));
     stall.wait_until_reached().await;
