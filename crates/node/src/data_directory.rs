@@ -24,7 +24,7 @@ pub fn claim_directory(
     has_unmarked_layout: impl FnOnce(&Path) -> io::Result<bool>,
 ) -> io::Result<()> {
     let directory = std::path::absolute(directory)?;
-    let created_count = directory.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    let created_count = count_missing_directories(&directory);
     DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
     let marker_path = directory.join(format!("pagestore-{role}.marker"));
     if marker_path.try_exists()? {
@@ -42,6 +42,11 @@ pub fn claim_directory(
     }
     File::create(marker_path)?.sync_all()?;
     directory.ancestors().take(created_count + 1).try_for_each(|path| File::open(path)?.sync_all())
+}
+
+/// Counts `directory` and its ancestors that do not exist. The parent of each needs an fsync.
+fn count_missing_directories(directory: &Path) -> usize {
+    directory.ancestors().take_while(|ancestor| !ancestor.exists()).count()
 }
 
 /// Lists `directory` without `lost+found`. Returns `None` if it is missing or is not a directory.
@@ -77,5 +82,13 @@ mod tests {
             claim_directory(directory.path(), "server", |_| Ok(is_recognized)).is_ok()
         });
         assert_eq!(results, [false, false, true, true]);
+    }
+
+    #[test]
+    fn every_directory_to_create_is_counted() {
+        let directory = tempfile::tempdir().unwrap();
+        for (path, expected) in [("", 0), ("a", 1), ("a/b", 2)] {
+            assert_eq!(count_missing_directories(&directory.path().join(path)), expected);
+        }
     }
 }

@@ -51,3 +51,15 @@ impl SecurityConfig {
         self.tls.check_listen_address(address)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_configuration_accepts_only_a_loopback_listen_address() {
+        let config = SecurityConfig::default();
+        config.check_listen_address("127.0.0.1:1".parse().unwrap()).unwrap();
+        config.check_listen_address("0.0.0.0:1".parse().unwrap()).unwrap_err();
+    }
+}

@@ -72,6 +72,19 @@ async fn a_replaced_process_does_not_fence_its_replacement() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_process_without_an_exclusive_id_replaces_only_one_with_the_same_address() {
+    for (port, is_replacement) in [(1, true), (2, false)] {
+        let (mut cluster, a, _, database) = start_cluster(create_manual_config()).await;
+        cluster.port = port;
+        let server = cluster.start_server("a", MemoryDisk::new()).await;
+        server.engine.set_exclusive_id(false);
+        let outcome = server.engine.attach(database.id, AttachMode::OnDemand).await;
+        assert_eq!(outcome.is_ok(), is_replacement, "port {port}");
+        assert_eq!(a.log.confirm_ownership().await.is_err(), is_replacement, "port {port}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stale_attach_loses_to_later_generations() {
     let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
     database.commit_additions(4).await;

@@ -99,6 +99,8 @@ pub struct Cluster {
     pub store: MemoryStore,
     pub config: StorageConfig,
     pub format_level: FormatLevel,
+    /// The port in the address of the next server.
+    pub port: u16,
     network: SimulatedNetwork,
     process_count: usize,
 }
@@ -121,6 +123,7 @@ impl Cluster {
             store,
             config,
             format_level: FormatLevel::LATEST,
+            port: 1,
             network: SimulatedNetwork::new(0),
             process_count: 0,
         }
@@ -132,7 +135,8 @@ impl Cluster {
         let bucket = self.store.connect_as(&client_name);
         bucket.raise_format_level(self.format_level);
         let environment = Environment::simulated(&self.network, name);
-        let address = ServerAddress { id: name.parse().unwrap(), address: format!("{name}:1") };
+        let address =
+            ServerAddress { id: name.parse().unwrap(), address: format!("{name}:{}", self.port) };
         let log = CommitLog::create(
             bucket.clone(),
             environment.clone(),
