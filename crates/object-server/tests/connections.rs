@@ -158,6 +158,20 @@ async fn a_copy_of_one_bucket_is_refused_with_the_original_of_the_other() {
             .unwrap();
         expect_refusal(main, moved_log).await;
     }
+
+    // A used confirmation cannot undo a later move, even one back to the former location.
+    let mut previous_bucket = None;
+    for location in [main, moved_main, main] {
+        let pairing_id = expect_refusal(location, moved_log).await;
+        let bucket = connect_pair(location, moved_log, Some(pairing_id));
+        for _ in 0..2 {
+            verify_cluster(&bucket, environment).await.unwrap();
+        }
+        if let Some(outdated_bucket) = previous_bucket.replace(bucket) {
+            let error = verify_cluster(&outdated_bucket, environment).await.unwrap_err();
+            assert!(matches!(error, VerificationError::UnconfirmedPairing { .. }), "{error}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -5,6 +5,11 @@
 //! the accepted combination as an object. A new one that may share exactly one bucket with a
 //! recorded one needs the operator's confirmation, and replaces it, because the former location of
 //! a moved bucket is an outdated copy.
+//!
+//! A confirmation id is valid once: it covers the records that it replaces, and each record
+//! contains its own id. An id that remains in a configuration file thus cannot undo a later move.
+
+use std::collections::BTreeSet;
 
 use pagestore_types::compute_checksum;
 
@@ -56,14 +61,24 @@ impl Bucket {
     /// records their combination, and deletes every other that has one of their names.
     pub(super) async fn verify_pairing(&self) -> Result<()> {
         let Some(pairing) = self.get_pairing() else { return Ok(()) };
-        let mut keys = Vec::new();
+        let mut replaced_records = BTreeSet::new();
         for store in self.iter_first_stores() {
-            keys.extend(store.list(PAIRING_PREFIX).await?.into_iter().map(|object| object.key));
+            for key in store.list(PAIRING_PREFIX).await?.into_iter().map(|object| object.key) {
+                if key != pairing.key
+                    && pairing.match_bucket_names(&key).is_some()
+                    && let Some(object) = store.get(&key).await?
+                {
+                    replaced_records.insert((key, compute_checksum(&object.content)));
+                }
+            }
         }
-        keys.retain(|key| *key != pairing.key && pairing.match_bucket_names(key).is_some());
-        keys.sort_unstable();
+        let id_input = (replaced_records.iter())
+            .fold(pairing.key.clone(), |input, (key, checksum)| {
+                format!("{input} {key} {checksum}")
+            });
+        let pairing_id = format!("pairing-{:08x}", compute_checksum(id_input.as_bytes()));
+        let mut keys: Vec<_> = replaced_records.into_iter().map(|(key, _)| key).collect();
         keys.dedup();
-        let pairing_id = format!("pairing-{:08x}", compute_checksum(pairing.key.as_bytes()));
         if pairing.confirmed_id.as_ref() != Some(&pairing_id)
             && let Some(names) = keys.iter().find_map(|key| pairing.match_bucket_names(key))
         {
@@ -71,7 +86,9 @@ impl Bucket {
             return Err(VerificationError::UnconfirmedPairing { main_name, log_name, pairing_id });
         }
         for store in self.iter_first_stores() {
-            store.put(&pairing.key, "accepted").await?;
+            if !keys.is_empty() || store.get(&pairing.key).await?.is_none() {
+                store.put(&pairing.key, pairing_id.clone().into_bytes()).await?;
+            }
             store.delete(&keys).await?;
         }
         Ok(())
