@@ -253,7 +253,10 @@ fn describe_catalog_repair(repair: &CatalogRepair) -> Vec<Finding> {
         ),
     };
     let describe_renaming = |(id, name): &(DatabaseId, _)| {
-        let detail = format!("its new name is {name}; its commits are unaffected");
+        let detail = format!(
+            "its new name is {name}; check its content, because it may be a deleted database \
+             whose older manifest was restored"
+        );
         Finding::new(Outcome::PossibleLoss, key, "the name of a database is lost", detail)
             .with_database(*id, None)
     };
