@@ -216,10 +216,6 @@ impl Connection {
         context: &mut Context<'_>,
         grant_time: Option<Instant>,
     ) -> Poll<Result<TurnOutcome, ApiError>> {
-        // Reads that wait for earlier fetches are a backlog too.
-        if grant_time.is_none() && self.reads.count_queued_reads() > 0 {
-            return Poll::Ready(Ok(TurnOutcome::Backlog));
-        }
         // A full socket does not end a backlog, and earns no larger quantum.
         self.turn =
             Turn::start(grant_time.or_else(|| self.output_block_time.map(|_| Instant::now())));

@@ -24,8 +24,8 @@ use crate::state::get_wait_timeout;
 /// A connection starts no further fetch while this many page bytes are being fetched.
 const MAX_FETCH_BYTES: usize = 4 << 20;
 
-/// A page that misses the cache costs a reactor about as much as sending this many bytes.
-const PAGE_FETCH_COST_BYTES: usize = 32 << 10;
+/// Starting the fetch of a page costs a reactor about as much as sending this many bytes.
+const PAGE_FETCH_COST_BYTES: usize = 12 << 10;
 
 /// Even a read that must not wait for its LSN waits this long for an attach, which is also how it
 /// learns that the database is deleted or elsewhere.

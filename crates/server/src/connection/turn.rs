@@ -10,7 +10,7 @@ const BURST_QUANTUM_BYTES: usize = 320 << 10;
 /// The work of a turn that continues a backlog: one byte per nanosecond that connections without a
 /// backlog took before it, within this range. Those then wait for one short turn, and cannot starve
 /// the others. Below 128 KiB, the system calls of a turn lower the throughput by a quarter.
-const BACKLOG_QUANTUM_BYTES: RangeInclusive<usize> = 128 << 10..=512 << 10;
+const BACKLOG_QUANTUM_BYTES: RangeInclusive<usize> = 128 << 10..=2 << 20;
 /// About the rate at which a reactor sends cached pages.
 const BYTES_PER_NS: usize = 2;
 /// A page may need a replay, so its size says little about its cost. Lookups are also limited by time.
