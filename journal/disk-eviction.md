@@ -39,7 +39,7 @@ Alternating runs on fresh seeds, 1e0168b against 0ab515f. Times are p99 in ms.
 
 The two worse runs each had one stall, in the second of the first shift. That commit also unlinked files at once,
 without shrinking them first, whenever 128 were waiting, and the discards probably stalled the disk. Such unlinks now
-wait. [Performance](../docs/performance.md) has the runs since then.
+wait. [measurements-0.1.0.md](measurements-0.1.0.md) has the runs since then.
 
 The second of a shift remains slow: all 30,000 reads/s go to object storage until about 400 MB have arrived.
 

@@ -110,3 +110,49 @@ The first 3 to 5 s, while the cache is cold, build a backlog of 1 to 3 s. Afterw
 have the slack for a p99 of 2 ms. A second disk for the object server would remove over half of the writes.
 That is not enough: in one local run of 30 s with objects on tmpfs, read p99 from 3 s on was 10 to 26 ms, the disk was still 96% busy, and bulk commits were 11 s behind.
 At half the rate on one disk, a trace showed that reads above 2 ms were issued behind about 1.2 MB of writes and 0.3 MB of discards, against 0.2 and 0.07 MB for reads below 1 ms.
+
+## With the scheduler, and without the ingest pacer
+
+The first version with one scheduler and one memory pool collapsed. Each row is one local run of about 25 s with objects on tmpfs, and includes
+the rows above it. Most runs shared the machine with compilers, and each had several changes, so **no change was measured by itself**.
+
+| Changes | Reads served, k/s of 150 | Ingest, MB/s of 205 | Cache, MiB | Observation |
+|---|---|---|---|---|
+| None; refused reads are not retried | 68 to 131 | 93 to 220 | 630 to 890 | 1.4 M reads refused. 46 layers of the load got no local copy. |
+| Retries as documented, [chunk groups](read-cache.md#chunk-groups), pieces of 256 KiB | 11 to 127 | 20 to 233 | 660 to 1,120 | A "saturated" disk did 100 reads/s. |
+| A task per waiting read, no overflow to the store, 2 s for a local copy's memory | 34 to 89 | 55 to 199 | 770 to 1,020 | No reads from the store, but 11,000 disk reads/s at 0.2 ms. |
+| **A queue per reactor**, and [shrinking by address](heap.md#shrinking-the-cache-by-address) | 88 to 156 | 152 to 212 | 750 to 1,080 | The disk is really saturated, at 45,000 to 72,000 reads/s. Compaction falls behind. |
+| Compactions release memory layers and yield for 1 ms, not 4; 7,500 open files, not 2,500 | 150 until the shift | 205 | 1,150 to 1,330 | p99 0.5 to 1.7 ms from 1 to 16 s. After the shift at 20 s, 200,000 refusals/s and no recovery. |
+| Bounded retries, file buffers that compactions cannot exhaust, fewer sweeps | 124 to 163 | 205 | 970 to 1,240 | It recovers from a backlog at full ingest. |
+
+**Why one queue failed.** A permit was granted to a future that only its connection polls, and that connection waited for a turn. With a task per
+read, the permits piled up at the reactor with the longest run queue instead, and each read took one lock a dozen times. A reactor now starts its
+next queued read when it collects a completion.
+
+**Retries.** Faster backoff still left 300,000 refusals/s, because the backlog was large. A delay in proportion to the backlog cut them to
+under 90,000, but reads then slept for up to 30 s after the recovery. Now 64 calls of a database retry at once, and each completion starts the next.
+
+### Against 0.1.0
+
+Three alternating runs of 28 s on an otherwise idle machine:
+
+| p99 from 3 s on, ms | 0.1.0 | ba3ea00 |
+|---|---|---|
+| Large databases' reads | 9.4; 43; 19 | 312; 10.5; 4,099 |
+| Medium databases' reads | 19; 55; 39 | 20; 4.5; 57 |
+| Small databases' reads | 9.7; 31; 9.7 | 6.0; 4.1; 7.2 |
+| Bulk commits | 12,806; 14,544; 9,335 | 41; 35; 2,571 |
+| Pages that needed I/O, M | 1.48; 1.51; 1.49 | 1.34; 1.29; 1.38 |
+
+Neither passes. 0.1.0 gave up the bulk commits, and the scheduler gives up the reads of the heaviest databases. Afterwards the turns of a connection with a
+backlog were made longer, since by calculation they carried less than the busiest database's rate. [Performance](../docs/performance.md) has that version.
+
+### What still limits it
+
+- The disk does 42,000 to 54,000 reads/s, 220 MB/s of compaction reads, 230 MB/s of writes and 50 MB/s of discards. By the costs above that is 70 to 85% of its
+  time. A shift of the working set needs more than the rest, and the disk's capacity varies by a third with the host.
+- A backlog feeds itself. Compactions hold their buffers longer, the cache loses 200 to 300 MiB, and more reads miss.
+- A reactor spends 54% in the kernel: 24% sending, 14% submitting reads, 11% waiting and 8% receiving. Finding and replaying pages takes 22%.
+
+Not built: a slab allocator for cached pages, which would save the 6.5% that their size class wastes; reading ahead in a database that has just become busy; and
+a cache of each page's latest version, estimated at 15% of a reactor's time, which would hold changed pages twice for reads of history.

@@ -91,3 +91,14 @@ of two alternating pairs. Huge pages stay.
 
 A run with the resident size beside the p99 of each second confirms the cause. While the scan made the heap grow from 923 to 1,801 MiB, the
 others' p99 was 0.71 and 0.69 ms. In the next two seconds of the same scan it was 0.22 and 0.24 ms, as it was without the scan.
+
+## Shrinking the cache by address
+
+With one memory pool, the cache shrinks whenever commits or jobs need memory. On `reference-disk` it evicted scattered blocks, so large allocations
+found no room: 320 MiB of the heap were holes, while 295 MiB were mapped beyond it. The resulting purge left 2 to 4% of the memory in huge pages.
+64 MiB more headroom, with a heap that was 60 MiB larger, changed nothing.
+
+jemalloc prefers the lowest free address. After a loss of a sixteenth, the cache therefore evicts the entries with the highest addresses, whatever their worth.
+In the six later runs that were sampled, some deeply overloaded, 99% of the memory stayed in huge pages. The cost is that a sweep evicts useful entries.
+
+A compaction also kept its version of the layer map, and with it memory layers that were flushed and no longer counted. It now drops them.

@@ -45,7 +45,7 @@ One client at 300 commits/s with no added latency had a p50 of 0.55, 0.66 and 1.
 
 ## Open
 
-The interval later became 1.25 ms, and `docs/performance.md` has the p99 on a quiet machine. With no added
+The interval later became 1.25 ms, and [measurements-0.1.0.md](measurements-0.1.0.md) has the p99 on a quiet machine. With no added
 store latency, a 40 MB/s sender's backlog may stay below 64 KiB, and checkpoints would then copy its data.
 
 ## The log alone, with the first defaults

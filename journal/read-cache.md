@@ -54,3 +54,16 @@ byte among a few adjacent slots. This simulation has the reads of `reference-dis
 
 So capacity gives 26%, and the policy 4%, or 17% while the cache warms up. Without the prior, sampling is worse than the library. The reason
 for the change is the capacity that one pool frees.
+
+## Chunk groups
+
+A read of a rarely written page in a busy database needs a chunk of a few hundred bytes from each of up to 16 deltas. By a model of `reference-disk`, that is
+28,000 disk reads/s if no chunk is cached. An entry for each chunk needs 70,000 insertions/s, with 192 bytes of overhead each.
+
+| Option | Verdict |
+|---|---|
+| Keep the busy databases' pages current at each flush | An estimated 335 MB and 20 s of warm-up, and no help for history. Not built. |
+| **One entry for the small chunks of each 16 KiB of a new file, as stored** | Chosen. A page miss then took 1.0 to 1.3 disk reads while compaction kept up. Not measured by itself. |
+
+A miss does not bring a group back, so eviction counts it three times. In a full cache, a reconstructed page is kept only if the work that it saves is
+worth more than the disk reads of what it would displace.

@@ -8,7 +8,7 @@ On `reference-resident` the median read took 0.2 ms, but p99 was 11 to 39 ms, wi
 Every figure below is the p99 of the large databases' reads in **one** run of 13 to 42 s. "Quiet" is a
 machine that ran nothing else, and "shared" one that had compilers on seven other CPUs. Runs of one
 build on the shared machine differed by up to three times, so only the order of magnitude is firm.
-`docs/performance.md` has the repeated measurements.
+[measurements-0.1.0.md](measurements-0.1.0.md) has the repeated measurements.
 
 ## Scheduling alone (quiet, before the heap was populated ahead)
 
