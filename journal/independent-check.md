@@ -316,3 +316,37 @@ a server on an outdated copy without a controller, a controller on an empty stor
 exist, and a manifest rolled back over a streamed commit before the next flush or compaction. The last lowered the durable LSN from 2 to 1.
 
 This pass did not try log servers, frozen disks, TLS, MinIO, virtual-hosted endpoints or power loss.
+
+## Safety checks of 0.2.0, third pass
+
+A third model that wrote none of the code reused the harness and the page model, with separate processes and data on a virtual disk.
+The cache, pairing, `verify` and flipped pack scenarios ran on `065c6ea` with the fixes below. The others ran on the second pass's last
+build, which had both of its fixes. Each scenario took less than 40 s on a saturated machine.
+
+### What held
+
+| Input | Result |
+|---|---|
+| 6,307 faults in cached files: removed, emptied, truncated, zeroed, shifted by 8 KiB, or replaced wholly or partly by an older file, a sibling or another database's. The server was running, killed or newly attached, with direct and buffered I/O, and at both format levels. | All 221,956 pages match the model, and 149 compactions of those files succeed. The server logs each file that it drops. |
+| `db verify --cold` after a move, a move back or a restart, with a flipped, zeroed, truncated, removed or foreign layer object | All 8 cases fail and name the object, and succeed once it is restored. |
+| The former names after two moves of the main bucket, or a move of each bucket | They are refused, and no commit is lost. |
+| With log servers: a missing or older header, missing or flipped packs, a missing checkpoint, or a rollback of all log objects | `data_corrupt` names the object, and the durable LSN after `cluster recover` matches its report. |
+| With log servers: a header is missing, truncated or another log's for 6 s, and is then restored | The log servers keep the segments in all 6 cases, and no commit is lost. |
+| Finalization while a 0.1.0 server and a 0.1.0 standby are suspended | It is refused until the server is down. After they resume, a queued commit is refused and both exit. |
+| TLS with a wrong host name, another CA, no CA, plaintext or version 1.1 | Each is refused. A server with a wrong certificate is listed as `unreachable`. |
+| Reads on three servers during 78 races of a move with a delete | 2,465 pages match, and no read that starts after the deletion succeeds. Only tombstones remain in the bucket. In the run that waited for it, the destination removed its prefetched files within 13 s of the last delete. |
+
+### What failed
+
+| Input | Result | Fix |
+|---|---|---|
+| The main bucket moves twice, and nodes start with the configuration of the first move, including its `s3_confirm_pairing` | They were accepted and trimmed the shared log. The durable LSN fell from 6 to 3 without an error. | A confirmation id covers the pairings that it replaces, so it is valid once. |
+| `cluster recover` after a tombstone is replaced by an older manifest | It reported that the commits of `recovered-<id>` were unaffected. | It says that the database may have been deleted. |
+
+### Not fixed
+
+If the header of a replicated log is lost, `cluster recover` does not use the segments that only the log servers have. It recovered
+LSN 3 of 6, and reported the possible loss.
+
+This pass did not try damaged log server journals, frozen disks, TLS to the object store or log servers, expired certificates, MinIO or
+power loss. Nobody else has reviewed its two fixes.
