@@ -266,4 +266,19 @@ mod tests {
         map.insert_files([1, 2, 3].map(create_delta));
         assert_eq!(map.list_garbage(), []);
     }
+
+    #[test]
+    fn expired_empty_delta_is_garbage_but_the_newest_empty_image_is_not() {
+        let delta_kind = LayerKind::Delta { partition_start: 0 };
+        for (kind, start_lsn, expected_count) in [(delta_kind, 0, 1), (LayerKind::Image, 1, 0)] {
+            let file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
+            let id = LayerId { log_id: LogId(1), sequence: 1 };
+            let name = ObjectName { generation: Generation(1), id };
+            let (lsns, table) = ((Lsn(start_lsn), Lsn(1)), CommitTable::default());
+            let flushed = CommitInfo { lsn: Lsn(2), time: Timestamp(0), page_count: 1 };
+            let mut map = LayerMap::new(PageSize::MIN, flushed, Lsn(2));
+            map.insert_files([Arc::new(file.finish(DatabaseId(1), name, kind, lsns, &table).0)]);
+            assert_eq!(map.list_garbage().len(), expected_count, "{kind:?}");
+        }
+    }
 }

@@ -113,3 +113,20 @@ impl Manifest {
         };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ownership_requires_an_owner_and_the_same_generation() {
+        let mut manifest = Manifest::new(DatabaseId(1), PageSize::DEFAULT, None, None);
+        let generation = manifest.generation;
+        assert!(!manifest.is_owned_in(generation));
+        let server = ServerAddress { id: "server".parse().unwrap(), address: "host:1".into() };
+        manifest.ownership = Ownership::Owned { server, log_id: LogId(1) };
+        assert!(manifest.is_owned_in(generation));
+        manifest.generation = generation.next();
+        assert!(!manifest.is_owned_in(generation));
+    }
+}
