@@ -271,3 +271,19 @@ async fn after_a_failover_that_finds_damage_requests_name_it_until_it_is_repaire
     database.attach(&b).await;
     database.verify(&[0]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_manifest_of_another_database_is_an_error_until_it_is_restored() {
+    let (mut cluster, server, _, mut database) = start_cluster(create_manual_config()).await;
+    let other_key = get_manifest_key(cluster.create_database(&server).await.id);
+    database.create_deltas(2).await;
+    let server = cluster.crash_and_restart(&server, false).await;
+    let key = get_manifest_key(database.id);
+    let content = cluster.store.get_object(&key).unwrap();
+
+    cluster.store.set_object(&key, cluster.store.get_object(&other_key).unwrap());
+    assert_damage(server.engine.attach(database.id, AttachMode::OnDemand).await, &key);
+    wait_for_background_work().await;
+    cluster.store.set_object(&key, content);
+    cluster.verify_after_crash(&server, &mut database).await;
+}
