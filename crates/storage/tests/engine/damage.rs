@@ -287,3 +287,15 @@ async fn the_manifest_of_another_database_is_an_error_until_it_is_restored() {
     cluster.store.set_object(&key, content);
     cluster.verify_after_crash(&server, &mut database).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_older_manifest_with_the_same_layers_is_detected_by_its_version() {
+    let (cluster, server, _, database) = start_cluster(create_manual_config()).await;
+    let key = get_manifest_key(database.id);
+    let older_content = cluster.store.get_object(&key).unwrap();
+    database.attachment.set_retention(Some(2000)).await.unwrap();
+    cluster.store.set_object(&key, older_content);
+    assert!(database.attachment.set_retention(Some(1000)).await.is_err());
+    wait_for_background_work().await;
+    assert_damage(server.engine.attach(database.id, AttachMode::OnDemand).await, &key);
+}
