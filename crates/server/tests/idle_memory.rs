@@ -71,9 +71,6 @@ async fn idle_databases_and_connections_retain_little_memory() {
         assert_eq!(client.get_durable_lsn(ids[index]).await, 1);
     })
     .await;
-    // An attach loads a small database's layers into the block cache, which can evict them.
-    let cache_bytes = node.server.get_engine().get_statistics().cache_bytes as usize / SAMPLE_COUNT;
-    let database_bytes = database_bytes - cache_bytes;
 
     // This includes the client's end of each connection.
     let mut clients = Vec::with_capacity(SAMPLE_COUNT);
