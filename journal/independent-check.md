@@ -350,3 +350,54 @@ LSN 3 of 6, and reported the possible loss.
 
 This pass did not try damaged log server journals, frozen disks, TLS to the object store or log servers, expired certificates, MinIO or
 power loss. Nobody else has reviewed its two fixes.
+
+## The replicated log and streamed commits on separate machines
+
+Another reviewer who wrote none of the code wrote a Python client from `docs/protocol.md`, and a checker. Debug builds ran on eleven virtual
+machines: three servers, four log servers in three zones, two controllers, one object server with a median latency of 10 ms, and the clients.
+About 200 databases had competing writers, resends, moves, drains, and deletes with recreation. Commits had up to about 300 MB. Former owners got
+requests too. All requests and responses, also late ones, were recorded on one monotonic clock.
+
+The checker derives each log from the recorded epochs and replays it. It checks P1, P2, fencing, deletion, lookups, that no version expires early,
+and that the history explains each database request's error unless it is retryable. It reported all eight falsified histories.
+
+Every 7 s, a random scenario combined several faults: the owner and one member's disk; an empty, old, corrupt or truncated journal while only
+one other member had the tail; a kill, pause or partition timed for an ensemble change or a seal; an owner that reached only clients and log
+servers; delayed header writes; store outages and errors; SIGTERM; or a clock that was wrong by 600 s. All ten nodes lost power together
+four times per run, or twice without log servers. The last time, the caches were erased, and every live database was then read in full.
+
+| Commit | Duration | Faults | Destination changes | Requests | Commits | Of these, streams | Pages compared | Longest SIGTERM | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| `d7fad5a` | 420 s | 195 | 172 | 1,900,196 | 1,060,978 | 0 | 2,720,874 | 12.6 s | 0 |
+| `e4b8918` | 420 s | 166 | 152 | 2,086,431 | 1,038,468 | 15,989 | 3,171,556 | 4.6 s | 0 |
+| `e4b8918`, no log servers | 200 s | 55 | 0 | 710,799 | 204,964 | 8,188 | 1,402,172 | 6.1 s | 0 |
+| `c9b140a` | 330 s | 161 | 142 | 1,560,449 | 706,332 | 24,826 | 2,425,682 | 5.0 s | 0 |
+
+No process panicked or exited by itself. The last run drew no clock fault. The table omits two kinds of correct refusal that the checker
+reported: 52 moves to a drained server in the first run, for which it then got a rule, and 1,546 commits in the second, whose parts the
+client had interleaved with those of other commits.
+
+| Directed check on `e4b8918` | Result |
+|---|---|
+| The store is unreachable for 70 s | 108,014 small commits are acknowledged, each within 1 s, and no stream is. |
+| A power loss, with one journal erased and another truncated | `data_corrupt` names both. After `cluster recover`, up to 128 pages of each of 158 databases match a prefix of its log. The report names all 52 that lost commits. |
+| Three streams without a part, on a server with 6 GiB | **They blocked every other stream for 60 s,** also after their writers were fenced. At `c9b140a`, 30 block none. A client that keeps sending parts still keeps its memory. |
+
+A former owner also serves exact reads of a deleted database directly after a suspension, which `docs/guarantees.md` now says. A review of the
+owner, sealer and member code against the model's rules found no deviation that affects safety.
+
+The check does not cover P3, P5, leaks, listings, holds, the change feed, TLS, tokens, mixed releases, memory snapshots, a failed `fdatasync` or a
+full disk. Its power loss keeps direct writes, so it does not show that a log server waits for `fdatasync`.
+
+### Changed fault tests
+
+The reviewer compared the existing tests of `d72b700` with those of `c9b140a`, and read `265c0a5`. These had become weaker:
+
+| Test | Change | State |
+|---|---|---|
+| Stuck tasks, and a client that never reads | They covered only a release without a read period, which moves now have. | They cover both. |
+| `idle_server_learns_from_a_heartbeat_that_it_is_fenced` | A test of another mechanism replaced it. | Both exist. |
+| The simulation's leak check | With late uploads, every leak had 550 s instead of 150 s. | Only orphaned layers have. |
+| `idle_databases_and_connections_retain_little_memory` | It excluded the cache, which hid a regression. | It counts the cache again. |
+| `a_commit_that_exceeds_the_memory_budget_throttles_only_large_commits` | Small commits may add 202,000 bytes instead of 30,000, and the refused commit is larger. | Unchanged: a large commit is now charged separately, and the bound is the budget plus 1%. |
+| `a_prefetched_destination_reads_nothing_from_object_storage` | A second prefetch after the move would hide an attach that drops the files. | Unchanged |
