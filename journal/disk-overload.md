@@ -145,7 +145,8 @@ Three alternating runs of 28 s on an otherwise idle machine:
 | Pages that needed I/O, M | 1.48; 1.51; 1.49 | 1.34; 1.29; 1.38 |
 
 Neither passes. 0.1.0 gave up the bulk commits, and the scheduler gives up the reads of the heaviest databases. Afterwards the turns of a connection with a
-backlog were made longer, since by calculation they carried less than the busiest database's rate. [Performance](../docs/performance.md) has that version.
+backlog were made longer, since by calculation they carried less than the busiest database's rate. In three [full runs](../docs/performance.md) of that
+version, the large databases' p99 was 6.1, 1,589 and 722 ms, so a gain is not established. The move of a busy database started a backlog in all three.
 
 ### What still limits it
 
