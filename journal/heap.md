@@ -102,3 +102,18 @@ jemalloc prefers the lowest free address. After a loss of a sixteenth, the cache
 In the six later runs that were sampled, some deeply overloaded, 99% of the memory stayed in huge pages. The cost is that a sweep evicts useful entries.
 
 A compaction also kept its version of the layer map, and with it memory layers that were flushed and no longer counted. It now drops them.
+
+## A host that takes memory back
+
+On a machine that keeps its memory, `reference-resident` is as fast as in 0.1.0. On one that returns free memory to its host, both releases
+miss its thresholds in the first 10 s, and bulk commits are now often much slower. These are runs of 15 s at `e5c94f9`, in varying order:
+
+| Build | Large reads p99, ms | Bulk commits p99, ms |
+|---|---|---|
+| 0.1.0 | 7.3; 3.4; 1.2 | 66; 44; 34 |
+| 0.2.0 | 11.3; 11.3; 0.99 | 1,026; 1,597; 33 |
+| 0.2.0 without faulting in memory for a takeover | 0.42; 5.9; 6.6 | 33; 856; 960 |
+
+The first round suggested that the second server's preparation for a takeover was the cause, and the other two refuted that. Two full runs
+of 0.2.0 there met 8 and 5 of 16 thresholds. The cause is not known. A flush that waits for the memory of earlier local copies is the next
+candidate.
