@@ -20,6 +20,8 @@ pub(crate) fn search_commit_table<L: LayerHandle>(
     source: &mut impl BlockSource<L>,
     is_at_or_before: impl Fn(Lsn, Timestamp) -> bool,
 ) -> Option<CommitInfo> {
+    let end_lsn = layer.get_descriptor().end_lsn;
+    let is_at_or_before = |lsn, time| lsn <= end_lsn && is_at_or_before(lsn, time);
     let summary = source.get_summary(layer)?;
     let blocks = &summary.commit_blocks;
     let count = blocks.partition_point(|block| is_at_or_before(block.first_lsn, block.first_time));
@@ -115,6 +117,7 @@ impl<L: LayerHandle> LayerMap<L> {
         if !self.shrink_layers.is_empty() {
             for layer in self.iter_shrink_layers(page, floor_lsn, lsn) {
                 let summary = source.get_summary(layer)?;
+                let lsn = lsn.min(layer.get_descriptor().end_lsn);
                 if let Some(shrink_lsn) = summary.shrinks.find_last_drop(page, lsn) {
                     return Some(shrink_lsn.max(floor_lsn));
                 }

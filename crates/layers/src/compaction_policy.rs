@@ -115,7 +115,8 @@ impl CompactionPolicy {
         is_forced: bool,
     ) -> Option<CompactionJob<L>> {
         let deltas: Vec<_> = map.recent_deltas.iter().collect();
-        let has_expired = deltas.first()?.get_descriptor().start_lsn < map.oldest_lsn;
+        let has_expired = deltas.first()?.get_descriptor().start_lsn < map.oldest_lsn
+            && map.has_expired_history();
         if !is_forced && !has_expired && split_runs(&deltas).count() < self.merge_run_count {
             return None;
         }

@@ -359,6 +359,7 @@ impl LayerFileWriter {
             byte_count: (self.piece_offset + self.content.len()) as u64,
             summary,
             commits,
+            origin: None,
         };
         self.content.shrink_to_fit();
         self.full_pieces.push(self.content.into());

@@ -147,6 +147,7 @@ pub fn rebuild_descriptor(
         byte_count: content.len() as u64,
         summary: file.summary,
         commits: table.summarize(&file.shrinks),
+        origin: None,
     };
     Ok((descriptor, file))
 }

@@ -52,6 +52,8 @@ pub struct LayerMap<L> {
     pub page_size: PageSize,
     /// Reads below this LSN are refused.
     pub oldest_lsn: Lsn,
+    /// The LSN at which the database was branched from its parent, or 0.
+    pub branch_lsn: Lsn,
     /// Garbage collection has examined the files that end at or below this LSN.
     pub collected_lsn: Lsn,
     /// The last commit that the files hold.
@@ -96,6 +98,7 @@ impl<L: LayerHandle> LayerMap<L> {
         Self {
             page_size,
             oldest_lsn,
+            branch_lsn: Lsn::ZERO,
             collected_lsn: Lsn::ZERO,
             flushed,
             memory_layers: Vec::new(),

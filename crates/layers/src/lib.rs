@@ -6,6 +6,7 @@
 //! the same code.
 
 mod block;
+mod branch;
 mod change_search;
 mod checksum;
 mod commit_search;

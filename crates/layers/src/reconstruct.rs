@@ -169,14 +169,19 @@ impl<'a> Search<'a> {
         if !summary.page_filter.may_contain(page) {
             return;
         }
+        // A truncated file continues with records of another database.
+        let lsn = self.lsn.min(descriptor.end_lsn);
         let is_wholly_applied = floor_lsn <= descriptor.start_lsn && descriptor.end_lsn <= self.lsn;
-        let mut base_key = is_wholly_applied.then(|| BaseKey::for_file(layer_id, page));
+        let mut base_key = is_wholly_applied.then(|| match descriptor.is_truncated() {
+            true => BaseKey { layer_id, page, position: lsn.0 },
+            false => BaseKey::for_file(layer_id, page),
+        });
         self.base = base_key.and_then(|key| source.get_base(Some(layer), key));
         if self.base.is_some() {
             self.has_ended = true;
             return;
         }
-        let outcome = source.visit_chunks(layer, &summary, page, self.lsn, |source, entry| {
+        let outcome = source.visit_chunks(layer, &summary, page, lsn, |source, entry| {
             let (first_lsn, chunk) = (entry.get_first_lsn(), source.get_chunk(layer, entry));
             if entry.has_image() && first_lsn > floor_lsn {
                 self.base = chunk.as_ref().and_then(Chunk::get_image).cloned();
@@ -184,13 +189,8 @@ impl<'a> Search<'a> {
             }
             match chunk {
                 Some(chunk) => {
-                    let records = ChunkRecords {
-                        chunk,
-                        first_lsn,
-                        floor_lsn,
-                        lsn: self.lsn,
-                        applied_count: 0,
-                    };
+                    let records =
+                        ChunkRecords { chunk, first_lsn, floor_lsn, lsn, applied_count: 0 };
                     self.chunk_steps.push(ChunkStep { records, base_key: base_key.take() });
                 }
                 None => self.is_incomplete = true,

@@ -16,7 +16,8 @@ use crate::{
 pub struct BaseKey {
     pub layer_id: LayerId,
     pub page: u64,
-    /// In a memory layer: the count of the page's records that are applied.
+    /// In a memory layer: the count of the page's records that are applied. In a truncated
+    /// file: its `end_lsn`.
     pub position: u64,
 }
 
@@ -112,7 +113,8 @@ pub trait BlockSource<L: LayerHandle> {
         let blocks: Vec<_> =
             blocks.map(|block| self.get_commits(layer, block.get_address())).collect();
         let entries = blocks.into_iter().collect::<Option<Vec<_>>>()?.concat();
-        Some(entries.into_iter().map(CommitInfo::from).collect())
+        let commits = entries.into_iter().map(CommitInfo::from);
+        Some(commits.take_while(|commit| commit.lsn <= layer.get_descriptor().end_lsn).collect())
     }
 
     /// Passes the chunks of `page` that start at or before `lsn` to `visit`, newest first, until

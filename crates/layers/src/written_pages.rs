@@ -84,7 +84,8 @@ fn search_file<L: LayerHandle>(
     let blocks = &summary.index_blocks;
     let start = blocks.partition_point(|block| block.first_page <= first_page).saturating_sub(1);
     let end = start + MAX_INDEX_BLOCKS_PER_FILE;
-    let entries = source.read_index_blocks(layer, start..end)?;
+    let mut entries = source.read_index_blocks(layer, start..end)?;
+    entries.retain(|entry| entry.get_first_lsn() <= descriptor.end_lsn);
     Some(WrittenPages {
         ranges: entries.iter().map(|entry| get_page_range(entry.get_page())).collect(),
         end_page: blocks.get(end).map_or(u64::MAX, |block| block.first_page),

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use pagestore_types::{LogId, Lsn, Timestamp};
+use pagestore_types::{DatabaseId, LogId, Lsn, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::ObjectName;
+use crate::{ObjectName, get_layer_prefix};
 
 /// Identifies a layer in the whole cluster: the log of the process that made it, and a counter of
 /// that process.
@@ -54,17 +54,45 @@ pub struct LayerDescriptor {
     pub stored_page_count: u64,
     /// Exclusive. For an image it equals `end_lsn`.
     pub start_lsn: Lsn,
+    /// Inclusive. Whatever a truncated file holds above it is not part of the layer.
     pub end_lsn: Lsn,
     pub byte_count: u64,
     /// The root of the file's checksum tree, so a file with other content is always detected.
     pub summary: Extent,
     /// Present in the one delta of each LSN range that holds the commit table.
     pub commits: Option<CommitRange>,
+    /// Present if another database has written the file.
+    pub origin: Option<LayerOrigin>,
+}
+
+/// Where an *inherited* layer comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerOrigin {
+    /// The database that the key and the summary of the file name.
+    pub database_id: DatabaseId,
+    /// The file continues above `end_lsn`, with commits that only its origin has.
+    pub is_truncated: bool,
 }
 
 impl LayerDescriptor {
     pub fn is_image(&self) -> bool {
         self.kind == LayerKind::Image
+    }
+
+    #[inline]
+    pub fn is_truncated(&self) -> bool {
+        self.origin.is_some_and(|origin| origin.is_truncated)
+    }
+
+    /// Returns the database that wrote the file, given the database whose manifest lists it.
+    #[inline]
+    pub fn get_database_id(&self, listing_id: DatabaseId) -> DatabaseId {
+        self.origin.map_or(listing_id, |origin| origin.database_id)
+    }
+
+    /// Returns the key of the file, given the database whose manifest lists it.
+    pub fn get_key(&self, listing_id: DatabaseId) -> String {
+        get_layer_prefix(self.get_database_id(listing_id)) + &self.get_file_name()
     }
 
     pub fn get_extension(&self) -> &'static str {

@@ -22,11 +22,6 @@ pub struct LayerList {
     pub layers: Vec<Arc<LayerDescriptor>>,
 }
 
-impl StoredFormat for LayerList {
-    const MAGIC: [u8; 4] = *b"PSLL";
-    const FORMAT_VERSION: u32 = 1;
-}
-
 impl LayerList {
     pub fn get_key(database_id: DatabaseId, name: ObjectName) -> String {
         format!("{}{name}.list", get_layer_prefix(database_id))

@@ -4,15 +4,16 @@
 //! keeps a tombstone, which fences every late writer.
 
 mod descriptor;
+mod format;
 mod keys;
 mod layer_list;
 mod manifest;
 mod store;
 
-pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind};
+pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, LayerOrigin};
 pub use keys::{ObjectName, get_layer_prefix, get_manifest_key};
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
-pub use manifest::{Manifest, Ownership, VersionHold};
+pub use manifest::{Manifest, Ownership, RecoverableDeletion, VersionHold};
 pub use store::{
     CasOutcome, ManifestError, StoredManifest, create_manifest, purge_objects,
     read_existing_manifest, read_manifest, replace_manifest, write_tombstone,

@@ -1,10 +1,10 @@
 //! The content of a manifest.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use pagestore_types::{
-    CommitInfo, DatabaseId, Generation, LogId, Lsn, PageSize, ServerAddress, Timestamp,
-    WriterEpoch, WriterEpochStart, envelope::StoredFormat,
+    BranchPoint, CommitInfo, DatabaseId, DatabaseName, DatabaseSettings, Generation, LogId, Lsn,
+    PageSize, ServerAddress, Timestamp, UsageCounters, WriterEpoch, WriterEpochStart,
 };
 use serde::{Deserialize, Serialize};
 
@@ -62,11 +62,27 @@ pub struct Manifest {
     pub layer_lists: Vec<ObjectName>,
     /// The layers that no object of `layer_lists` lists.
     pub layers: Vec<Arc<LayerDescriptor>>,
+    /// Present in a branch.
+    pub branch_point: Option<BranchPoint>,
+    /// The databases that were made from this one, by a branch or an undelete. An id is stored here
+    /// before its manifest exists.
+    pub branch_ids: BTreeSet<DatabaseId>,
+    /// The database that has this one in its `branch_ids`.
+    pub origin_id: Option<DatabaseId>,
+    /// Present in a *recoverable* tombstone, which keeps every other field.
+    pub deletion: Option<RecoverableDeletion>,
+    /// Rises before each rename, so that the owner can tell a client that a cached name is outdated.
+    pub name_version: u64,
+    pub settings: DatabaseSettings,
+    pub usage: UsageCounters,
 }
 
-impl StoredFormat for Manifest {
-    const MAGIC: [u8; 4] = *b"PSMF";
-    const FORMAT_VERSION: u32 = 1;
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoverableDeletion {
+    pub name: DatabaseName,
+    pub deletion_time: Timestamp,
+    /// The end of the grace period.
+    pub purge_time: Timestamp,
 }
 
 impl Manifest {
@@ -91,6 +107,13 @@ impl Manifest {
             may_have_orphans: false,
             layer_lists: Vec::new(),
             layers: Vec::new(),
+            branch_point: None,
+            branch_ids: BTreeSet::new(),
+            origin_id: None,
+            deletion: None,
+            name_version: 0,
+            settings: DatabaseSettings::default(),
+            usage: UsageCounters::default(),
         }
     }
 
@@ -103,12 +126,14 @@ impl Manifest {
         self.generation == generation && matches!(self.ownership, Ownership::Owned { .. })
     }
 
-    /// Turns this manifest into a tombstone.
+    /// Turns this manifest into a tombstone that cannot be recovered.
     pub fn mark_deleted(&mut self) {
         *self = Self {
             version: self.version,
             generation: self.generation,
             ownership: Ownership::Deleted,
+            branch_ids: std::mem::take(&mut self.branch_ids),
+            origin_id: self.origin_id,
             ..Self::new(self.database_id, self.page_size, None, None)
         };
     }

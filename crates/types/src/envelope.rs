@@ -34,10 +34,7 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
     const FORMAT_VERSION: u32;
 
     fn encode(&self) -> Bytes {
-        let header = [Self::MAGIC, Self::FORMAT_VERSION.to_le_bytes()].concat();
-        let mut encoded = postcard::to_extend(self, header).expect("stored types are serializable");
-        encoded.extend_from_slice(&compute_checksum(&encoded).to_le_bytes());
-        encoded.into()
+        encode_envelope(Self::MAGIC, Self::FORMAT_VERSION, self)
     }
 
     fn decode(encoded: &[u8]) -> Result<Self, FormatError> {
@@ -63,6 +60,13 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
     fn decode_earlier_version(_version: u32, _body: &[u8]) -> Option<Result<Self, FormatError>> {
         None
     }
+}
+
+pub fn encode_envelope(magic: [u8; 4], version: u32, body: &impl Serialize) -> Bytes {
+    let header = [magic, version.to_le_bytes()].concat();
+    let mut encoded = postcard::to_extend(body, header).expect("stored types are serializable");
+    encoded.extend_from_slice(&compute_checksum(&encoded).to_le_bytes());
+    encoded.into()
 }
 
 /// Decodes the part of an envelope between the version and the checksum.

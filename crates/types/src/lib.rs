@@ -10,6 +10,7 @@ mod names;
 mod record;
 mod scalars;
 mod secret;
+mod settings;
 mod status;
 pub mod varint;
 
@@ -24,8 +25,9 @@ pub use names::{DatabaseName, ServerId, Zone};
 pub use record::{Operation, Record, RecordError};
 pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};
 pub use secret::Secret;
+pub use settings::{DatabaseLimits, DatabaseSettings, UsageCounters};
 pub use status::{
-    ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LayerDiagnostics,
+    BranchPoint, ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LayerDiagnostics,
     ReservationOutcome, ResourceShortage, VersionQuery, WrittenPages,
 };
 

@@ -18,8 +18,16 @@ pub struct DatabaseStatus {
     pub writer_epoch: WriterEpoch,
 }
 
-/// Selects the last commit at or before an LSN or a time.
+/// The commit of its parent at which a branch starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchPoint {
+    pub parent_id: DatabaseId,
+    pub lsn: Lsn,
+    pub time: Timestamp,
+}
+
+/// Selects the last commit at or before an LSN or a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum VersionQuery {
     Lsn(Lsn),

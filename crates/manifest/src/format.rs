@@ -1,0 +1,147 @@
+//! The stored versions of manifests and layer lists.
+//!
+//! A value is stored in version 1 whenever that loses nothing. So release 0.1.0 can read every
+//! object until a feature is used that needs a finalized cluster.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagestore_types::{
+    CommitInfo, DatabaseId, Generation, Lsn, PageSize, WriterEpochStart,
+    envelope::{FormatError, StoredFormat, decode_body, encode_envelope},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CommitRange, Extent, LayerDescriptor, LayerKind, LayerList, Manifest, ObjectName, Ownership,
+    VersionHold,
+};
+
+/// Converts between a field of version 1 and its current type.
+trait Convert<T> {
+    fn convert(&self) -> T;
+}
+
+impl<T: Clone> Convert<T> for T {
+    fn convert(&self) -> T {
+        self.clone()
+    }
+}
+
+impl Convert<Vec<LayerDescriptorV1>> for Vec<Arc<LayerDescriptor>> {
+    fn convert(&self) -> Vec<LayerDescriptorV1> {
+        self.iter().map(|layer| LayerDescriptorV1::from(&**layer)).collect()
+    }
+}
+
+impl Convert<Vec<Arc<LayerDescriptor>>> for Vec<LayerDescriptorV1> {
+    fn convert(&self) -> Vec<Arc<LayerDescriptor>> {
+        self.iter().map(|layer| Arc::new(layer.into())).collect()
+    }
+}
+
+/// Defines the struct of version 1. The fields that version 2 `adds` get their default values.
+macro_rules! define_version_1 {
+    ($earlier:ident for $current:ident { $($field:ident: $type:ty,)* } adds { $($added:ident),* }) => {
+        #[derive(Serialize, Deserialize)]
+        struct $earlier {
+            $($field: $type,)*
+        }
+
+        impl From<&$current> for $earlier {
+            fn from(value: &$current) -> Self {
+                Self { $($field: value.$field.convert(),)* }
+            }
+        }
+
+        impl From<&$earlier> for $current {
+            fn from(value: &$earlier) -> Self {
+                Self { $($field: value.$field.convert(),)* $($added: Default::default(),)* }
+            }
+        }
+    };
+}
+
+define_version_1! {
+    LayerDescriptorV1 for LayerDescriptor {
+        name: ObjectName,
+        kind: LayerKind,
+        first_page: u64,
+        last_page: u64,
+        last_stored_page: u64,
+        stored_page_count: u64,
+        start_lsn: Lsn,
+        end_lsn: Lsn,
+        byte_count: u64,
+        summary: Extent,
+        commits: Option<CommitRange>,
+    } adds { origin }
+}
+
+define_version_1! {
+    LayerListV1 for LayerList {
+        name: ObjectName,
+        layers: Vec<LayerDescriptorV1>,
+    } adds {}
+}
+
+define_version_1! {
+    ManifestV1 for Manifest {
+        database_id: DatabaseId,
+        version: u64,
+        generation: Generation,
+        ownership: Ownership,
+        page_size: PageSize,
+        retention_s: Option<u64>,
+        flushed: CommitInfo,
+        oldest_lsn: Lsn,
+        writer_epochs: Vec<WriterEpochStart>,
+        version_holds: Vec<VersionHold>,
+        may_have_orphans: bool,
+        layer_lists: Vec<ObjectName>,
+        layers: Vec<LayerDescriptorV1>,
+    } adds { branch_point, branch_ids, origin_id, deletion, name_version, settings, usage }
+}
+
+macro_rules! implement_stored_format {
+    ($current:ident, $earlier:ident, $magic:literal) => {
+        impl StoredFormat for $current {
+            const MAGIC: [u8; 4] = *$magic;
+            const FORMAT_VERSION: u32 = 2;
+
+            fn encode(&self) -> Bytes {
+                let earlier = $earlier::from(self);
+                match Self::from(&earlier) == *self {
+                    true => encode_envelope(Self::MAGIC, 1, &earlier),
+                    false => encode_envelope(Self::MAGIC, Self::FORMAT_VERSION, self),
+                }
+            }
+
+            fn decode_earlier_version(
+                version: u32,
+                body: &[u8],
+            ) -> Option<Result<Self, FormatError>> {
+                (version == 1).then(|| decode_body(body).map(|it: $earlier| Self::from(&it)))
+            }
+        }
+    };
+}
+
+implement_stored_format!(Manifest, ManifestV1, b"PSMF");
+implement_stored_format!(LayerList, LayerListV1, b"PSLL");
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_2_is_written_only_if_one_of_its_fields_is_set() {
+        let plain = Manifest::new(DatabaseId(1), PageSize::DEFAULT, Some(5), None);
+        let branched = Manifest { branch_ids: [DatabaseId(2)].into(), ..plain.clone() };
+        for (manifest, expected_version) in [(plain, 1), (branched, 2)] {
+            let encoded = manifest.encode();
+            assert_eq!(encoded[4], expected_version);
+            assert_eq!(Manifest::decode(&encoded), Ok(manifest));
+        }
+    }
+}
