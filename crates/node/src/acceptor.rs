@@ -6,6 +6,7 @@
 //! - Part of `max_connections` is a reserve for the admin token, which nodes and operators use. Over
 //!   HTTP, their requests and `/health` and `/metrics` are answered even beyond the limit.
 //! - Every step before authentication has a timeout, so a silent client cannot keep its slot.
+//! - A connection ends when the admin token that is, or has signed, its token is removed.
 
 use std::{
     sync::{
@@ -16,10 +17,11 @@ use std::{
 };
 
 use axum::Router;
+use futures::{StreamExt, stream::FuturesUnordered};
 use pagestore_platform::{AcceptedConnection, Environment, Listener, Stream};
 use pagestore_protocol::{
-    Authenticator, ConnectionLimits, DetectedProtocol, FrameWriter, HANDSHAKE_TIMEOUT, Principal,
-    RequestId, accept_handshake, detect_protocol,
+    Authentication, Authenticator, ConnectionLimits, DetectedProtocol, FrameWriter,
+    HANDSHAKE_TIMEOUT, Principal, RequestId, accept_handshake, detect_protocol,
 };
 use pagestore_types::ApiError;
 use tokio::{
@@ -157,7 +159,7 @@ impl Acceptor {
                 let Self { authenticator, environment, limits, .. } = &*self;
                 let handshake = accept_handshake(&mut *stream, authenticator, environment, *limits);
                 match Box::pin(handshake).await {
-                    Ok(principal) => {
+                    Ok(Authentication { principal, key_removal }) => {
                         let permit = (principal != Principal::Admin)
                             .then(|| unreserved_permits.try_acquire());
                         if let Some(Err(_)) = permit {
@@ -172,7 +174,15 @@ impl Acceptor {
                         let runtime_index = slot.runtime_index;
                         let connection =
                             AuthenticatedConnection { stream, principal, runtime_index };
-                        serve_connection(connection).await;
+                        // The set polls its future only after a wake-up. A direct poll would take a
+                        // lock that all connections share, once per request.
+                        let mut key_removal =
+                            FuturesUnordered::from_iter([key_removal.cancelled_owned()]);
+                        tokio::select! {
+                            biased;
+                            _ = key_removal.next() => {}
+                            () = serve_connection(connection) => {}
+                        }
                     }
                     Err(error) => {
                         tracing::debug!(%error, "handshake failed");

@@ -3,6 +3,7 @@
 
 mod acceptor;
 mod data_directory;
+mod file_watcher;
 mod http;
 mod log_queue;
 mod process;
@@ -15,4 +16,4 @@ pub use http::create_monitoring_router;
 pub use log_queue::LogQueue;
 pub use process::ProcessSignals;
 pub use process_marker::{PROCESS_MARKER_PREFIX, ProcessMarker};
-pub use security::SecurityConfig;
+pub use security::{SecurityConfig, secure_node_environment};

@@ -13,6 +13,9 @@ pub struct ProcessSignals {
 impl ProcessSignals {
     /// Replaces the default actions of both signals. Must be called inside a tokio runtime.
     pub fn install() -> io::Result<Self> {
+        // Tools send SIGHUP to request a reload. Nodes reload by themselves, so it must only not end
+        // them. The handler stays installed after the drop.
+        drop(signal(SignalKind::hangup())?);
         Ok(Self {
             terminate: signal(SignalKind::terminate())?,
             interrupt: signal(SignalKind::interrupt())?,

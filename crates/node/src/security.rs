@@ -4,8 +4,10 @@ use std::{net::SocketAddr, path::PathBuf};
 
 use pagestore_platform::Environment;
 use pagestore_protocol::Authenticator;
-use pagestore_tls::TlsConfig;
+use pagestore_tls::{Certificates, TlsConfig};
 use pagestore_types::{ApiError, Secret};
+
+use crate::file_watcher::FileWatcher;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Security")]
@@ -16,7 +18,7 @@ pub struct SecurityConfig {
     pub admin_token: Option<Secret>,
 
     /// A file with one admin token per line. The node presents the first and accepts all, which
-    /// allows rotation.
+    /// allows rotation. It is reloaded when it changes.
     #[arg(long, value_name = "FILE", conflicts_with = "admin_token")]
     pub admin_token_file: Option<PathBuf>,
 
@@ -25,10 +27,17 @@ pub struct SecurityConfig {
 }
 
 impl SecurityConfig {
+    /// Returns an authenticator that follows the changes of `admin_token_file`.
     pub fn load_authenticator(&self) -> Result<Authenticator, ApiError> {
         match (&self.admin_token, &self.admin_token_file) {
             (Some(token), _) => Authenticator::parse(token.expose()),
-            (None, Some(path)) => Authenticator::load(path),
+            (None, Some(path)) => {
+                let (watcher, path) = (FileWatcher::new(vec![path.clone()]), path.clone());
+                let authenticator = Authenticator::load(&path)?;
+                let shared = authenticator.clone();
+                watcher.start_thread("admin tokens", move || shared.reload(&path))?;
+                Ok(authenticator)
+            }
             (None, None) => {
                 Err(ApiError::invalid_argument("admin_token or admin_token_file is required"))
             }
@@ -43,13 +52,26 @@ impl SecurityConfig {
                  and opens connections",
             ));
         }
-        self.tls.secure_environment(Environment::system())
+        secure_node_environment(&self.tls, Environment::system())
     }
 
     /// Refuses to serve plaintext beyond loopback unless the operator has allowed it.
     pub fn check_listen_address(&self, address: SocketAddr) -> Result<(), ApiError> {
         self.tls.check_listen_address(address)
     }
+}
+
+/// Like [`TlsConfig::secure_environment`], but new connections follow the changes of the files.
+pub fn secure_node_environment(
+    config: &TlsConfig,
+    environment: Environment,
+) -> Result<Environment, ApiError> {
+    let paths = [&config.tls_cert_file, &config.tls_key_file, &config.tls_ca_file];
+    let watcher = FileWatcher::new(paths.into_iter().flatten().cloned().collect());
+    let certificates = Certificates::load(config)?;
+    let environment = certificates.secure_environment(environment);
+    watcher.start_thread("certificates", move || certificates.reload())?;
+    Ok(environment)
 }
 
 #[cfg(test)]

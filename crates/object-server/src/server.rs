@@ -13,6 +13,7 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::TokioIo;
+use pagestore_node::secure_node_environment;
 use pagestore_platform::{AcceptedConnection, Environment, Listener};
 use pagestore_types::ApiError;
 use rustix::process::{Resource, getrlimit};
@@ -57,7 +58,7 @@ impl ObjectServer {
         config: ObjectServerConfig,
         environment: &Environment,
     ) -> Result<Self, StartError> {
-        let environment = config.tls.secure_environment(environment.clone())?;
+        let environment = secure_node_environment(&config.tls, environment.clone())?;
         let service = Arc::new(Service::open(&config)?);
         let listener = (environment.network.listen(&config.listen).await)
             .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;

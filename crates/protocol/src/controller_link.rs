@@ -120,7 +120,7 @@ impl ControllerLink {
     ) -> Self {
         Self {
             idle_timeout,
-            ..Self::with_connector(Connector::new(environment, token, None), addresses)
+            ..Self::with_connector(Connector::new(environment, token.into(), None), addresses)
         }
     }
 

@@ -7,12 +7,12 @@ use pagestore_types::{ApiError, ErrorCode, ProcessId, Secret};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-use crate::{Authenticator, Connection};
+use crate::{Authenticator, Connection, SharedSecret};
 
 /// What a client or a node needs to open a connection.
 pub struct Connector {
     pub environment: Environment,
-    token: Mutex<Secret>,
+    token: SharedSecret,
     token_change: Notify,
     /// A node presents its own process id, and verifies that of its peer.
     node_authenticator: Option<Authenticator>,
@@ -23,19 +23,19 @@ pub struct Connector {
 impl Connector {
     pub(crate) fn new(
         environment: Environment,
-        token: Secret,
+        token: SharedSecret,
         node_authenticator: Option<Authenticator>,
     ) -> Self {
         let (token_change, controller_id) = Default::default();
-        Self { environment, token: token.into(), token_change, node_authenticator, controller_id }
+        Self { environment, token, token_change, node_authenticator, controller_id }
     }
 
     pub fn get_token(&self) -> Secret {
-        self.token.lock().clone()
+        self.token.get_secret()
     }
 
     pub fn set_token(&self, token: Secret) {
-        *self.token.lock() = token;
+        self.token.set_secret(token);
         self.token_change.notify_waiters();
     }
 
@@ -43,7 +43,7 @@ impl Connector {
     pub async fn wait_for_other_token(&self, token: &Secret) {
         loop {
             let change = self.token_change.notified();
-            if *self.token.lock() != *token {
+            if self.get_token() != *token {
                 return;
             }
             change.await;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
-    Authenticator, FrameWriter, Principal, RequestClass,
+    Authentication, Authenticator, FrameWriter, RequestClass,
     frame::{
         Frame, FrameHeader, HEADER_BYTES, RequestId, create_transport_error, decode_json,
         encode_json, kind,
@@ -85,11 +85,12 @@ pub async fn accept_handshake(
     authenticator: &Authenticator,
     environment: &Environment,
     limits: ConnectionLimits,
-) -> Result<Principal, ApiError> {
+) -> Result<Authentication, ApiError> {
     let verify_hello = async {
         let hello = read_hello(stream).await?;
-        let principal = authenticator.authenticate(hello.token.expose(), environment)?;
-        authenticator.verify_peer(hello.process_id).await.map(|()| principal)
+        let authentication =
+            authenticator.authenticate_connection(hello.token.expose(), environment)?;
+        authenticator.verify_peer(hello.process_id).await.map(|()| authentication)
     };
     let result = apply_handshake_timeout(verify_hello).await;
     let mut output = FrameWriter::new();
@@ -102,7 +103,7 @@ pub async fn accept_handshake(
         Err(error) => output.push_error(RequestId::CONNECTION, error),
     }
     let flush_result = apply_handshake_timeout(output.flush(stream)).await;
-    result.and_then(|principal| flush_result.map(|()| principal))
+    result.and_then(|authentication| flush_result.map(|()| authentication))
 }
 
 async fn read_hello(stream: &mut dyn Stream) -> Result<Hello, ApiError> {

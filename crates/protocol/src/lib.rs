@@ -17,6 +17,7 @@ mod node_url;
 mod request;
 mod response;
 mod service;
+mod shared_secret;
 mod store_binding;
 mod token;
 
@@ -37,5 +38,6 @@ pub use request::{
 };
 pub use response::{Pages, Response, WriterState};
 pub use service::serve_requests;
+pub use shared_secret::SharedSecret;
 pub use store_binding::StoreBinding;
-pub use token::Authenticator;
+pub use token::{Authentication, Authenticator};

@@ -2,15 +2,17 @@
 //!
 //! A cluster has one secret: its list of admin tokens. Each admin token is also the source of a
 //! key that signs database tokens, so one rotation replaces both. The first entry is the one that
-//! a node presents and signs with; all entries are accepted.
+//! a node presents and signs with; all entries are accepted. The list can be replaced at any time.
 
 use std::{fmt, path::Path, sync::Arc};
 
 use blake3::Hash;
 use pagestore_platform::Environment;
 use pagestore_types::{ApiError, ProcessId, Secret, Timestamp};
+use parking_lot::RwLock;
+use tokio_util::sync::CancellationToken;
 
-use crate::{Access, DatabaseGrant, Permission, Principal, StoreBinding};
+use crate::{Access, DatabaseGrant, Permission, Principal, SharedSecret, StoreBinding};
 
 const DATABASE_TOKEN_PREFIX: &str = "psdb1";
 const SIGNING_KEY_CONTEXT: &str = "pagestore database token signing key, version 1";
@@ -22,6 +24,7 @@ struct Key {
     /// `Hash` compares in constant time.
     admin_token_hash: Hash,
     signing_key: [u8; blake3::KEY_LEN],
+    removal: CancellationToken,
 }
 
 impl Key {
@@ -40,6 +43,7 @@ impl Key {
             admin_token: admin_token.into(),
             admin_token_hash: blake3::hash(bytes),
             signing_key: blake3::derive_key(SIGNING_KEY_CONTEXT, bytes),
+            removal: CancellationToken::new(),
         })
     }
 
@@ -48,32 +52,69 @@ impl Key {
     }
 }
 
+fn parse_keys(text: &str) -> Result<Vec<Key>, ApiError> {
+    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    let tokens = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
+    let keys: Vec<Key> = tokens.map(Key::new).collect::<Result<_, _>>()?;
+    if keys.is_empty() {
+        return Err(ApiError::invalid_argument("at least one admin token is required"));
+    }
+    Ok(keys)
+}
+
+fn read_keys(path: &Path) -> Result<Vec<Key>, ApiError> {
+    let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
+    text.and_then(|text| parse_keys(&text).map_err(|error| error.message)).map_err(|cause| {
+        ApiError::invalid_argument(format!("admin token file {}: {cause}", path.display()))
+    })
+}
+
+/// The result of verifying the token of a connection.
+#[derive(Debug)]
+pub struct Authentication {
+    pub principal: Principal,
+    /// Cancelled when the admin token that is, or has signed, this token is removed.
+    pub key_removal: CancellationToken,
+}
+
 /// Verifies and issues tokens, and verifies that a peer uses the same store. Clones share their keys.
 #[derive(Clone)]
 pub struct Authenticator {
     /// Never empty.
-    keys: Arc<[Key]>,
+    keys: Arc<RwLock<Vec<Key>>>,
+    /// That of the first key.
+    admin_token: SharedSecret,
     store_binding: Option<Arc<dyn StoreBinding>>,
 }
 
 impl Authenticator {
+    fn new(keys: Vec<Key>) -> Self {
+        let admin_token = keys[0].admin_token.clone().into();
+        Self { keys: Arc::new(keys.into()), admin_token, store_binding: None }
+    }
+
     /// Parses admin tokens, one per line. Blank lines and lines that start with `#` are ignored.
     pub fn parse(text: &str) -> Result<Self, ApiError> {
-        let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
-        let tokens = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
-        let keys: Arc<[Key]> = tokens.map(Key::new).collect::<Result<_, _>>()?;
-        if keys.is_empty() {
-            return Err(ApiError::invalid_argument("at least one admin token is required"));
-        }
-        Ok(Self { keys, store_binding: None })
+        parse_keys(text).map(Self::new)
     }
 
     /// Reads a file in the format of [`Self::parse`].
     pub fn load(path: &Path) -> Result<Self, ApiError> {
-        let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
-        text.and_then(|text| Self::parse(&text).map_err(|error| error.message)).map_err(|cause| {
-            ApiError::invalid_argument(format!("admin token file {}: {cause}", path.display()))
-        })
+        read_keys(path).map(Self::new)
+    }
+
+    /// Replaces the admin tokens of all clones by those in a file. An error changes nothing.
+    pub fn reload(&self, path: &Path) -> Result<(), ApiError> {
+        let new_keys = read_keys(path)?;
+        let mut keys = self.keys.write();
+        for old_key in std::mem::replace(&mut *keys, new_keys).into_iter().rev() {
+            match keys.iter_mut().find(|key| key.admin_token_hash == old_key.admin_token_hash) {
+                Some(key) => *key = old_key,
+                None => old_key.removal.cancel(),
+            }
+        }
+        self.admin_token.set_secret(keys[0].admin_token.clone());
+        Ok(())
     }
 
     #[must_use]
@@ -94,14 +135,14 @@ impl Authenticator {
     }
 
     /// Returns the token that this node presents to other nodes.
-    pub fn get_admin_token(&self) -> &Secret {
-        &self.keys[0].admin_token
+    pub fn get_admin_token(&self) -> &SharedSecret {
+        &self.admin_token
     }
 
     pub fn issue_token(&self, grant: DatabaseGrant) -> Secret {
         let DatabaseGrant { database_id, access, expires_at } = grant;
         let claims = format!("{DATABASE_TOKEN_PREFIX}.{database_id}.{access}.{expires_at}");
-        format!("{claims}.{}", self.keys[0].sign_claims(&claims)).into()
+        format!("{claims}.{}", self.keys.read()[0].sign_claims(&claims)).into()
     }
 
     /// Verifies a token in time that does not depend on how much of it is right.
@@ -110,39 +151,51 @@ impl Authenticator {
         token: &str,
         environment: &Environment,
     ) -> Result<Principal, ApiError> {
-        let token_hash = blake3::hash(token.as_bytes());
-        if self.keys.iter().any(|key| key.admin_token_hash == token_hash) {
-            return Ok(Principal::Admin);
-        }
-        let grant = self.verify_database_token(token).ok_or_else(|| {
-            let problem = if token.is_empty() { "missing" } else { "not valid for this cluster" };
-            ApiError::unauthenticated(format!("the token is {problem}"))
-        })?;
-        let principal = Principal::Database(grant);
-        principal.authorize(Permission::Authenticated, environment)?;
-        Ok(principal)
+        self.authenticate_connection(token, environment).map(|result| result.principal)
     }
 
-    fn verify_database_token(&self, token: &str) -> Option<DatabaseGrant> {
-        let (claims, signature) = token.rsplit_once('.')?;
-        let signature = Hash::from_hex(signature).ok()?;
-        self.keys.iter().find(|key| key.sign_claims(claims) == signature)?;
-        let fields: Vec<&str> = claims.split('.').collect();
-        let [DATABASE_TOKEN_PREFIX, database_id, access, expires_at] = fields[..] else {
-            return None;
-        };
-        Some(DatabaseGrant {
-            database_id: database_id.parse().ok()?,
-            access: [Access::Read, Access::Write]
-                .into_iter()
-                .find(|level| level.to_string() == access)?,
-            expires_at: Timestamp(expires_at.parse().ok()?),
-        })
+    pub(crate) fn authenticate_connection(
+        &self,
+        token: &str,
+        environment: &Environment,
+    ) -> Result<Authentication, ApiError> {
+        let (keys, token_hash) = (self.keys.read(), blake3::hash(token.as_bytes()));
+        let (key, principal) = (keys.iter().find(|key| key.admin_token_hash == token_hash))
+            .map(|key| (key, Principal::Admin))
+            .or_else(|| verify_database_token(&keys, token))
+            .ok_or_else(|| {
+                let problem =
+                    if token.is_empty() { "missing" } else { "not valid for this cluster" };
+                ApiError::unauthenticated(format!("the token is {problem}"))
+            })?;
+        principal.authorize(Permission::Authenticated, environment)?;
+        Ok(Authentication { principal, key_removal: key.removal.clone() })
     }
+}
+
+fn verify_database_token<'a>(keys: &'a [Key], token: &str) -> Option<(&'a Key, Principal)> {
+    let (claims, signature) = token.rsplit_once('.')?;
+    let signature = Hash::from_hex(signature).ok()?;
+    let key = keys.iter().find(|key| key.sign_claims(claims) == signature)?;
+    Some((key, Principal::Database(parse_claims(claims)?)))
+}
+
+fn parse_claims(claims: &str) -> Option<DatabaseGrant> {
+    let fields: Vec<&str> = claims.split('.').collect();
+    let [DATABASE_TOKEN_PREFIX, database_id, access, expires_at] = fields[..] else {
+        return None;
+    };
+    Some(DatabaseGrant {
+        database_id: database_id.parse().ok()?,
+        access: [Access::Read, Access::Write]
+            .into_iter()
+            .find(|level| level.to_string() == access)?,
+        expires_at: Timestamp(expires_at.parse().ok()?),
+    })
 }
 
 impl fmt::Debug for Authenticator {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Authenticator").field("key_count", &self.keys.len()).finish()
+        formatter.debug_struct("Authenticator").field("key_count", &self.keys.read().len()).finish()
     }
 }

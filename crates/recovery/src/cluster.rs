@@ -52,7 +52,8 @@ impl ClusterRecovery {
         is_dry_run: bool,
     ) -> Self {
         let access_logs = |bucket: &Bucket| {
-            LogRecovery::new(bucket.clone(), environment.clone()).with_token(admin_token.clone())
+            LogRecovery::new(bucket.clone(), environment.clone())
+                .with_token(admin_token.clone().into())
         };
         let stored_logs = access_logs(&bucket);
         let bucket = if is_dry_run { bucket.with_writes_in_memory() } else { bucket };

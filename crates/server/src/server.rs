@@ -10,9 +10,9 @@ use pagestore_node::{
     Acceptor, AuthenticatedConnection, ProcessMarker, close_with_error, create_monitoring_router,
 };
 use pagestore_platform::{Backoff, Environment, Executor};
-use pagestore_protocol::{ConnectionLimits, ControllerLink, FrameWriter};
+use pagestore_protocol::{ConnectionLimits, ControllerLink, FrameWriter, SharedSecret};
 use pagestore_storage::{StorageEngine, StorageServices};
-use pagestore_types::{LogId, Secret, ServerAddress};
+use pagestore_types::{LogId, ServerAddress};
 use tokio::{
     sync::watch,
     task::JoinSet,
@@ -259,7 +259,7 @@ async fn start_storage(
     settings: ServerSettings,
     server: ServerAddress,
     environment: Environment,
-    token: Secret,
+    token: SharedSecret,
     resources: StorageResources,
 ) -> Result<(CommitLog, Arc<ProcessMarker>, Arc<StorageEngine>), ServerError> {
     let StorageResources { log_bucket, bucket, background_bucket, disk, foreground, background } =

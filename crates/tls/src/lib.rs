@@ -2,7 +2,9 @@
 //!
 //! TLS authenticates servers and encrypts. Clients are authenticated by their tokens.
 
+mod certificates;
 mod config;
 mod network;
 
+pub use certificates::Certificates;
 pub use config::TlsConfig;

@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use arc_swap::ArcSwap;
 use async_trait::async_trait;
 use pagestore_platform::{AcceptedConnection, Listener, Network, Stream};
 use tokio::time::timeout;
@@ -10,16 +11,28 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, rustls::pki_types::ServerName};
 /// Keeps a silent client from holding a descriptor.
 const ACCEPT_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(crate) struct TlsNetwork {
-    pub transport: Arc<dyn Network>,
+pub(crate) struct TlsContexts {
     pub acceptor: Option<TlsAcceptor>,
     pub connector: Option<TlsConnector>,
+}
+
+impl TlsContexts {
+    fn get_acceptor(&self) -> io::Result<TlsAcceptor> {
+        self.acceptor.clone().ok_or_else(|| {
+            io::Error::other("TLS is enabled, so tls_cert_file is required to listen")
+        })
+    }
+}
+
+pub(crate) struct TlsNetwork {
+    pub transport: Arc<dyn Network>,
+    pub contexts: Arc<ArcSwap<TlsContexts>>,
 }
 
 #[async_trait]
 impl Network for TlsNetwork {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let connector = self.connector.as_ref().ok_or_else(|| {
+        let connector = self.contexts.load().connector.clone().ok_or_else(|| {
             io::Error::other("TLS is enabled, so tls_ca_file is required to connect")
         })?;
         let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
@@ -33,10 +46,9 @@ impl Network for TlsNetwork {
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        let acceptor = self.acceptor.clone().ok_or_else(|| {
-            io::Error::other("TLS is enabled, so tls_cert_file is required to listen")
-        })?;
-        Ok(Box::new(TlsListener { transport: self.transport.listen(address).await?, acceptor }))
+        self.contexts.load().get_acceptor()?;
+        let transport = self.transport.listen(address).await?;
+        Ok(Box::new(TlsListener { transport, contexts: self.contexts.clone() }))
     }
 
     fn is_encrypted(&self) -> bool {
@@ -46,14 +58,14 @@ impl Network for TlsNetwork {
 
 struct TlsListener {
     transport: Box<dyn Listener>,
-    acceptor: TlsAcceptor,
+    contexts: Arc<ArcSwap<TlsContexts>>,
 }
 
 #[async_trait]
 impl Listener for TlsListener {
     async fn accept(&mut self) -> io::Result<Box<dyn AcceptedConnection>> {
         let transport = self.transport.accept().await?;
-        Ok(Box::new(TlsConnection { transport, acceptor: self.acceptor.clone() }))
+        Ok(Box::new(TlsConnection { transport, acceptor: self.contexts.load().get_acceptor()? }))
     }
 
     fn get_local_address(&self) -> String {

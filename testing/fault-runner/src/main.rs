@@ -69,7 +69,7 @@ async fn main() -> Result<ExitCode> {
 }
 
 async fn run_external_load(config: ExternalConfig) -> Result<Report> {
-    let token = Authenticator::load(&config.admin_token_file)?.get_admin_token().clone();
+    let token = Authenticator::load(&config.admin_token_file)?.get_admin_token().get_secret();
     let client_config =
         ClientConfig::new(&config.controller, token).with_optional_ca_file(config.ca_file)?;
     let recorder = Arc::new(Recorder::create(&config.history_file)?);

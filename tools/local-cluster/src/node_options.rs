@@ -119,7 +119,13 @@ impl SharedOptions<'_> {
         options.add_flag("s3-bucket", BUCKET_NAME);
         options.add_secret("s3_access_key_id", &self.secrets.access_key_id);
         options.add_secret("s3_secret_access_key", &self.secrets.secret_access_key);
-        options.add_secret("admin_token", &self.secrets.admin_token);
+        match &self.config.admin_token_file {
+            Some(path) => {
+                write_private_file(path, self.secrets.admin_token.as_bytes())?;
+                options.add_flag("admin-token-file", path.display());
+            }
+            None => options.add_secret("admin_token", &self.secrets.admin_token),
+        }
         Ok(options)
     }
 }

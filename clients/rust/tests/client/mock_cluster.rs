@@ -278,8 +278,9 @@ impl MockCluster {
         };
         let limits =
             ConnectionLimits { max_requests_in_flight: 256, ..ConnectionLimits::default() };
-        let principal =
-            accept_handshake(&mut *stream, &self.authenticator, &environment, limits).await?;
+        let principal = accept_handshake(&mut *stream, &self.authenticator, &environment, limits)
+            .await?
+            .principal;
         let mut parts = Vec::new();
         serve_requests(stream, principal, &environment, limits, |mut request| {
             let mut model = self.lock_model();

@@ -96,7 +96,7 @@ async fn recover_cluster(options: RecoverOptions) -> Result<ExitCode> {
     let controller = controller.start_logging()?.options;
     let bucket = Bucket::connect(&controller.bucket)?;
     let environment = controller.security.create_environment()?;
-    let admin_token = controller.security.load_authenticator()?.get_admin_token().clone();
+    let admin_token = controller.security.load_authenticator()?.get_admin_token().get_secret();
     if !is_dry_run && confirmation.is_required() {
         let warning = "What is missing now is accepted as lost. --dry-run shows what that is.";
         ask_for_confirmation(warning, "recover")?;

@@ -24,14 +24,10 @@ pub fn run_controller(arguments: ControllerArguments) -> Result<()> {
         !(urls.is_empty() && is_wildcard && options.security.tls.tls_cert_file.is_some()),
         "no certificate names the listen address {listen}; set --controller to a URL of this node"
     );
-    let environment = options.security.create_environment()?;
-    let create_config = |urls: &str| ClientConfig {
-        environment: environment.clone(),
-        ..ClientConfig::new(urls, "")
-    };
     if !urls.is_empty() {
         // Refuses a malformed URL now instead of in every call.
-        Client::new(create_config(&urls.join(",")))?;
+        let ca_file = options.security.tls.tls_ca_file.as_ref();
+        Client::new(ClientConfig::new(&urls.join(","), "").with_optional_ca_file(ca_file)?)?;
     }
     let create_router = |context: RouterContext| {
         let urls = match urls.join(",") {
@@ -40,7 +36,9 @@ pub fn run_controller(arguments: ControllerArguments) -> Result<()> {
             _ => listen,
         };
         let lookup = move |selector: &_| context.catalog.find_database(selector);
-        pagestore_http_api::create_router(create_config(&urls), context.authenticator, lookup)
+        let client_config =
+            ClientConfig { environment: context.environment, ..ClientConfig::new(&urls, "") };
+        pagestore_http_api::create_router(client_config, context.authenticator, lookup)
     };
     Ok(pagestore_controller::run(options, create_router)?)
 }

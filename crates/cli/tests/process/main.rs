@@ -3,6 +3,7 @@
 mod access_control;
 mod bad_input;
 mod commands;
+mod credential_reload;
 mod data_directories;
 mod deployment;
 mod dev;

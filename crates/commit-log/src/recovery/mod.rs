@@ -14,7 +14,8 @@ use std::sync::Arc;
 
 use pagestore_bucket::{Bucket, LOG_PREFIX};
 use pagestore_platform::Environment;
-use pagestore_types::{DatabaseId, Generation, LogId, Lsn, Secret};
+use pagestore_protocol::SharedSecret;
+use pagestore_types::{DatabaseId, Generation, LogId, Lsn};
 use tokio::sync::Semaphore;
 
 pub use self::{
@@ -44,7 +45,7 @@ const MAX_CONCURRENT_TAIL_COPIES: usize = 8;
 pub struct LogRecovery {
     bucket: Bucket,
     environment: Environment,
-    token: Option<Secret>,
+    token: Option<SharedSecret>,
     fetcher: RunFetcher,
     seals: Arc<RequestCache<()>>,
     scans: Arc<RequestCache<Arc<SealedLog>>>,
@@ -70,7 +71,7 @@ impl LogRecovery {
 
     /// Sets the admin token, without which a log that is on log servers cannot be sealed.
     #[must_use]
-    pub fn with_token(self, token: Secret) -> Self {
+    pub fn with_token(self, token: SharedSecret) -> Self {
         Self { token: Some(token), ..self }
     }
 

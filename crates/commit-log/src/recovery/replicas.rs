@@ -16,8 +16,9 @@ use pagestore_log_protocol::{
     Standing, find_current_address,
 };
 use pagestore_platform::Environment;
+use pagestore_protocol::SharedSecret;
 use pagestore_types::{
-    ApiError, ENSEMBLE_SIZE, EnsembleMembers, ErrorCode, LogId, LogMember, QUORUM_SIZE, Secret,
+    ApiError, ENSEMBLE_SIZE, EnsembleMembers, ErrorCode, LogId, LogMember, QUORUM_SIZE,
     compute_checksum,
 };
 use tokio::time::{sleep, timeout};
@@ -39,7 +40,7 @@ const READ_HEDGE_DELAY: Duration = Duration::from_millis(250);
 
 struct MemberClient<'a> {
     environment: &'a Environment,
-    token: &'a Secret,
+    token: &'a SharedSecret,
     member: &'a LogMember,
     address: String,
     /// `None` after a call has failed or was cancelled.
@@ -75,7 +76,12 @@ impl MemberClient<'_> {
             let mut connection = match self.connection.take() {
                 Some(connection) => connection,
                 None => {
-                    MemberConnection::connect(self.environment, &self.address, self.token).await?
+                    MemberConnection::connect(
+                        self.environment,
+                        &self.address,
+                        &self.token.get_secret(),
+                    )
+                    .await?
                 }
             };
             let response = connection.call(&request).await?;

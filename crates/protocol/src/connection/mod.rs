@@ -89,7 +89,8 @@ impl Connection {
         address: &str,
         authenticator: &Authenticator,
     ) -> Result<Self, ApiError> {
-        let (token, process_id) = (authenticator.get_admin_token(), authenticator.get_process_id());
+        let (token, process_id) =
+            (&authenticator.get_admin_token().get_secret(), authenticator.get_process_id());
         let connection =
             Self::connect_with_process_id(environment, address, token, process_id).await?;
         let result = authenticator.verify_peer(connection.get_peer_id()).await;

@@ -133,7 +133,7 @@ impl MemberLink {
 
 fn start_connecting(shared: &SharedState, member: &LogMember) -> LinkState {
     let services = shared.replication.get().expect("only these services name an ensemble");
-    let (environment, token) = (shared.environment.clone(), services.token.clone());
+    let (environment, token) = (shared.environment.clone(), services.token.get_secret());
     let address = member.address.clone();
     let connect = async move { MemberConnection::connect(&environment, &address, &token).await };
     LinkState::Connecting(connect.boxed())

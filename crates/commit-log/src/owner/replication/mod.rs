@@ -17,7 +17,8 @@ mod tail;
 use std::sync::Arc;
 
 use pagestore_log_protocol::EnsembleSource;
-use pagestore_types::{ENSEMBLE_SIZE, EnsembleMembers, LogMember, QUORUM_SIZE, Secret};
+use pagestore_protocol::SharedSecret;
+use pagestore_types::{ENSEMBLE_SIZE, EnsembleMembers, LogMember, QUORUM_SIZE};
 
 pub(super) use self::{
     health::MemberHealth,
@@ -32,7 +33,7 @@ use crate::LogHeader;
 pub struct ReplicationServices {
     pub ensembles: Arc<dyn EnsembleSource>,
     /// The admin token.
-    pub token: Secret,
+    pub token: SharedSecret,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

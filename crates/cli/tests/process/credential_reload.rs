@@ -1,0 +1,112 @@
+//! Every kind of node follows changes of its admin tokens and certificates without a restart.
+
+use std::{fs, path::Path};
+
+use pagestore_client::ClientConfig;
+use pagestore_local_cluster::{CertificateAuthority, Node, Role};
+use pagestore_platform::Environment;
+use pagestore_protocol::Connection;
+use pagestore_types::{ApiError, ErrorCode};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::{TestCluster, wait_until};
+
+const NEW_TOKEN: &str = "the-second-admin-token";
+
+async fn connect_to_node(node: &Node, token: &str) -> Result<Connection, ApiError> {
+    Connection::connect(&Environment::system(), &node.get_address(), &token.into()).await
+}
+
+async fn wait_for_log_lines(node: &Node, text: &str, expected_count: usize) {
+    wait_until(text, async || {
+        let log = fs::read_to_string(node.get_log_path()).unwrap();
+        (log.matches(text).count() >= expected_count).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn admin_token_is_rotated_without_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let token_file = directory.path().join("admin-token");
+    let mut cluster = TestCluster::start_with(2, |config| {
+        config.admin_token_file = Some(token_file.clone());
+        config.log_servers = vec![Default::default(); 3];
+    })
+    .await;
+    cluster.create_database("a", "server-0").await;
+    let database_token = cluster.run_command("db token a").await;
+    let old_token = std::mem::replace(&mut cluster.api.token, NEW_TOKEN.into());
+    let roles = [Role::Controller, Role::Server, Role::LogServer];
+    let nodes: Vec<_> = roles.iter().flat_map(|&role| cluster.processes.list_nodes(role)).collect();
+    let mut old_connections = vec![connect_to_node(nodes[1], database_token.trim()).await.unwrap()];
+
+    fs::write(&token_file, "too-short").unwrap();
+    for node in &nodes {
+        wait_for_log_lines(node, "cannot reload the admin tokens", 1).await;
+        old_connections.push(connect_to_node(node, &old_token).await.unwrap());
+    }
+    let steps = [
+        format!("{old_token}\n{NEW_TOKEN}"),
+        format!("{NEW_TOKEN}\n{old_token}"),
+        NEW_TOKEN.into(),
+    ];
+    for (content, step_number) in steps.iter().zip(1..) {
+        assert!(!old_connections.iter().any(Connection::is_closed));
+        fs::write(&token_file, content).unwrap();
+        for node in &nodes {
+            wait_for_log_lines(node, "reloaded the admin tokens", step_number).await;
+        }
+        cluster.increment_counter("a", step_number as u64).await;
+    }
+    wait_until("the connections with old tokens are closed", async || {
+        old_connections.iter().all(Connection::is_closed).then_some(())
+    })
+    .await;
+    for node in &nodes {
+        let error = connect_to_node(node, &old_token).await.err().unwrap();
+        assert_eq!(error.code, ErrorCode::Unauthenticated);
+    }
+    let tenant = cluster.with_token(database_token.trim());
+    tenant.send("GET /v1/databases/a", &Value::Null).await.expect_error(ErrorCode::Unauthenticated);
+
+    // A failover opens new connections to the log servers.
+    cluster.processes.get_server(0).kill().await.unwrap();
+    cluster.increment_counter("a", 4).await;
+    cluster.assert_counter("a", 4).await;
+}
+
+async fn is_signed_by(node: &Node, ca_file: &Path) -> bool {
+    let config = ClientConfig::new("", "").with_optional_ca_file(Some(ca_file)).unwrap();
+    config.environment.network.connect(&node.get_address()).await.is_ok()
+}
+
+#[tokio::test]
+async fn certificates_are_replaced_without_a_restart() {
+    let cluster = TestCluster::start_with(1, |config| {
+        config.tls = true;
+        config.log_servers = vec![Default::default(); 3];
+    })
+    .await;
+    let old_directory = cluster.processes.get_ca_file().unwrap().parent().unwrap();
+    let old = CertificateAuthority::load_or_generate(old_directory).unwrap().get_files("node");
+    let new_directory = tempfile::tempdir().unwrap();
+    let authority = CertificateAuthority::load_or_generate(new_directory.path()).unwrap();
+    let new = authority.get_files("node");
+    authority.issue_certificate(&new, vec!["127.0.0.1".into()], 1).unwrap();
+
+    // The old key does not match this certificate.
+    fs::copy(&new.certificate_path, &old.certificate_path).unwrap();
+    for node in cluster.processes.get_nodes() {
+        node.send_signal(Signal::HUP).unwrap();
+        wait_for_log_lines(node, "cannot reload the certificates", 1).await;
+        assert!(is_signed_by(node, &old.authority_path).await);
+    }
+    fs::copy(&new.key_path, &old.key_path).unwrap();
+    for node in cluster.processes.get_nodes() {
+        wait_for_log_lines(node, "reloaded the certificates", 1).await;
+        assert!(is_signed_by(node, &new.authority_path).await);
+        assert!(!is_signed_by(node, &old.authority_path).await);
+    }
+}
