@@ -10,7 +10,7 @@ use crate::{
     ChecksumKind, checksum::CRC_RESIDUE, page_filter::PageFilter, shrink_list::ShrinkList,
 };
 use bytes::Bytes;
-use pagestore_manifest::{Extent, LayerDescriptor, ObjectName};
+use pagestore_manifest::{Extent, LayerDescriptor, LayerKind, ObjectName};
 use pagestore_types::{
     CommitInfo, DatabaseId, Lsn, Operation, PageSize, Timestamp,
     envelope::{FormatError, StoredFormat, decode_body},
@@ -210,9 +210,24 @@ pub fn decompress_chunk(stored: &[u8]) -> Result<Vec<u8>, FormatError> {
     }
 }
 
+/// The position of a file in the output of its job. Only the recovery of a manifest uses it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RunPosition {
+    /// The flush or merge continued in another file.
+    Continued,
+    /// An image, or the last file of a merge.
+    Last,
+    /// The last file of a run that has every record of its LSN range.
+    LastOfFlush {
+        /// The sequence number in the name of each file of the run, this one included, and its kind.
+        files: Box<[(u64, LayerKind)]>,
+    },
+}
+
 /// The root block of a layer file.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Summary<RunEnd = Option<bool>> {
+pub struct Summary<Position = Option<RunPosition>> {
     pub database_id: DatabaseId,
     pub name: ObjectName,
     pub page_size: PageSize,
@@ -221,12 +236,12 @@ pub struct Summary<RunEnd = Option<bool>> {
     pub commit_blocks: Vec<CommitBlockReference>,
     /// The commits of the commit table that lowered the page count, in LSN order.
     pub shrinks: ShrinkList,
-    /// False if the flush or merge continued in another file. Version 1 does not store it.
-    pub is_last_of_run: RunEnd,
+    /// Version 1 does not store it.
+    pub run_position: Position,
 }
 
-impl<RunEnd> Summary<RunEnd> {
-    pub(crate) fn with_run_end<T>(self, is_last_of_run: T) -> Summary<T> {
+impl<Position> Summary<Position> {
+    pub(crate) fn with_run_position<T>(self, run_position: T) -> Summary<T> {
         Summary {
             database_id: self.database_id,
             name: self.name,
@@ -235,7 +250,7 @@ impl<RunEnd> Summary<RunEnd> {
             index_blocks: self.index_blocks,
             commit_blocks: self.commit_blocks,
             shrinks: self.shrinks,
-            is_last_of_run,
+            run_position,
         }
     }
 }
@@ -252,7 +267,7 @@ impl StoredFormat for Summary {
     const FORMAT_VERSION: u32 = 2;
 
     fn decode_earlier_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
-        let convert = |SummaryV1(summary)| summary.with_run_end(None);
+        let convert = |SummaryV1(summary)| summary.with_run_position(None);
         (version == SummaryV1::FORMAT_VERSION).then(|| decode_body(body).map(convert))
     }
 }

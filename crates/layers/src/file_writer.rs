@@ -12,7 +12,7 @@ use pagestore_types::{
 use zerocopy::IntoBytes;
 
 use crate::{
-    ChecksumKind, Chunk, FileContent, IndexEntry, PageReplay, Shrink, Summary,
+    ChecksumKind, Chunk, FileContent, IndexEntry, PageReplay, RunPosition, Shrink, Summary,
     block::{CommitBlockReference, CommitEntry, IndexBlockReference, MAX_CHUNK_BYTES, SummaryV1},
     page_filter::PageFilter,
     page_replay::ZEROS,
@@ -109,7 +109,7 @@ pub struct LayerFileWriter {
     content: Vec<u8>,
     index: Vec<IndexEntry>,
     open_chunk: Option<OpenChunk>,
-    is_last_of_run: bool,
+    run_position: RunPosition,
 }
 
 impl LayerFileWriter {
@@ -128,13 +128,13 @@ impl LayerFileWriter {
             content: Vec::new(),
             index: Vec::new(),
             open_chunk: None,
-            is_last_of_run: true,
+            run_position: RunPosition::Last,
         }
     }
 
-    /// Sets [`Summary::is_last_of_run`], which is true by default.
-    pub fn set_last_of_run(&mut self, is_last_of_run: bool) {
-        self.is_last_of_run = is_last_of_run;
+    /// Sets [`Summary::run_position`], which is [`RunPosition::Last`] by default.
+    pub fn set_run_position(&mut self, run_position: RunPosition) {
+        self.run_position = run_position;
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -336,11 +336,13 @@ impl LayerFileWriter {
             index_blocks,
             commit_blocks,
             shrinks: shrinks.into(),
-            is_last_of_run: (),
+            run_position: (),
         };
         let summary = match self.checksum_kind {
             ChecksumKind::Crc32c => SummaryV1(summary).encode(),
-            ChecksumKind::Xxh3 => summary.with_run_end(Some(self.is_last_of_run)).encode(),
+            ChecksumKind::Xxh3 => {
+                summary.with_run_position(Some(self.run_position.clone())).encode()
+            }
         };
         let summary = self.append_block(&summary, self.checksum_kind);
         self.content.extend_from_slice(&summary.length.to_le_bytes());

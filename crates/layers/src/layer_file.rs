@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::{
     Block, BlockAddress, BlockKind, ChecksumKind, CommitTable, FileContent, IndexEntry,
-    LayerIdentity, Shrink, Summary, block::SummaryV1, file_writer::TRAILER_MAGIC,
+    LayerIdentity, RunPosition, Shrink, Summary, block::SummaryV1, file_writer::TRAILER_MAGIC,
 };
 
 /// Decodes the summary, every index and commit block, and the chunks that `is_chunk_selected`
@@ -60,7 +60,7 @@ pub struct LayerFileDescription {
     pub record_count: usize,
     pub shrinks: Vec<Shrink>,
     pub commits: Vec<CommitInfo>,
-    pub is_last_of_run: Option<bool>,
+    pub run_position: Option<RunPosition>,
 }
 
 /// Verifies every block of a layer file without its manifest, and describes the file. Trailing
@@ -74,7 +74,7 @@ pub fn describe_layer_file(content: &[u8]) -> Result<LayerFileDescription, Forma
     let (rest, length) = rest.split_last_chunk().ok_or(FormatError::Truncated)?;
     let length = u32::from_le_bytes(*length);
     let offset = rest.len().checked_sub(length as usize).ok_or(FormatError::Truncated)?;
-    let Summary { database_id, name, page_size, shrinks, is_last_of_run, .. } =
+    let Summary { database_id, name, page_size, shrinks, run_position, .. } =
         Summary::decode(&rest[offset..])?;
     let checksum_kind =
         match rest[offset + 4..].starts_with(&SummaryV1::FORMAT_VERSION.to_le_bytes()) {
@@ -119,7 +119,7 @@ pub fn describe_layer_file(content: &[u8]) -> Result<LayerFileDescription, Forma
         record_count,
         shrinks: shrinks.into(),
         commits,
-        is_last_of_run,
+        run_position,
     })
 }
 

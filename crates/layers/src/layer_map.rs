@@ -253,8 +253,10 @@ impl<L: LayerHandle> LayerMap<L> {
     /// Returns the files from which the pages of one partition can be reconstructed at `lsn`.
     pub fn list_visible_files(&self, pages: &RangeInclusive<u64>, lsn: Lsn) -> Vec<Arc<L>> {
         let (image, deltas) = self.get_partition(*pages.start()).list_visible_layers(lsn);
+        let image_lsn = image.map(|image| image.get_descriptor().end_lsn);
         let recent_deltas = self.recent_deltas.iter().filter(|layer| {
-            overlaps(layer.get_descriptor(), pages) && layer.get_descriptor().start_lsn < lsn
+            let delta = layer.get_descriptor();
+            overlaps(delta, pages) && delta.start_lsn < lsn && Some(delta.end_lsn) > image_lsn
         });
         image.into_iter().chain(deltas).chain(recent_deltas).cloned().collect()
     }

@@ -28,7 +28,7 @@ mod validation;
 mod written_pages;
 
 pub use block::{
-    Block, BlockAddress, BlockKind, Chunk, IndexEntry, LayerIdentity, Shrink, Summary,
+    Block, BlockAddress, BlockKind, Chunk, IndexEntry, LayerIdentity, RunPosition, Shrink, Summary,
     decompress_chunk,
 };
 pub use checksum::ChecksumKind;

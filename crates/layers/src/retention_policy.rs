@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -121,6 +122,43 @@ impl<L: LayerHandle> LayerMap<L> {
         erasure_lsn: Lsn,
     ) -> impl Iterator<Item = CompactionJob<L>> {
         let lsn = self.oldest_lsn;
+        (self.iter_due_partitions(erasure_lsn))
+            .filter(move |pages| self.is_intact(pages, lsn))
+            .map(move |pages| CompactionJob::Image { pages, lsn })
+    }
+
+    /// Returns the partitions in which damage keeps expired files from being dropped. An image of one
+    /// at `oldest_lsn` succeeds if none of its pages depends on the damaged bytes.
+    pub fn list_blocked_partitions(&self, erasure_lsn: Lsn) -> Vec<RangeInclusive<u64>> {
+        let lsn = self.oldest_lsn;
+        let mut partitions = Vec::from_iter(
+            self.iter_due_partitions(erasure_lsn).filter(|pages| !self.is_intact(pages, lsn)),
+        );
+        for delta in self.get_unmergeable_run().iter().map(|layer| layer.get_descriptor()) {
+            for (pages, partition) in self.iter_partitions(delta.first_page..=delta.last_page) {
+                let image = partition.find_image(lsn);
+                if image.is_none_or(|image| image.get_descriptor().end_lsn < delta.end_lsn) {
+                    partitions.push(pages);
+                }
+            }
+        }
+        partitions.sort_by_key(|pages| *pages.start());
+        partitions.dedup();
+        partitions
+    }
+
+    /// Returns the oldest run of recent deltas if it has expired and is damaged.
+    fn get_unmergeable_run(&self) -> &[Arc<L>] {
+        (self.recent_deltas)
+            .chunk_by(|a, b| a.get_descriptor().start_lsn == b.get_descriptor().start_lsn)
+            .next()
+            .filter(|run| run[0].get_descriptor().end_lsn <= self.oldest_lsn)
+            .filter(|run| run.iter().any(|layer| layer.is_damaged()))
+            .unwrap_or_default()
+    }
+
+    fn iter_due_partitions(&self, erasure_lsn: Lsn) -> impl Iterator<Item = RangeInclusive<u64>> {
+        let lsn = self.oldest_lsn;
         self.list_uncollected_partitions().into_iter().filter_map(move |first_page| {
             let (pages, partition) =
                 (self.get_partition_pages(first_page), self.get_partition(first_page));
@@ -143,7 +181,7 @@ impl<L: LayerHandle> LayerMap<L> {
                     oldest_delta.end_lsn <= erasure_lsn
                         || sum_bytes(expired.iter().copied()) > tolerated_bytes
                 });
-            (is_due && self.is_intact(&pages, lsn)).then_some(CompactionJob::Image { pages, lsn })
+            is_due.then_some(pages)
         })
     }
 
@@ -183,11 +221,15 @@ impl<L: LayerHandle> LayerMap<L> {
             expired
                 .extend(deltas.chain(images).map(|layer| (layer.get_descriptor().name.id, layer)));
         }
+        let unmergeable_run = Some(self.get_unmergeable_run()).filter(|run| {
+            run.iter().all(|layer| is_superseded(&layer) && !is_shrink_needed(layer))
+        });
         expired
             .into_values()
             .filter(is_superseded)
             .filter(|layer| !is_recent(layer))
             .filter(|layer| !is_shrink_needed(layer))
+            .chain(unmergeable_run.unwrap_or_default())
             .cloned()
             .collect()
     }

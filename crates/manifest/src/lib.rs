@@ -3,6 +3,7 @@
 //! A manifest changes only by compare-and-swap (CAS) and is never deleted: a deleted database
 //! keeps a tombstone, which fences every late writer.
 
+mod copy;
 mod descriptor;
 mod format;
 mod keys;
@@ -10,6 +11,7 @@ mod layer_list;
 mod manifest;
 mod store;
 
+pub use copy::{get_copy_key, parse_copy_version, read_manifest_copy};
 pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, LayerOrigin};
 pub use keys::{ObjectName, get_layer_prefix, get_manifest_key};
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};

@@ -7,8 +7,8 @@ use pagestore_bucket::{ObjectVersion, WriteOutcome};
 use pagestore_commit_log::{LogError, RecoveredEntry};
 use pagestore_layers::{rebuild_descriptor, validate_descriptors};
 use pagestore_manifest::{
-    LayerCatalog, LayerKind, Manifest, ManifestError, ObjectName, Ownership, get_layer_prefix,
-    get_manifest_key, read_manifest,
+    LayerCatalog, LayerKind, Manifest, ManifestError, ObjectName, Ownership, get_copy_key,
+    get_layer_prefix, get_manifest_key, parse_copy_version, read_manifest, read_manifest_copy,
 };
 use pagestore_types::{
     DatabaseId, Generation, LogId, Lsn, PageSize, ServerAddress,
@@ -18,7 +18,8 @@ use pagestore_types::{
 use crate::{
     ClusterRecovery, Finding, Outcome, RecoveryError,
     cluster::LogIndex,
-    layer_selection::{StoredLayer, select_layers},
+    flush_chain::append_flushes,
+    layer_selection::{Selection, StoredLayer, select_layers},
 };
 
 const LOG_BATCH_BYTES: u64 = 1 << 20;
@@ -55,6 +56,15 @@ impl Failure {
             Self::Fatal(error) => Err(error),
         }
     }
+}
+
+fn is_provisional(key: &str) -> bool {
+    ObjectName::parse(key).is_some_and(ObjectName::is_provisional)
+}
+
+/// Returns the version of the newest manifest copy among `objects`.
+fn find_copy_version(objects: &BTreeMap<String, u64>) -> Option<u64> {
+    objects.keys().filter_map(|key| parse_copy_version(key)).max()
 }
 
 pub(crate) struct DatabaseRecovery<'a> {
@@ -107,7 +117,7 @@ impl DatabaseRecovery<'_> {
         };
         let mut unlisted = self.list_objects().await?;
         for layer in catalog.iter_layers(&manifest) {
-            unlisted.remove(&(get_layer_prefix(self.id) + &layer.get_file_name()));
+            unlisted.remove(&layer.get_key(self.id));
         }
         let keys = self.find_deltas_above(unlisted, manifest.page_size, flushed_lsn).await?;
         for key in &keys {
@@ -125,15 +135,11 @@ impl DatabaseRecovery<'_> {
         if manifest.ownership == Ownership::Deleted {
             return Ok(());
         }
-        let catalog = LayerCatalog::load(bucket, manifest).await?;
-        validate_descriptors(manifest, catalog.iter_layers(manifest).map(AsRef::as_ref))
-            .map_err(|error| Failure::Damage(error.to_string()))?;
-        let mut unlisted = self.list_objects().await?;
-        for layer in catalog.iter_layers(manifest) {
-            let key = get_layer_prefix(self.id) + &layer.get_file_name();
-            if unlisted.remove(&key) != Some(layer.byte_count) {
-                return Err(Failure::Damage(format!("layer {key} is missing or has another size")));
-            }
+        let unlisted = self.list_unlisted_objects(manifest).await?;
+        let create_outdated_failure =
+            |evidence| Failure::Damage(format!("it is older than {evidence}"));
+        if let Some(version) = find_copy_version(&unlisted).filter(|&it| it > manifest.version) {
+            return Err(create_outdated_failure(get_copy_key(self.id, version)));
         }
 
         // The commits of a flush that did not finish are still in the log. If a log is damaged,
@@ -141,8 +147,6 @@ impl DatabaseRecovery<'_> {
         if self.log_index.damaged_key.is_some() {
             return Ok(());
         }
-        let create_outdated_failure =
-            |evidence| Failure::Damage(format!("it is older than {evidence}"));
         let mut last_lsn = manifest.flushed.lsn;
         if let Some(&(generation, log_id)) = self.log_index.streams.get(&self.id) {
             if generation > manifest.generation {
@@ -162,6 +166,24 @@ impl DatabaseRecovery<'_> {
         later_key.map_or(Ok(()), |key| Err(create_outdated_failure(key)))
     }
 
+    /// Fails unless the layers of `manifest` fit together and exist. Returns the other objects.
+    async fn list_unlisted_objects(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<BTreeMap<String, u64>, Failure> {
+        let catalog = LayerCatalog::load(&self.cluster.bucket, manifest).await?;
+        validate_descriptors(manifest, catalog.iter_layers(manifest).map(AsRef::as_ref))
+            .map_err(|error| Failure::Damage(error.to_string()))?;
+        let mut unlisted = self.list_objects().await?;
+        for layer in catalog.iter_layers(manifest) {
+            let key = layer.get_key(self.id);
+            if unlisted.remove(&key) != Some(layer.byte_count) {
+                return Err(Failure::Damage(format!("layer {key} is missing or has another size")));
+            }
+        }
+        Ok(unlisted)
+    }
+
     /// Returns the keys of the readable deltas among `objects` that end above `lsn`.
     async fn find_deltas_above(
         &self,
@@ -170,8 +192,6 @@ impl DatabaseRecovery<'_> {
         lsn: Lsn,
     ) -> Result<Vec<String>, RecoveryError> {
         let mut keys = Vec::new();
-        let is_provisional =
-            |key: &str| ObjectName::parse(key).is_some_and(ObjectName::is_provisional);
         for key in objects.into_keys().filter(|key| key.ends_with(".delta") && !is_provisional(key))
         {
             match self.read_layer(&key, page_size).await {
@@ -192,67 +212,113 @@ impl DatabaseRecovery<'_> {
         let page_size = page_size.ok_or_else(|| {
             Failure::Damage("the catalog does not list the database, so it may be deleted".into())
         })?;
-        let log_damage_key = format!("{LOG_DAMAGE_PREFIX}{}", self.id);
         if let Some(key) = &self.log_index.damaged_key {
-            self.cluster.bucket.put(&log_damage_key, "damaged").await?;
+            self.cluster.bucket.put(&self.get_log_damage_key(), "damaged").await?;
             return Err(Failure::Damage(format!(
                 "{key} is damaged too; run the recovery again to use what is left of that log"
             )));
-        }
-        // The layer that is lost may be the only trace of a second partition.
-        if let Some(current) = current
-            && let Ok(catalog) = LayerCatalog::load(&self.cluster.bucket, current).await
-            && catalog.iter_layers(current).any(|layer| layer.first_page > 0)
-        {
-            return Err(Failure::Damage("the database has several partitions".into()));
-        }
-        let mut layers = Vec::new();
-        for key in self.list_objects().await?.into_keys().filter(|key| !key.ends_with(".list")) {
-            layers.push(self.read_layer(&key, page_size).await?);
         }
         let stream = self.log_index.streams.get(&self.id).copied();
         let logged_lsns = match stream {
             Some((generation, log_id)) => self.find_logged_lsns(generation, log_id).await?,
             None => None,
         };
-        let selection = select_layers(&layers, logged_lsns).map_err(Failure::Damage)?;
-        let are_logs_intact = self.cluster.bucket.get(&log_damage_key).await?.is_none();
-        selection.check_runs_complete(&layers, are_logs_intact).map_err(Failure::Damage)?;
-        if let Some(current) = current
-            && (selection.last_lsn < current.flushed.lsn
-                || selection.oldest_lsn.min(current.flushed.lsn) > current.oldest_lsn
-                    && selection.flushed.lsn <= current.flushed.lsn)
+        let objects = self.list_objects().await?;
+        let copy_version = find_copy_version(&objects);
+        let empty = Manifest::new(self.id, page_size, None, None);
+        let (mut manifest, last_lsn) =
+            match self.rebuild_from_copy(copy_version, empty.clone(), logged_lsns.clone()).await {
+                Err(Failure::Damage(first_cause)) => {
+                    match self.rebuild_single_partition(current, empty, logged_lsns).await {
+                        Err(Failure::Damage(cause)) => {
+                            Err(Failure::Damage(format!("{first_cause}; {cause}")))
+                        }
+                        result => result,
+                    }
+                }
+                result => result,
+            }?;
+        if let Some(current) = current.filter(|current| current.version >= manifest.version)
+            && (last_lsn < current.flushed.lsn
+                || manifest.oldest_lsn.min(current.flushed.lsn) > current.oldest_lsn
+                    && manifest.flushed.lsn <= current.flushed.lsn)
         {
             return Err(Failure::Damage(format!(
-                "the remaining objects hold LSNs {} to {}, but it lists LSNs {} to {}",
-                selection.oldest_lsn, selection.last_lsn, current.oldest_lsn, current.flushed.lsn
+                "the remaining objects hold LSNs {} to {last_lsn}, but it lists LSNs {} to {}",
+                manifest.oldest_lsn, current.oldest_lsn, current.flushed.lsn
             )));
         }
 
-        let mut manifest = Manifest {
-            version: current.map_or(0, |manifest| manifest.version + 1),
-            flushed: selection.flushed,
-            oldest_lsn: selection.oldest_lsn,
-            may_have_orphans: true,
-            layers: selection.layers,
-            ..Manifest::new(self.id, page_size, None, None)
-        };
+        let last_version = copy_version.max(current.map(|manifest| manifest.version));
+        manifest.version = last_version.map_or(0, |version| version + 1);
+        manifest.may_have_orphans = true;
         if let Some((generation, log_id)) = stream
-            && selection.last_lsn > manifest.flushed.lsn
+            && last_lsn > manifest.flushed.lsn
         {
             let id = self.cluster.logs.get_header(log_id).await?.server_id;
             let server = ServerAddress { id, address: String::new() };
             (manifest.generation, manifest.ownership) =
                 (generation, Ownership::Owned { server, log_id });
         } else {
-            manifest.generation = (layers.iter().map(|layer| layer.descriptor.name.generation))
-                .chain(stream.map(|(generation, _)| generation))
-                .chain(current.map(|manifest| manifest.generation))
-                .fold(Generation::ZERO, Generation::max);
+            manifest.generation =
+                (objects.keys().filter_map(|key| Some(ObjectName::parse(key)?.generation)))
+                    .chain(stream.map(|(generation, _)| generation))
+                    .chain(current.map(|manifest| manifest.generation))
+                    .fold(manifest.generation, Generation::max);
         }
-        validate_descriptors(&manifest, manifest.layers.iter().map(AsRef::as_ref))
-            .map_err(|error| Failure::Damage(error.to_string()))?;
-        Ok((manifest, selection.last_lsn))
+        self.list_unlisted_objects(&manifest).await?;
+        Ok((manifest, last_lsn))
+    }
+
+    /// Starts from the manifest copy of `copy_version`, or from `empty` if there is none.
+    async fn rebuild_from_copy(
+        &self,
+        copy_version: Option<u64>,
+        empty: Manifest,
+        logged_lsns: Option<RangeInclusive<Lsn>>,
+    ) -> Result<(Manifest, Lsn), Failure> {
+        let copy = match copy_version {
+            Some(version) => read_manifest_copy(&self.cluster.bucket, self.id, version).await?,
+            None => None,
+        };
+        // An outdated retention could expire history, and an outdated epoch admit a fenced writer.
+        let base = Manifest {
+            ownership: Ownership::Released { successor: None },
+            retention_s: None,
+            version_holds: Vec::new(),
+            writer_epochs: Vec::new(),
+            ..copy.unwrap_or(empty)
+        };
+        let mut objects = self.list_unlisted_objects(&base).await?;
+        objects.retain(|key, _| !is_provisional(key));
+        let layers = self.read_layers(objects, base.page_size).await?;
+        append_flushes(base, &layers, logged_lsns).map_err(Failure::Damage)
+    }
+
+    async fn rebuild_single_partition(
+        &self,
+        current: Option<&Manifest>,
+        empty: Manifest,
+        logged_lsns: Option<RangeInclusive<Lsn>>,
+    ) -> Result<(Manifest, Lsn), Failure> {
+        let bucket = &self.cluster.bucket;
+        // The layer that is lost may be the only trace of a second partition.
+        if let Some(current) = current
+            && let Ok(catalog) = LayerCatalog::load(bucket, current).await
+            && catalog.iter_layers(current).any(|layer| layer.first_page > 0)
+        {
+            return Err(Failure::Damage("the database has several partitions".into()));
+        }
+        let layers = self.read_layers(self.list_objects().await?, empty.page_size).await?;
+        let selection = select_layers(&layers, logged_lsns).map_err(Failure::Damage)?;
+        let are_logs_intact = bucket.get(&self.get_log_damage_key()).await?.is_none();
+        selection.check_runs_complete(&layers, are_logs_intact).map_err(Failure::Damage)?;
+        let Selection { layers, oldest_lsn, flushed, last_lsn } = selection;
+        Ok((Manifest { flushed, oldest_lsn, layers, ..empty }, last_lsn))
+    }
+
+    fn get_log_damage_key(&self) -> String {
+        format!("{LOG_DAMAGE_PREFIX}{}", self.id)
     }
 
     async fn store_manifest(
@@ -272,10 +338,22 @@ impl DatabaseRecovery<'_> {
         }
     }
 
-    /// Returns the size of each layer and layer list, by key.
+    /// Returns the size of each layer, layer list and manifest copy, by key.
     async fn list_objects(&self) -> Result<BTreeMap<String, u64>, RecoveryError> {
         let objects = self.cluster.bucket.list(&get_layer_prefix(self.id)).await?;
         Ok(objects.into_iter().map(|object| (object.key, object.byte_count)).collect())
+    }
+
+    async fn read_layers(
+        &self,
+        objects: BTreeMap<String, u64>,
+        page_size: PageSize,
+    ) -> Result<Vec<StoredLayer>, Failure> {
+        let mut layers = Vec::new();
+        for key in objects.keys().filter(|key| key.ends_with(".delta") || key.ends_with(".image")) {
+            layers.push(self.read_layer(key, page_size).await?);
+        }
+        Ok(layers)
     }
 
     async fn read_layer(&self, key: &str, page_size: PageSize) -> Result<StoredLayer, Failure> {
@@ -292,7 +370,7 @@ impl DatabaseRecovery<'_> {
         {
             return Err(Failure::Damage(format!("{key} has the content of another layer")));
         }
-        Ok(StoredLayer { descriptor, commits: file.commits, is_last_of_run: file.is_last_of_run })
+        Ok(StoredLayer { descriptor, commits: file.commits, run_position: file.run_position })
     }
 
     /// Returns the LSNs from which, and to which, the last consecutive commits of a stream lead.

@@ -1,5 +1,6 @@
 //! Chooses, among the layer objects of a database without a manifest, a set that is provably its
-//! history. It assumes that no layer is lost.
+//! history. It assumes that no layer is lost. It is for the databases that [`crate::flush_chain`]
+//! cannot recover: those with files of version 1, or without a usable copy of the manifest.
 //!
 //! The objects include the output of jobs that never finished, and inputs that were about to be
 //! deleted. These facts separate them:
@@ -15,6 +16,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
+use pagestore_layers::RunPosition;
 use pagestore_manifest::LayerDescriptor;
 use pagestore_types::{CommitInfo, Lsn};
 
@@ -22,7 +24,7 @@ pub(crate) struct StoredLayer {
     /// For an image, it has the range of the stored pages.
     pub descriptor: LayerDescriptor,
     pub commits: Vec<CommitInfo>,
-    pub is_last_of_run: Option<bool>,
+    pub run_position: Option<RunPosition>,
 }
 
 #[derive(Debug)]
@@ -105,7 +107,8 @@ impl Selection {
         layers: &[StoredLayer],
         are_logs_intact: bool,
     ) -> Result<(), String> {
-        let is_unproven = |StoredLayer { descriptor, is_last_of_run, .. }: &&StoredLayer| {
+        let is_unproven = |StoredLayer { descriptor, run_position, .. }: &&StoredLayer| {
+            let is_last_of_run = run_position.as_ref().map(|it| *it != RunPosition::Continued);
             !is_last_of_run.unwrap_or(are_logs_intact || descriptor.end_lsn < self.flushed.lsn)
                 && !descriptor.is_image()
                 && self.layers.iter().any(|selected| selected.name == descriptor.name)
@@ -120,7 +123,9 @@ impl Selection {
 }
 
 /// Fails unless all tables are parts of one history.
-fn merge_commit_tables(layers: &[StoredLayer]) -> Result<BTreeMap<Lsn, CommitInfo>, String> {
+pub(crate) fn merge_commit_tables(
+    layers: &[StoredLayer],
+) -> Result<BTreeMap<Lsn, CommitInfo>, String> {
     let all_commits = layers.iter().flat_map(|layer| &layer.commits);
     let commits: BTreeMap<_, _> = all_commits.map(|commit| (commit.lsn, *commit)).collect();
     for StoredLayer { descriptor, commits: table, .. } in layers {
@@ -193,7 +198,7 @@ mod tests {
             rebuild_descriptor(&content.list_pieces().concat(), kind).unwrap().0,
             descriptor
         );
-        StoredLayer { descriptor, commits, is_last_of_run: Some(true) }
+        StoredLayer { descriptor, commits, run_position: Some(RunPosition::Last) }
     }
 
     fn create_delta(lsns: &[u64]) -> StoredLayer {

@@ -10,6 +10,7 @@
 mod cluster;
 mod database;
 mod error;
+mod flush_chain;
 mod layer_selection;
 mod report;
 

@@ -28,6 +28,10 @@ pub(crate) struct MemoryPool {
     pub pressure: Notify,
     /// Notified when a flush has returned memory.
     pub flushed: Notify,
+    /// The part of `large_commits` that has been admitted, and waits for its flush.
+    pub admitted_large_commits: Resource,
+    /// How often a streamed commit has been refused memory.
+    pub stream_refusal_count: AtomicU64,
     withheld_bytes: AtomicU64,
     peak_borrowed_bytes: AtomicU64,
 }
@@ -54,6 +58,11 @@ impl MemoryPool {
             ),
             pressure: Notify::new(),
             flushed: Notify::new(),
+            admitted_large_commits: Resource::new(
+                "admitted_large_commit_bytes",
+                config.max_unflushed_bytes,
+            ),
+            stream_refusal_count: AtomicU64::new(0),
             withheld_bytes: AtomicU64::new(0),
             peak_borrowed_bytes: AtomicU64::new(0),
         }
@@ -65,6 +74,13 @@ impl MemoryPool {
         self.file_buffers
             .acquire(consumer, byte_count.min(self.file_buffers.get_capacity() / 4))
             .await
+    }
+
+    /// While admitted large commits alone exceed the budget for unflushed commits, no further one is
+    /// admitted. Returns how much small commits may then occupy.
+    pub fn get_small_commit_reserve(&self) -> Option<u64> {
+        let budget_bytes = self.unflushed.get_capacity();
+        (self.admitted_large_commits.get_usage() > budget_bytes).then_some(budget_bytes / 8)
     }
 
     pub fn get_borrowed_bytes(&self) -> u64 {

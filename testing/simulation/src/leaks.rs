@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use pagestore_client::Client;
-use pagestore_manifest::{LayerCatalog, ObjectName, get_layer_prefix, read_manifest};
+use pagestore_manifest::{
+    LayerCatalog, ObjectName, get_layer_prefix, parse_copy_version, read_manifest,
+};
 use pagestore_types::DatabaseId;
 use tokio::time::{Instant, sleep};
 
@@ -99,7 +101,13 @@ async fn find_orphan(context: &Context, workload: &Workload) -> Result<(), Viola
             (database.info.id, database.get_knowledge().existence == Existence::Live);
         let listed_names =
             list_referenced_objects(context, id).await.map_err(|error| error.to_string())?;
-        for key in context.store.list_keys(&get_layer_prefix(id)) {
+        let mut keys = context.store.list_keys(&get_layer_prefix(id));
+        if let Some(index) =
+            keys.iter().position(|key| is_live && parse_copy_version(key).is_some())
+        {
+            keys.remove(index);
+        }
+        for key in keys {
             let is_listed =
                 ObjectName::parse(&key).is_some_and(|name| listed_names.contains(&name));
             ensure!(is_listed, "no manifest lists {key} (is_live: {is_live})");

@@ -22,6 +22,8 @@ pub(super) enum ThrottlingCause {
     Queue,
     #[error("the database has its share of the server's {0} bytes for unflushed commits")]
     Memory(u64),
+    #[error("large commits exceed the server's {0} bytes for unflushed commits")]
+    LargeCommits(u64),
     #[error("a streamed commit is being made durable")]
     StreamedCommit,
 }
@@ -31,6 +33,8 @@ pub(super) struct UnflushedMemory {
     ordinary: Permit,
     /// A large commit is charged apart, so that it does not throttle other databases.
     large: Permit,
+    /// Has the cost of `large`.
+    admitted_large: Permit,
 }
 
 fn is_large(pool: &MemoryPool, byte_count: u64) -> bool {
@@ -48,10 +52,11 @@ fn acquire_memory(
 impl UnflushedMemory {
     pub fn new(store: &LayerStore) -> Self {
         let consumer = Consumer::new(WorkClass::Commit, store.database_id);
-        let MemoryPool { unflushed, large_commits, .. } = &store.memory;
+        let MemoryPool { unflushed, large_commits, admitted_large_commits, .. } = &store.memory;
         Self {
             ordinary: unflushed.force_acquire(consumer, 0),
             large: large_commits.force_acquire(consumer, 0),
+            admitted_large: admitted_large_commits.force_acquire(consumer, 0),
         }
     }
 
@@ -67,6 +72,7 @@ impl UnflushedMemory {
                 self.large.get_consumer(),
                 byte_count,
             )?);
+            self.admitted_large.set_cost(self.large.get_cost());
             pool.pressure.notify_one();
         } else {
             self.ordinary.set_cost(self.ordinary.get_cost() + byte_count);
@@ -77,6 +83,9 @@ impl UnflushedMemory {
     /// Replaces a charge of `old_bytes` by one of `new_bytes`.
     pub fn replace_charge(&mut self, old_bytes: u64, new_bytes: u64) {
         let large_bytes = self.large.split_off(old_bytes.saturating_sub(new_bytes)).get_cost();
+        if large_bytes > 0 {
+            self.admitted_large.set_cost(self.large.get_cost());
+        }
         self.ordinary.set_cost(
             (self.ordinary.get_cost() + large_bytes + new_bytes).saturating_sub(old_bytes),
         );
@@ -117,6 +126,10 @@ impl Attachment {
         } else if resource.try_acquire(memory.ordinary.get_consumer(), byte_count.max(1)).is_none()
         {
             Some(ThrottlingCause::Memory(resource.get_capacity()))
+        } else if pool.get_small_commit_reserve().is_some_and(|reserve_bytes| {
+            is_large(pool, byte_count) || pool.unflushed.get_usage() >= reserve_bytes
+        }) {
+            Some(ThrottlingCause::LargeCommits(pool.unflushed.get_capacity()))
         } else if self.maintenance.is_in_debt() {
             Some(ThrottlingCause::Compaction(self.map.load().as_ref()?.get_read_depth()))
         } else {

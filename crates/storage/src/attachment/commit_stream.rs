@@ -16,18 +16,20 @@ use std::{
 };
 
 use pagestore_layers::MemoryLayer;
-use pagestore_scheduler::{Consumer, Permit, WorkClass};
 use pagestore_types::{
     ApiError, CommitHeader, CommitInfo, MAX_STREAM_PART_BYTES, RecordBatch, StreamId, StreamState,
     WriterEpoch,
 };
-use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc, watch},
-    time::{Instant, timeout},
+    time::{Instant, timeout_at},
 };
 
-use super::{Attachment, ingest::AdmissionState};
+use super::{
+    Attachment,
+    ingest::AdmissionState,
+    stream_memory::{MAX_QUEUED_PART_COUNT, StreamMemory},
+};
 use crate::{
     Result,
     files::{FLUSH_TASK, LargeCommit, Layer, OutputOptions, Uploader},
@@ -36,14 +38,10 @@ use crate::{
 
 /// A stream is dropped if its next part does not arrive within this time.
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
-/// The same, while the stream holds memory and no further stream could get its own.
-const CONTENDED_PART_TIMEOUT: Duration = Duration::from_secs(5);
-/// A stream that needs more than this part of the most reserves the most. So streams that have
-/// grown halfway do not wait for each other.
-const SMALL_STREAM_DIVISOR: u64 = 16;
+/// How often a stream that waits for its client checks that timeout, and whether it must spill.
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A request waits this long for the stream's task. The client then repeats it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_QUEUED_PART_COUNT: usize = 8;
 /// A smaller part counts as this much against the size limit, which bounds the number of parts.
 const MIN_PART_BYTES: usize = 64;
 
@@ -56,7 +54,7 @@ pub(super) struct CommitStream {
     progress: watch::Sender<Progress>,
     replacement_signal: Notify,
     /// Owned by the task.
-    memory: Weak<Mutex<Permit>>,
+    memory: Weak<StreamMemory>,
 }
 
 impl AdmissionState {
@@ -161,7 +159,9 @@ impl Attachment {
             )));
         }
         let Some(stream) = self.find_stream(id)? else { return Ok(StreamState::Unknown) };
-        self.reserve_part_memory(&stream, batch.0.len())?;
+        if let Some(memory) = stream.memory.upgrade() {
+            memory.reserve_bytes(batch.0.len().max(MIN_PART_BYTES) as u64)?;
+        }
         match self.wait_while_active(stream.queue_part(index, Some(batch)), REQUEST_TIMEOUT).await?
         {
             Some(outcome) => outcome.and_then(|()| stream.get_state()),
@@ -194,9 +194,7 @@ impl Attachment {
         epoch: WriterEpoch,
         header: CommitHeader,
     ) -> Arc<CommitStream> {
-        let consumer = Consumer::new(WorkClass::Commit, self.get_id());
-        let memory =
-            Arc::new(Mutex::new(self.store.memory.large_commits.force_acquire(consumer, 0)));
+        let memory = Arc::new(StreamMemory::new(self.store.clone()));
         let (parts, mut receiver) = mpsc::channel(MAX_QUEUED_PART_COUNT);
         let (progress, replacement_signal) = Default::default();
         let stream = Arc::new(CommitStream {
@@ -210,7 +208,8 @@ impl Attachment {
         });
         let (attachment, task_stream) = (self.clone(), stream.clone());
         let task = async move {
-            let outcome = match attachment.store_stream(&task_stream, &mut receiver).await {
+            let outcome = match attachment.store_stream(&task_stream, &memory, &mut receiver).await
+            {
                 Ok(()) => Ok(StreamState::Committed { durable_lsn: header.lsn }),
                 Err(error) if error.is_retryable() => Ok(StreamState::Unknown),
                 Err(error) => Err(error),
@@ -222,67 +221,16 @@ impl Attachment {
         stream
     }
 
-    /// Returns the most memory that one stream needs, and that all may have. Streams last long, so
-    /// they leave half of the memory for large commits to the others.
-    fn get_stream_memory_limits(&self) -> (u64, u64) {
-        let config = &self.store.config;
-        // One slice, the file that is built from it, and the files that are being uploaded.
-        let layer_count = config.get_max_buffered_file_count() as u64 + 2;
-        let stream_bytes = layer_count * config.compaction.target_layer_bytes
-            + (MAX_QUEUED_PART_COUNT * MAX_STREAM_PART_BYTES) as u64;
-        let total_bytes = self.store.memory.large_commits.get_capacity() / 2;
-        (stream_bytes.min(total_bytes), total_bytes)
-    }
-
-    fn reserve_part_memory(&self, stream: &CommitStream, part_bytes: usize) -> Result<()> {
-        let Some(memory) = stream.memory.upgrade() else { return Ok(()) };
-        let (mut memory, resource) = (memory.lock(), &self.store.memory.large_commits);
-        let (stream_bytes, total_bytes) = self.get_stream_memory_limits();
-        let mut byte_count =
-            memory.get_cost() + MemoryLayer::MAX_EXPANSION * part_bytes.max(MIN_PART_BYTES) as u64;
-        if byte_count > stream_bytes / SMALL_STREAM_DIVISOR {
-            byte_count = stream_bytes;
-        }
-        if byte_count > memory.get_cost() {
-            let permit =
-                resource.try_acquire(memory.get_consumer(), byte_count - memory.get_cost());
-            let permit = permit.filter(|_| resource.get_usage() <= total_bytes);
-            memory.merge(permit.ok_or_else(|| resource.record_refusal())?);
-            self.store.memory.pressure.notify_one();
-        }
-        Ok(())
-    }
-
-    /// Returns `None` after the last part.
-    async fn receive_part(
-        &self,
-        stream: &CommitStream,
-        parts: &mut mpsc::Receiver<Option<RecordBatch>>,
-    ) -> Result<Option<RecordBatch>> {
-        let (start_time, (stream_bytes, total_bytes)) =
-            (Instant::now(), self.get_stream_memory_limits());
-        loop {
-            if let Ok(part) = timeout(CONTENDED_PART_TIMEOUT, parts.recv()).await {
-                return Ok(part.flatten());
-            }
-            let is_contended = self.store.memory.large_commits.get_usage() + stream_bytes
-                > total_bytes
-                && stream.memory.upgrade().is_some_and(|memory| memory.lock().get_cost() > 0);
-            if is_contended || start_time.elapsed() >= PART_TIMEOUT {
-                return Err(ApiError::unavailable("the commit stream is idle"));
-            }
-        }
-    }
-
     async fn store_stream(
         self: &Arc<Self>,
         stream: &CommitStream,
+        memory: &StreamMemory,
         parts: &mut mpsc::Receiver<Option<RecordBatch>>,
     ) -> Result<()> {
         let (commit, layers, byte_count) = tokio::select! {
             biased;
             () = stream.replacement_signal.notified() => return Err(create_superseded_error()),
-            result = self.write_stream_layers(stream, parts) => result?,
+            result = self.write_stream_layers(stream, memory, parts) => result?,
         };
         self.store.reach_failpoint("stream.before_manifest").await?;
         // A flush that has loaded the map would store its own flushed commit over this one.
@@ -316,6 +264,7 @@ impl Attachment {
     async fn write_stream_layers(
         self: &Arc<Self>,
         stream: &CommitStream,
+        memory: &StreamMemory,
         parts: &mut mpsc::Receiver<Option<RecordBatch>>,
     ) -> Result<(CommitInfo, Vec<Arc<Layer>>, u64)> {
         let header = stream.header;
@@ -325,7 +274,28 @@ impl Attachment {
             OutputOptions { scope, priority: Priority::Flush, is_urgent: false, is_cached: true };
         let mut large_commit = LargeCommit::new(store, options.clone(), (previous_lsn, lsn));
         let (mut slice, mut slice_bytes, mut byte_count, mut part_index) = (Vec::new(), 0, 0, 0);
-        while let Some(batch) = self.receive_part(stream, parts).await? {
+        let (mut part_time, mut check_time) = (Instant::now(), Instant::now());
+        let (mut must_spill, mut has_spilled) = (memory.create_spill_check(), false);
+        loop {
+            let Ok(part) = timeout_at(check_time + CHECK_INTERVAL, parts.recv()).await else {
+                if part_time.elapsed() >= PART_TIMEOUT {
+                    return Err(ApiError::unavailable("the commit stream is idle"));
+                }
+                if must_spill(byte_count) {
+                    (has_spilled, slice_bytes) = (true, 0);
+                    let upload = async {
+                        large_commit
+                            .add_slice(header.with_batches(std::mem::take(&mut slice)))
+                            .await?;
+                        large_commit.wait_for_uploads().await
+                    };
+                    memory.spill_records(upload).await?;
+                }
+                check_time = Instant::now();
+                continue;
+            };
+            let Some(batch) = part.flatten() else { break };
+            part_time = Instant::now();
             byte_count += batch.0.len().max(MIN_PART_BYTES) as u64;
             let max_bytes = store.config.max_streamed_commit_bytes;
             if byte_count > max_bytes {
@@ -344,6 +314,9 @@ impl Attachment {
                 slice_bytes = 0;
                 large_commit.add_slice(header.with_batches(std::mem::take(&mut slice))).await?;
             }
+        }
+        if has_spilled {
+            memory.wait_for_bytes(byte_count).await;
         }
         let now = store.process.environment.get_cluster_time().earliest;
         large_commit.add_slice(header.with_batches(slice)).await?;

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use pagestore_layers::{BlockSource, CommitTable, CompactionJob, PartitionPlanner};
 use pagestore_manifest::LayerKind;
 use pagestore_scheduler::Permit;
-use pagestore_types::Lsn;
+use pagestore_types::{ErrorCode, Lsn};
 
 use super::Attachment;
 use crate::{
@@ -62,6 +62,30 @@ impl Attachment {
         drop(map);
         let outcomes: Result<Vec<()>> = join_all(tasks).await.into_iter().collect();
         Ok(!outcomes?.is_empty())
+    }
+
+    /// Tries an image of each partition in which damage blocks garbage collection, and returns whether
+    /// one succeeded. The files that an unreadable page needs stay, so a restored object repairs it.
+    pub(super) async fn create_images_above_damage(
+        self: &Arc<Self>,
+        erasure_lsn: Lsn,
+    ) -> Result<bool> {
+        let mut map = self.load_map()?;
+        Arc::make_mut(&mut map).collected_lsn = Lsn::ZERO;
+        let (partitions, lsn) = (map.list_blocked_partitions(erasure_lsn), map.oldest_lsn);
+        drop(map);
+        let mut has_succeeded = false;
+        for pages in partitions {
+            let create_job = || CompactionJob::Image { pages: pages.clone(), lsn };
+            match self.run_planned_jobs(|_| Box::new(std::iter::once(create_job()))).await {
+                Err(error) if error.code == ErrorCode::DataCorrupt => {}
+                outcome => has_succeeded |= outcome?,
+            }
+        }
+        if has_succeeded {
+            self.update_map(|map| map.collected_lsn = Lsn::ZERO);
+        }
+        Ok(has_succeeded)
     }
 
     /// A further batch is created when the last one is full and the server has an unused permit.
@@ -166,7 +190,7 @@ impl Attachment {
         while let Some(chunk) = merger.read_chunk().await? {
             writer.push_chunk(&chunk).await?;
         }
-        writer.end_run().await
+        writer.end_merge().await
     }
 
     /// Writes every page of one partition as of `lsn`. A partition that has outgrown one file is
@@ -180,16 +204,7 @@ impl Attachment {
     ) -> Result<()> {
         let store = &self.store;
         let mut provider = ScanProvider::new(store, Priority::Compaction);
-        let mut pages = Vec::new();
-        for layer in map.list_visible_files(&range, lsn) {
-            let index = provider.resolve(|source| source.list_index_entries(&layer)).await?;
-            pages.extend(index.iter().map(|entry| entry.get_page()).filter(|p| range.contains(p)));
-            // Each sort merges two ascending sequences.
-            pages.sort();
-            pages.dedup();
-            tokio::task::yield_now().await;
-        }
-
+        let pages = list_stored_pages(map, &mut provider, &range, lsn).await?;
         let max_file_bytes = store.config.compaction.target_layer_bytes * 5 / 4;
         let (mut first_page, mut remaining_pages) = (*range.start(), &pages[..]);
         loop {
@@ -219,4 +234,43 @@ impl Attachment {
             provider.drop_windows_below(first_page);
         }
     }
+}
+
+/// Returns the pages of one partition that may have data at `lsn`, in ascending order.
+async fn list_stored_pages(
+    map: &FileMap,
+    provider: &mut ScanProvider<'_>,
+    range: &RangeInclusive<u64>,
+    lsn: Lsn,
+) -> Result<Vec<u64>> {
+    let (mut pages, mut unreadable_layers) = (Vec::new(), Vec::new());
+    for layer in map.list_visible_files(range, lsn) {
+        match provider.resolve(|source| source.list_index_entries(&layer)).await {
+            Err(error) if error.code == ErrorCode::DataCorrupt => {
+                unreadable_layers.push((layer, error))
+            }
+            index => pages
+                .extend(index?.iter().map(|entry| entry.get_page()).filter(|p| range.contains(p))),
+        }
+        // Each sort merges two ascending sequences.
+        pages.sort();
+        pages.dedup();
+        tokio::task::yield_now().await;
+    }
+    // An index is not needed if every page that it could add has been dropped since.
+    for (layer, error) in unreadable_layers {
+        let file = &layer.descriptor;
+        let mut candidates =
+            file.first_page.max(*range.start())..=file.last_stored_page.min(*range.end());
+        if let Some(page) = candidates.find(|page| pages.binary_search(page).is_err())
+            && file.stored_page_count > 0
+            && provider
+                .resolve(|source| map.find_last_shrink(source, page, file.end_lsn, lsn))
+                .await?
+                == file.end_lsn
+        {
+            return Err(error);
+        }
+    }
+    Ok(pages)
 }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use pagestore_manifest::{Manifest, ObjectName, VersionHold, get_layer_prefix};
+use pagestore_manifest::{Manifest, ObjectName, VersionHold, get_copy_key, get_layer_prefix};
 use pagestore_platform::TimeBounds;
 use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery};
 use tokio::time::Instant;
@@ -193,15 +193,24 @@ impl Attachment {
         Ok(())
     }
 
-    /// Deletes the objects whose last handle has been dropped.
+    /// Deletes the objects whose last handle has been dropped, once a manifest copy lacks them too.
     pub(super) async fn delete_unused_objects(&self) -> Result<()> {
         // The keys stay queued until they are deleted, so that shutdown knows about them.
-        let keys = self.store.objects.lock().deletable_keys.clone();
+        let mut keys = self.store.objects.lock().deletable_keys.clone();
+        let queued_count = keys.len();
+        if queued_count > 0 {
+            let current = self.manifest.load_full();
+            self.store.store_manifest_copy(Priority::Compaction, &current.stored.manifest).await?;
+        }
+        let versions = self.store.list_obsolete_copies();
+        keys.extend(versions.iter().map(|&version| get_copy_key(self.get_id(), version)));
         if !keys.is_empty() {
             let (bucket, _guard) =
                 self.store.enter_bucket(Priority::Compaction, "delete objects")?;
             bucket.delete(&keys).await?;
-            self.store.objects.lock().deletable_keys.drain(..keys.len());
+            let mut objects = self.store.objects.lock();
+            objects.deletable_keys.drain(..queued_count);
+            objects.copy_versions.retain(|version| !versions.contains(version));
         }
         Ok(())
     }
@@ -231,6 +240,7 @@ impl Attachment {
             }
             objects
         };
+        store.record_manifest_copies(&objects);
         {
             let _updater = self.manifest_lock.lock().await;
             let lists = &self.manifest.load().stored.manifest.layer_lists;

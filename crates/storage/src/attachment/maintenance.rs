@@ -154,7 +154,9 @@ impl Attachment {
     }
 
     fn check_cleanup(self: &Arc<Self>) {
-        if !self.store.objects.lock().deletable_keys.is_empty() || self.store.is_orphan_sweep_due()
+        if !self.store.objects.lock().deletable_keys.is_empty()
+            || !self.store.list_obsolete_copies().is_empty()
+            || self.store.is_orphan_sweep_due()
         {
             self.schedule_job(Job::Cleanup);
         }
@@ -206,6 +208,7 @@ impl Attachment {
         let is_compaction_enabled = forced_lsn.is_some() || config.max_concurrent_compactions > 0;
         // History that cannot be expired does not stop compaction.
         let mut expiry_outcome = Ok(());
+        let mut is_erasing = false;
         loop {
             let _step = state.get_job(Job::Compaction).lock.lock().await;
             let is_erasure_due = state.is_erasure_requested.load(Ordering::Relaxed);
@@ -215,6 +218,7 @@ impl Attachment {
             if is_erasure_due && expiry_outcome.is_ok() {
                 state.erasure_lsn.store(self.load_map()?.oldest_lsn.0, Ordering::Relaxed);
                 state.is_erasure_requested.store(false, Ordering::Relaxed);
+                is_erasing = is_compaction_enabled;
                 // Earlier collections have tolerated small amounts of garbage.
                 self.update_map(|map| map.collected_lsn = Lsn::ZERO);
             }
@@ -222,7 +226,9 @@ impl Attachment {
             let erasure_lsn = erasure_lsn.max(forced_lsn.unwrap_or_default());
             let jobs = self
                 .run_planned_jobs(|map| plan_jobs(config.compaction, map, forced_lsn, erasure_lsn));
-            let has_run_job = is_compaction_enabled && jobs.await?;
+            let has_run_job = (is_compaction_enabled && jobs.await?)
+                || (std::mem::take(&mut is_erasing)
+                    && self.create_images_above_damage(erasure_lsn).await?);
             self.drop_garbage(erasure_lsn).await?;
             self.check_cleanup();
             if !has_run_job {

@@ -4,6 +4,8 @@
 //! - One update runs at a time, and it resends identical bytes until the outcome is known. A
 //!   conflict therefore means that shutdown or a later owner has written the manifest.
 //! - The map gains a file, or loses a memory layer or a file, only after the CAS, in one swap (R2).
+//! - A streamed commit is published only once its manifest has a copy. No log has that commit, so
+//!   nothing else would expose a manifest that goes back (I12).
 
 use std::{sync::Arc, time::Duration};
 
@@ -67,7 +69,12 @@ impl Attachment {
         let stored = self.replace_manifest(priority, &current.stored, manifest).await?;
         let _ = store.reach_failpoint("manifest.before_publish").await;
 
-        let manifest = &stored.manifest;
+        let committed = Arc::new(CommittedManifest { stored, catalog });
+        let manifest = &committed.stored.manifest;
+        let has_streamed_commit = manifest.flushed.lsn > self.get_durable_lsn();
+        if has_streamed_commit {
+            self.store_copy_with_retries(priority, manifest).await?;
+        }
         self.update_map(|map| {
             for layer in &removed {
                 map.remove_file(&layer.descriptor);
@@ -83,7 +90,7 @@ impl Attachment {
             map.set_flushed(manifest.flushed);
             map.oldest_lsn = manifest.oldest_lsn;
         });
-        if manifest.flushed.lsn > self.get_durable_lsn() {
+        if has_streamed_commit {
             self.publish_streamed_commit(manifest.flushed);
         }
         let _ = store.reach_failpoint("manifest.after_publish").await;
@@ -94,9 +101,28 @@ impl Attachment {
         let mut objects = store.objects.lock();
         objects.deletable_keys.extend(dropped_lists);
         objects.has_unfinished_update = false;
-        drop(objects);
-        self.manifest.store(Arc::new(CommittedManifest { stored, catalog }));
+        // Whoever sees these keys must also see the manifest that has dropped them.
+        self.manifest.store(committed.clone());
         Ok(())
+    }
+
+    /// Fails only once shutdown has begun.
+    async fn store_copy_with_retries(&self, priority: Priority, manifest: &Manifest) -> Result<()> {
+        let mut backoff = self.create_update_backoff();
+        while let Err(error) = self.store.store_manifest_copy(priority, manifest).await {
+            self.ensure_active()?;
+            self.record_background_error("manifest update", &error);
+            backoff.sleep().await;
+        }
+        Ok(())
+    }
+
+    fn create_update_backoff(&self) -> Backoff {
+        Backoff::new(
+            &self.store.process.environment,
+            Duration::from_millis(50),
+            Duration::from_secs(2),
+        )
     }
 
     async fn store_layer_lists(&self, priority: Priority, lists: &[Arc<LayerList>]) -> Result<()> {
@@ -123,9 +149,7 @@ impl Attachment {
         current: &StoredManifest,
         next: Manifest,
     ) -> Result<StoredManifest> {
-        let environment = &self.store.process.environment;
-        let mut backoff =
-            Backoff::new(environment, Duration::from_millis(50), Duration::from_secs(2));
+        let mut backoff = self.create_update_backoff();
         loop {
             let (bucket, guard) = self.store.enter_bucket(priority, "write manifest")?;
             match replace_manifest(bucket, current, next.clone()).await {

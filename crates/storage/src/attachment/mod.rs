@@ -24,6 +24,7 @@ mod panic_backoff;
 mod read;
 mod services;
 mod shutdown;
+mod stream_memory;
 mod tasks;
 mod versions;
 mod writer;

@@ -119,7 +119,8 @@ async fn start_flushes(engine: &StorageEngine) {
         None => {}
     };
     engine.visit_attachments(inspect).await;
-    let limit_bytes = engine.files.config.max_open_layer_bytes;
+    let reserve_bytes = engine.files.memory.get_small_commit_reserve().unwrap_or(u64::MAX);
+    let limit_bytes = engine.files.config.max_open_layer_bytes.min(reserve_bytes / 2);
     if open_bytes <= limit_bytes {
         return;
     }

@@ -1,14 +1,15 @@
 //! Detects a manifest that the store has replaced by an older version while nobody owned it.
 //!
 //! Only durable commits are ever written to a layer that is not provisional. So no such layer, not
-//! even an orphan, can end above the last commit of a current manifest and its log.
+//! even an orphan, can end above the last commit of a current manifest and its log. Nor can a copy
+//! of the manifest have a later version.
 
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, BucketError, ListedObject};
 use pagestore_layers::{LayerIdentity, find_last_commit_lsn};
-use pagestore_manifest::{Manifest, ObjectName, get_manifest_key};
+use pagestore_manifest::{Manifest, ObjectName, get_manifest_key, parse_copy_version};
 use pagestore_types::ApiError;
 
 use super::takeover::AttemptError;
@@ -26,6 +27,15 @@ pub(super) async fn check_manifest_is_current(
     objects: Vec<ListedObject>,
 ) -> Result<(), AttemptError> {
     let (&Manifest { database_id, page_size, .. }, end_lsn) = (manifest, map.flushed.lsn);
+    let is_later_copy =
+        |object: &&ListedObject| parse_copy_version(&object.key) > Some(manifest.version);
+    if let Some(ListedObject { key, .. }) = objects.iter().find(is_later_copy) {
+        return Err(AttemptError::Suspect(format!(
+            "object {} is out of date: it has version {}, but {key} is a copy of a later one",
+            get_manifest_key(database_id),
+            manifest.version
+        )));
+    }
     let listed_names: BTreeSet<_> = map.iter_files().map(|layer| layer.descriptor.name).collect();
     let candidates: Vec<_> = (objects.into_iter())
         .filter(|object| object.key.ends_with(".delta") || object.key.ends_with(".image"))

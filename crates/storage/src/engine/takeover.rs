@@ -275,7 +275,16 @@ impl Takeover {
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
         let Replay { mut map, writer_epochs, new_layers } =
             self.replay_log(store, previous, map, reader, priority).await?;
-        check_manifest_is_current(bucket, previous, &map, listing.await?).await?;
+        let objects = listing.await?;
+        store.record_manifest_copies(&objects);
+        check_manifest_is_current(bucket, previous, &map, objects).await?;
+        // The last owner may have stopped between the CAS of a streamed commit and its copy.
+        if layers
+            .iter()
+            .any(|it| it.descriptor.commits.is_some() && it.descriptor.name.is_provisional())
+        {
+            store.store_manifest_copy(priority, previous).await?;
+        }
         (manifest.flushed, manifest.writer_epochs) = (map.flushed, writer_epochs);
         expire_whole_files(
             &mut manifest,

@@ -56,6 +56,11 @@ impl<'a> LargeCommit<'a> {
         self.temporary_files.end_file().await
     }
 
+    /// Waits until no slice occupies memory.
+    pub async fn wait_for_uploads(&mut self) -> Result<()> {
+        self.temporary_files.uploader.wait_until_idle().await
+    }
+
     /// Writes the deltas of the whole `commit` through `uploader`. It must follow the flushed commit
     /// of `map`.
     pub async fn merge_slices(
@@ -95,7 +100,7 @@ impl<'a> LargeCommit<'a> {
                 writer.push_chunk(chunk).await?;
             }
         }
-        writer.finish().await
+        writer.end_flush().await?.finish().await
     }
 
     /// Merges adjacent runs until one merge can read all of them. Returns their files in log order.

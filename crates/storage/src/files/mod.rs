@@ -7,6 +7,7 @@ mod large_commit;
 mod layer;
 mod load;
 mod local_file;
+mod manifest_copy;
 mod provider;
 mod remote_storage;
 mod run_writer;

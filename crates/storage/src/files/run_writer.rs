@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use pagestore_layers::{
-    CommitTable, FileContent, LayerFileWriter, MemoryContent, PartitionPlanner,
+    CommitTable, FileContent, LayerFileWriter, MemoryContent, PartitionPlanner, RunPosition,
 };
 use pagestore_lifecycle::{TaskHandle, TaskScope};
 use pagestore_manifest::{LayerDescriptor, LayerKind, ObjectName};
@@ -99,8 +99,12 @@ impl<'a> Uploader<'a> {
 
     /// Returns the layers once all are in object storage. No manifest lists them yet.
     pub async fn finish(mut self) -> Result<Vec<Arc<Layer>>> {
-        self.wait_for_uploads(|uploader| !uploader.uploads.is_empty()).await?;
+        self.wait_until_idle().await?;
         Ok(self.layers)
+    }
+
+    pub async fn wait_until_idle(&mut self) -> Result<()> {
+        self.wait_for_uploads(|uploader| !uploader.uploads.is_empty()).await
     }
 }
 
@@ -205,7 +209,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
                 }
             }
         }
-        writer.end_run().await
+        writer.end_flush().await
     }
 
     #[inline]
@@ -222,7 +226,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         if !is_same_page
             && let Some(kind) = self.planner.advance(page, self.file.get_byte_count() as u64)
         {
-            self.end_file(kind, false).await?;
+            self.end_file(self.uploader.allocate_name(), kind, RunPosition::Continued).await?;
         }
         self.file.push(page, lsn, operation);
         if self.file.get_byte_count() >= self.next_yield_bytes {
@@ -267,35 +271,51 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         }
     }
 
-    async fn end_file(&mut self, kind: LayerKind, is_last_of_run: bool) -> Result<()> {
+    async fn end_file(
+        &mut self,
+        name: ObjectName,
+        kind: LayerKind,
+        position: RunPosition,
+    ) -> Result<()> {
         let byte_count = self.file.get_byte_count() as u64;
         if byte_count == 0 && self.commit_table.commits.is_empty() {
             return Ok(());
         }
-        self.file.set_last_of_run(is_last_of_run);
+        self.file.set_run_position(position);
         let file = std::mem::replace(&mut self.file, self.uploader.create_file_writer());
         let store = self.uploader.store;
         let commit_table = std::mem::take(&mut self.commit_table);
-        let (descriptor, content) = file.finish(
-            store.database_id,
-            self.uploader.allocate_name(),
-            kind,
-            self.lsn_range,
-            &commit_table,
-        );
+        let (descriptor, content) =
+            file.finish(store.database_id, name, kind, self.lsn_range, &commit_table);
         self.uploader.push(descriptor, content).await?;
         self.next_yield_bytes = YIELD_INTERVAL_BYTES;
         Ok(())
     }
 
-    pub async fn finish(self) -> Result<Vec<Arc<Layer>>> {
-        self.end_run().await?.finish().await
+    /// Ends a run that has every record of its LSN range, and is the only one of its uploader. Returns
+    /// the uploader, whose last uploads are still in flight.
+    pub async fn end_flush(self) -> Result<Uploader<'store>> {
+        let name = self.uploader.allocate_name();
+        let files = (self.uploader.layers.iter())
+            .map(|layer| (layer.get_id().sequence, layer.descriptor.kind))
+            .chain([(name.id.sequence, self.planner.get_kind())])
+            .collect();
+        self.end_run(name, RunPosition::LastOfFlush { files }).await
     }
 
-    /// Returns the uploader, whose last uploads are still in flight.
-    pub async fn end_run(mut self) -> Result<Uploader<'store>> {
+    /// Like [`Self::end_flush`], for any other run.
+    pub async fn end_merge(self) -> Result<Uploader<'store>> {
+        let name = self.uploader.allocate_name();
+        self.end_run(name, RunPosition::Last).await
+    }
+
+    async fn end_run(
+        mut self,
+        name: ObjectName,
+        position: RunPosition,
+    ) -> Result<Uploader<'store>> {
         self.end_long_chunk().await;
-        self.end_file(self.planner.get_kind(), true).await?;
+        self.end_file(name, self.planner.get_kind(), position).await?;
         Ok(self.uploader)
     }
 }

@@ -48,6 +48,8 @@ pub(crate) struct ObjectTracker {
     pub live_ids: BTreeSet<LayerId>,
     /// Objects that no manifest lists or will list, and that have no handle.
     pub deletable_keys: Vec<String>,
+    /// The versions of the manifest that are known to have a copy.
+    pub copy_versions: BTreeSet<u64>,
     /// When to search the store for objects that this tracker does not know.
     pub sweeps: SweepSchedule,
     /// A manifest update has begun and not succeeded. If it was cancelled, its new objects have
@@ -147,6 +149,7 @@ impl LayerStore {
             objects: Mutex::new(ObjectTracker {
                 live_ids: BTreeSet::new(),
                 deletable_keys: Vec::new(),
+                copy_versions: BTreeSet::new(),
                 sweeps: SweepSchedule::new(Duration::MAX, &services.process.environment),
                 has_unfinished_update: false,
             }),
@@ -290,6 +293,7 @@ impl LayerStore {
         };
         let objects = self.objects.lock();
         !objects.deletable_keys.is_empty()
+            || objects.copy_versions.len() > 1
             || objects.sweeps.has_early_sweep()
             || objects.has_unfinished_update
             || objects.live_ids.len() != map.iter_files().len()

@@ -259,3 +259,71 @@ async fn small_superseded_and_idle_streams_do_not_block_others() {
     sleep(Duration::from_secs(6)).await;
     assert_eq!(start_stream(&cluster, &a, 40_000).await.1, Ok(StreamState::Open));
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_streams_block_no_other_and_still_commit() {
+    const PART_COUNT: u64 = 40;
+    let (cluster, a, _, _) = start_cluster(StorageConfig::new(1 << 30, 0)).await;
+    let mut databases = Vec::new();
+    while let (database, Ok(_)) = start_stream(&cluster, &a, 40_000).await {
+        databases.push(database);
+    }
+    let send_slowly = async |mut database: Database| {
+        let batch = reference::encode_records(&create_additions(2, 40, [0]).records).remove(0);
+        for index in 1..PART_COUNT {
+            sleep(Duration::from_secs(1)).await;
+            while database
+                .attachment
+                .add_stream_part(StreamId(1), index, batch.clone())
+                .await
+                .is_err()
+            {
+                sleep(Duration::from_millis(20)).await;
+            }
+        }
+        assert_eq!(
+            database.start_stream_commit((StreamId(1), PART_COUNT)).await.unwrap(),
+            COMMITTED
+        );
+        database.history.append_commit(create_additions(
+            2,
+            40,
+            vec![0; 39_999 + PART_COUNT as usize],
+        ));
+        database.verify(&[0]).await;
+    };
+    let start_other_stream = async {
+        while start_stream(&cluster, &a, 40_000).await.1.is_err() {
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::join!(
+        join_all(databases.into_iter().map(send_slowly)),
+        expect_timely(start_other_stream)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_from_before_a_streamed_commit_is_refused_without_any_compaction() {
+    for is_acknowledged_after_move in [false, true] {
+        let (mut cluster, a, b, mut database, commit) =
+            start_with_config(create_manual_config()).await;
+        database.attachment.flush().await.unwrap();
+        let key = get_manifest_key(database.id);
+        let old_manifest = cluster.store.get_object(&key).unwrap();
+        if is_acknowledged_after_move {
+            let pause = a.pause_at("manifest.before_publish", &database);
+            database.start_stream_commit(database.send_stream(&commit).await);
+            pause.wait_until_reached().await;
+            database.move_between(&a, &b).await;
+            assert_eq!(begin_again(&database).await, COMMITTED);
+            cluster.store.set_disconnected(&b.client_name, true);
+        } else {
+            database.commit_as_stream(commit).await;
+        }
+        let restarted = cluster.crash_and_restart(&a, false).await;
+        cluster.store.set_object(&key, old_manifest);
+        let outcome = restarted.engine.attach(database.id, AttachMode::OnDemand).await;
+        assert_eq!(outcome.err().map(|error| error.code), Some(ErrorCode::DataCorrupt));
+    }
+}

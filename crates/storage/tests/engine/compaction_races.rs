@@ -47,7 +47,8 @@ async fn a_rerun_never_reuses_a_name_so_a_late_delete_is_harmless() {
     let mut requests = cluster.store.take_requests();
     requests.retain(|request| request.kind == RequestKind::Put && request.key.contains("/layers/"));
     let keys: BTreeSet<_> = requests.iter().map(|request| &request.key).collect();
-    assert_eq!((requests.len(), keys.len()), (6, 6));
+    assert_eq!(requests.len(), keys.len());
+    assert_eq!(keys.iter().filter(|key| !key.ends_with(".manifest")).count(), 6);
     cluster.verify_after_crash(&a, &mut database).await;
 }
 

@@ -299,3 +299,38 @@ async fn an_older_manifest_with_the_same_layers_is_detected_by_its_version() {
     wait_for_background_work().await;
     assert_damage(server.engine.attach(database.id, AttachMode::OnDemand).await, &key);
 }
+
+#[tokio::test(start_paused = true)]
+async fn retention_erases_a_damaged_layer_once_no_retained_page_needs_it() {
+    // With many partitions, a small flush of scattered pages makes an unpartitioned delta.
+    for (page_count, is_removed) in [(4, false), (4, true), (256, false), (256, true)] {
+        let (mut cluster, server, _, mut database) = start_cluster(create_small_config()).await;
+        database.commit_additions(page_count).await;
+        database.attachment.compact().await.unwrap();
+        let earlier_keys = cluster.list_layer_keys(&database);
+        let pages = [0, 1, 2, 3].map(|index| index * page_count / 4);
+        database.commit(create_additions(2, page_count, pages)).await;
+        database.attachment.flush().await.unwrap();
+        let keys = cluster.list_layer_keys(&database);
+        let key = keys.iter().find(|key| !earlier_keys.contains(key)).unwrap();
+        match is_removed {
+            true => cluster.store.remove_object(key),
+            false => cluster.store.corrupt_object(key, 0),
+        }
+        database.attachment.evict().await.unwrap();
+        database.attachment.set_retention(Some(1)).await.unwrap();
+        sleep(Duration::from_secs(900)).await;
+        assert_damage(database.attachment.read_page(0, Lsn(2)).await, key);
+
+        let operation = reference::Operation::Image { data: vec![7; PAGE_BYTES] };
+        let records = (0..if is_removed { page_count } else { 1 })
+            .map(|page| reference::Record { page, operation: operation.clone() });
+        database.commit(reference::Commit { lsn: 3, page_count, records: records.collect() }).await;
+        sleep(Duration::from_secs(900)).await;
+        let mut remaining_keys = cluster.list_layer_keys(&database);
+        remaining_keys.retain(|key| keys.contains(key) && key.ends_with(".delta"));
+        assert_eq!((remaining_keys, server.engine.list_damaged_objects(10)), (vec![], vec![]));
+        cluster.verify_after_crash(&server, &mut database).await;
+        database.verify(&Vec::from_iter(0..page_count)).await;
+    }
+}

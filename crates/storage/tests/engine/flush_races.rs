@@ -188,14 +188,14 @@ async fn a_commit_that_exceeds_the_memory_budget_throttles_only_large_commits() 
     let (mut small_commit_count, mut flush_pauses) = (0, Vec::new());
     loop {
         let mut small = cluster.create_database(&a).await;
-        assert!(!small.attachment.has_ingest_capacity(cluster.config.max_commit_bytes));
+        assert!(!small.attachment.has_ingest_capacity(2 << 20));
         if !small.attachment.has_ingest_capacity(0) {
             break;
         }
         flush_pauses.push(a.pause_at("flush.before_upload", &small));
         small.commit_additions(8).await;
         small_commit_count += 1;
-        assert!(a.engine.get_statistics().unflushed_bytes < used_bytes + 202_000);
+        assert!(a.engine.get_statistics().unflushed_bytes < used_bytes + 30_000);
     }
     assert!(small_commit_count > 1, "{small_commit_count}");
 }

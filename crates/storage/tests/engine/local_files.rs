@@ -142,10 +142,9 @@ async fn a_prefetched_destination_reads_nothing_from_object_storage() {
     database.create_deltas(3).await;
     database.commit_additions(4).await;
     let hot_set = database.attachment.prepare_move().await.unwrap();
-    b.engine.prefetch(database.id, hot_set.clone(), Duration::MAX).await.unwrap();
+    b.engine.prefetch(database.id, hot_set, Duration::MAX).await.unwrap();
     assert_eq!(b.disk.list_files().len(), 3);
     database.move_between(&a, &b).await;
-    b.engine.prefetch(database.id, hot_set, Duration::MAX).await.unwrap();
     database.verify(&[0, 3]).await;
     assert_eq!(b.engine.get_statistics().remote_block_reads, 0);
     assert_eq!((a.disk.list_files().len(), a.engine.get_statistics().local_disk_bytes), (0, 0));

@@ -196,7 +196,7 @@ impl Cluster {
 
     pub fn list_layer_keys(&self, database: &Database) -> Vec<String> {
         let mut keys = self.store.list_keys(&format!("databases/{}/layers/", database.id));
-        keys.retain(|key| !key.ends_with(".list"));
+        keys.retain(|key| !key.ends_with(".list") && !key.ends_with(".manifest"));
         keys
     }
 

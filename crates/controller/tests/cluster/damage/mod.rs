@@ -3,6 +3,7 @@
 //! The restarted cluster must give the right answer or an error that names the damage, and must
 //! delete nothing that it needs once the object is back. A recovery must report every loss.
 
+mod large_database;
 mod snapshot;
 
 use std::{
@@ -18,13 +19,14 @@ use snapshot::*;
 
 /// Longer than the delays of the background deletions.
 const CLEANUP_DURATION: Duration = Duration::from_secs(150);
-const OBJECT_KINDS: [&str; 13] = [
+const OBJECT_KINDS: [&str; 14] = [
     "cluster",
     "catalog/head",
     "catalog/chunks/",
     "catalog-backup/heads/",
     "catalog-backup/chunks/",
     "/manifest",
+    ".manifest",
     ".list",
     ".delta",
     ".image",
@@ -198,7 +200,7 @@ fn damaged_marker_or_catalog_gives_the_right_answer_or_a_clear_error() {
 
 #[test]
 fn damaged_manifest_or_layer_list_gives_the_right_answer_or_a_clear_error() {
-    sweep_objects(&["/manifest", ".list"]);
+    sweep_objects(&["/manifest", ".manifest", ".list"]);
 }
 
 #[test]
