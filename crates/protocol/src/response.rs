@@ -54,6 +54,10 @@ impl Response {
         Self::Json(encode_json(value))
     }
 
+    pub fn encode_error(error: &ApiError) -> Bytes {
+        encode_json(error)
+    }
+
     pub fn decode_json<T: DeserializeOwned>(self) -> Result<T, ApiError> {
         match self {
             Self::Json(json) => decode_json(&json),
@@ -158,6 +162,11 @@ impl FrameWriter {
 
     /// Queues a refusal. With [`RequestId::CONNECTION`], it explains a close that follows.
     pub fn push_error(&mut self, request_id: RequestId, error: &ApiError) {
-        self.push_frame(kind::ERROR, request_id, &[], &[encode_json(error)]);
+        self.push_encoded_error(request_id, &Response::encode_error(error));
+    }
+
+    /// Queues the result of [`Response::encode_error`], for a refusal that is sent many times.
+    pub fn push_encoded_error(&mut self, request_id: RequestId, error: &Bytes) {
+        self.push_frame(kind::ERROR, request_id, &[], slice::from_ref(error));
     }
 }

@@ -11,7 +11,8 @@
 //! 4. Work with a timeout is refused at once if its own consumer has a standing queue. By rule 2,
 //!    only consumers above their fair share have one.
 //!
-//! A [`RunQueue`] applies the same order to the tasks that wait for a CPU.
+//! A [`RunQueue`] applies the same order to the tasks that wait for a CPU, and a [`TurnQueue`] shares
+//! the time of an event loop. A [`TokenBucket`] limits the rate of one database, whatever is free.
 //!
 //! The crate starts no task or thread, and is deterministic under tokio's paused clock.
 
@@ -21,12 +22,16 @@ mod registry;
 mod report;
 mod resource;
 mod run_queue;
+mod token_bucket;
+mod turn_queue;
 
 pub use consumer::{Consumer, WorkClass};
 pub use registry::Scheduler;
 pub use report::ResourceReport;
 pub use resource::{Overloaded, Permit, Resource};
 pub use run_queue::RunQueue;
+pub use token_bucket::TokenBucket;
+pub use turn_queue::{TurnPermit, TurnQueue};
 
 /// How long a client's read may wait for one resource. It leaves half of the 100 ms within which an
 /// overloaded server answers or refuses a read.

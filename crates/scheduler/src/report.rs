@@ -4,12 +4,40 @@ use std::{cmp::Reverse, time::Duration};
 
 use pagestore_types::{DatabaseId, ResourceShortage};
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
 use crate::{Consumer, WorkClass};
 
 const REPORTED_DATABASE_COUNT: usize = 5;
 /// A queue that is empty for a tenth of the time still absorbs its bursts.
 const MIN_SHORTAGE_SATURATION: f64 = 0.9;
+
+const USE_HALF_LIFE: Duration = Duration::from_millis(500);
+
+/// What each database has lately used of a resource that it does not hold between two uses.
+#[derive(Default)]
+pub(crate) struct RecentUse {
+    costs: FxHashMap<DatabaseId, u64>,
+    decay_time: Option<Instant>,
+}
+
+impl RecentUse {
+    pub fn add_cost(&mut self, database_id: DatabaseId, cost: u64) {
+        *self.costs.entry(database_id).or_default() += cost;
+    }
+
+    /// Returns the costs, and lets them decay for the time since the previous call.
+    pub fn list_costs(&mut self) -> Vec<(DatabaseId, u64)> {
+        let (costs, now) = (self.costs.clone().into_iter().collect(), Instant::now());
+        let elapsed = now - self.decay_time.replace(now).unwrap_or(now);
+        let factor = 0.5_f64.powf(elapsed.div_duration_f64(USE_HALF_LIFE));
+        self.costs.retain(|_, cost| {
+            *cost = (*cost as f64 * factor) as u64;
+            *cost > 0
+        });
+        costs
+    }
+}
 
 /// The state of one resource. Amounts are in the resource's unit.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,7 +50,7 @@ pub struct ResourceReport {
     pub refusal_count: u64,
     /// The total time during which any request was waiting. Its rate is the saturation, from 0 to 1.
     pub saturated_time: Duration,
-    /// The databases with the largest sum of held and requested amounts, largest first.
+    /// The databases with the largest sum of held, requested and lately used amounts, largest first.
     pub heaviest_databases: Vec<(DatabaseId, u64)>,
 }
 

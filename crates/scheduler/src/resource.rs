@@ -8,7 +8,7 @@
 
 use std::{fmt, future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
-use pagestore_types::ApiError;
+use pagestore_types::{ApiError, DatabaseId};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout};
@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     Consumer, READ_QUEUE_TIMEOUT, ResourceReport, WorkClass,
     fair_queue::{FairQueue, Ticket},
+    report::RecentUse,
 };
 
 /// A queue is a burst, and not an overload, within these limits.
@@ -60,6 +61,7 @@ struct State {
     saturation_start: Option<Instant>,
     /// The length of the earlier periods with waiters.
     saturated_time: Duration,
+    recent_use: RecentUse,
 }
 
 impl Resource {
@@ -72,6 +74,7 @@ impl Resource {
             private_queue_count: 0,
             saturation_start: None,
             saturated_time: Duration::ZERO,
+            recent_use: RecentUse::default(),
         };
         Self { name, state: Arc::new(Mutex::new(state)) }
     }
@@ -150,10 +153,19 @@ impl Resource {
 
     /// Counts a request that the caller refuses because [`Self::try_acquire`] failed.
     pub fn record_refusal(&self) -> Overloaded {
-        let mut state = self.state.lock();
-        state.refusal_count += 1;
-        state.last_refusal_time = Some(Instant::now());
+        self.record_refusals(1);
         Overloaded { resource_name: self.name }
+    }
+
+    pub fn record_refusals(&self, refusal_count: u64) {
+        let mut state = self.state.lock();
+        state.refusal_count += refusal_count;
+        state.last_refusal_time = Some(Instant::now());
+    }
+
+    /// Counts work without a permit towards the heaviest databases of the next reports.
+    pub(crate) fn record_use(&self, database_id: DatabaseId, cost: u64) {
+        self.state.lock().recent_use.add_cost(database_id, cost);
     }
 
     /// Reports that work has started or stopped to wait in a queue of the caller, which counts as
@@ -195,7 +207,7 @@ impl Resource {
     }
 
     pub fn create_report(&self) -> ResourceReport {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         let current_period = state.saturation_start.map_or(Duration::ZERO, |time| time.elapsed());
         let mut report = ResourceReport {
             name: self.name,
@@ -206,7 +218,8 @@ impl Resource {
             saturated_time: state.saturated_time + current_period,
             heaviest_databases: Vec::new(),
         };
-        let demands = state.queue.list_demands();
+        let mut demands = state.queue.list_demands();
+        demands.extend(state.recent_use.list_costs());
         drop(state);
         report.add_demands(demands);
         report

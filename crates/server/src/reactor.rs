@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use pagestore_platform::Executor;
-use pagestore_scheduler::{Resource, Scheduler};
+use pagestore_protocol::Response;
+use pagestore_scheduler::{Overloaded, Resource, Scheduler, TurnQueue};
 use tokio::{runtime::Handle, sync::Notify, task::JoinSet};
 
 use crate::{
@@ -15,10 +17,24 @@ use crate::{
 pub(crate) struct Reactor {
     pub runtime: Handle,
     pub load: Arc<ReactorLoad>,
-    /// One permit, for the next turn of a connection with a backlog.
-    pub backlog_turns: Resource,
+    pub turns: TurnQueue,
+    /// For lack of reactor time, and for lack of disk time.
+    pub read_refusals: [ReadRefusal; 2],
     /// To be notified in each turn. `None` unless the reactor busy-polls.
     pub activity: Option<Arc<Notify>>,
+}
+
+/// The response to a read that is refused for lack of `resource`.
+pub(crate) struct ReadRefusal {
+    pub resource: Resource,
+    pub error: Bytes,
+}
+
+impl ReadRefusal {
+    fn new(resource: &Resource) -> Self {
+        let error = Overloaded { resource_name: resource.get_name() }.into();
+        Self { resource: resource.clone(), error: Response::encode_error(&error) }
+    }
 }
 
 /// Describes `runtimes`, and spawns the tasks that `settings` enable for them into `tasks`.
@@ -27,6 +43,7 @@ pub(crate) fn start_reactors(
     executors: [Executor; 2],
     settings: &ServerSettings,
     scheduler: &Scheduler,
+    disk_time: Option<&Resource>,
     tasks: &mut JoinSet<()>,
 ) -> Vec<Reactor> {
     let mut reactors = Vec::new();
@@ -35,11 +52,13 @@ pub(crate) fn start_reactors(
         if let Some(activity) = &activity {
             tasks.spawn_on(poll_after_activity(activity.clone(), settings.busy_poll), runtime);
         }
-        let backlog_turns = scheduler.create_resource("reactor_cpus", 1);
+        let reactor_time = scheduler.create_resource("reactor_cpus", 1);
         reactors.push(Reactor {
             runtime: runtime.clone(),
             load: Arc::default(),
-            backlog_turns,
+            read_refusals: [&reactor_time, disk_time.unwrap_or(&reactor_time)]
+                .map(ReadRefusal::new),
+            turns: TurnQueue::new(reactor_time),
             activity,
         });
     }

@@ -120,7 +120,7 @@ impl Server {
                 max_commit_bytes: settings.storage.max_commit_bytes as usize,
                 ..ConnectionLimits::default()
             },
-            resources: FrontEndResources::new(&scheduler, &settings, disk_time),
+            resources: FrontEndResources::new(&scheduler, &settings, disk_time.clone()),
             failpoint_control: FailpointControl::new(failpoints),
             reservations: Reservations::new(
                 environment.clone(),
@@ -128,7 +128,14 @@ impl Server {
                 &settings.storage,
             ),
             request_metrics: RequestMetrics::new(reactors.len()),
-            reactors: start_reactors(&reactors, executors, &settings, &scheduler, &mut tasks),
+            reactors: start_reactors(
+                &reactors,
+                executors,
+                &settings,
+                &scheduler,
+                disk_time.as_ref(),
+                &mut tasks,
+            ),
             settings,
             environment,
             engine,

@@ -18,7 +18,8 @@ impl Connection {
         let request = Request::decode(frame);
         self.turn.input_cost_bytes += match request {
             Ok(Request::ReadPages(_)) => READ_REQUEST_COST_BYTES,
-            _ => OTHER_REQUEST_COST_BYTES + frame.payload.len(),
+            // Records are received, copied and validated.
+            _ => OTHER_REQUEST_COST_BYTES + 2 * frame.payload.len(),
         };
         let result = request.and_then(|request| {
             self.principal

@@ -14,7 +14,7 @@ use super::{
 
 #[derive(Default)]
 pub(super) struct Lookups {
-    queue: ReadQueue,
+    pub queue: ReadQueue,
     /// The read whose lookup has begun, with its pages so far.
     current: Option<Box<(DurableRead, PageList)>>,
 }
@@ -33,10 +33,6 @@ impl Lookups {
 
 impl Connection {
     pub(super) fn queue_lookup(&mut self, read: DurableRead) -> Result<(), ApiError> {
-        let queue = self.lookups.queue.get_database_queue(read.request.database_id);
-        if self.shedder.refuses_new_read(queue, self.turn.start_time) {
-            return Err(self.record_reactor_refusal());
-        }
         if !self.buffer_account.try_reserve(self.lookups.queue.get_retained_bytes()) {
             return Err(self.buffer_account.record_refusal().into());
         }
@@ -56,16 +52,16 @@ impl Connection {
 
     /// Returns `None` if the next read is refused.
     fn start_next_lookup(&mut self) -> Option<(DurableRead, PageList)> {
-        let queue = self.lookups.queue.get_next_queue()?;
-        let is_refused = self.shedder.refuses_oldest_read(queue, self.turn.start_time);
+        let next_read = self.lookups.queue.peek_read()?;
+        let is_refused =
+            self.refuses_queued_read(next_read.request.database_id, next_read.queue_entry_time);
         let read = self.lookups.queue.pop_read()?;
         self.turn.response_cost_bytes += READ_REQUEST_COST_BYTES;
-        let admission = if is_refused {
-            Err(self.record_reactor_refusal())
-        } else {
-            self.admit_queued_read(&read)
-        };
-        match admission {
+        if is_refused {
+            self.refuse_excess_read(read.request_id);
+            return None;
+        }
+        match self.admit_queued_read(&read) {
             Ok(()) => Some((read, PageList::new())),
             Err(error) => {
                 self.send_error(read.request_id, &error);
@@ -88,12 +84,9 @@ impl Connection {
             }
             self.turn.record_lookups(1);
         }
+        self.record_service(&read);
         self.send_pages(&read, &pages);
         self.turn.response_cost_bytes += read.get_response_bytes();
         self.metrics.cached_read_latency.record(read.arrival_time.elapsed(), 1);
-    }
-
-    pub(super) fn record_reactor_refusal(&self) -> ApiError {
-        self.server.reactors[self.reactor_index].backlog_turns.record_refusal().into()
     }
 }

@@ -6,8 +6,9 @@
 //!
 //! Invariants:
 //! - A turn does about one quantum of work. A connection with more has a *backlog*. It waits in
-//!   its reactor's fair queue, and the reactor polls its sockets before each turn from that queue. A
-//!   connection without a backlog thus waits for one such turn, however many have one.
+//!   its reactor's fair queue, and so does any whose database has exceeded its share of a busy reactor.
+//!   The reactor polls its sockets between the turns from that queue, so a database within its share
+//!   waits for about one of them, however many there are.
 //! - Every turn polls `pending`, even if the client does not read. Storage operations thus finish
 //!   and release their gate guards, and only plain bytes wait for the socket.
 //! - While a quantum of output is unsent, no request is read and no fetch starts.
@@ -27,6 +28,7 @@ mod metered_stream;
 mod poll_quota;
 mod read_queue;
 mod reads;
+mod refusals;
 mod shedding;
 mod timeouts;
 mod turn;
@@ -38,6 +40,7 @@ use std::{
     ops::ControlFlow,
     sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -45,7 +48,7 @@ use pagestore_node::{AuthenticatedConnection, close_with_error};
 use pagestore_protocol::{
     FrameReader, FrameWriter, MAX_REQUEST_FRAME_BYTES, Principal, RequestId, Response,
 };
-use pagestore_scheduler::{Consumer, WorkClass};
+use pagestore_scheduler::{Consumer, TurnPermit, WorkClass};
 use pagestore_types::ApiError;
 use tokio::{task::yield_now, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -59,7 +62,7 @@ use self::{
     reads::{ReadEvent, ReadState},
     shedding::LoadShedder,
     timeouts::ActivityMonitor,
-    turn::Turn,
+    turn::{INPUT_QUANTUM_BYTES, TURN_COSTS, Turn},
     writes::{WriteEvent, WriteState},
 };
 use crate::{balancer::ConnectionLoad, metrics::ReactorMetrics, state::ServerState};
@@ -67,7 +70,7 @@ use crate::{balancer::ConnectionLoad, metrics::ReactorMetrics, state::ServerStat
 /// A larger frame needs buffer memory beyond the free allowance of its connection.
 const MAX_READ_BYTES: usize = 64 << 10;
 /// The cost of queuing or refusing a read, and of starting any other request, in the unit of a quantum.
-const READ_REQUEST_COST_BYTES: usize = 256;
+const READ_REQUEST_COST_BYTES: usize = 512;
 const OTHER_REQUEST_COST_BYTES: usize = 1024;
 /// The cost of advancing the fetch of one page: starting its I/O, or decoding what has arrived.
 const PAGE_POLL_COST_BYTES: usize = 8 << 10;
@@ -79,8 +82,9 @@ enum Event {
     Response(RequestId, Result<Response, ApiError>),
 }
 
-/// Why a turn does not simply wait for the next event.
 enum TurnOutcome {
+    /// The task is woken when there is more to do.
+    Idle,
     Backlog,
     /// The connection must move to the reactor with this index.
     Migration(usize),
@@ -110,6 +114,8 @@ struct Connection {
     activity: ActivityMonitor,
     buffer_account: BufferAccount,
     turn: Turn,
+    /// What the latest complete turn has cost the reactor.
+    turn_cost: Duration,
     /// When the previous turn ended, if the socket did not accept all its output.
     output_block_time: Option<Instant>,
 }
@@ -128,6 +134,15 @@ pub(crate) async fn serve_connection(
         let task = AbortOnDropHandle::new(runtime.spawn(connection.serve_on_reactor()));
         migration = task.await.ok().flatten();
     }
+}
+
+/// Waits for any of the wakers that the task has already registered.
+async fn wait_until_woken() {
+    let mut is_woken = false;
+    poll_fn(
+        |_| if std::mem::replace(&mut is_woken, true) { Poll::Ready(()) } else { Poll::Pending },
+    )
+    .await;
 }
 
 impl Connection {
@@ -157,6 +172,7 @@ impl Connection {
             activity: ActivityMonitor::new(server.settings.idle_timeout),
             buffer_account: BufferAccount::new(server.resources.buffer_memory.clone(), consumer),
             turn: Turn::start(None),
+            turn_cost: *TURN_COSTS.start(),
             output_block_time: None,
             server,
         }
@@ -165,28 +181,47 @@ impl Connection {
     /// Runs turns until the connection ends, or returns it if it must move to another reactor.
     async fn serve_on_reactor(mut self: Box<Self>) -> Option<Box<Self>> {
         self.activity.restart_timer();
-        let mut backlog_turn = None;
+        let server = self.server.clone();
+        let turns = &server.reactors[self.reactor_index].turns;
+        let (mut permit, mut has_backlog) = (None::<TurnPermit>, false);
         loop {
-            let poll_turn = |context: &mut Context<'_>| {
-                let (_permit, grant_time) = backlog_turn.take().unzip();
-                self.poll_turn(context, grant_time)
-            };
-            match poll_fn(poll_turn).await {
-                Ok(TurnOutcome::Backlog) => {
-                    let turns = &self.server.reactors[self.reactor_index].backlog_turns;
-                    backlog_turn = Some((turns.acquire(self.consumer, 1).await, Instant::now()));
+            let database_id = self.consumer.database_id;
+            if has_backlog || !turns.may_skip_queue(database_id) {
+                let next_permit = match permit.take() {
+                    Some(permit) => permit.wait_for_next_turn(database_id, self.turn_cost).await,
+                    None => turns.wait_for_turn(database_id, self.turn_cost).await,
+                };
+                if permit.insert(next_permit).claim_event_poll() || has_backlog {
                     // If `pending` has woken this task, one yield returns before any socket is polled.
                     if !self.pending.is_empty() {
                         yield_now().await;
                     }
                     yield_now().await;
                 }
+            }
+            // A full socket does not end a backlog, and earns no larger quantum.
+            let waiter_count = (has_backlog || self.output_block_time.is_some())
+                .then(|| permit.as_ref().map_or(0, TurnPermit::count_waiters));
+            let outcome =
+                poll_fn(|context| Poll::Ready(self.run_turn(context, waiter_count))).await;
+            match &permit {
+                Some(permit) => permit.record_turn(self.turn_cost),
+                None => turns.record_turn(self.consumer.database_id, self.turn_cost),
+            }
+            has_backlog = matches!(outcome, Ok(TurnOutcome::Backlog));
+            match outcome {
+                Ok(TurnOutcome::Idle) => {
+                    permit = None;
+                    wait_until_woken().await;
+                }
+                Ok(TurnOutcome::Backlog) => {}
                 Ok(TurnOutcome::Migration(reactor_index)) => {
                     self.assign_reactor(reactor_index);
                     return Some(self);
                 }
                 Ok(TurnOutcome::Closed) => return None,
                 Err(error) => {
+                    drop(permit);
                     tracing::debug!(%error, principal = %self.principal, "closing a connection");
                     Box::pin(self.close(error)).await;
                     return None;
@@ -210,28 +245,35 @@ impl Connection {
         async move { close_with_error(stream.into_inner(), output, &error).await }
     }
 
-    /// `grant_time` is when the reactor's queue granted this turn, if it continues a backlog.
-    fn poll_turn(
+    /// `waiter_count` is the length of the reactor's queue, if the turn continues a backlog.
+    fn run_turn(
         &mut self,
         context: &mut Context<'_>,
-        grant_time: Option<Instant>,
-    ) -> Poll<Result<TurnOutcome, ApiError>> {
-        // A full socket does not end a backlog, and earns no larger quantum.
-        self.turn =
-            Turn::start(grant_time.or_else(|| self.output_block_time.map(|_| Instant::now())));
+        waiter_count: Option<usize>,
+    ) -> Result<TurnOutcome, ApiError> {
+        self.turn = Turn::start(waiter_count);
         if let Some(block_time) = self.output_block_time {
             self.shedder.blocked_time += self.turn.start_time - block_time;
         }
-        self.stream.reset_quota(self.turn.quantum_bytes);
+        self.shedder.remove_expired_queues(self.turn.start_time);
+        // The responses of a whole quantum, and the refusals beside them, fit in one write.
+        self.stream.reset_quota(self.turn.quantum_bytes + INPUT_QUANTUM_BYTES / 2);
         self.reads.poll_quota.reset(self.turn.quantum_bytes / PAGE_POLL_COST_BYTES);
+        let accepts_input = self.output.get_queued_bytes() < self.turn.quantum_bytes;
         // Earlier requests go first, so that a stream of new ones cannot starve them.
         self.start_queued_fetches();
-        let input_state = self.poll_input(context)?;
+        self.continue_lookups();
+        let input_state = match accepts_input {
+            true => self.poll_input(context)?,
+            false => Poll::Ready(ControlFlow::Continue(())),
+        };
         self.continue_lookups();
         self.poll_pending(context);
         let output_state = self.poll_output(context)?;
         let turn_end = Instant::now();
+        self.turn_cost = self.turn.compute_cost(turn_end);
         self.record_cached_reads(turn_end);
+        self.record_refusals();
         if let Some(activity) = &self.server.reactors[self.reactor_index].activity {
             activity.notify_one();
         }
@@ -239,7 +281,7 @@ impl Connection {
         self.poll_timeouts(context)?;
         let is_input_closed = input_state == Poll::Ready(ControlFlow::Break(()));
         if is_input_closed && output_state.is_ready() && self.lookups.count_reads() == 0 {
-            return Poll::Ready(Ok(TurnOutcome::Closed));
+            return Ok(TurnOutcome::Closed);
         }
         let has_queued_work = input_state.is_ready()
             || self.reads.can_start_fetch()
@@ -248,11 +290,11 @@ impl Connection {
             || self.reads.poll_quota.has_deferred_poll()
             || (output_state.is_ready() && has_queued_work);
         self.output_block_time = (output_state.is_pending() && !has_backlog).then_some(turn_end);
-        match self.load.record_turn(self.turn.start_time, turn_end) {
-            Some(reactor_index) => Poll::Ready(Ok(TurnOutcome::Migration(reactor_index))),
-            None if has_backlog => Poll::Ready(Ok(TurnOutcome::Backlog)),
-            None => Poll::Pending,
-        }
+        Ok(match self.load.record_turn(self.turn.start_time, turn_end) {
+            Some(reactor_index) => TurnOutcome::Migration(reactor_index),
+            None if has_backlog => TurnOutcome::Backlog,
+            None => TurnOutcome::Idle,
+        })
     }
 
     fn has_quantum_left(&self) -> bool {
@@ -260,8 +302,7 @@ impl Connection {
     }
 
     fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<ControlFlow<()>, ApiError>> {
-        let unsent_bytes = self.output.get_queued_bytes();
-        while self.turn.input_cost_bytes.max(unsent_bytes) < self.turn.quantum_bytes {
+        while self.turn.input_cost_bytes < INPUT_QUANTUM_BYTES {
             if let Some(frame) = self.input.take_buffered_frame()? {
                 self.activity.record_progress(self.turn.start_time);
                 self.handle_frame(&frame);
@@ -321,7 +362,7 @@ impl Connection {
     }
 
     fn send_error(&mut self, request_id: RequestId, error: &ApiError) {
-        self.metrics.count_error(error.code);
+        self.metrics.count_errors(error.code, 1);
         self.output.push_error(request_id, error);
     }
 }

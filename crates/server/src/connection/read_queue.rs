@@ -4,8 +4,29 @@ use std::collections::VecDeque;
 
 use pagestore_types::DatabaseId;
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
 use super::reads::DurableRead;
+
+/// The queued reads of one database, of which there is at least one.
+#[derive(Clone, Copy)]
+pub(super) struct QueueSummary {
+    pub database_id: DatabaseId,
+    pub read_count: usize,
+    pub oldest_entry_time: Instant,
+}
+
+impl QueueSummary {
+    /// Returns `None` if none of `queues` has a read of `database_id`.
+    #[inline]
+    pub fn from_queues(database_id: DatabaseId, queues: [&ReadQueue; 2]) -> Option<Self> {
+        let queues = queues.map(|queue| queue.queues.get(&database_id));
+        let queues = queues.iter().flatten();
+        let oldest_entry_time = queues.clone().map(|reads| reads[0].queue_entry_time).min()?;
+        let read_count = queues.map(|reads| reads.len()).sum();
+        Some(Self { database_id, read_count, oldest_entry_time })
+    }
+}
 
 /// Invariant: `order` lists each key of `queues` once, and none of `queues` is empty.
 #[derive(Default)]
@@ -25,11 +46,6 @@ impl ReadQueue {
         self.read_count * size_of::<DurableRead>() + self.page_count * size_of::<u64>()
     }
 
-    /// Returns the reads of one database, oldest first.
-    pub fn get_database_queue(&self, database_id: DatabaseId) -> Option<&VecDeque<DurableRead>> {
-        self.queues.get(&database_id)
-    }
-
     pub fn push_read(&mut self, read: DurableRead) {
         let queue = self.queues.entry(read.request.database_id).or_default();
         if queue.is_empty() {
@@ -40,9 +56,8 @@ impl ReadQueue {
         queue.push_back(read);
     }
 
-    /// Returns the reads of the database that is served next.
-    pub fn get_next_queue(&self) -> Option<&VecDeque<DurableRead>> {
-        self.queues.get(self.order.front()?)
+    pub fn peek_read(&self) -> Option<&DurableRead> {
+        self.queues.get(self.order.front()?)?.front()
     }
 
     #[inline]

@@ -17,7 +17,10 @@ use smallvec::{SmallVec, smallvec};
 use tokio::time::Instant;
 
 use super::{
-    Connection, Event, poll_quota::PollQuota, read_queue::ReadQueue, turn::PAGES_PER_CLOCK_READ,
+    Connection, Event,
+    poll_quota::PollQuota,
+    read_queue::{QueueSummary, ReadQueue},
+    turn::PAGES_PER_CLOCK_READ,
 };
 use crate::state::get_wait_timeout;
 
@@ -25,7 +28,7 @@ use crate::state::get_wait_timeout;
 const MAX_FETCH_BYTES: usize = 4 << 20;
 
 /// Starting the fetch of a page costs a reactor about as much as sending this many bytes.
-const PAGE_FETCH_COST_BYTES: usize = 12 << 10;
+const PAGE_FETCH_COST_BYTES: usize = 20 << 10;
 
 /// Even a read that must not wait for its LSN waits this long for an attach, which is also how it
 /// learns that the database is deleted or elsewhere.
@@ -38,7 +41,7 @@ pub(super) struct ReadState {
     /// Reads at a durable LSN that have not started to fetch.
     queue: ReadQueue,
     /// The next of them cannot start until a fetch ends.
-    is_window_full: bool,
+    pub is_window_full: bool,
     /// The response size of the reads that are fetching.
     fetch_bytes: usize,
     /// The reads of this turn that were answered from memory.
@@ -91,9 +94,11 @@ impl Connection {
         validate_read(&request)?;
         let arrival_time = self.turn.start_time;
         // A lookup that misses costs several times as much as a refusal.
-        let fetch_queue = self.reads.queue.get_database_queue(request.database_id);
-        if self.shedder.refuses_new_read(fetch_queue, arrival_time) {
-            return Err(self.record_fetch_refusal());
+        if let Some(summary) = self.summarize_queues(request.database_id)
+            && self.shedder.refuses_new_read(summary, arrival_time)
+        {
+            self.refuse_excess_read(request_id);
+            return Ok(());
         }
         let queue_entry_time = self.shedder.get_queue_time(arrival_time);
         let is_immediate = request.pages.len() <= PAGES_PER_CLOCK_READ
@@ -148,6 +153,26 @@ impl Connection {
             heap_bytes,
             read.map_ok(|it| Event::Read(ReadEvent::Durable(it))),
         )
+    }
+
+    #[inline]
+    fn summarize_queues(&self, database_id: DatabaseId) -> Option<QueueSummary> {
+        QueueSummary::from_queues(database_id, [&self.lookups.queue, &self.reads.queue])
+    }
+
+    pub(super) fn refuses_queued_read(
+        &mut self,
+        database_id: DatabaseId,
+        entry_time: Instant,
+    ) -> bool {
+        self.summarize_queues(database_id).is_some_and(|summary| {
+            self.shedder.refuses_queued_read(summary, entry_time, self.turn.start_time)
+        })
+    }
+
+    pub(super) fn record_service(&mut self, read: &DurableRead) {
+        let database_id = read.request.database_id;
+        self.shedder.record_service(database_id, read.queue_entry_time, self.turn.start_time);
     }
 
     pub(super) fn handle_read_event(&mut self, event: ReadEvent) {
@@ -206,19 +231,19 @@ impl Connection {
     #[inline]
     pub(super) fn start_queued_fetches(&mut self) {
         self.reads.is_window_full = false;
-        while let Some(queue) = self.reads.queue.get_next_queue()
+        while let Some(read) = self.reads.queue.peek_read()
             && self.has_quantum_left()
         {
             let (database_id, response_bytes) =
-                (queue[0].request.database_id, queue[0].get_response_bytes());
-            let is_refused = self.shedder.refuses_oldest_read(queue, self.turn.start_time);
+                (read.request.database_id, read.get_response_bytes());
+            let is_refused = self.refuses_queued_read(database_id, read.queue_entry_time);
             if !is_refused && !self.reserve_fetch_window(database_id, response_bytes) {
                 self.reads.is_window_full = true;
                 return;
             }
             let Some(read) = self.reads.queue.pop_read() else { return };
             if is_refused {
-                self.send_error(read.request_id, &self.record_fetch_refusal())
+                self.refuse_excess_read(read.request_id)
             } else {
                 self.start_fetch(read)
             }
@@ -235,25 +260,21 @@ impl Connection {
     }
 
     /// While a database waits for the disk, its further reads wait here, where one is refused whole and
-    /// before it has cost anything. A short wait does not count, since reads that wait here are a backlog.
+    /// before it has cost anything. A short wait counts only in an overload.
     fn is_waiting_for_disk(&self, database_id: DatabaseId) -> bool {
         let (disk_time, consumer) =
             (&self.server.resources.disk_time, Consumer::new(WorkClass::Read, database_id));
         let queue_age = disk_time.as_ref().and_then(|it| get_disk_queue_age(it, consumer));
-        queue_age.is_some_and(|age| age >= READ_QUEUE_TIMEOUT / 10)
-    }
-
-    fn record_fetch_refusal(&self) -> ApiError {
-        match &self.server.resources.disk_time {
-            Some(disk_time) if self.reads.is_window_full => disk_time.record_refusal().into(),
-            _ => self.record_reactor_refusal(),
-        }
+        queue_age.is_some_and(|age| {
+            age >= READ_QUEUE_TIMEOUT / 10 || self.shedder.is_overloaded(database_id)
+        })
     }
 
     fn start_fetch(&mut self, read: DurableRead) {
         if let Err(error) = self.admit_queued_read(&read) {
             return self.send_error(read.request_id, &error);
         }
+        self.record_service(&read);
         self.reads.fetch_bytes += read.get_response_bytes();
         self.turn.response_cost_bytes +=
             read.get_response_bytes().max(read.request.pages.len() * PAGE_FETCH_COST_BYTES);

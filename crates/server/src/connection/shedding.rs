@@ -1,32 +1,72 @@
 //! Decides when the queued reads of a connection are refused.
 //!
-//! A connection is *overloaded* once some database has had a deep, standing queue on it for
-//! [`BURST_DURATION`], and until no read has waited long for [`RECOVERY_DURATION`]. Only then do its
-//! queues have a timeout. Time in which the client did not read its responses does not count.
+//! A database has a *standing queue* while many of its reads wait and the oldest has waited for half of
+//! the queue timeout. That alone may be a burst, or the backlog of a pause, which drains by itself. The
+//! database is *overloaded* once that queue grows although it is being served, or has stood for
+//! [`BURST_DURATION`]. Its queue then has a timeout, and a length limit that follows the service rate, so
+//! that nearly all the excess is refused on arrival, before it has cost anything.
+//!
+//! Time in which the client did not read its responses does not count.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
+use pagestore_types::DatabaseId;
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::reads::DurableRead;
+use super::read_queue::QueueSummary;
 
 /// A client with no more reads of a database in flight limits its own rate, as a scan does.
 const MAX_SHALLOW_READ_COUNT: usize = 32;
 /// The backlog after a pause of the server, its host or the client drains sooner than this.
 const BURST_DURATION: Duration = Duration::from_millis(500);
+/// An overload ends after this long without a refusal or a long wait.
 const RECOVERY_DURATION: Duration = Duration::from_millis(200);
+/// Each served read changes the length limit by this. A change shows only one queue length later, so
+/// a step of 1 would make the limit oscillate between nothing and twice its right value.
+const LENGTH_LIMIT_STEP: f32 = 0.25;
 
 pub(super) struct LoadShedder {
     queue_timeout: Duration,
     /// The total time for which the socket has accepted no output.
     pub blocked_time: Duration,
-    /// The first and the latest observation of the current standing queue, by the queue clock.
-    standing_period: Option<(Instant, Instant)>,
+    standing_queues: FxHashMap<DatabaseId, StandingQueue>,
+}
+
+/// All times are by the queue clock.
+struct StandingQueue {
+    start_time: Instant,
+    expiry_time: Instant,
+    /// The time and the queue length from which growth is measured.
+    sample: (Instant, usize),
+    was_served_since_sample: bool,
+    /// Set while the database is overloaded.
+    length_limit: Option<f32>,
+}
+
+impl StandingQueue {
+    fn check_overload(&mut self, read_count: usize, now: Instant, sample_interval: Duration) {
+        let (sample_time, sample_count) = self.sample;
+        if self.length_limit.is_some() || now - sample_time < sample_interval {
+            return;
+        }
+        // At twice the capacity, a queue grows by half in the first interval.
+        let is_growing =
+            self.was_served_since_sample && read_count > sample_count + sample_count / 4;
+        if is_growing || now - self.start_time >= BURST_DURATION {
+            self.length_limit = Some(MAX_SHALLOW_READ_COUNT as f32);
+        }
+        (self.sample, self.was_served_since_sample) = ((now, read_count), false);
+    }
+
+    fn change_length_limit(&mut self, change: f32) {
+        self.length_limit = self.length_limit.map(|limit| (limit + change).max(1.0));
+    }
 }
 
 impl LoadShedder {
     pub fn new(queue_timeout: Duration) -> Self {
-        Self { queue_timeout, blocked_time: Duration::ZERO, standing_period: None }
+        Self { queue_timeout, blocked_time: Duration::ZERO, standing_queues: FxHashMap::default() }
     }
 
     /// Converts `now` to the *queue clock*, which stops while the socket accepts no output.
@@ -35,36 +75,70 @@ impl LoadShedder {
         now - self.blocked_time
     }
 
-    /// Returns whether a new read of the database with `queue` is refused.
-    pub fn refuses_new_read(
-        &mut self,
-        queue: Option<&VecDeque<DurableRead>>,
-        now: Instant,
-    ) -> bool {
-        queue.is_some_and(|queue| self.check_queue_age(queue, now, self.queue_timeout / 2))
+    /// Forgets the standing queues that have drained. Call it at the start of each turn.
+    #[inline]
+    pub fn remove_expired_queues(&mut self, now: Instant) {
+        if !self.standing_queues.is_empty() {
+            let now = self.get_queue_time(now);
+            self.standing_queues.retain(|_, queue| now < queue.expiry_time);
+        }
     }
 
-    /// Returns whether the first read of `queue` is refused.
-    pub fn refuses_oldest_read(&mut self, queue: &VecDeque<DurableRead>, now: Instant) -> bool {
-        self.check_queue_age(queue, now, self.queue_timeout)
+    pub fn is_overloaded(&self, database_id: DatabaseId) -> bool {
+        self.standing_queues.get(&database_id).is_some_and(|queue| queue.length_limit.is_some())
     }
 
-    fn check_queue_age(
-        &mut self,
-        queue: &VecDeque<DurableRead>,
-        now: Instant,
-        max_age: Duration,
-    ) -> bool {
+    /// Returns whether a new read is refused. `summary` describes all queued reads of its database.
+    pub fn refuses_new_read(&mut self, summary: QueueSummary, now: Instant) -> bool {
         let now = self.get_queue_time(now);
-        if now - queue[0].queue_entry_time < max_age {
-            return false;
+        let Some(queue) = self.observe_queue(summary, now) else { return false };
+        let is_refused = queue.length_limit.is_some_and(|limit| summary.read_count as f32 >= limit);
+        if is_refused {
+            queue.expiry_time = now + RECOVERY_DURATION;
         }
-        let period = self.standing_period.filter(|&(_, latest)| now - latest < RECOVERY_DURATION);
-        let start_time = period.map_or(now, |(start_time, _)| start_time);
-        let is_overloaded = now - start_time >= BURST_DURATION;
-        if is_overloaded || queue.len() > MAX_SHALLOW_READ_COUNT {
-            self.standing_period = Some((start_time, now));
+        is_refused
+    }
+
+    /// Returns whether the read that entered its queue at `entry_time` is refused.
+    pub fn refuses_queued_read(
+        &mut self,
+        summary: QueueSummary,
+        entry_time: Instant,
+        now: Instant,
+    ) -> bool {
+        let (now, queue_timeout) = (self.get_queue_time(now), self.queue_timeout);
+        let Some(queue) = self.observe_queue(summary, now) else { return false };
+        let is_refused = queue.length_limit.is_some() && now - entry_time >= queue_timeout;
+        if is_refused {
+            queue.change_length_limit(-LENGTH_LIMIT_STEP);
         }
-        is_overloaded
+        is_refused
+    }
+
+    /// Records that the read which entered its queue at `entry_time` is answered or starts its fetch.
+    pub fn record_service(&mut self, database_id: DatabaseId, entry_time: Instant, now: Instant) {
+        let is_late = self.get_queue_time(now) - entry_time >= self.queue_timeout / 2;
+        if let Some(queue) = self.standing_queues.get_mut(&database_id) {
+            queue.was_served_since_sample = true;
+            queue.change_length_limit(if is_late { -LENGTH_LIMIT_STEP } else { LENGTH_LIMIT_STEP });
+        }
+    }
+
+    fn observe_queue(&mut self, summary: QueueSummary, now: Instant) -> Option<&mut StandingQueue> {
+        let QueueSummary { database_id, read_count, oldest_entry_time } = summary;
+        let target_delay = self.queue_timeout / 2;
+        if read_count <= MAX_SHALLOW_READ_COUNT || now - oldest_entry_time < target_delay {
+            return self.standing_queues.get_mut(&database_id);
+        }
+        let queue = self.standing_queues.entry(database_id).or_insert(StandingQueue {
+            start_time: now,
+            expiry_time: now,
+            sample: (now, read_count),
+            was_served_since_sample: false,
+            length_limit: None,
+        });
+        queue.expiry_time = now + RECOVERY_DURATION;
+        queue.check_overload(read_count, now, target_delay);
+        Some(queue)
     }
 }

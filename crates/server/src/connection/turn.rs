@@ -4,43 +4,58 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use tokio::time::Instant;
 
-/// The work of a turn after the connection was idle, in bytes of requests or of responses. A burst
-/// of 32 pages of 8 KiB fits.
+use super::refusals::RefusalCounts;
+
+/// The work of a turn after the connection was idle, in bytes of responses. A burst of 32 pages of
+/// 8 KiB fits.
 const BURST_QUANTUM_BYTES: usize = 320 << 10;
-/// The work of a turn that continues a backlog: one byte per nanosecond that connections without a
-/// backlog took before it, within this range. Those then wait for one short turn, and cannot starve
-/// the others. Below 128 KiB, the system calls of a turn lower the throughput by a quarter.
-const BACKLOG_QUANTUM_BYTES: RangeInclusive<usize> = 128 << 10..=2 << 20;
+/// The work of a turn that continues a backlog, and so the longest that a database within its share
+/// waits for one that is not. Below this, the system calls of a turn lower the throughput by a quarter.
+const BACKLOG_QUANTUM_BYTES: usize = 128 << 10;
+/// Many connections with a backlog divide this, so that each gets a turn within the queue timeout.
+const BACKLOG_ROUND_BYTES: usize = 16 << 20;
+const MIN_QUANTUM_BYTES: usize = 32 << 10;
+/// Input has a quantum of its own, so that a connection can refuse reads faster than it serves them.
+pub(super) const INPUT_QUANTUM_BYTES: usize = BACKLOG_QUANTUM_BYTES;
 /// About the rate at which a reactor sends cached pages.
 const BYTES_PER_NS: usize = 2;
+/// The least is that of a turn's system calls. A turn above the most was preempted, which is not the
+/// fault of its database.
+pub(super) const TURN_COSTS: RangeInclusive<Duration> =
+    Duration::from_micros(5)..=Duration::from_micros(500);
 /// A page may need a replay, so its size says little about its cost. Lookups are also limited by time.
 pub(super) const PAGES_PER_CLOCK_READ: usize = 8;
 
 pub(super) struct Turn {
     pub start_time: Instant,
     pub quantum_bytes: usize,
-    /// Input has a quantum of its own, so that a connection can refuse reads faster than it serves them.
     pub input_cost_bytes: usize,
     pub response_cost_bytes: usize,
+    pub refusal_counts: RefusalCounts,
     pages_since_clock_read: usize,
 }
 
 impl Turn {
-    /// `backlog_time` is since when the turn could have started, if it continues a backlog.
+    /// `waiter_count` is the length of the reactor's queue, if the turn continues a backlog.
     #[inline]
-    pub fn start(backlog_time: Option<Instant>) -> Self {
-        let start_time = Instant::now();
-        let quantum_bytes = backlog_time.map_or(BURST_QUANTUM_BYTES, |backlog_time| {
-            let wait_ns = (start_time - backlog_time).as_nanos() as usize;
-            wait_ns.clamp(*BACKLOG_QUANTUM_BYTES.start(), *BACKLOG_QUANTUM_BYTES.end())
+    pub fn start(waiter_count: Option<usize>) -> Self {
+        let quantum_bytes = waiter_count.map_or(BURST_QUANTUM_BYTES, |count| {
+            (BACKLOG_ROUND_BYTES / (count + 1)).clamp(MIN_QUANTUM_BYTES, BACKLOG_QUANTUM_BYTES)
         });
         Self {
-            start_time,
+            start_time: Instant::now(),
             quantum_bytes,
             input_cost_bytes: 0,
             response_cost_bytes: 0,
+            refusal_counts: RefusalCounts::default(),
             pages_since_clock_read: 0,
         }
+    }
+
+    /// Returns the reactor time that is charged for a turn that ended at `end_time`.
+    #[inline]
+    pub fn compute_cost(&self, end_time: Instant) -> Duration {
+        (end_time - self.start_time).clamp(*TURN_COSTS.start(), *TURN_COSTS.end())
     }
 
     /// Uses up the quantum if the turn has taken as long as sending it would.

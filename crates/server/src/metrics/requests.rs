@@ -26,8 +26,8 @@ pub(crate) struct ReactorMetrics {
 }
 
 impl ReactorMetrics {
-    pub fn count_error(&self, code: ErrorCode) {
-        self.error_counts[code as usize].fetch_add(1, Relaxed);
+    pub fn count_errors(&self, code: ErrorCode, error_count: u64) {
+        self.error_counts[code as usize].fetch_add(error_count, Relaxed);
     }
 
     pub fn count_migration(&self) {

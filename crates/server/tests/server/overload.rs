@@ -15,11 +15,11 @@ use tokio::{
 
 use crate::support::*;
 
-/// Makes each round of the runtime take 5 ms of the paused clock, like a slow CPU.
+/// Makes each round of the runtime take 1 ms of the paused clock, like a slow CPU.
 fn start_slow_cpu() -> JoinSet<()> {
     JoinSet::from_iter([async {
         loop {
-            advance(Duration::from_millis(5)).await;
+            advance(Duration::from_millis(1)).await;
         }
     }])
 }
@@ -34,11 +34,16 @@ async fn excess_reads_are_refused_promptly_and_delay_no_other_database_of_the_co
     let (heavy_id, light_id) = (node.create_database(1).await, node.create_database(1).await);
     let mut client = node.connect().await;
     let _slow_cpu = start_slow_cpu();
-    // About three times the capacity, for a second. Only the first half of that passes as a burst.
+    // A burst that takes several queue timeouts, and then about three times the capacity for a second.
     let create_reads = || (0..100).map(|_| create_read(heavy_id, 1, [0; 4]));
-    let burst_requests = client.send_batch(create_reads().chain(create_reads())).await;
+    let burst_requests = client.send_batch((0..6).flat_map(|_| create_reads())).await;
+    sleep(Duration::from_millis(500)).await;
     let mut heavy_requests = Vec::new();
-    for _ in 0..100 {
+    for index in 0..100 {
+        if index == 10 {
+            let refusal_count = node.get_metric(r#"request_errors_total{code="throttled"}"#).await;
+            assert!(refusal_count > 0, "the first 100 ms of the overload had no refusal");
+        }
         sleep(Duration::from_millis(10)).await;
         heavy_requests.extend(client.send_batch(create_reads()).await);
     }

@@ -1,0 +1,38 @@
+//! Refuses the excess reads of an overload, which can be ten for each one that is served. A refusal is
+//! therefore a copy of a frame that was encoded once, and shared counters change once per turn.
+
+use pagestore_protocol::RequestId;
+use pagestore_types::ErrorCode;
+
+use super::Connection;
+
+/// What the refused read would have waited for. It indexes `Reactor::read_refusals`.
+#[derive(Clone, Copy)]
+pub(super) enum Bottleneck {
+    Reactor,
+    Disk,
+}
+
+/// The refusals of the current turn, by [`Bottleneck`].
+pub(super) type RefusalCounts = [u64; 2];
+
+impl Connection {
+    pub(super) fn refuse_excess_read(&mut self, request_id: RequestId) {
+        let bottleneck =
+            if self.reads.is_window_full { Bottleneck::Disk } else { Bottleneck::Reactor };
+        let refusal = &self.server.reactors[self.reactor_index].read_refusals[bottleneck as usize];
+        self.output.push_encoded_error(request_id, &refusal.error);
+        self.turn.refusal_counts[bottleneck as usize] += 1;
+    }
+
+    #[inline]
+    pub(super) fn record_refusals(&self) {
+        for (index, count) in self.turn.refusal_counts.into_iter().enumerate() {
+            if count > 0 {
+                let refusal = &self.server.reactors[self.reactor_index].read_refusals[index];
+                refusal.resource.record_refusals(count);
+                self.metrics.count_errors(ErrorCode::Throttled, count);
+            }
+        }
+    }
+}
