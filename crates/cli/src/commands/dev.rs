@@ -12,6 +12,7 @@ use futures::{StreamExt, future::join, stream::FuturesUnordered};
 use pagestore_local_cluster::{ClusterConfig, LocalCluster, NodeConfig, Secrets};
 use pagestore_node::{ProcessSignals, claim_directory};
 use pagestore_server::get_default_memory_limit;
+use pagestore_types::ENSEMBLE_SIZE;
 
 use super::demo::{EXAMPLE_DATABASE, run_demo};
 use crate::{
@@ -28,7 +29,7 @@ pub struct DevOptions {
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1000))]
     servers: u16,
     /// The number of log servers: 0, which keeps the commit log in object storage alone, or at
-    /// least 3 [default: as many as have data in DIR]
+    /// least 3 [default: 3, or as many as have data in DIR]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(0..=100))]
     log_servers: Option<u16>,
     /// Holds all data, the logs and cluster.json
@@ -72,7 +73,8 @@ impl DevOptions {
     /// After a crash, the log servers of the previous run hold acknowledged commits.
     fn count_log_servers(&self) -> usize {
         let has_data = |index: &usize| self.data_dir.join(format!("log-server-{index}")).exists();
-        self.log_servers.map_or_else(|| (0..).take_while(has_data).count(), usize::from)
+        let default_count = (0..).take_while(has_data).count().max(ENSEMBLE_SIZE);
+        self.log_servers.map_or(default_count, usize::from)
     }
 
     fn to_cluster_config(&self) -> Result<ClusterConfig> {

@@ -82,7 +82,10 @@ async fn command_in_cluster_json_restarts_a_killed_node() {
     let content = fs::read(directory.path().join("pagestore-data/cluster.json")).unwrap();
     let nodes = serde_json::from_slice::<Value>(&content).unwrap()["nodes"].take();
     let roles: Value = nodes.as_array().unwrap().iter().map(|node| node["role"].clone()).collect();
-    assert_eq!(roles, json!(["controller", "object-server", "server"]));
+    assert_eq!(
+        roles,
+        json!(["controller", "object-server", "server", "log-server", "log-server", "log-server"])
+    );
     cluster.api.create_database("a", "server-0").await;
     cluster.api.increment_counter("a", 1).await;
 
@@ -106,7 +109,7 @@ async fn nodes_do_not_outlive_a_killed_launcher() {
     let directory = tempfile::tempdir().unwrap();
     let mut cluster =
         DevCluster::start(directory.path(), "--servers 1 --standby --object-servers 2").await;
-    assert_eq!(cluster.description.nodes.len(), 5);
+    assert_eq!(cluster.description.nodes.len(), 8);
     cluster.launcher.kill().await.unwrap();
     for node in &cluster.description.nodes {
         wait_until("the node exits", async || (!is_running(node.pid)).then_some(())).await;
@@ -142,7 +145,7 @@ async fn secrets_are_only_in_private_files() {
             secret_file_count += 1;
         }
     }
-    assert_eq!(secret_file_count, 5);
+    assert_eq!(secret_file_count, 8);
     cluster.stop(Signal::TERM).await;
 }
 
