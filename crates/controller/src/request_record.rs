@@ -40,7 +40,9 @@ impl<'a> RequestRecord<'a> {
             FinalizeCluster => ("finalize_cluster", true),
             Heartbeat(_) => ("heartbeat", false),
             PrepareShutdown { .. } => ("prepare_shutdown", true),
-            LogServer(LogServerRequest::Heartbeat(_)) => ("log_server_heartbeat", false),
+            LogServer(
+                LogServerRequest::Heartbeat(_) | LogServerRequest::GetLastHeartbeat { .. },
+            ) => ("log_server_heartbeat", false),
             LogServer(LogServerRequest::PlaceEnsemble(_)) => ("place_ensemble", false),
             LogServer(_) => ("update_log_server", true),
         };

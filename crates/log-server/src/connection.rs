@@ -206,12 +206,13 @@ async fn read_segments(
     log_id: LogId,
     position: u64,
 ) -> Result<Vec<Bytes>, MemberError> {
-    let numbers = match node.replicas.lock().files.locate_segments(log_id, position) {
+    let locate_segments = || node.replicas.lock().files.locate_segments(log_id, position);
+    let numbers = match locate_segments() {
         SegmentLocation::Cached(segments) => return Ok(segments),
         SegmentLocation::OnDisk(numbers) => numbers,
     };
     let mut cause = "it is in no journal file".to_owned();
-    for name in numbers.into_iter().map(|number| number.get_name()) {
+    for name in numbers.iter().map(|number| number.get_name()) {
         cause = match node.disk.read_file(&name).await {
             Ok(content) => {
                 let records = scan_journal_file(&content, node.member.disk_id);
@@ -226,6 +227,10 @@ async fn read_segments(
     }
     // If another sealer has finished, the file may have been reused during the read.
     node.replicas.lock().check_sealing(log_id)?;
+    if locate_segments() != SegmentLocation::OnDisk(numbers) {
+        // The segments were moved, so that their file could be erased.
+        return Box::pin(read_segments(node, log_id, position)).await;
+    }
     Err(MemberError::Failed(ApiError::data_corrupt(format!(
         "log server {} cannot supply segment {position} of log {log_id}: {cause}",
         node.member.id

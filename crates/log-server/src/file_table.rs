@@ -2,9 +2,13 @@
 //!
 //! There is one entry per file and log, and none per segment, so memory does not grow with the
 //! commit rate. The records of the newest files are cached, so a normal failover reads no disk.
+//!
+//! Invariants:
+//! - Only a file that both state files list as writable becomes active.
+//! - A file that may contain a trimmed segment has an `obsolete_time`.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     time::Duration,
 };
@@ -13,16 +17,52 @@ use bytes::Bytes;
 use pagestore_types::LogId;
 use tokio::time::Instant;
 
-use crate::format::{FileNumber, Record};
+use crate::format::{FileNumber, JOURNAL_FILE_BYTES, Record};
+
+/// How long trimmed segments stay in a file. Under load, most are overwritten by then at no cost.
+const ERASURE_DELAY: Duration = Duration::from_secs(30);
+/// The same for a file with untrimmed segments, which have to be copied.
+const COPY_DELAY: Duration = Duration::from_secs(40);
+
+pub(crate) type PositionRanges = BTreeMap<LogId, Vec<Range<u64>>>;
+
+fn is_due(obsolete_time: Option<Instant>, delay: Duration) -> bool {
+    obsolete_time.is_some_and(|time| time.elapsed() >= delay)
+}
 
 /// A file that is being written or has untrimmed segments.
 struct UsedFile {
     number: FileNumber,
-    ranges: BTreeMap<LogId, Vec<Range<u64>>>,
+    ranges: PositionRanges,
     /// All records of the file, or `None` if they are only on the disk.
     cached_records: Option<Vec<Record>>,
-    /// Whether the file has its full size, so that it can be written again.
+    /// Whether the file is complete and undamaged, so that it can be written again.
     is_reusable: bool,
+    /// Since when the file contains a trimmed segment.
+    obsolete_time: Option<Instant>,
+}
+
+struct ActiveFile {
+    file: UsedFile,
+    /// The end of the synced batches.
+    offset: usize,
+    /// The `obsolete_time` of the earlier content from `offset`.
+    inherited_time: Option<Instant>,
+}
+
+/// Whether the state files list a spare file as writable.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reservation {
+    None,
+    Pending,
+    Stored,
+}
+
+struct SpareFile {
+    number: FileNumber,
+    idle_start: Instant,
+    obsolete_time: Option<Instant>,
+    reservation: Reservation,
 }
 
 impl UsedFile {
@@ -37,6 +77,7 @@ impl UsedFile {
     }
 }
 
+#[derive(PartialEq, Eq)]
 pub(crate) enum SegmentLocation {
     Cached(Vec<Bytes>),
     /// Each of these files should hold the segment.
@@ -47,9 +88,9 @@ pub(crate) enum SegmentLocation {
 pub(crate) struct FileTable {
     /// Oldest first.
     closed_files: Vec<UsedFile>,
-    active_file: Option<UsedFile>,
-    /// With the time at which each became unused, oldest first.
-    spare_files: VecDeque<(FileNumber, Instant)>,
+    active_file: Option<ActiveFile>,
+    /// In the order in which they became unused.
+    spare_files: Vec<SpareFile>,
     unusable_files: Vec<FileNumber>,
 }
 
@@ -60,7 +101,7 @@ pub(crate) struct EvictedRecords(#[expect(dead_code)] Vec<Vec<Record>>);
 
 impl FileTable {
     fn list_used_files(&self) -> impl DoubleEndedIterator<Item = &UsedFile> {
-        self.closed_files.iter().chain(&self.active_file)
+        self.closed_files.iter().chain(self.active_file.iter().map(|active| &active.file))
     }
 
     pub fn count_used_files(&self) -> usize {
@@ -77,62 +118,167 @@ impl FileTable {
         records: &[Record],
         is_reusable: bool,
     ) {
+        let (ranges, obsolete_time) = (BTreeMap::new(), Some(Instant::now()));
         let mut file =
-            UsedFile { number, ranges: BTreeMap::new(), cached_records: None, is_reusable };
+            UsedFile { number, ranges, cached_records: None, is_reusable, obsolete_time };
         file.index_records(records);
         self.closed_files.push(file);
     }
 
     pub fn find_unused_number(&self) -> FileNumber {
         let numbers: BTreeSet<_> = (self.list_used_files().map(|file| file.number))
-            .chain(self.spare_files.iter().map(|&(number, _)| number))
+            .chain(self.spare_files.iter().map(|file| file.number))
             .chain(self.unusable_files.iter().copied())
             .collect();
         let mut candidates = (0..=u32::MAX).map(FileNumber);
         candidates.find(|number| !numbers.contains(number)).expect("there are fewer files")
     }
 
-    pub fn add_spare_file(&mut self, number: FileNumber) {
-        self.spare_files.push_back((number, Instant::now()));
+    pub fn add_spare_file(&mut self, number: FileNumber, obsolete_time: Option<Instant>) {
+        let (idle_start, reservation) = (Instant::now(), Reservation::None);
+        self.spare_files.push(SpareFile { number, idle_start, obsolete_time, reservation });
+    }
+
+    pub fn add_unusable_file(&mut self, number: FileNumber) {
+        self.unusable_files.push(number);
+    }
+
+    fn take_spare_file(&mut self, is_selected: impl Fn(&SpareFile) -> bool) -> Option<SpareFile> {
+        let index = self.spare_files.iter().position(is_selected)?;
+        Some(self.spare_files.remove(index))
     }
 
     /// Forgets and returns a file that is unusable, or has been spare for `max_idle_time`.
-    pub fn take_removable_file(
+    pub fn take_removable_file(&mut self, max_idle_time: Duration) -> Option<FileNumber> {
+        self.unusable_files.pop().or_else(|| self.take_unreserved_file(max_idle_time))
+    }
+
+    /// Forgets and returns a file that is not writable, and has been spare for `min_idle_time`.
+    pub fn take_unreserved_file(&mut self, min_idle_time: Duration) -> Option<FileNumber> {
+        let file = self.take_spare_file(|file| {
+            file.reservation == Reservation::None && file.idle_start.elapsed() >= min_idle_time
+        });
+        file.map(|file| file.number)
+    }
+
+    /// Forgets and returns a spare file that must be erased.
+    pub fn take_file_to_erase(&mut self) -> Option<FileNumber> {
+        self.take_spare_file(|file| is_due(file.obsolete_time, ERASURE_DELAY))
+            .map(|file| file.number)
+    }
+
+    /// Returns a file that must be erased although it has untrimmed segments, and their positions.
+    pub fn find_file_to_copy(&self) -> Option<(FileNumber, PositionRanges)> {
+        let file = self.closed_files.iter().find(|file| is_due(file.obsolete_time, COPY_DELAY))?;
+        Some((file.number, file.ranges.clone()))
+    }
+
+    /// Records that `target` has the segments `copied_ranges` of the closed file `source`.
+    pub fn replace_file(
         &mut self,
-        min_spare_count: usize,
-        max_idle_time: Duration,
-    ) -> Option<FileNumber> {
-        self.unusable_files.pop().or_else(|| {
-            let has_excess = self.spare_files.len() > min_spare_count;
-            (self.spare_files)
-                .pop_front_if(|(_, idle_start)| has_excess && idle_start.elapsed() >= max_idle_time)
-                .map(|(number, _)| number)
-        })
+        source: FileNumber,
+        target: FileNumber,
+        copied_ranges: &PositionRanges,
+    ) {
+        let mut files = self.closed_files.iter_mut();
+        let file =
+            files.find(|file| file.number == source).expect("only the caller releases files");
+        let copy = UsedFile {
+            number: target,
+            obsolete_time: (file.ranges != *copied_ranges).then(Instant::now),
+            ranges: std::mem::take(&mut file.ranges),
+            cached_records: None,
+            is_reusable: true,
+        };
+        self.closed_files.insert(0, copy);
     }
 
-    /// Closes the active file, and activates a spare one if there is any.
-    pub fn switch_active_file(&mut self) -> Option<FileNumber> {
-        self.closed_files.extend(self.active_file.take());
-        let (number, _) = self.spare_files.pop_back()?;
-        let (ranges, cached_records) = (BTreeMap::new(), Some(Vec::new()));
-        self.active_file = Some(UsedFile { number, ranges, cached_records, is_reusable: true });
-        Some(number)
+    /// Reserves up to `spare_count` spare files in all. Returns them and the active file, each with
+    /// the offset from which later batches may be written.
+    pub fn reserve_writable_files(&mut self, spare_count: usize) -> BTreeMap<FileNumber, usize> {
+        // The newest are preferred, so that the excess stays idle.
+        let mut files: Vec<_> = self.spare_files.iter_mut().rev().collect();
+        files.sort_by_key(|file| file.reservation == Reservation::None);
+        let reserved = files.into_iter().take(spare_count).map(|file| {
+            if file.reservation == Reservation::None {
+                file.reservation = Reservation::Pending;
+            }
+            (file.number, 0)
+        });
+        reserved
+            .chain(self.active_file.iter().map(|active| (active.file.number, active.offset)))
+            .collect()
     }
 
-    pub fn add_synced_records(&mut self, records: Vec<Record>) {
-        let file = self.active_file.as_mut().expect("the records were written to the active file");
+    /// Records that both state files list the result of [`Self::reserve_writable_files`].
+    pub fn confirm_reservations(&mut self) {
+        for file in
+            self.spare_files.iter_mut().filter(|file| file.reservation == Reservation::Pending)
+        {
+            file.reservation = Reservation::Stored;
+        }
+    }
+
+    /// Closes the active file if it must be erased. No batch may be in flight.
+    pub fn close_expired_file(&mut self) {
+        let get_time = |active: &ActiveFile| active.inherited_time.or(active.file.obsolete_time);
+        if is_due(self.active_file.as_ref().and_then(get_time), ERASURE_DELAY) {
+            self.close_active_file();
+        }
+    }
+
+    /// Returns the file and offset of the next batch, unless no file is available.
+    pub fn select_write_position(&mut self) -> Option<(FileNumber, usize)> {
+        if self.active_file.is_none() {
+            let spare = self.take_spare_file(|file| file.reservation == Reservation::Stored)?;
+            let file = UsedFile {
+                number: spare.number,
+                ranges: BTreeMap::new(),
+                cached_records: Some(Vec::new()),
+                is_reusable: true,
+                obsolete_time: None,
+            };
+            self.active_file =
+                Some(ActiveFile { file, offset: 0, inherited_time: spare.obsolete_time });
+        }
+        self.active_file.as_ref().map(|active| (active.file.number, active.offset))
+    }
+
+    pub fn close_active_file(&mut self) {
+        if let Some(ActiveFile { mut file, offset, inherited_time }) = self.active_file.take() {
+            file.obsolete_time =
+                inherited_time.filter(|_| offset < JOURNAL_FILE_BYTES).or(file.obsolete_time);
+            self.closed_files.push(file);
+        }
+    }
+
+    /// Records a batch of `byte_count` bytes, of which `records` are not trimmed yet.
+    pub fn add_synced_batch(
+        &mut self,
+        records: Vec<Record>,
+        byte_count: usize,
+        has_trimmed_records: bool,
+    ) {
+        let ActiveFile { file, offset, .. } =
+            self.active_file.as_mut().expect("the batch was written to the active file");
+        *offset += byte_count;
         file.index_records(&records);
         file.cached_records.get_or_insert_default().extend(records);
+        if has_trimmed_records {
+            file.obsolete_time.get_or_insert_with(Instant::now);
+        }
     }
 
     /// Forgets the segments of a log below `trim_position`.
     pub fn trim_log(&mut self, log_id: LogId, trim_position: u64) {
-        for file in self.closed_files.iter_mut().chain(&mut self.active_file) {
+        let active_file = self.active_file.iter_mut().map(|active| &mut active.file);
+        for file in self.closed_files.iter_mut().chain(active_file) {
             let Some(ranges) = file.ranges.get_mut(&log_id) else { continue };
-            ranges.retain_mut(|range| {
-                range.start = range.start.max(trim_position);
-                range.start < range.end
-            });
+            for range in ranges.iter_mut().filter(|range| range.start < trim_position) {
+                range.start = trim_position;
+                file.obsolete_time.get_or_insert_with(Instant::now);
+            }
+            ranges.retain(|range| range.start < range.end);
             if ranges.is_empty() {
                 file.ranges.remove(&log_id);
             }
@@ -143,10 +289,11 @@ impl FileTable {
     /// all but the newest `max_cached_count` others.
     pub fn release_files(&mut self, max_cached_count: usize) -> EvictedRecords {
         let mut evicted = Vec::new();
-        for file in self.closed_files.extract_if(.., |file| file.ranges.is_empty()) {
+        for file in Vec::from_iter(self.closed_files.extract_if(.., |file| file.ranges.is_empty()))
+        {
             evicted.extend(file.cached_records);
             match file.is_reusable {
-                true => self.spare_files.push_back((file.number, Instant::now())),
+                true => self.add_spare_file(file.number, file.obsolete_time),
                 false => self.unusable_files.push(file.number),
             }
         }

@@ -1,11 +1,15 @@
 //! The files of a data directory.
 //!
-//! Journal files are overwritten without being cleared, so they also contain earlier batches. That
-//! is harmless: each record names its log and position, and a position only ever has one content.
+//! A reused journal file also contains earlier batches. That is harmless: each record names its log
+//! and position, and a position only ever has one content.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use pagestore_types::{ClusterId, DiskId, Incarnation, LogId, ServerId, envelope::StoredFormat};
 use serde::{Deserialize, Serialize};
+
+use crate::sectors::{PAYLOAD_BYTES, SECTOR_BYTES, encode_sectors, extract_payload};
 
 /// The size of each journal file. It holds the largest segment.
 pub const JOURNAL_FILE_BYTES: usize = 8 << 20;
@@ -15,11 +19,11 @@ pub(crate) const BLOCK_BYTES: usize = 4096;
 pub(crate) const STATE_FILE_NAMES: [&str; 2] = ["state-0", "state-1"];
 
 /// An upper bound of the bytes that a batch adds to its records.
-pub(crate) const BATCH_OVERHEAD_BYTES: usize = 64;
+const BATCH_OVERHEAD_BYTES: usize = 64;
 /// An upper bound of the bytes that a record adds to its content, on disk and in memory.
 const RECORD_OVERHEAD_BYTES: usize = 80;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct FileNumber(pub u32);
 
 impl FileNumber {
@@ -60,18 +64,27 @@ impl StoredFormat for Batch {
 }
 
 impl Batch {
-    /// Returns the disk id, the length of the envelope, and the envelope. Clients do not know the
-    /// disk id, so the remains of a commit's content cannot pass as a batch.
-    pub fn encode_for_disk(&self, disk_id: DiskId) -> Vec<u8> {
-        let envelope = self.encode();
-        [&disk_id.0.to_le_bytes()[..], &(envelope.len() as u32).to_le_bytes(), &envelope].concat()
+    /// Returns the highest sum of [`Record::count_bytes`] that fits at `offset` of a file.
+    pub fn compute_capacity(offset: usize) -> usize {
+        ((JOURNAL_FILE_BYTES - offset) / SECTOR_BYTES * PAYLOAD_BYTES)
+            .saturating_sub(BATCH_OVERHEAD_BYTES)
     }
 
-    /// Returns the batch at the start of `content`, and its size.
+    /// Returns sectors with the disk id, the length of the envelope, and the envelope. Clients do
+    /// not know the disk id, so the remains of a commit's content cannot pass as a batch.
+    pub fn encode_for_disk(&self, disk_id: DiskId, number: FileNumber, offset: usize) -> Vec<u8> {
+        let envelope = self.encode();
+        let length = (envelope.len() as u32).to_le_bytes();
+        encode_sectors(number, offset, &[&disk_id.0.to_le_bytes()[..], &length, &envelope].concat())
+    }
+
+    /// Returns the batch at the start of `content`, and the size of its sectors.
     fn decode_from_disk(content: &[u8], disk_id: DiskId) -> Option<(Self, usize)> {
         let (length, rest) = content.strip_prefix(&disk_id.0.to_le_bytes())?.split_first_chunk()?;
-        let (envelope, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        Some((Self::decode(envelope).ok()?, content.len() - rest.len()))
+        let start = content.len() - rest.len();
+        let payload = extract_payload(content, start + u32::from_le_bytes(*length) as usize)?;
+        let byte_count = payload.len().div_ceil(PAYLOAD_BYTES) * SECTOR_BYTES;
+        Some((Self::decode(&payload[start..]).ok()?, byte_count))
     }
 }
 
@@ -90,6 +103,14 @@ pub(crate) fn scan_journal_file(content: &[u8], disk_id: DiskId) -> Vec<Record> 
     records
 }
 
+/// A process that has used a data directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IncarnationRecord {
+    pub incarnation: Incarnation,
+    /// What the next process found damaged, where this one may have synced its last segments.
+    pub damage: Option<String>,
+}
+
 /// The identity of a data directory, and the evidence with which a restart detects lost segments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DiskState {
@@ -100,9 +121,11 @@ pub(crate) struct DiskState {
     pub disk_id: DiskId,
     pub is_draining: bool,
     /// The latest processes that used the directory, oldest first.
-    pub incarnations: Vec<Incarnation>,
+    pub incarnations: Vec<IncarnationRecord>,
     /// For each log with untrimmed segments, a position up to which they have been synced.
     pub watermarks: Vec<(LogId, u64)>,
+    /// Every segment above `watermarks` is synced to one of these files, at or after its offset.
+    pub writable_files: BTreeMap<FileNumber, usize>,
 }
 
 impl StoredFormat for DiskState {
@@ -135,16 +158,16 @@ mod tests {
     #[test]
     fn size_estimate_is_an_upper_bound() {
         let batch = create_batch(u64::MAX, vec![0; 3 << 20]);
-        let estimate = BATCH_OVERHEAD_BYTES + batch.records[0].count_bytes();
-        assert!(batch.encode_for_disk(DiskId(1)).len() <= estimate);
+        let offset = JOURNAL_FILE_BYTES - batch.encode_for_disk(DiskId(1), FileNumber(0), 0).len();
+        assert!(Batch::compute_capacity(offset + BLOCK_BYTES) < batch.records[0].count_bytes());
     }
 
     #[test]
     fn scan_skips_corrupt_and_foreign_batches() {
         let mut content = Vec::new();
         for (position, disk_id) in [(0, 1), (1, 1), (2, 2), (3, 1)] {
-            content.extend(create_batch(position, vec![7; 5000]).encode_for_disk(DiskId(disk_id)));
-            content.resize(content.len().next_multiple_of(BLOCK_BYTES), 0);
+            let batch = create_batch(position, vec![7; 5000]);
+            content.extend(batch.encode_for_disk(DiskId(disk_id), FileNumber(0), content.len()));
         }
         content[3 * BLOCK_BYTES] ^= 1;
         let records = scan_journal_file(&content, DiskId(1));

@@ -8,12 +8,13 @@ use std::{
     time::Duration,
 };
 
+use pagestore_log_protocol::LogServerRecord;
 use pagestore_node::ProcessMarker;
 use pagestore_protocol::{
     ControllerLink,
     control::{ControllerRequest, LogServerHeartbeat, LogServerHeartbeatReply, LogServerRequest},
 };
-use pagestore_types::ApiError;
+use pagestore_types::{ApiError, ServerId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
@@ -25,6 +26,21 @@ const OWNER_POLL_PERIOD: Duration = Duration::from_millis(750);
 /// A controller refuses a process whose marker is lost, so failing heartbeats store it again.
 const MARKER_WRITE_INTERVAL: Duration = Duration::from_secs(5);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns what the controller last heard from the previous process with this `id`. That is more recent
+/// than its record in object storage, above all after an outage of the store.
+pub(crate) async fn fetch_last_report(
+    link: &ControllerLink,
+    id: &ServerId,
+) -> Option<LogServerRecord> {
+    let request =
+        ControllerRequest::LogServer(LogServerRequest::GetLastHeartbeat { server: id.clone() });
+    let heartbeat: Option<LogServerHeartbeat> = link.call(request, ATTEMPT_TIMEOUT).await.ok()?;
+    heartbeat.map(|LogServerHeartbeat { member, state_version, .. }| LogServerRecord {
+        member,
+        state_version,
+    })
+}
 
 pub(crate) struct Heartbeats {
     node: Arc<Node>,
@@ -96,6 +112,7 @@ impl Heartbeats {
             is_stopping: self.is_stopping.load(Relaxed),
             failure: node.get_failure(),
             load: node.measure_load(),
+            state_version: node.state_version.load(Relaxed),
         };
         let request = ControllerRequest::LogServer(LogServerRequest::Heartbeat(heartbeat.into()));
         let reply: LogServerHeartbeatReply = self.link.call(request, ATTEMPT_TIMEOUT).await?;

@@ -7,7 +7,7 @@
 //! | Role | Modules |
 //! |---|---|
 //! | The state, without I/O | `replicas`, `file_table` |
-//! | The disk | `format`, `disk`, `recovery`, `journal`, `maintenance` |
+//! | The disk | `sectors`, `format`, `disk`, `recovery`, `journal`, `state_writer`, `maintenance` |
 //! | The network | `connection`, `heartbeats`, `metrics` |
 //! | Object storage | `headers`, `publication` |
 //! | Start and stop | `node`, `server`, `process` |
@@ -27,7 +27,9 @@ mod process;
 mod publication;
 mod recovery;
 mod replicas;
+mod sectors;
 mod server;
+mod state_writer;
 
 pub use disk::{JournalDisk, SimulatedJournalDisk, SystemJournalDisk};
 pub use error::LogServerError;

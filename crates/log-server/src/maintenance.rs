@@ -1,38 +1,83 @@
-//! The disk work that no append waits for: the supply of spare files, and the state files.
+//! The disk work that no append waits for: it supplies, erases and removes journal files, and stores
+//! the state.
+//!
+//! Invariant: a file that a state file lists as writable is never created or removed. Its absence is
+//! thus evidence of damage, until a new state has recorded that.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    format::{DiskState, JOURNAL_FILE_BYTES, STATE_FILE_NAMES},
+    format::{Batch, DiskState, FileNumber, JOURNAL_FILE_BYTES, scan_journal_file},
     node::Node,
     replicas::FailureKind,
+    sectors::BLANK_FILE,
+    state_writer::StateWriter,
 };
 
-const MIN_SPARE_FILE_COUNT: usize = 2;
-/// Further spare files are removed after this long, one per [`FILE_CHECK_INTERVAL`], because
+pub(crate) const MIN_SPARE_FILE_COUNT: usize = 2;
+/// Further spare files are removed after this long, one per [`REMOVAL_INTERVAL`], because
 /// discarding many blocks at once stalls a device.
-const MAX_SPARE_IDLE_TIME: Duration = Duration::from_secs(60);
-const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_SPARE_IDLE_TIME: Duration = Duration::from_secs(35);
+const REMOVAL_INTERVAL: Duration = Duration::from_millis(500);
+const STATE_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 
-pub(crate) async fn manage_files(node: Arc<Node>) {
-    let mut removal_time = Instant::now();
-    loop {
-        let _ = timeout(FILE_CHECK_INTERVAL, node.file_manager_wakeup.notified()).await;
-        supply_spare_files(&node).await;
-        if removal_time.elapsed() >= FILE_CHECK_INTERVAL {
-            remove_excess_file(&node).await;
-            removal_time = Instant::now();
+pub(crate) struct FileManager {
+    node: Arc<Node>,
+    state_writer: StateWriter,
+    next_removal_time: Instant,
+}
+
+impl FileManager {
+    /// Stores the state of a new incarnation, and prepares its first files.
+    pub async fn start(node: Arc<Node>, state: DiskState) -> Self {
+        let mut state_writer = StateWriter::new(state);
+        state_writer.store_state(&node).await;
+        let mut manager = Self { node, state_writer, next_removal_time: Instant::now() };
+        manager.update_files().await;
+        manager
+    }
+
+    /// Stores the state a last time after `stop` is cancelled.
+    pub async fn run(mut self, stop: CancellationToken) {
+        let (node, mut delay) = (self.node.clone(), STATE_WRITE_INTERVAL);
+        while stop
+            .run_until_cancelled(timeout(delay, node.file_manager_wakeup.notified()))
+            .await
+            .is_some()
+        {
+            self.update_files().await;
+            // A backlog of erasures takes at most a fifth of the disk's time.
+            let start_time = Instant::now();
+            let has_erased =
+                self.state_writer.is_current() && erase_next_file(&node).await.is_some();
+            delay = if has_erased {
+                (4 * start_time.elapsed()).min(STATE_WRITE_INTERVAL)
+            } else {
+                STATE_WRITE_INTERVAL
+            };
+        }
+        self.state_writer.store_state(&node).await;
+    }
+
+    async fn update_files(&mut self) {
+        let node = &*self.node;
+        if self.state_writer.is_current() {
+            supply_spare_files(node).await;
+        }
+        self.state_writer.store_state(node).await;
+        if self.state_writer.is_current() && Instant::now() >= self.next_removal_time {
+            remove_excess_file(node).await;
+            self.next_removal_time = Instant::now() + REMOVAL_INTERVAL;
         }
     }
 }
 
 /// Recycles trimmed files, and creates new ones if too few are spare.
-pub(crate) async fn supply_spare_files(node: &Node) {
+async fn supply_spare_files(node: &Node) {
     let cached_file_count = node.settings.cache_bytes as usize / JOURNAL_FILE_BYTES;
     loop {
         let evicted = node.replicas.lock().files.release_files(cached_file_count.saturating_sub(1));
@@ -40,7 +85,6 @@ pub(crate) async fn supply_spare_files(node: &Node) {
         let spare_count = node.replicas.lock().files.count_spare_files();
         if spare_count > 0 {
             node.replicas.lock().clear_failure(FailureKind::DiskFull);
-            node.journal_wakeup.notify_one();
         }
         if spare_count >= MIN_SPARE_FILE_COUNT {
             return;
@@ -65,58 +109,67 @@ async fn create_spare_file(node: &Node) -> Result<(), String> {
         return Err(format!("untrimmed segments have reached disk_limit ({limit} bytes)"));
     }
     let name = number.get_name();
-    if let Err(error) = node.disk.write_file(&name, vec![0; JOURNAL_FILE_BYTES].into()).await {
+    if let Err(error) = node.disk.write_file(&name, BLANK_FILE.clone()).await {
         let _ = node.disk.remove_file(&name).await;
         return Err(format!("cannot create {name}: {error}"));
     }
-    node.replicas.lock().files.add_spare_file(number);
+    node.replicas.lock().files.add_spare_file(number, None);
     Ok(())
 }
 
+/// Overwrites a file whose trimmed segments are due for erasure, or first moves its untrimmed ones
+/// away. Returns `None` if it has made no progress.
+async fn erase_next_file(node: &Node) -> Option<()> {
+    let Some(number) = node.replicas.lock().files.take_file_to_erase() else {
+        return copy_untrimmed_segments(node).await;
+    };
+    overwrite_file(node, number, BLANK_FILE.clone()).await?;
+    node.replicas.lock().files.add_spare_file(number, None);
+    Some(())
+}
+
+/// A log that cannot be trimmed must not retain the segments of others that share its files.
+async fn copy_untrimmed_segments(node: &Node) -> Option<()> {
+    let (source, ranges) = node.replicas.lock().files.find_file_to_copy()?;
+    let content = node.disk.read_file(&source.get_name()).await.inspect_err(|error| {
+        tracing::warn!(name = source.get_name(), %error, "cannot read a journal file");
+    });
+    let mut records = scan_journal_file(&content.ok()?, node.member.disk_id);
+    records.retain(|record| {
+        ranges
+            .get(&record.log_id)
+            .into_iter()
+            .flatten()
+            .any(|range| range.contains(&record.position))
+    });
+    let take_target = || node.replicas.lock().files.take_unreserved_file(Duration::ZERO);
+    let target = match take_target() {
+        Some(target) => target,
+        None => create_spare_file(node).await.ok().and_then(|()| take_target())?,
+    };
+    let batch = Batch { incarnation: node.member.incarnation, records };
+    let mut content = batch.encode_for_disk(node.member.disk_id, target, 0);
+    content.extend_from_slice(&BLANK_FILE[content.len()..]);
+    overwrite_file(node, target, content.into()).await?;
+    node.replicas.lock().files.replace_file(source, target, &ranges);
+    Some(())
+}
+
+/// After a failure, the file is removed later.
+async fn overwrite_file(node: &Node, number: FileNumber, content: Bytes) -> Option<()> {
+    let result = node.disk.write_file(&number.get_name(), content).await;
+    let result = result.inspect_err(|error| {
+        tracing::warn!(name = number.get_name(), %error, "cannot overwrite a journal file");
+        node.replicas.lock().files.add_unusable_file(number);
+    });
+    result.ok()
+}
+
 async fn remove_excess_file(node: &Node) {
-    let number =
-        node.replicas.lock().files.take_removable_file(MIN_SPARE_FILE_COUNT, MAX_SPARE_IDLE_TIME);
+    let number = node.replicas.lock().files.take_removable_file(MAX_SPARE_IDLE_TIME);
     if let Some(name) = number.map(|number| number.get_name())
         && let Err(error) = node.disk.remove_file(&name).await
     {
         tracing::warn!(name, %error, "cannot remove a journal file");
-    }
-}
-
-/// Keeps the state files up to date.
-pub(crate) struct StateWriter {
-    state: DiskState,
-    /// How many of the files do not name this incarnation yet. Appends are refused until it is 0.
-    outdated_file_count: usize,
-    has_failed: bool,
-}
-
-impl StateWriter {
-    pub fn new(state: DiskState) -> Self {
-        Self { state, outdated_file_count: STATE_FILE_NAMES.len(), has_failed: false }
-    }
-
-    /// Stores the current state, unless it is stored already.
-    pub async fn store_state(&mut self, node: &Node) {
-        let mut state = DiskState {
-            is_draining: node.is_draining.load(Relaxed),
-            watermarks: node.replicas.lock().list_watermarks(),
-            ..self.state.clone()
-        };
-        while state != self.state || self.outdated_file_count > 0 || self.has_failed {
-            // A failed write is repeated in the same file, so the other one stays intact.
-            state.version += 1;
-            let name = STATE_FILE_NAMES[state.version as usize % STATE_FILE_NAMES.len()];
-            let result = node.disk.write_file(name, state.encode_for_disk()).await;
-            self.has_failed = result.is_err();
-            if let Err(error) = result {
-                let message = format!("cannot write or sync {name}: {error}");
-                return node.replicas.lock().set_failure(FailureKind::StateWrite, message);
-            }
-            node.state_version.store(self.state.version, Relaxed);
-            self.state = state.clone();
-            self.outdated_file_count = self.outdated_file_count.saturating_sub(1);
-        }
-        node.replicas.lock().clear_failure(FailureKind::StateWrite);
     }
 }

@@ -14,7 +14,10 @@ use pagestore_types::{ApiError, Incarnation, LogMember, ServerId, Zone};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{JOURNAL_FILE_BYTES, JournalDisk, metrics::Metrics, replicas::Replicas};
+use crate::{
+    JOURNAL_FILE_BYTES, JournalDisk, format::IncarnationRecord, metrics::Metrics,
+    replicas::Replicas,
+};
 
 pub(crate) const DEFAULT_DISK_LIMIT_BYTES: u64 = 16 << 30;
 pub(crate) const DEFAULT_CACHE_BYTES: u64 = 256 << 20;
@@ -53,7 +56,7 @@ pub(crate) struct Node {
     pub settings: LogServerSettings,
     pub member: LogMember,
     /// The processes whose data the directory is believed to have.
-    pub known_incarnations: Vec<Incarnation>,
+    pub known_incarnations: Vec<IncarnationRecord>,
     pub environment: Environment,
     pub bucket: Bucket,
     pub headers: LogRecovery,
@@ -85,13 +88,19 @@ impl Node {
             return Ok(Standing::Unchanged);
         } else if named.disk_id != *disk_id {
             format!("its disk id is {disk_id}; expected {}", named.disk_id)
-        } else if !self.known_incarnations.contains(&named.incarnation) {
-            format!(
-                "its disk is an old copy, without all data of incarnation {}",
-                named.incarnation
-            )
         } else {
-            return Ok(Standing::Restarted);
+            match self
+                .known_incarnations
+                .iter()
+                .find(|known| known.incarnation == named.incarnation)
+            {
+                Some(IncarnationRecord { damage: None, .. }) => return Ok(Standing::Restarted),
+                Some(IncarnationRecord { damage: Some(damage), .. }) => damage.clone(),
+                None => format!(
+                    "its disk is an old copy, without all data of incarnation {}",
+                    named.incarnation
+                ),
+            }
         };
         Ok(Standing::DataLost { reason })
     }

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::node::Node;
 
 /// A restored disk is recognized if it is older than this. An idle log server writes nothing.
-const PUBLISH_INTERVAL: Duration = Duration::from_secs(5);
+const PUBLISH_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Reads the record of the previous process. It waits for as long as the store is unreachable.

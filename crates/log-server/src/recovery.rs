@@ -11,23 +11,26 @@ use pagestore_types::{
 
 use crate::{
     JournalDisk, LogServerError,
-    format::{DiskState, FileNumber, JOURNAL_FILE_BYTES, STATE_FILE_NAMES, scan_journal_file},
+    format::{
+        DiskState, FileNumber, IncarnationRecord, JOURNAL_FILE_BYTES, STATE_FILE_NAMES,
+        scan_journal_file,
+    },
     replicas::Replicas,
+    sectors::{BLANK_FILE, find_last_damage},
 };
 
 /// Keeps the usual state file within one block. A header that names an incarnation from further
 /// back finds this disk reported as lost.
 const MAX_INCARNATION_COUNT: usize = 256;
 
-/// Returns the newest intact state with `incarnation` added. Without one, the directory gets
-/// `new_disk_id`.
+/// Returns the newest intact state. Without one, the directory gets `new_disk_id`. `records` are what
+/// earlier processes have reported to other nodes.
 pub(crate) async fn recover_state(
     disk: &dyn JournalDisk,
-    record: Option<LogServerRecord>,
+    records: impl Iterator<Item = LogServerRecord>,
     cluster_id: ClusterId,
     server_id: &ServerId,
     new_disk_id: DiskId,
-    incarnation: Incarnation,
 ) -> Result<DiskState, LogServerError> {
     let mut state = read_newest_state(disk).await?.unwrap_or_else(|| DiskState {
         version: 0,
@@ -37,13 +40,14 @@ pub(crate) async fn recover_state(
         is_draining: false,
         incarnations: Vec::new(),
         watermarks: Vec::new(),
+        writable_files: Default::default(),
     });
     if state.cluster_id != cluster_id || state.server_id != *server_id {
         let DiskState { server_id: id, cluster_id, .. } = state;
         return Err(LogServerError::ForeignDirectory { id, cluster_id });
     }
-    if let Some(LogServerRecord { member, state_version }) = record
-        && member.disk_id == state.disk_id
+    let records = records.filter(|record| record.member.disk_id == state.disk_id);
+    if let Some(state_version) = records.map(|record| record.state_version).max()
         && state_version > state.version
     {
         tracing::warn!(state.version, expected = state_version, "data_dir is an old copy");
@@ -51,8 +55,6 @@ pub(crate) async fn recover_state(
         // Versions must not repeat, and the parity still selects the older file.
         state.version += (state_version + 1 - state.version).next_multiple_of(2);
     }
-    state.incarnations.push(incarnation);
-    state.incarnations.drain(..state.incarnations.len().saturating_sub(MAX_INCARNATION_COUNT));
     Ok(state)
 }
 
@@ -72,24 +74,50 @@ async fn read_newest_state(disk: &dyn JournalDisk) -> Result<Option<DiskState>, 
     Ok(states.into_iter().max_by_key(|state| state.version))
 }
 
-/// Indexes every intact record, one file at a time.
+/// Indexes every intact record, one file at a time. It records in `state` whether the last segments
+/// of the previous process may be lost, and adds `incarnation`.
 pub(crate) async fn recover_replicas(
     disk: &dyn JournalDisk,
-    state: &DiskState,
+    state: &mut DiskState,
+    incarnation: Incarnation,
 ) -> Result<Replicas, LogServerError> {
     let mut replicas = Replicas::default();
     for &(log_id, end) in &state.watermarks {
         replicas.add_recovered_log(log_id, end);
     }
     let names = disk.list_files().await.map_err(LogServerError::wrap_system("list data_dir"))?;
+    let mut damage = (state.writable_files.keys().map(|number| number.get_name()))
+        .find(|name| !names.contains(name))
+        .map(|name| format!("{name} is missing"));
     for number in names.iter().filter_map(|name| FileNumber::parse_name(name)) {
         let content = read_file_or_nothing(disk, &number.get_name()).await?;
-        let records = scan_journal_file(&content, state.disk_id);
+        if content == *BLANK_FILE {
+            replicas.files.add_spare_file(number, None);
+            continue;
+        }
+        let damaged_offset = find_last_damage(number, &content);
+        if let Some((offset, &start)) = damaged_offset.zip(state.writable_files.get(&number))
+            && offset >= start
+        {
+            damage = Some(match offset < content.len() {
+                true => format!("{} is corrupt at offset {offset}", number.get_name()),
+                false => format!("{} is truncated to {} bytes", number.get_name(), content.len()),
+            });
+        }
+        let records =
+            scan_journal_file(&content[..content.len().min(JOURNAL_FILE_BYTES)], state.disk_id);
         for record in &records {
             replicas.add_recovered_log(record.log_id, record.position + 1);
         }
-        replicas.files.add_recovered_file(number, &records, content.len() == JOURNAL_FILE_BYTES);
+        let is_reusable = content.len() == JOURNAL_FILE_BYTES && damaged_offset.is_none();
+        replicas.files.add_recovered_file(number, &records, is_reusable);
     }
+    if let Some((previous, damage)) = state.incarnations.last_mut().zip(damage) {
+        tracing::warn!(damage, "the last segments of the previous process may be lost");
+        previous.damage = Some(damage);
+    }
+    state.incarnations.push(IncarnationRecord { incarnation, damage: None });
+    state.incarnations.drain(..state.incarnations.len().saturating_sub(MAX_INCARNATION_COUNT));
     Ok(replicas)
 }
 

@@ -13,7 +13,10 @@ use pagestore_log_protocol::{MemberError, ReplicaSummary, Standing};
 use pagestore_types::{ApiError, LogId};
 use tokio::sync::watch;
 
-use crate::{file_table::FileTable, format::Record};
+use crate::{
+    file_table::FileTable,
+    format::{Batch, FileNumber, Record},
+};
 
 /// A log's connection is not read while this much waits for the disk. A log that catches up thus
 /// adds little to the batches of the others.
@@ -161,19 +164,27 @@ impl Replicas {
         Ok(())
     }
 
-    /// Removes the oldest queued records that fit in `max_bytes`. Returns `None` if none is queued.
-    pub fn take_batch(&mut self, mut max_bytes: usize) -> Option<Vec<Record>> {
-        self.queue.front()?;
+    /// Returns the file and offset of the next batch, with the oldest queued records that fit there.
+    /// Returns `None` if no record is queued or no file is available.
+    pub fn take_batch(&mut self) -> Option<(FileNumber, usize, Vec<Record>)> {
+        self.files.close_expired_file();
+        let first_bytes = self.queue.front()?.count_bytes();
+        if first_bytes > Batch::compute_capacity(self.files.select_write_position()?.1) {
+            self.files.close_active_file();
+        }
+        let (number, offset) = self.files.select_write_position()?;
+        let mut max_bytes = Batch::compute_capacity(offset);
         let mut records = Vec::new();
         while let Some(record) = self.queue.pop_front_if(|record| record.count_bytes() <= max_bytes)
         {
             max_bytes -= record.count_bytes();
             records.push(record);
         }
-        Some(records)
+        Some((number, offset, records))
     }
 
-    pub fn complete_batch(&mut self, mut records: Vec<Record>) {
+    pub fn complete_batch(&mut self, mut records: Vec<Record>, byte_count: usize) {
+        let record_count = records.len();
         records.retain(|record| {
             let Some(replica) = self.logs.get_mut(&record.log_id) else { return false };
             replica.unsynced_bytes -= record.count_bytes();
@@ -181,7 +192,8 @@ impl Replicas {
             replica.change_sender.send_replace(());
             record.position >= replica.trim_position
         });
-        self.files.add_synced_records(records);
+        let has_trimmed_records = records.len() < record_count;
+        self.files.add_synced_batch(records, byte_count, has_trimmed_records);
     }
 
     /// Succeeds if a sealer may read the log.
@@ -210,9 +222,13 @@ impl Replicas {
         let first_missing_position = (ranges.first())
             .filter(|range| range.start == replica.trim_position)
             .map_or(replica.trim_position, |range| range.end);
-        if standing == Standing::Restarted && replica.get_watermark() > Some(first_missing_position)
+        if standing != Standing::Unchanged && replica.get_watermark() > Some(first_missing_position)
         {
-            let reason = format!("synced segment {first_missing_position} is corrupt or missing");
+            let mut reason =
+                format!("synced segment {first_missing_position} is corrupt or missing");
+            if let Standing::DataLost { reason: other_reason } = standing {
+                reason = format!("{other_reason}, and {reason}");
+            }
             standing = Standing::DataLost { reason };
         }
         Ok(ReplicaSummary { standing, ranges })

@@ -15,10 +15,11 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use crate::{
     JournalDisk, LogServerError, LogServerSettings,
     connection::serve_connection,
+    format::DiskState,
     headers::poll_headers,
-    heartbeats::Heartbeats,
+    heartbeats::{Heartbeats, fetch_last_report},
     journal::run_journal,
-    maintenance::{StateWriter, manage_files, supply_spare_files},
+    maintenance::FileManager,
     metrics::Metrics,
     node::Node,
     publication::{publish_record, publish_records, read_record},
@@ -27,8 +28,6 @@ use crate::{
 
 /// A log needs two connections, and a sealer one.
 const MAX_CONNECTIONS: usize = 1024;
-/// After a crash, damage to segments that are newer than this looks like a torn write.
-const STATE_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 const FINAL_STATE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct LogServerServices {
@@ -46,7 +45,7 @@ pub struct LogServer {
     heartbeats: Arc<Heartbeats>,
     tasks: JoinSet<()>,
     stop: CancellationToken,
-    state_task: AbortOnDropHandle<()>,
+    file_task: AbortOnDropHandle<()>,
 }
 
 impl LogServer {
@@ -59,20 +58,26 @@ impl LogServer {
         let listener = (services.environment.network.listen(&settings.listen).await)
             .map_err(LogServerError::wrap_system(format!("listen on {}", settings.listen)))?;
         let address = (settings.advertise_address.clone()).unwrap_or(listener.get_local_address());
-        let (node, mut state_writer) = recover_node(settings, address, &services).await?;
-        state_writer.store_state(&node).await;
-        supply_spare_files(&node).await;
+        let LogServerServices { environment, authenticator, bucket, .. } = &services;
+        let cluster_id = wait_for_cluster(bucket, environment).await?;
+        let incarnation = Incarnation(environment.generate_u64());
+        // Only the link verifies its peer, because an owner must reconnect during a store outage.
+        let marker = ProcessMarker::create(
+            bucket.clone(),
+            environment,
+            cluster_id,
+            ProcessId(incarnation.0),
+        )
+        .await;
+        let link = ControllerLink::new(
+            environment.clone(),
+            authenticator.clone().with_store_binding(marker.clone()),
+            settings.controller_addresses.clone(),
+        );
+        let (node, state) = recover_node(settings, address, incarnation, &link, &services).await?;
+        let file_manager = FileManager::start(node.clone(), state).await;
 
         let LogServerServices { environment, authenticator, journal_runtime, .. } = services;
-        let controller_addresses = node.settings.controller_addresses.clone();
-        // Only the link verifies its peer, because an owner must reconnect during a store outage.
-        let cluster_id = node.bucket.get_cluster_id().expect("the bucket has been verified");
-        let process_id = ProcessId(node.member.incarnation.0);
-        let marker =
-            ProcessMarker::create(node.bucket.clone(), &environment, cluster_id, process_id).await;
-        let link_authenticator = authenticator.clone().with_store_binding(marker.clone());
-        let link =
-            ControllerLink::new(environment.clone(), link_authenticator, controller_addresses);
         let heartbeats = Arc::new(Heartbeats::new(node.clone(), link, marker));
         let (health, metrics_node) = (heartbeats.clone(), node.clone());
         let acceptor = Acceptor {
@@ -89,7 +94,6 @@ impl LogServer {
 
         let mut tasks = JoinSet::new();
         tasks.spawn_on(run_journal(node.clone()), &journal_runtime);
-        tasks.spawn(manage_files(node.clone()));
         tasks.spawn(poll_headers(node.clone()));
         tasks.spawn(publish_records(node.clone()));
         if !node.settings.controller_addresses.is_empty() {
@@ -100,9 +104,9 @@ impl LogServer {
             serve_connection(connection_node, journal_runtime, connection)
         }));
         let stop = CancellationToken::new();
-        let state_task = tokio::spawn(store_states(node.clone(), state_writer, stop.clone()));
+        let file_task = tokio::spawn(file_manager.run(stop.clone()));
         tracing::info!(member = ?node.member, "serving");
-        Ok(Self { node, heartbeats, tasks, stop, state_task: AbortOnDropHandle::new(state_task) })
+        Ok(Self { node, heartbeats, tasks, stop, file_task: AbortOnDropHandle::new(file_task) })
     }
 
     pub fn get_member(&self) -> &LogMember {
@@ -116,7 +120,12 @@ impl LogServer {
     /// Waits until a task has panicked. The log server must then be replaced.
     pub(crate) async fn wait_for_panic(&mut self) {
         // The journal task ends normally after a failed write.
-        while let Some(Ok(())) = self.tasks.join_next().await {}
+        let wait_for_tasks = async { while let Some(Ok(())) = self.tasks.join_next().await {} };
+        tokio::select! {
+            biased;
+            () = wait_for_tasks => {}
+            _ = &mut self.file_task => {}
+        }
     }
 
     /// Lets the logs move to spares, stops serving and records what the disk holds, within 10 s.
@@ -125,7 +134,7 @@ impl LogServer {
         let final_write = async {
             self.tasks.shutdown().await;
             self.stop.cancel();
-            let _ = self.state_task.await;
+            let _ = self.file_task.await;
             publish_record(&self.node).await
         };
         let _ = timeout(FINAL_STATE_WRITE_TIMEOUT, final_write).await;
@@ -135,14 +144,17 @@ impl LogServer {
 async fn recover_node(
     settings: LogServerSettings,
     address: String,
+    incarnation: Incarnation,
+    link: &ControllerLink,
     LogServerServices { environment, bucket, disk, .. }: &LogServerServices,
-) -> Result<(Arc<Node>, StateWriter), LogServerError> {
-    let cluster_id = wait_for_cluster(bucket, environment).await?;
+) -> Result<(Arc<Node>, DiskState), LogServerError> {
+    let cluster_id = bucket.get_cluster_id().expect("the bucket has been verified");
     let (id, new_disk_id) = (settings.id.clone(), DiskId(environment.generate_u64()));
-    let incarnation = Incarnation(environment.generate_u64());
-    let record = read_record(bucket, &id).await;
-    let state = recover_state(&**disk, record, cluster_id, &id, new_disk_id, incarnation).await?;
-    let replicas = recover_replicas(&**disk, &state).await?;
+    let (published, reported) =
+        tokio::join!(biased; read_record(bucket, &id), fetch_last_report(link, &id));
+    let records = published.into_iter().chain(reported);
+    let mut state = recover_state(&**disk, records, cluster_id, &id, new_disk_id).await?;
+    let replicas = recover_replicas(&**disk, &mut state, incarnation).await?;
     let node = Node {
         settings,
         member: LogMember { id, address, disk_id: state.disk_id, incarnation },
@@ -158,16 +170,7 @@ async fn recover_node(
         journal_wakeup: Notify::new(),
         file_manager_wakeup: Notify::new(),
     };
-    Ok((Arc::new(node), StateWriter::new(state)))
-}
-
-/// Stores the state periodically, and a last time after `stop` is cancelled.
-async fn store_states(node: Arc<Node>, mut writer: StateWriter, stop: CancellationToken) {
-    let mut is_stopped = false;
-    while !is_stopped {
-        is_stopped = timeout(STATE_WRITE_INTERVAL, stop.cancelled()).await.is_ok();
-        writer.store_state(&node).await;
-    }
+    Ok((Arc::new(node), state))
 }
 
 fn encode_metrics(node: &Node) -> String {

@@ -56,7 +56,7 @@ fn all_members_restart_and_one_disk_is_old() {
 #[test]
 fn two_empty_disks_never_truncate_the_log() {
     let bounds = Bounds { restart_count: 2, empty_disk_count: 2, ..get_base_bounds() };
-    check_scenario(bounds, &[AcceptTwoLostDisks]);
+    check_scenario(bounds, &[AcceptTwoLostDisks, MistakeDamageForTornWrite]);
 }
 
 #[test]

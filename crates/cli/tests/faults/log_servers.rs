@@ -277,3 +277,28 @@ async fn drained_log_server_stays_drained_after_a_restart_of_all_nodes() {
     assert_eq!(info.state, LogServerState::Active);
     assert_recovered(&database, lsn).await;
 }
+
+#[tokio::test]
+async fn two_copies_from_a_store_outage_are_recognized_through_the_controller() {
+    let (cluster, database) = start_cluster(3, |_| {}).await;
+    let [first, second, lagging] = list_log_servers(&cluster)[..] else { unreachable!() };
+    let object_server = connect_to_object_server(&cluster.processes);
+    append_commit(&database).await;
+    object_server.set_outage(true).await.unwrap();
+    lagging.send_signal(Signal::STOP).unwrap();
+    let old_files = [first, second].map(read_files);
+    // Several state writes and heartbeats follow the copies.
+    for _ in 0..20 {
+        append_commit(&database).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    let failed = [first, second, lagging, cluster.get_server()];
+    kill_simultaneously(&failed).await.unwrap();
+    old_files.into_iter().for_each(|files| write_files(files, |_| {}));
+    object_server.set_outage(false).await.unwrap();
+    wait_until("the controller is active", async || cluster.client.get_cluster().await.is_ok())
+        .await;
+    start_nodes(&failed).await.unwrap();
+    wait_for_explanation(&cluster, "log-server-1 has lost data: its disk is an old copy").await;
+    assert_not_served(&database).await;
+}

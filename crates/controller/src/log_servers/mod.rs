@@ -37,6 +37,9 @@ impl LogServers {
             LogServerRequest::Heartbeat(heartbeat) => {
                 Response::encode_json(&self.registry.lock().record_heartbeat(*heartbeat)?)
             }
+            LogServerRequest::GetLastHeartbeat { server } => {
+                Response::encode_json(&self.registry.lock().get_last_heartbeat(&server))
+            }
             LogServerRequest::PlaceEnsemble(request) => {
                 Response::encode_json(&self.registry.lock().place_ensemble(*request))
             }

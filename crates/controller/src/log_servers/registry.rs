@@ -97,6 +97,10 @@ impl Registry {
         Ok(LogServerHeartbeatReply { interval_ms, is_draining, leaving_log_count })
     }
 
+    pub fn get_last_heartbeat(&self, id: &ServerId) -> Option<&LogServerHeartbeat> {
+        self.servers.get(id).map(|server| &server.heartbeat)
+    }
+
     pub fn place_ensemble(&mut self, request: EnsembleRequest) -> Option<EnsembleMembers> {
         let now = Instant::now();
         self.assignments.retain(|&log_id, assignment| {
@@ -185,7 +189,7 @@ impl Registry {
 
     pub fn describe_server(&self, id: &ServerId) -> Result<LogServerInfo, ApiError> {
         let server = self.servers.get(id).ok_or_else(|| create_unknown_server_error(id))?;
-        let LogServerHeartbeat { member, zone, is_draining, is_stopping, failure, load } =
+        let LogServerHeartbeat { member, zone, is_draining, is_stopping, failure, load, .. } =
             server.heartbeat.clone();
         let state = if server.is_down() {
             LogServerState::Down

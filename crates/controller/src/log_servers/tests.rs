@@ -22,6 +22,7 @@ fn create_heartbeat(id: &str) -> LogServerHeartbeat {
         is_draining: false,
         is_stopping: false,
         failure: None,
+        state_version: 0,
         load: LogServerLoad::default(),
     }
 }

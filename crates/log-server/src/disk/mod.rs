@@ -10,8 +10,8 @@ use bytes::Bytes;
 
 pub use self::{simulated::SimulatedJournalDisk, system::SystemJournalDisk};
 
-/// A flat directory. Writes are padded with zeros to a multiple of 4,096 bytes. A write that
-/// fails or is interrupted leaves any content in the blocks that it covers.
+/// A flat directory. Writes are padded to a multiple of 4,096 bytes. A write that is interrupted
+/// leaves the old or the new content in each sector of 512 bytes.
 #[async_trait]
 pub trait JournalDisk: Send + Sync {
     async fn list_files(&self) -> io::Result<Vec<String>>;

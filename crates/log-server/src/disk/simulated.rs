@@ -8,9 +8,12 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::JournalDisk;
-use crate::format::BLOCK_BYTES;
+use crate::{
+    format::BLOCK_BYTES,
+    sectors::{BLANK_FILE, BLANK_SECTOR, SECTOR_BYTES},
+};
 
-/// Stores only the nonzero blocks, without their padding, so that preallocation costs no memory.
+/// Stores blocks without their trailing blank sectors, so that preallocation costs no memory.
 #[derive(Clone, Default)]
 struct SparseFile {
     block_count: usize,
@@ -19,11 +22,15 @@ struct SparseFile {
 
 impl SparseFile {
     fn write_blocks(&mut self, offset: usize, content: &[u8]) {
-        for (index, block) in (offset / BLOCK_BYTES..).zip(content.chunks(BLOCK_BYTES)) {
-            match [0; BLOCK_BYTES].starts_with(block) {
-                true => self.blocks.remove(&index),
-                false => self.blocks.insert(index, Bytes::copy_from_slice(block)),
-            };
+        for (index, mut block) in (offset / BLOCK_BYTES..).zip(content.chunks(BLOCK_BYTES)) {
+            if BLANK_FILE.starts_with(block) {
+                self.blocks.remove(&index);
+            } else {
+                while let Some(rest) = block.strip_suffix(&BLANK_SECTOR) {
+                    block = rest;
+                }
+                self.blocks.insert(index, Bytes::copy_from_slice(block));
+            }
             self.block_count = self.block_count.max(index + 1);
         }
     }
@@ -70,7 +77,8 @@ impl SimulatedJournalDisk {
         for (name, file) in &mut self.state.lock().files {
             for (_, block) in file.blocks.iter_mut().filter(|entry| is_selected(name, *entry.0)) {
                 let mut content = block.to_vec();
-                content[block.len() / 2] ^= 1;
+                // The end of a sector may be padding.
+                content[block.len().min(64) / 2] ^= 1;
                 *block = content.into();
             }
         }
@@ -97,7 +105,7 @@ impl JournalDisk for SimulatedJournalDisk {
     async fn read_file(&self, name: &str) -> io::Result<Bytes> {
         let state = self.state.lock();
         let file = state.files.get(name).ok_or(io::ErrorKind::NotFound)?;
-        let mut content = vec![0; file.block_count * BLOCK_BYTES];
+        let mut content = vec![BLANK_SECTOR[0]; file.block_count * BLOCK_BYTES];
         for (index, block) in &file.blocks {
             content[index * BLOCK_BYTES..][..block.len()].copy_from_slice(block);
         }
@@ -118,7 +126,13 @@ impl JournalDisk for SimulatedJournalDisk {
     }
 
     async fn write_batch(&self, name: &str, offset: usize, content: &[u8]) -> io::Result<()> {
-        self.write_blocks(name, offset, &content[..content.len() / 2])?;
+        // A state file is torn even within its only sector.
+        let unit_bytes = if content.len() < BLOCK_BYTES { 1 } else { SECTOR_BYTES };
+        let padding = content.rchunks(SECTOR_BYTES).take(BLOCK_BYTES / SECTOR_BYTES);
+        let padding_bytes =
+            padding.take_while(|&sector| sector == BLANK_SECTOR).count() * SECTOR_BYTES;
+        let torn_bytes = (content.len() - padding_bytes) / 2 / unit_bytes * unit_bytes;
+        self.write_blocks(name, offset, &content[..torn_bytes])?;
         let sync_latency = self.state.lock().sync_latency;
         if !sync_latency.is_zero() {
             sleep(sync_latency).await;

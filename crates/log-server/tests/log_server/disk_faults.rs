@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
 
+const BLANK_BLOCK: [u8; 4096] = [0xe5; 4096];
 const MEBIBYTE: usize = 1 << 20;
 
 #[track_caller]
@@ -215,5 +216,118 @@ async fn directory_of_another_log_server_or_cluster_is_refused() {
         }
         let result = fixture.restart_on(fixture.disk.create_snapshot()).await;
         assert!(matches!(result, Err(LogServerError::ForeignDirectory { .. })), "{result:?}");
+    }
+}
+
+/// The power is cut directly after an acknowledgement, so no watermark covers the last segments.
+#[tokio::test(start_paused = true)]
+async fn any_damage_to_any_file_is_harmless_or_reported() {
+    type Damage = fn(&mut Vec<u8>, usize);
+    let damages: [(&str, Damage); 6] = [
+        ("remove", |content, _| content.clear()),
+        ("truncate", |content, offset| content.truncate(offset)),
+        ("flip", |content, offset| content[offset + 30] ^= 1),
+        ("zero a sector", |content, offset| content[offset..][..512].fill(0)),
+        ("zero the rest", |content, offset| content[offset..].fill(0)),
+        ("repeat the first block", |content, offset| content.copy_within(..4096, offset)),
+    ];
+    let mut report_count = 0;
+    for (large_count, (description, damage)) in
+        [0, 8].into_iter().flat_map(|count| damages.map(|damage| (count, damage)))
+    {
+        for file_index in 0.. {
+            let mut fixture = Fixture::start().await;
+            fixture.disk.set_sync_latency(Duration::from_millis(1));
+            let mut connection = fixture.append_batches(0..1).await;
+            for position in 1..=large_count + 1 {
+                let byte_count = if position > large_count { 1000 } else { MEBIBYTE };
+                append_segments(&mut connection, position..position + 1, byte_count).await.unwrap();
+            }
+            let disk = fixture.disk.create_snapshot();
+            fixture.server = None;
+            let Some(name) = disk.list_files().await.unwrap().into_iter().nth(file_index) else {
+                break;
+            };
+            let mut content = disk.read_file(&name).await.unwrap().to_vec();
+            let last_block_index = content.chunks(4096).rposition(|block| block != BLANK_BLOCK);
+            damage(&mut content, last_block_index.unwrap_or(0) * 4096);
+            disk.remove_file(&name).await.unwrap();
+            if description != "remove" {
+                disk.write_file(&name, content.into()).await.unwrap();
+            }
+            fixture.restart_on(disk).await.unwrap();
+            sleep(Duration::from_secs(3)).await;
+            fixture.restart_server().await;
+            let summary = fixture.fence_log().await;
+            if summary.ranges != [0..large_count + 2] {
+                let has_last_segment =
+                    summary.ranges.iter().any(|range| range.end == large_count + 2);
+                assert_data_lost(&summary, if has_last_segment { "synced segment" } else { &name });
+                report_count += 1;
+            }
+        }
+    }
+    assert_eq!(report_count, 18);
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_is_not_reported_for_a_later_incarnation() {
+    let mut fixture = Fixture::start().await;
+    fixture.append_batches(0..3).await;
+    fixture.disk.corrupt_blocks(|name, _| name.starts_with("journal"));
+    fixture.restart_server().await;
+    fixture.adopt_incarnation();
+    fixture.append_batches(0..1).await;
+    fixture.restart_server().await;
+    assert_eq!(fixture.fence_log().await.standing, Standing::Restarted);
+}
+
+async fn has_segment_content(disk: &SimulatedJournalDisk, position: u64) -> bool {
+    let pattern = create_segment(position, 32);
+    for name in disk.list_files().await.unwrap() {
+        let content = disk.read_file(&name).await.unwrap();
+        let mut blocks = content.chunks(4096).filter(|&block| block != BLANK_BLOCK);
+        if blocks.any(|block| block.windows(pattern.len()).any(|window| window == pattern)) {
+            return true;
+        }
+    }
+    false
+}
+
+#[tokio::test(start_paused = true)]
+async fn trimmed_segments_are_erased_within_a_minute() {
+    for situation in ["idle", "restarted", "sealed", "busy", "beside an untrimmed log"] {
+        let mut fixture = Fixture::start().await;
+        let untrimmed_log_id = fixture.log_id;
+        if situation == "beside an untrimmed log" {
+            fixture.append_batches(0..2).await;
+        }
+        fixture.switch_to_new_log().await;
+        let mut connection = fixture.append_batches(0..6).await;
+        assert!(has_segment_content(&fixture.disk, 5).await);
+        match situation {
+            "sealed" => fixture.seal_log().await,
+            _ => fixture.trim_log(6).await,
+        }
+        if situation == "restarted" {
+            fixture.restart_server().await;
+        }
+        for position in 6..34 {
+            if situation == "busy" {
+                append_segments(&mut connection, position..position + 1, 1000).await.unwrap();
+                fixture.trim_log(position).await;
+            } else {
+                sleep(Duration::from_secs(2)).await;
+            }
+        }
+        assert!(!has_segment_content(&fixture.disk, 5).await, "{situation}");
+        if situation == "beside an untrimmed log" {
+            fixture.log_id = untrimmed_log_id;
+            for expected_standing in [Standing::Unchanged, Standing::Restarted] {
+                assert_eq!(fixture.fence_log().await.standing, expected_standing);
+                fixture.verify_segments(0..2).await.unwrap();
+                fixture.restart_server().await;
+            }
+        }
     }
 }

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub enum LogServerRequest {
     /// -> [`LogServerHeartbeatReply`]. The first one registers the log server.
     Heartbeat(Box<LogServerHeartbeat>),
+    /// -> `Option<`[`LogServerHeartbeat`]`>`. A starting log server compares its disk with it.
+    GetLastHeartbeat { server: ServerId },
     /// -> `Option<`[`EnsembleMembers`]`>`. `None` means object storage.
     PlaceEnsemble(Box<EnsembleRequest>),
     /// -> [`LogServerInfo`], once the log server is in no ensemble and holds no segment.
@@ -39,6 +41,9 @@ pub struct LogServerHeartbeat {
     /// Why the log server accepts no appends.
     pub failure: Option<String>,
     pub load: LogServerLoad,
+    /// A version that the data directory has reached. One with a lower version is an old copy.
+    #[serde(default)]
+    pub state_version: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -69,7 +69,9 @@ impl ReplicationModel {
             MemberAction::RestartWithEmptyDisk => {
                 remaining.empty_disk_count = remaining.empty_disk_count.checked_sub(1)?;
                 server.disk = PositionSet::default();
-                server.disk_incarnation = server.incarnation + 1;
+                if !self.has_mutation(MistakeDamageForTornWrite) {
+                    server.disk_incarnation = server.incarnation + 1;
+                }
                 self.restart_server(state, index)?;
             }
             MemberAction::RestartWithOldDisk(end) => {

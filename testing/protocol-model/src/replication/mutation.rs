@@ -6,6 +6,8 @@ pub enum Mutation {
     ReuseIncarnation,
     /// A restarted log server confirms for an earlier incarnation.
     ConfirmForEarlierIncarnation,
+    /// A restarted log server takes damage to its last segments for a torn write.
+    MistakeDamageForTornWrite,
     /// A member acknowledges an append before `fdatasync`.
     AcknowledgeBeforeSync,
     /// A member acknowledges an append that it accepted before a fence and synced after it.

@@ -16,7 +16,7 @@ pub struct Bounds {
     /// The owner's checkpoints, ensemble changes and closes together.
     pub header_write_count: u8,
     pub restart_count: u8,
-    /// Restarts with a disk that the log server knows to be empty.
+    /// Restarts with a disk that the log server knows to be empty or damaged.
     pub empty_disk_count: u8,
     /// Restarts with an old disk that looks intact.
     pub old_disk_count: u8,
