@@ -103,7 +103,7 @@ impl Client {
         let mut retry = self.create_retry(self.0.config.request_timeout);
         let lookup = retry.call_controller(
             &self.0.controller,
-            ControllerRequest::GetDatabase { database },
+            ControllerRequest::create_lookup(database),
             |error| error.is_retryable() && error.page_size.is_none(),
         );
         match (lookup.await, id) {
@@ -156,7 +156,7 @@ impl Client {
         &self,
         database: impl Into<DatabaseSelector>,
     ) -> Result<DatabaseInfo, ApiError> {
-        self.call_controller(ControllerRequest::GetDatabase { database: database.into() }).await
+        self.call_controller(ControllerRequest::create_lookup(database)).await
     }
 
     /// Returns one page of the catalog, in name order. `cursor` is the previous `next_cursor`.

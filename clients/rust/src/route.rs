@@ -390,7 +390,12 @@ impl Route {
     }
 
     async fn look_up_owner(self: Arc<Self>, previous_server: ServerAddress) {
-        let request = ControllerRequest::GetDatabase { database: self.database_id.into() };
+        let is_unreachable =
+            self.state.lock().connection.as_ref().is_none_or(Connection::is_closed);
+        let request = ControllerRequest::GetDatabase {
+            database: self.database_id.into(),
+            unreachable_server: is_unreachable.then(|| previous_server.id.clone()),
+        };
         let request = Request::Controller(Box::new(request));
         let mut retry = Retry::new(LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
         let response = retry.try_each_controller(&self.controller, &request).await;

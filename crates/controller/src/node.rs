@@ -9,8 +9,8 @@ use pagestore_commit_log::LogRecovery;
 use pagestore_node::{Acceptor, AuthenticatedConnection, ProcessMarker, create_monitoring_router};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
-    Authenticator, ConnectionLimits,
-    control::{DatabaseInfo, DatabaseSelector},
+    Authenticator, ConnectionLimits, Request,
+    control::{ControllerRequest, DatabaseInfo, DatabaseSelector},
     serve_requests,
 };
 use pagestore_types::{ApiError, ProcessId};
@@ -210,10 +210,21 @@ impl Node {
         let AuthenticatedConnection { stream, principal, .. } = connection;
         let limits = ConnectionLimits::default();
         let lookup_permits = LookupPermits::new(limits);
-        let handle_request = |request| self.handle_request(principal, &lookup_permits, request);
+        let mut heartbeat_sender = None;
+        let handle_request = |request| {
+            if let Request::Controller(message) = &request
+                && let ControllerRequest::Heartbeat(heartbeat) = &**message
+            {
+                heartbeat_sender = Some(heartbeat.log_id);
+            }
+            self.handle_request(principal, &lookup_permits, request)
+        };
         let result = serve_requests(stream, principal, &self.environment, limits, handle_request);
         if let Err(error) = result.await {
             tracing::debug!(%error, "a connection failed");
+        }
+        if let (Some(log_id), Ok(leader)) = (heartbeat_sender, self.get_leader()) {
+            leader.term_ended.run_until_cancelled(Box::pin(leader.fleet.check_exit(log_id))).await;
         }
     }
 

@@ -1,5 +1,7 @@
 //! Chooses the server for a new or displaced database.
 
+use std::{cmp::Reverse, collections::BinaryHeap};
+
 use pagestore_types::{ApiError, ServerId};
 
 use crate::{catalog::CatalogState, fleet::FleetView};
@@ -55,6 +57,25 @@ impl<'a> Placement<'a> {
             )
         });
         best_id.cloned().ok_or_else(create_no_server_error)
+    }
+}
+
+/// Distributes databases so that each goes to the server that then has the fewest.
+pub(crate) struct DestinationHeap<'a>(BinaryHeap<Reverse<(usize, &'a ServerId)>>);
+
+impl<'a> DestinationHeap<'a> {
+    /// Returns `None` if `ids` is empty.
+    pub fn new(placement: Placement, ids: impl Iterator<Item = &'a ServerId>) -> Option<Self> {
+        let heap: BinaryHeap<_> =
+            ids.map(|id| Reverse((placement.count_expected(id), id))).collect();
+        (!heap.is_empty()).then_some(Self(heap))
+    }
+
+    pub fn assign_database(&mut self) -> ServerId {
+        let mut emptiest = self.0.peek_mut().expect("the heap is not empty");
+        let Reverse((database_count, id)) = &mut *emptiest;
+        *database_count += 1;
+        id.clone()
     }
 }
 

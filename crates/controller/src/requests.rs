@@ -60,7 +60,7 @@ impl Node {
         // the request arrived, even if the process is paused in between.
         if !matches!(request, Heartbeat(_) | LogServer(_)) {
             leader.term.check_lease().await.map_err(|refusal| match &request {
-                GetDatabase { database } => leader.routes.add_route_hint(refusal, database),
+                GetDatabase { database, .. } => leader.routes.add_route_hint(refusal, database),
                 _ => refusal,
             })?;
         }
@@ -68,10 +68,13 @@ impl Node {
             CreateDatabase { name, options } => {
                 encode_result(leader.create_database(&name, &options).await)
             }
-            GetDatabase { database } => {
+            GetDatabase { database, unreachable_server } => {
                 // A lookup can start a recovery, and its errors describe the database, so it is
                 // authorized first. The id keeps the name from being rebound in between.
                 let id = leader.authorize_lookup(principal, &database).await?;
+                if let Some(server) = unreachable_server {
+                    leader.fleet.record_client_report(&server, id);
+                }
                 let selector = DatabaseSelector { id: Some(id), ..database };
                 encode_result(leader.get_database(&selector, Some(lookup_permits)).await)
             }

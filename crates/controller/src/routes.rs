@@ -42,7 +42,7 @@ pub(crate) struct LookupPermits(Semaphore);
 
 impl LookupPermits {
     pub fn new(limits: ConnectionLimits) -> Self {
-        Self(Semaphore::new(limits.max_requests_in_flight / 2))
+        Self(Semaphore::new(limits.get_class_credit() / 2))
     }
 }
 

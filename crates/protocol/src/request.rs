@@ -132,7 +132,8 @@ impl Request {
     #[inline]
     pub fn get_class(&self) -> RequestClass {
         match self {
-            Self::ReadPages(ReadRequest { timeout_ms: 0, .. }) => RequestClass::Read,
+            // A ping measures the peer, so it must not wait for the credit of slow control messages.
+            Self::Ping | Self::ReadPages(ReadRequest { timeout_ms: 0, .. }) => RequestClass::Read,
             Self::ReadPages(_) => RequestClass::Wait,
             Self::CommitPart { .. } | Self::Commit(_) | Self::StreamPart { .. } => {
                 RequestClass::Commit

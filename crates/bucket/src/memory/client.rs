@@ -56,7 +56,10 @@ impl MemoryClient {
         } else {
             None
         };
-        let latency = random.random_range(faults.latency.clone());
+        let extra_latencies = (state.extra_latencies.iter())
+            .filter_map(|(prefix, latency)| self.name.starts_with(prefix).then_some(latency));
+        let latency =
+            random.random_range(faults.latency.clone()) + extra_latencies.sum::<Duration>();
         // Tokio rounds each sleep up to a millisecond, so only one of the two has a fraction.
         let request_delay =
             Duration::from_millis(random.random_range(0..=latency.as_millis() as u64));

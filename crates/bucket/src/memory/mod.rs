@@ -9,8 +9,9 @@ mod objects;
 mod overlay;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -46,6 +47,8 @@ struct StoreState {
     faults: MemoryFaults,
     has_outage: bool,
     disconnected_clients: BTreeSet<String>,
+    /// By the prefix of a client's name.
+    extra_latencies: BTreeMap<String, Duration>,
     rules: Vec<Arc<InterceptionRule>>,
     request_log: VecDeque<LoggedRequest>,
 }
@@ -70,6 +73,7 @@ impl MemoryStore {
             faults: MemoryFaults::default(),
             has_outage: false,
             disconnected_clients: BTreeSet::new(),
+            extra_latencies: BTreeMap::new(),
             rules: Vec::new(),
             request_log: VecDeque::new(),
         };
@@ -112,6 +116,11 @@ impl MemoryStore {
         } else {
             clients.remove(client_name);
         }
+    }
+
+    /// Adds `latency` to each new request of the clients whose names start with `name_prefix`.
+    pub fn set_extra_latency(&self, name_prefix: &str, latency: Duration) {
+        self.state.lock().extra_latencies.insert(name_prefix.to_owned(), latency);
     }
 
     /// Applies `interception` to the requests that match `filter`, until the handle is dropped.

@@ -181,6 +181,8 @@ pub(crate) enum Change {
     SetRebalancePaused(bool),
     /// Since format version 2. Excludes every node that does not support this level.
     RequireFormatLevel(FormatLevel),
+    /// Since format version 2. Sets whether a new server still has to get its share of the databases.
+    SetServerFilling(ServerId, bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

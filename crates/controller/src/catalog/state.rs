@@ -21,6 +21,8 @@ const MAX_TRIMMED_LOG_COUNT: usize = 256;
 pub(crate) struct CatalogState {
     pub databases: OrdMap<DatabaseId, Arc<DatabaseRecord>>,
     pub servers: OrdMap<ServerId, ServerRecord>,
+    /// New servers that do not have their share of the databases yet.
+    pub filling_servers: OrdSet<ServerId>,
     /// Deleted databases whose objects may still exist.
     pub pending_purges: OrdSet<DatabaseId>,
     pub retired_logs: OrdSet<LogId>,
@@ -56,7 +58,12 @@ impl CatalogState {
             }
             Change::FinishPurge(id) => _ = self.pending_purges.remove(&id),
             Change::PutServer(record) => _ = self.servers.insert(record.id.clone(), record),
-            Change::RemoveServer(id) => _ = self.servers.remove(&id),
+            Change::RemoveServer(id) => {
+                self.servers.remove(&id);
+                self.filling_servers.remove(&id);
+            }
+            Change::SetServerFilling(id, true) => _ = self.filling_servers.insert(id),
+            Change::SetServerFilling(id, false) => _ = self.filling_servers.remove(&id),
             Change::PutEndedLog(id, EndedLogState::Retired) => {
                 self.trimmed_logs.retain(|other_id| *other_id != id);
                 self.retired_logs.insert(id);
@@ -106,6 +113,7 @@ impl CatalogState {
         std::iter::once(Change::SetRebalancePaused(self.is_rebalance_paused))
             .chain(required_level.map(Change::RequireFormatLevel))
             .chain(self.servers.values().cloned().map(Change::PutServer))
+            .chain(self.filling_servers.iter().map(|id| Change::SetServerFilling(id.clone(), true)))
             .chain(self.retired_logs.iter().map(put_log(EndedLogState::Retired)))
             .chain(self.trimmed_logs.iter().map(put_log(EndedLogState::Trimmed)))
             .chain(self.pending_purges.iter().copied().map(Change::RemoveDatabase))

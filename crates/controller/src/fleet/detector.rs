@@ -6,9 +6,12 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use pagestore_types::Zone;
+use pagestore_types::{LogId, Zone};
 
-use super::observation::Observation;
+use super::{
+    observation::{ExitEvidence, Observation},
+    slowness::is_comparable_load,
+};
 use crate::catalog::{ProcessState, ServerRecord};
 
 /// After a takeover, a server that stores no heartbeats needs this long to find the new controller.
@@ -24,6 +27,10 @@ const MAX_EVIDENCE_AGE: Duration = Duration::from_millis(1500);
 /// How long a running process may be out of the controller's reach if nothing depends on it, or if
 /// an operator's request does.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Slowness is a failure from this multiple of the failure timeout.
+const SLOWNESS_TIMEOUT_RATIO: f64 = 1.25;
+/// A server may be slow for this long after a takeover, and the next one would be no faster.
+const WARM_UP_PERIOD: Duration = Duration::from_secs(30);
 
 pub(super) struct ObservedServer<'a> {
     pub record: &'a ServerRecord,
@@ -129,6 +136,48 @@ impl FailureDetector {
         }
     }
 
+    /// Returns the slow processes that have no traffic, and so need no failover.
+    pub fn find_slow_idle_processes(
+        &self,
+        servers: &[ObservedServer],
+        now: Duration,
+    ) -> Vec<LogId> {
+        let observations = servers.iter().map(|server| server.observation).filter(|observation| {
+            self.is_outperformed(observation, servers, now)
+                && now - observation.traffic_time >= self.failure_timeout
+        });
+        observations.map(|observation| observation.log_id).collect()
+    }
+
+    /// Returns whether the process has been slow for the timeout, and another would be fast under
+    /// its load. A server that its own load has slowed down would only pass the overload on.
+    fn is_outperformed(
+        &self,
+        observation: &Observation,
+        servers: &[ObservedServer],
+        now: Duration,
+    ) -> bool {
+        let timeout = self.failure_timeout;
+        let shared_fault_time =
+            self.suspension_time.max(self.isolation_time).max(self.log_store_failure_time);
+        let duration = observation.slowness.measure_duration(now).min(now - shared_fault_time);
+        // The latencies of a silent process are outdated, and a stall has its own rule.
+        if duration < timeout.mul_f64(SLOWNESS_TIMEOUT_RATIO) || observation.has_fault(now, timeout)
+        {
+            return false;
+        }
+        let is_comparable =
+            |fast_load| is_comparable_load(observation.slowness.peak_load, fast_load);
+        let was_fast = is_comparable(observation.slowness.fast_load);
+        servers.iter().any(|ObservedServer { record, observation: other, .. }| {
+            record.is_schedulable()
+                && other.is_reachable()
+                && !other.has_fault(now, timeout)
+                && other.slowness.measure_duration(now).is_zero()
+                && (was_fast || is_comparable(other.load.total))
+        })
+    }
+
     fn find_evidence(
         &self,
         observation: &Observation,
@@ -136,17 +185,28 @@ impl FailureDetector {
         now: Duration,
     ) -> Option<&'static str> {
         let timeout = self.failure_timeout;
+        // A release needs the slow server's own requests, so only a failover takes a bounded time.
+        if self.is_outperformed(observation, servers, now)
+            && now - observation.traffic_time < timeout
+            && !observation.has_takeover_within(WARM_UP_PERIOD, now)
+        {
+            return Some("it is much slower than other servers");
+        }
         if !observation.has_fault(now, timeout) {
             return None;
         }
-        if observation.is_dead(now, timeout) {
+        let has_exited = observation.exit_evidence == ExitEvidence::Confirmed;
+        if has_exited || observation.is_dead(now, timeout) {
             // A server could not have stored a heartbeat while the storage of the logs was failing.
             let mut start_time = self.suspension_time.max(self.log_store_failure_time);
             if observation.is_reachable() {
                 start_time = start_time.max(TAKEOVER_GRACE_PERIOD);
             }
             let is_due = now >= start_time + observation.get_liveness_timeout(now, timeout);
-            return is_due.then_some("it neither sends nor stores heartbeats");
+            return is_due.then_some(match has_exited {
+                true => "it has closed its connection, and its address refuses new ones",
+                false => "it neither sends nor stores heartbeats",
+            });
         }
 
         // The process is running, so a failover helps only if another server can do better.

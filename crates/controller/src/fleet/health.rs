@@ -9,9 +9,11 @@ use pagestore_protocol::control::{Heartbeat, LoadRates, StoredHeartbeat};
 use pagestore_types::{DatabaseId, LogId, ServerId, Zone};
 
 use super::{
+    client_reports::{ClientAccess, ClientAccessHistory},
     detector::{FailureDetector, ObservedServer},
     links::LinkFailure,
-    observation::{LinkState, Observation},
+    observation::{ExitEvidence, LinkState, Observation},
+    slowness::compute_medians,
     view::{FleetView, ServerCondition},
 };
 use crate::catalog::{CatalogState, ServerRecord};
@@ -24,6 +26,10 @@ const REFILL_DELAY_FACTOR: u32 = 4;
 const MAX_REFILL_DELAY: Duration = Duration::from_secs(32);
 /// The failure count of a server is reset after this long without a failure.
 const FAILURE_HISTORY_DURATION: Duration = Duration::from_secs(300);
+/// A server that has this many databases to attach at once is in a takeover.
+const MIN_TAKEOVER_DATABASE_COUNT: usize = 32;
+/// For this long after a takeover, clients may be waiting in the server's accept queue.
+const RECONNECTION_PERIOD: Duration = Duration::from_secs(2);
 
 pub(super) struct HealthMonitor {
     failure_timeout: Duration,
@@ -33,6 +39,7 @@ pub(super) struct HealthMonitor {
     histories: BTreeMap<ServerId, ServerHistory>,
     cached_view: Option<Arc<FleetView>>,
     has_stalled_server: bool,
+    slow_idle_log_ids: Vec<LogId>,
 }
 
 /// What is known of a server beyond the lifetime of one process.
@@ -42,6 +49,9 @@ struct ServerHistory {
     busiest_databases: Arc<[(DatabaseId, LoadRates)]>,
     failure_count: u32,
     failure_time: Duration,
+    client_access: ClientAccessHistory,
+    /// The process that the latest tick has seen.
+    log_id: Option<LogId>,
 }
 
 impl ServerHistory {
@@ -61,6 +71,7 @@ impl HealthMonitor {
             histories: BTreeMap::new(),
             cached_view: None,
             has_stalled_server: false,
+            slow_idle_log_ids: Vec::new(),
         }
     }
 
@@ -92,9 +103,10 @@ impl HealthMonitor {
     }
 
     /// `is_verified` tells whether the handshake has proved that the process uses this store.
-    pub fn record_link_success(&mut self, log_id: LogId, is_verified: bool) {
+    pub fn record_link_success(&mut self, log_id: LogId, is_verified: bool, latency: Duration) {
         let observation = self.observe_process(log_id);
         observation.is_verified |= is_verified;
+        observation.slowness.ping_latency = Some(latency);
         if !observation.is_reachable() {
             observation.link = LinkState::Reachable;
             self.cached_view = None;
@@ -116,6 +128,32 @@ impl HealthMonitor {
             cause: failure.cause,
         };
         self.cached_view.take_if(|_| previous_duration.is_none());
+    }
+
+    /// Records that the connection that carried the process's heartbeats has ended. Returns whether
+    /// the process was reachable until then, without which a refusal would not show an exit.
+    pub fn record_disconnection(&mut self, log_id: LogId) -> bool {
+        let now = self.now;
+        let observation = self.observe_process(log_id);
+        let was_reachable = !observation.is_overdue(now)
+            && observation.measure_link_failure(now).is_none_or(|it| it <= TICK_INTERVAL);
+        if was_reachable {
+            observation.exit_evidence = ExitEvidence::Disconnected;
+        }
+        was_reachable
+    }
+
+    pub fn confirm_exit(&mut self, log_id: LogId) {
+        let now = self.now;
+        let observation = self.observe_process(log_id);
+        if observation.exit_evidence == ExitEvidence::Disconnected && observation.is_refused(now) {
+            observation.exit_evidence = ExitEvidence::Confirmed;
+        }
+    }
+
+    pub fn record_client_report(&mut self, log_id: LogId, database_id: DatabaseId) {
+        let now = self.now;
+        self.observe_process(log_id).client_reports.record_report(database_id, now);
     }
 
     pub fn record_lookup(&mut self, log_id: LogId) {
@@ -155,12 +193,7 @@ impl HealthMonitor {
         self.observe_process(log_id).record_store_check(stored, start_time, now);
     }
 
-    /// Returns the processes to declare down. `has_lease` tells whether object storage responds.
-    pub fn advance_tick(
-        &mut self,
-        state: &CatalogState,
-        has_lease: bool,
-    ) -> Vec<(ServerRecord, &'static str)> {
+    pub fn advance_tick(&mut self, state: &CatalogState) {
         let live_servers = || state.servers.values().filter(|server| !server.is_down());
         live_servers().for_each(|server| _ = self.observe_process(server.log_id));
         self.now += TICK_INTERVAL;
@@ -174,7 +207,7 @@ impl HealthMonitor {
                 || !(state.has_log_ended(log_id) || observation.is_silent(now, failure_timeout))
         });
         for observation in self.observations.values_mut() {
-            if observation.has_fault(now, failure_timeout) {
+            if observation.has_fault(now, failure_timeout) || observation.is_slow(now) {
                 observation.stable_start_time = now;
             }
         }
@@ -185,15 +218,55 @@ impl HealthMonitor {
             }
             state.servers.contains_key(id)
         });
+        self.update_degradations(state);
+    }
 
-        let servers: Vec<_> = live_servers()
+    fn update_degradations(&mut self, state: &CatalogState) {
+        let (now, failure_timeout) = (self.now, self.failure_timeout);
+        let responsive =
+            self.observations.values().filter(|it| !it.is_silent(now, failure_timeout));
+        let latencies: Vec<_> = responsive.map(|it| it.slowness.get_latencies()).collect();
+        let medians = compute_medians(&latencies);
+        for ServerRecord { id, log_id, .. } in state.servers.values().filter(|it| !it.is_down()) {
+            let Some(observation) = self.observations.get_mut(log_id) else { continue };
+            let history = self.histories.entry(id.clone()).or_default();
+            let is_new_process = history.log_id.replace(*log_id) != Some(*log_id);
+            let unattached = if is_new_process { &state.hosted } else { &state.incoming };
+            if unattached.count(id) >= MIN_TAKEOVER_DATABASE_COUNT {
+                observation.takeover_time = Some(now);
+            }
+            observation.slowness.compare_latencies(medians, observation.load.total, now);
+
+            if observation.has_fault(now, failure_timeout)
+                || observation.has_takeover_within(RECONNECTION_PERIOD, now)
+            {
+                observation.client_reports = Default::default();
+            }
+            observation.client_reports.remove_expired(now);
+            let unreachable_count = observation.client_reports.iter_unreachable(now).count();
+            let active_count = observation.active_database_count;
+            if history.client_access.update_access(unreachable_count, active_count, now) {
+                tracing::warn!(server = %id, unreachable_count, active_count, "clients cannot reach a server");
+            }
+        }
+    }
+
+    /// Returns the processes to declare down. `has_lease` tells whether object storage responds.
+    pub fn find_failures(
+        &mut self,
+        state: &CatalogState,
+        has_lease: bool,
+    ) -> Vec<(ServerRecord, &'static str)> {
+        let servers: Vec<_> = (state.servers.values())
+            .filter(|record| !record.is_down() && self.observations.contains_key(&record.log_id))
             .map(|record| ObservedServer {
                 record,
                 observation: &self.observations[&record.log_id],
                 zone: self.histories.get(&record.id).and_then(|history| history.zone.as_ref()),
             })
             .collect();
-        let failures = self.detector.find_failures(&servers, has_lease, now);
+        let failures = self.detector.find_failures(&servers, has_lease, self.now);
+        self.slow_idle_log_ids = self.detector.find_slow_idle_processes(&servers, self.now);
         failures.into_iter().map(|(record, evidence)| (record.clone(), evidence)).collect()
     }
 
@@ -240,7 +313,15 @@ impl HealthMonitor {
             }
             conditions.insert(server.id.clone(), condition);
         }
+        let count_ready = |is_degraded: bool| {
+            conditions.values().filter(|it| it.is_ready && it.is_degraded == is_degraded).count()
+        };
+        // Reports about most servers point to the clients' network.
+        let is_majority_degraded = count_ready(true) > count_ready(false);
         for condition in conditions.values_mut() {
+            if is_majority_degraded {
+                condition.unreachable_ids.clear();
+            }
             let counts = condition.zone.as_ref().map(|zone| zone_counts[zone]);
             condition.is_unstable |=
                 counts.is_some_and(|(failed_count, other_count)| failed_count > other_count);
@@ -264,8 +345,22 @@ impl HealthMonitor {
             condition.is_ready = !condition.has_fault
                 && observation.has_sent_heartbeat()
                 && observation.is_reachable();
-            condition.is_unstable = !is_stable && history.failure_count > 1;
-            condition.may_refill = condition.is_ready && is_stable;
+            let (reports, access) = (&observation.client_reports, history.client_access.access);
+            condition.client_access = access;
+            condition.is_degraded = observation.is_slow(self.now)
+                || access != ClientAccess::Normal
+                || reports.count_reported(self.now) > observation.active_database_count;
+            condition.needs_drain = self.slow_idle_log_ids.contains(&server.log_id);
+            if access == ClientAccess::Quarantine {
+                // Traffic shows that another client of the database reaches the server.
+                let has_no_traffic = |id: &_| condition.iter_active_ids().all(|it| it != *id);
+                condition.unreachable_ids =
+                    reports.iter_unreachable(self.now).filter(has_no_traffic).collect();
+            }
+            condition.is_unstable =
+                condition.is_degraded || (!is_stable && history.failure_count > 1);
+            condition.may_refill =
+                condition.is_ready && is_stable && access != ClientAccess::Quarantine;
             condition.is_saturated = observation.is_saturated();
             condition.load = observation.load;
         }

@@ -1,8 +1,8 @@
 //! The page servers as the controller sees them: registration, health and calls.
 //!
 //! ```text
-//! heartbeats, pings, stored heartbeats ─► observation ─► detector ─► a process is declared down
-//!                                               └──────► view ─────► placement
+//! heartbeats, probes, client reports ─► observation ─► detector ─► a process is declared down
+//!                                             └──────► view ─────► placement
 //! ```
 //!
 //! Invariants:
@@ -10,26 +10,28 @@
 //!   uses this controller's object store. The catalog is no proof, because it may be a copy.
 //! - Every call ends when the log of its process does.
 
+mod client_reports;
 mod detector;
 mod health;
 mod links;
 mod observation;
+mod probes;
 mod registration;
+mod slowness;
 mod view;
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream};
-use pagestore_protocol::{
-    Authenticator,
-    control::{ServerRequest, StoredHeartbeat},
-};
+use pagestore_protocol::{Authenticator, control::ServerRequest};
 use pagestore_types::{ApiError, DatabaseId, LogId, ServerId, envelope::FormatLevel};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout_at},
+};
 
-pub(crate) use self::view::FleetView;
+pub(crate) use self::{client_reports::ClientAccess, view::FleetView};
 use self::{
     health::{HealthMonitor, TICK_INTERVAL},
     links::ServerLinks,
@@ -42,17 +44,13 @@ use crate::{
 
 /// It exceeds the 30 s that the shutdown of an attachment may take.
 const CALL_TIMEOUT: Duration = Duration::from_secs(35);
-/// A server whose heartbeat is overdue is pinged at every tick instead.
-const PING_INTERVAL: Duration = Duration::from_secs(1);
-const STORE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
-/// Checks overlap, so that one slow request does not delay a failover.
-const MAX_CONCURRENT_STORE_CHECKS: usize = 3;
 
 pub(crate) struct Fleet {
     term: Term,
     links: ServerLinks,
     health: Mutex<HealthMonitor>,
+    /// Runs the failure detector ahead of its next tick.
+    exit_signal: Notify,
 }
 
 impl Fleet {
@@ -60,6 +58,7 @@ impl Fleet {
         Arc::new(Self {
             links: ServerLinks::new(term.environment.clone(), authenticator),
             health: Mutex::new(HealthMonitor::new(failure_timeout)),
+            exit_signal: Notify::new(),
             term,
         })
     }
@@ -85,6 +84,16 @@ impl Fleet {
     /// Records that a client has refreshed a route to `server`, as it does after a failed request.
     pub fn record_lookup(&self, server: &ServerRecord) {
         self.health.lock().record_lookup(server.log_id);
+    }
+
+    /// Records that a client of the database has no connection to the server `id`.
+    pub fn record_client_report(&self, id: &ServerId, database_id: DatabaseId) {
+        let state = self.term.catalog.get_state();
+        if let Some(server) = state.get_live_server(id)
+            && state.databases.get(&database_id).is_some_and(|record| record.server == *id)
+        {
+            self.health.lock().record_client_report(server.log_id, database_id);
+        }
     }
 
     /// Records that an operator's request needs an answer from `server`.
@@ -131,89 +140,18 @@ impl Fleet {
         }
     }
 
-    /// Fails unless `server` answers at its advertised address now.
-    pub async fn probe_link(&self, server: &ServerRecord) -> Result<(), ApiError> {
-        let probe_time = self.health.lock().get_time();
-        let result = self.links.ping_server(server).await;
-        let mut health = self.health.lock();
-        match result {
-            Ok(connection) => {
-                health.record_link_success(server.log_id, connection.get_peer_id().is_some());
-                Ok(())
-            }
-            Err(failure) => {
-                let message = format!("server {} is unreachable: {}", server.id, failure.cause);
-                health.record_link_failure(server.log_id, failure, probe_time);
-                Err(ApiError::unavailable(message))
-            }
-        }
-    }
-
-    pub async fn supervise_link_probes(self: Arc<Self>) {
-        self.term.supervise_tasks(&self, list_live_processes, Self::run_link_probes).await;
-    }
-
-    async fn run_link_probes(self: Arc<Self>, (id, log_id): (ServerId, LogId)) {
-        let Some(server) = self.term.catalog.get_state().get_live_process(&id, log_id).cloned()
-        else {
-            return;
-        };
-        let is_overdue = || {
-            let health = self.health.lock();
-            health.get_observation(log_id).is_some_and(|it| it.is_overdue(health.get_time()))
-        };
-        let (mut next_probe_time, mut was_reachable) = (Instant::now(), true);
-        loop {
-            let is_overdue = is_overdue();
-            if is_overdue || Instant::now() >= next_probe_time {
-                let result = self.probe_link(&server).await;
-                if let Err(error) = &result
-                    && was_reachable
-                {
-                    tracing::info!(%error, "a server does not answer at its advertised address");
-                }
-                was_reachable = result.is_ok();
-                // When heartbeats resume, the next probe follows at once.
-                if !is_overdue {
-                    next_probe_time = Instant::now() + PING_INTERVAL;
-                }
-            }
-            sleep(TICK_INTERVAL).await;
-        }
-    }
-
-    /// While a server has a fault, reads the evidence that object storage has.
-    pub async fn run_store_checks(self: Arc<Self>) {
-        let ticks = stream::repeat(()).then(|()| sleep(STORE_CHECK_INTERVAL));
-        ticks.for_each_concurrent(MAX_CONCURRENT_STORE_CHECKS, |()| self.check_store()).await;
-    }
-
-    async fn check_store(&self) {
-        let Some(log_ids) = self.health.lock().plan_store_check() else { return };
-        let (bucket, start_time) = (&self.term.bucket, self.health.lock().get_time());
-        let read_heartbeat = async |log_id| {
-            let key = StoredHeartbeat::get_key(log_id);
-            if let Ok(Ok(object)) = timeout(STORE_CHECK_TIMEOUT, bucket.get(&key)).await {
-                let stored = object.and_then(|it| StoredHeartbeat::decode(log_id, &it.content));
-                self.health.lock().record_stored_heartbeat(log_id, stored, start_time);
-            }
-        };
-        // Like a seal, a listing needs every endpoint that stores commit logs.
-        let list_heartbeats = async {
-            let listing = timeout(STORE_CHECK_TIMEOUT, bucket.list(StoredHeartbeat::KEY_PREFIX));
-            let is_success = matches!(listing.await, Ok(Ok(_)));
-            self.health.lock().record_log_store_check(is_success);
-        };
-        futures::join!(join_all(log_ids.into_iter().map(read_heartbeat)), list_heartbeats);
-    }
-
     pub async fn run_failure_detector(self: Arc<Self>) {
         let catalog = &self.term.catalog;
+        let mut tick_time = Instant::now() + TICK_INTERVAL;
         loop {
-            sleep(TICK_INTERVAL).await;
+            _ = timeout_at(tick_time, self.exit_signal.notified()).await;
             let state = catalog.get_state();
-            self.links.retain_live(&state);
-            let failures = self.health.lock().advance_tick(&state, catalog.has_lease());
+            if Instant::now() >= tick_time {
+                tick_time = Instant::now() + TICK_INTERVAL;
+                self.links.retain_live(&state);
+                self.health.lock().advance_tick(&state);
+            }
+            let failures = self.health.lock().find_failures(&state, catalog.has_lease());
             if failures.is_empty() {
                 continue;
             }

@@ -7,14 +7,18 @@ use std::time::Duration;
 use pagestore_protocol::control::{Heartbeat, ServerLoad, StoredHeartbeat};
 use pagestore_types::{LogId, envelope::FormatLevel};
 
+use super::{client_reports::ClientReports, slowness::Slowness};
+
 /// From this silence on, the controller looks for other evidence. It exceeds a heartbeat interval.
 const OVERDUE_SILENCE: Duration = Duration::from_millis(400);
 /// A refused connection counts as evidence for this long.
 const REFUSAL_VALIDITY: Duration = Duration::from_millis(300);
-/// A process whose address refuses connections fails after this fraction of the failure timeout.
-/// One that is only partitioned has stored a heartbeat by then.
+/// A process whose address refuses connections, but which has not closed its own, fails after this
+/// fraction of the failure timeout. One that is behind a firewall has stored a heartbeat by then.
 const REFUSED_TIMEOUT_FRACTION: f64 = 0.4;
 const MIN_STALL: Duration = Duration::from_secs(1);
+/// It exceeds the time for which one slow probe is the latest.
+const MIN_SLOWNESS: Duration = Duration::from_secs(1);
 /// Lookups that are at most this far apart come from clients that keep retrying.
 const MAX_LOOKUP_GAP: Duration = Duration::from_secs(1);
 /// A server is saturated once it has been short of some resource for this long without a break.
@@ -25,6 +29,15 @@ pub(super) enum LinkState {
     Unknown,
     Reachable,
     Failed { start_time: Duration, refusal_time: Option<Duration>, cause: String },
+}
+
+/// What is known about the connection that carried the latest heartbeat.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ExitEvidence {
+    None,
+    Disconnected,
+    /// After the disconnection, the address has refused a connection and the store had no heartbeat.
+    Confirmed,
 }
 
 pub(super) struct Observation {
@@ -40,6 +53,13 @@ pub(super) struct Observation {
     store_check_time: Duration,
     stored_sequence: Option<u64>,
     pub link: LinkState,
+    pub exit_evidence: ExitEvidence,
+    pub slowness: Slowness,
+    pub client_reports: ClientReports,
+    /// The databases with traffic. For release 0.1.0, it is an upper bound.
+    pub active_database_count: usize,
+    /// When the process last had many databases to attach. It is busy and its caches are cold then.
+    pub takeover_time: Option<Duration>,
     pub stall: Duration,
     pub log_write_time: Duration,
     pub load: ServerLoad,
@@ -66,6 +86,11 @@ impl Observation {
             store_check_time: now,
             stored_sequence: None,
             link: LinkState::Unknown,
+            exit_evidence: ExitEvidence::None,
+            slowness: Slowness::default(),
+            client_reports: ClientReports::default(),
+            active_database_count: 0,
+            takeover_time: None,
             stall: Duration::ZERO,
             log_write_time: Duration::ZERO,
             load: ServerLoad::default(),
@@ -87,6 +112,9 @@ impl Observation {
             self.headroom_time = now;
         }
         self.record_liveness(heartbeat.load, now);
+        self.slowness.record_heartbeat(heartbeat);
+        let max_active_count = usize::from(self.has_traffic()) * self.load.attached_database_count;
+        self.active_database_count = heartbeat.active_database_count.unwrap_or(max_active_count);
     }
 
     /// The first sequence that is seen proves nothing, because its age is unknown.
@@ -109,6 +137,7 @@ impl Observation {
 
     fn record_liveness(&mut self, load: ServerLoad, now: Duration) {
         (self.is_verified, self.liveness_time, self.load) = (true, now, load);
+        self.exit_evidence = ExitEvidence::None;
         if self.has_traffic() {
             self.traffic_time = now;
         }
@@ -132,7 +161,22 @@ impl Observation {
     }
 
     pub fn has_traffic(&self) -> bool {
-        self.load.total.reads_per_s > 0 || self.load.total.ingested_bytes_per_s > 0
+        self.load.total.has_traffic()
+    }
+
+    pub fn has_takeover_within(&self, period: Duration, now: Duration) -> bool {
+        self.takeover_time.is_some_and(|time| now - time < period)
+    }
+
+    pub fn is_slow(&self, now: Duration) -> bool {
+        self.slowness.measure_duration(now) >= MIN_SLOWNESS
+    }
+
+    pub fn is_refused(&self, now: Duration) -> bool {
+        matches!(
+            self.link,
+            LinkState::Failed { refusal_time: Some(time), .. } if now - time <= REFUSAL_VALIDITY
+        )
     }
 
     pub fn has_sent_heartbeat(&self) -> bool {
@@ -167,11 +211,10 @@ impl Observation {
 
     /// Returns how long the process may go without any heartbeat, sent or stored.
     pub fn get_liveness_timeout(&self, now: Duration, failure_timeout: Duration) -> Duration {
-        let is_refused = matches!(
-            self.link,
-            LinkState::Failed { refusal_time: Some(time), .. } if now - time <= REFUSAL_VALIDITY
-        );
-        match is_refused && self.has_sent_heartbeat() && self.liveness_time == self.heartbeat_time {
+        match self.is_refused(now)
+            && self.has_sent_heartbeat()
+            && self.liveness_time == self.heartbeat_time
+        {
             true => failure_timeout.mul_f64(REFUSED_TIMEOUT_FRACTION),
             false => failure_timeout,
         }
@@ -180,8 +223,9 @@ impl Observation {
     /// It takes half of the timeout, so that servers that were lost together are all counted by the
     /// time the first of them would fail.
     pub fn is_presumed_dead(&self, now: Duration, failure_timeout: Duration) -> bool {
-        self.is_overdue(now)
-            && now - self.liveness_time >= self.get_liveness_timeout(now, failure_timeout) / 2
+        let timeout = self.get_liveness_timeout(now, failure_timeout) / 2;
+        (self.exit_evidence != ExitEvidence::None && self.measure_link_failure(now).is_some())
+            || (self.is_overdue(now) && now - self.liveness_time >= timeout)
     }
 
     /// Returns whether the timeout has passed, and the store had no heartbeat near its end.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagestore_commit_log::LogState;
 use pagestore_protocol::control::{Heartbeat, HeartbeatReply};
-use pagestore_types::{ApiError, ErrorCode, ServerAddress};
+use pagestore_types::{ApiError, ErrorCode, ServerAddress, envelope::FormatLevel};
 
 use super::Fleet;
 use crate::catalog::{
@@ -12,6 +12,8 @@ use crate::catalog::{
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A new server gets no share that is smaller than this, since such counts say little about load.
+const MIN_FILL_DATABASE_COUNT: usize = 32;
 
 impl Fleet {
     pub async fn handle_heartbeat(&self, heartbeat: Heartbeat) -> Result<HeartbeatReply, ApiError> {
@@ -102,6 +104,13 @@ impl Fleet {
         }
         tracing::info!(server = %server.id, address = server.address, %log_id, "server registered");
         self.health.lock().record_heartbeat(heartbeat.clone());
+        let active_count = transaction.servers.values().filter(|it| it.is_schedulable()).count();
+        if previous.is_none()
+            && transaction.databases.len() / (active_count + 1) >= MIN_FILL_DATABASE_COUNT
+            && transaction.required_level >= FormatLevel::V2
+        {
+            transaction.push(Change::SetServerFilling(server.id.clone(), true));
+        }
         transaction.push(Change::PutServer(ServerRecord {
             id: server.id.clone(),
             address: server.address.clone(),

@@ -5,6 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use pagestore_protocol::control::{LoadRates, ServerLoad};
 use pagestore_types::{DatabaseId, ServerId, Zone};
 
+use super::client_reports::ClientAccess;
+
 /// A snapshot that is at most one tick of the failure detector old.
 pub(crate) struct FleetView {
     servers: BTreeMap<ServerId, ServerCondition>,
@@ -17,7 +19,14 @@ pub(crate) struct ServerCondition {
     /// It sends heartbeats, answers at its advertised address and reaches its commit log.
     pub is_ready: bool,
     pub has_fault: bool,
-    /// It keeps failing, or most of its zone has failed. It is a destination of last resort.
+    /// It is much slower than its peers, or most of its clients cannot reach it.
+    pub is_degraded: bool,
+    /// It is slow and has no traffic, so its databases leave as in a drain.
+    pub needs_drain: bool,
+    pub client_access: ClientAccess,
+    /// The databases that are to leave because their clients cannot reach it.
+    pub unreachable_ids: Vec<DatabaseId>,
+    /// It is degraded, keeps failing, or most of its zone has failed. It is a destination of last resort.
     pub is_unstable: bool,
     /// It has been ready for long enough that its databases may return.
     pub may_refill: bool,
@@ -53,11 +62,6 @@ impl ServerCondition {
 
     /// Yields those of the busiest databases that have reads or commits.
     pub fn iter_active_ids(&self) -> impl Iterator<Item = DatabaseId> {
-        let has_traffic =
-            |rates: &LoadRates| rates.reads_per_s > 0 || rates.ingested_bytes_per_s > 0;
-        self.busiest_databases
-            .iter()
-            .filter(move |(_, rates)| has_traffic(rates))
-            .map(|&(id, _)| id)
+        self.busiest_databases.iter().filter(|(_, rates)| rates.has_traffic()).map(|&(id, _)| id)
     }
 }

@@ -130,7 +130,9 @@ impl Attempt {
                 MoveReason::Request => false,
                 MoveReason::Refill | MoveReason::Rebalance => view.get_condition(holder).has_fault,
                 MoveReason::Drain | MoveReason::Shutdown | MoveReason::Recovery => {
-                    holder != destination && state.is_schedulable(holder)
+                    holder != destination
+                        && state.is_schedulable(holder)
+                        && !view.get_condition(holder).is_degraded
                 }
             };
             if is_obsolete || !placement.is_possible_destination(destination) {

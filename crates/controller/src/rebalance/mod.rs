@@ -81,12 +81,14 @@ impl Rebalancer {
         servers
     }
 
-    /// Loads measured during a drain, failover or refill are about to change anyway.
+    /// Loads measured during a drain, failover, fill or refill are about to change anyway.
     fn is_cluster_stable(&self, state: &CatalogState) -> bool {
         let view = self.fleet.get_view();
         state.servers.values().all(|server| match server.is_schedulable() {
             true => {
-                view.get_condition(&server.id).may_refill && state.displaced.count(&server.id) == 0
+                view.get_condition(&server.id).may_refill
+                    && state.displaced.count(&server.id) == 0
+                    && !state.filling_servers.contains(&server.id)
             }
             false => state.hosted.count(&server.id) == 0,
         })

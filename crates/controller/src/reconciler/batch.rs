@@ -9,7 +9,7 @@ use super::{
     operation_table::OperationTable,
 };
 use crate::{
-    catalog::{MoveReason, Transaction},
+    catalog::{CatalogState, Change, MoveReason, Operation, Transaction},
     operations::begin_move,
 };
 
@@ -19,11 +19,16 @@ pub(super) struct PlannedMove {
     pub reason: MoveReason,
 }
 
-pub(super) type PlannedMoves = BTreeMap<DatabaseId, PlannedMove>;
+#[derive(Default)]
+pub(super) struct Plan {
+    moves: BTreeMap<DatabaseId, PlannedMove>,
+    /// The new servers that now have their share.
+    filled_servers: Vec<ServerId>,
+}
 
 pub(super) struct MoveBatch<'a> {
-    table: &'a OperationTable,
-    moves: PlannedMoves,
+    pub table: &'a OperationTable,
+    plan: Plan,
     class_counts: [usize; Class::ALL.len()],
     queue_counts: BTreeMap<QueueId, usize>,
 }
@@ -32,7 +37,7 @@ impl<'a> MoveBatch<'a> {
     pub fn new(table: &'a OperationTable) -> Self {
         Self {
             table,
-            moves: BTreeMap::new(),
+            plan: Plan::default(),
             class_counts: Default::default(),
             queue_counts: BTreeMap::new(),
         }
@@ -53,34 +58,49 @@ impl<'a> MoveBatch<'a> {
 
     /// Returns whether the database has no operation, neither pending nor in this batch.
     pub fn is_idle(&self, id: DatabaseId) -> bool {
-        !self.table.has_operation(id) && !self.moves.contains_key(&id)
+        !self.table.has_operation(id) && !self.plan.moves.contains_key(&id)
     }
 
     pub fn push_move(&mut self, queue_id: &QueueId, id: DatabaseId, planned: PlannedMove) {
         self.class_counts[queue_id.class as usize] += 1;
         *self.queue_counts.entry(queue_id.clone()).or_default() += 1;
-        self.moves.insert(id, planned);
+        self.plan.moves.insert(id, planned);
     }
 
-    pub fn into_moves(self) -> PlannedMoves {
-        self.moves
+    pub fn finish_fill(&mut self, server: ServerId) {
+        self.plan.filled_servers.push(server);
+    }
+
+    /// Returns `None` if nothing was planned.
+    pub fn into_plan(self) -> Option<Plan> {
+        Some(self.plan).filter(|plan| !plan.moves.is_empty() || !plan.filled_servers.is_empty())
     }
 }
 
-/// Records those of `moves` that no transaction has made obsolete since they were planned.
-pub(super) fn begin_moves(transaction: &mut Transaction, moves: PlannedMoves) {
-    for (id, PlannedMove { source, destination, reason }) in moves {
-        let record = transaction.databases.get(&id);
-        if record.is_some_and(|record| record.server == source && record.operation.is_none())
-            && transaction.is_schedulable(&destination)
-            && match reason {
-                MoveReason::Refill => {
-                    transaction.databases[&id].home_server.as_ref() == Some(&destination)
-                }
-                _ => !transaction.is_schedulable(&source),
+impl Plan {
+    /// Records the moves that no transaction has made obsolete since `planned_state`.
+    pub fn record_changes(self, transaction: &mut Transaction, planned_state: &CatalogState) {
+        for (id, PlannedMove { source, destination, reason }) in self.moves {
+            let Some(record) = transaction.databases.get(&id) else { continue };
+            let is_needed = match reason {
+                MoveReason::Refill => record.home_server.as_ref() == Some(&destination),
+                MoveReason::Rebalance => !record.is_pinned && !transaction.is_rebalance_paused,
+                _ => transaction.servers.get(&source) == planned_state.servers.get(&source),
+            };
+            let is_possible = record.server == source
+                && record.operation.is_none()
+                && transaction.is_schedulable(&destination);
+            match reason {
+                _ if !is_needed || !is_possible => {}
+                // A fill leaves the home server as it is, so a displaced database still returns.
+                MoveReason::Rebalance => transaction.edit_database(id, |record| {
+                    record.operation = Some(Operation::Move { destination, reason });
+                }),
+                _ => begin_move(transaction, id, destination, reason),
             }
-        {
-            begin_move(transaction, id, destination, reason);
+        }
+        for server in self.filled_servers {
+            transaction.push(Change::SetServerFilling(server, false));
         }
     }
 }

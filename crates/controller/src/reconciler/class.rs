@@ -18,6 +18,7 @@ pub(super) enum Class {
     Shutdown,
     Drain,
     IdleRecovery,
+    /// A refill, a fill or a rebalancing move.
     Refill,
 }
 
@@ -51,15 +52,17 @@ impl Class {
         Limits { fleet_count, server_count }
     }
 
-    /// Returns whether `budget` lets an attempt start now.
-    pub fn try_acquire_permit(self, budget: &StoreBudget) -> bool {
+    /// Returns whether `budget` lets an attempt start now. The failover of a single server is bounded
+    /// by that server's size, so only the failover of several has a rate.
+    pub fn try_acquire_permit(self, budget: &StoreBudget, failed_server_count: usize) -> bool {
         match self {
             Self::Create => true,
             Self::Delete => budget.try_acquire_permit(WorkKind::Delete),
-            Self::Drain | Self::IdleRecovery | Self::Refill => {
+            Self::Drain | Self::Refill => budget.try_acquire_permit(WorkKind::Move),
+            Self::IdleRecovery if failed_server_count > 1 => {
                 budget.try_acquire_permit(WorkKind::Move)
             }
-            Self::UrgentRecovery | Self::RequestedMove | Self::Shutdown => {
+            Self::UrgentRecovery | Self::IdleRecovery | Self::RequestedMove | Self::Shutdown => {
                 budget.charge_permit(WorkKind::Move);
                 true
             }
@@ -84,13 +87,11 @@ impl QueueId {
                 (Class::UrgentRecovery, destination)
             }
             Operation::Move { destination, reason } => match reason {
-                MoveReason::Request | MoveReason::Rebalance => {
-                    (Class::RequestedMove, &record.server)
-                }
+                MoveReason::Request => (Class::RequestedMove, &record.server),
                 MoveReason::Shutdown => (Class::Shutdown, &record.server),
                 MoveReason::Drain => (Class::Drain, &record.server),
                 MoveReason::Recovery => (Class::IdleRecovery, destination),
-                MoveReason::Refill => (Class::Refill, destination),
+                MoveReason::Refill | MoveReason::Rebalance => (Class::Refill, destination),
             },
         };
         Self { class, server: server.clone() }

@@ -1,12 +1,9 @@
-//! Plans the moves off a server that is drained or stopping, and back once it is active.
+//! Plans the moves off a server that is drained, stopping or slow, and back once it is active.
 //!
 //! The server's record is the whole intent, so a migration resumes after a controller crash and
 //! stops as soon as the server's state changes.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap},
-};
+use std::collections::BTreeMap;
 
 use pagestore_types::{DatabaseId, ServerId};
 
@@ -17,36 +14,52 @@ use super::{
 use crate::{
     budget::RateLimiter,
     catalog::{MoveReason, ProcessState, ServerRecord},
-    placement::Placement,
+    fleet::ClientAccess,
+    placement::{DestinationHeap, Placement},
 };
 
 const MIN_MOVE_RATE_PER_S: usize = 300;
 /// The moves of one server start evenly over this time. After SIGTERM it is part of the exit time.
 const SHUTDOWN_DURATION_S: usize = 3;
 const MIGRATION_DURATION_S: usize = 4;
+/// Each database that returns on probation has shown the outcome before the next one does.
+const PROBATION_MOVE_RATE_PER_S: f64 = 0.25;
 
 #[derive(Default)]
 pub(super) struct MigrationPlanner {
     /// One for each migration in progress.
-    limiters: BTreeMap<QueueId, RateLimiter>,
+    limiters: BTreeMap<Migration, RateLimiter>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Migration {
+    queue_id: QueueId,
+    is_probation: bool,
 }
 
 /// Returns the migration that `server` needs, and its rate per second.
-fn find_migration(placement: Placement, server: &ServerRecord) -> Option<(QueueId, usize)> {
-    let Placement { state, view } = placement;
+fn find_migration(placement: Placement, server: &ServerRecord) -> Option<(Migration, f64)> {
+    let (state, condition) = (placement.state, placement.view.get_condition(&server.id));
     let (class, index, duration_s) = match server.process_state {
         ProcessState::Stopping => (Class::Shutdown, &state.hosted, SHUTDOWN_DURATION_S),
-        ProcessState::Running if server.is_drained => {
+        ProcessState::Running if server.is_drained || condition.needs_drain => {
             (Class::Drain, &state.hosted, MIGRATION_DURATION_S)
         }
-        ProcessState::Running if view.get_condition(&server.id).may_refill => {
+        ProcessState::Running if condition.may_refill => {
             (Class::Refill, &state.displaced, MIGRATION_DURATION_S)
         }
         ProcessState::Running | ProcessState::Down => return None,
     };
     let database_count = index.count(&server.id);
-    let rate_per_s = (database_count / duration_s).max(MIN_MOVE_RATE_PER_S);
-    (database_count > 0).then(|| (QueueId { class, server: server.id.clone() }, rate_per_s))
+    let is_probation = class == Class::Refill && condition.client_access == ClientAccess::Probation;
+    let rate_per_s = match is_probation {
+        true => PROBATION_MOVE_RATE_PER_S,
+        false => (database_count / duration_s).max(MIN_MOVE_RATE_PER_S) as f64,
+    };
+    (database_count > 0).then(|| {
+        let queue_id = QueueId { class, server: server.id.clone() };
+        (Migration { queue_id, is_probation }, rate_per_s)
+    })
 }
 
 impl MigrationPlanner {
@@ -64,21 +77,18 @@ impl MigrationPlanner {
         let mut previous_limiters = std::mem::take(&mut self.limiters);
         let migrations: Vec<_> =
             state.servers.values().filter_map(|server| find_migration(placement, server)).collect();
-        if migrations.is_empty() || destinations.is_empty() {
+        if migrations.is_empty() {
             return;
         }
-        let mut destinations: BinaryHeap<_> =
-            destinations.iter().map(|&id| Reverse((placement.count_expected(id), id))).collect();
-        let mut take_emptiest_destination = || {
-            let mut emptiest = destinations.peek_mut().expect("there is a destination");
-            emptiest.0.0 += 1;
-            emptiest.0.1.clone()
-        };
+        let destinations = DestinationHeap::new(placement, destinations.iter().copied());
+        let Some(mut destinations) = destinations else { return };
 
-        for (queue_id @ QueueId { class, server }, rate_per_s) in &migrations {
-            let limiter = previous_limiters.remove(queue_id);
-            let mut limiter = limiter.unwrap_or_else(|| RateLimiter::new(*rate_per_s as f64));
-            let queue_count = migrations.iter().filter(|(other, _)| other.class == *class).count();
+        for (migration, rate_per_s) in &migrations {
+            let queue_id @ QueueId { class, server } = &migration.queue_id;
+            let limiter = previous_limiters.remove(migration);
+            let mut limiter = limiter.unwrap_or_else(|| RateLimiter::new(*rate_per_s));
+            let queue_count =
+                migrations.iter().filter(|(it, _)| it.queue_id.class == *class).count();
             let get_source = |id: &DatabaseId| state.databases.get(id).map(|record| &record.server);
             let candidates: Box<dyn Iterator<Item = DatabaseId>> = match class {
                 Class::Refill => Box::new(state.displaced.iter(server).filter(|id| {
@@ -98,13 +108,13 @@ impl MigrationPlanner {
             for id in ids {
                 let (destination, reason) = match class {
                     Class::Refill => (server.clone(), MoveReason::Refill),
-                    Class::Shutdown => (take_emptiest_destination(), MoveReason::Shutdown),
-                    _ => (take_emptiest_destination(), MoveReason::Drain),
+                    Class::Shutdown => (destinations.assign_database(), MoveReason::Shutdown),
+                    _ => (destinations.assign_database(), MoveReason::Drain),
                 };
                 let source = state.databases[&id].server.clone();
                 batch.push_move(queue_id, id, PlannedMove { source, destination, reason });
             }
-            self.limiters.insert(queue_id.clone(), limiter);
+            self.limiters.insert(migration.clone(), limiter);
         }
     }
 }

@@ -3,7 +3,8 @@
 //! Each pass has three steps:
 //! 1. Follow the catalog's changes into the `operation_table`.
 //! 2. Start the attempts that the limits of their `class` and the store budget allow.
-//! 3. Let `recovery` and `migration` plan further moves, and record them in one transaction.
+//! 3. Let `recovery`, `evacuation`, `migration` and `fill` plan further moves, and record them in one
+//!    transaction.
 //!
 //! Invariants:
 //! - A move is planned only when it can start soon. The rest of a failover or a drain is not
@@ -12,7 +13,9 @@
 
 mod batch;
 mod class;
+mod evacuation;
 mod failover_plan;
+mod fill;
 mod migration;
 mod operation_table;
 mod recovery;
@@ -31,8 +34,10 @@ use tokio::{
 };
 
 use self::{
-    batch::{MoveBatch, begin_moves},
+    batch::MoveBatch,
     class::Class,
+    evacuation::plan_evacuations,
+    fill::plan_fills,
     migration::MigrationPlanner,
     operation_table::{Entry, OperationTable},
     recovery::RecoveryPlanner,
@@ -217,9 +222,10 @@ impl Reconciler {
     }
 
     fn start_attempts(&self, loop_state: &mut LoopState, table: &mut OperationTable) {
+        let failed_server_count = loop_state.recovery.count_failed_servers();
         for class in Class::ALL {
             while let Some(id) = table.find_startable(class)
-                && class.try_acquire_permit(&self.budget)
+                && class.try_acquire_permit(&self.budget, failed_server_count)
             {
                 table.start_attempt(id, |entry| {
                     loop_state.attempts.spawn(self.create_attempt(entry))
@@ -257,15 +263,14 @@ impl Reconciler {
         let placement = Placement { state: &loop_state.state, view: &view };
         let (destinations, mut batch) = (placement.list_destinations(), MoveBatch::new(table));
         loop_state.recovery.plan_moves(placement, &destinations, &mut batch);
+        plan_evacuations(placement, &destinations, &mut batch);
         loop_state.migration.plan_moves(placement, &destinations, &mut batch);
-        let moves = batch.into_moves();
-        if moves.is_empty() {
-            return;
-        }
-        let catalog = self.term.catalog.clone();
+        plan_fills(placement, &mut batch);
+        let Some(plan) = batch.into_plan() else { return };
+        let (catalog, state) = (self.term.catalog.clone(), loop_state.state.clone());
         loop_state.admission.spawn(async move {
             let transaction = catalog.transact(|transaction| {
-                begin_moves(transaction, moves);
+                plan.record_changes(transaction, &state);
                 Ok(())
             });
             // After a refusal a later pass plans the same moves.

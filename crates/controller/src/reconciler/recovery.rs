@@ -53,6 +53,11 @@ impl RecoveryPlanner {
         }
     }
 
+    /// Returns the number of servers that are down and still have databases.
+    pub fn count_failed_servers(&self) -> usize {
+        self.planned_log_ids.len()
+    }
+
     pub fn mark_urgent(&mut self, record: &DatabaseRecord) {
         self.urgent_ids.entry(record.server.clone()).or_default().insert(record.id);
     }

@@ -53,7 +53,7 @@ async fn a_controller_on_a_copy_of_the_store_leaves_the_original_untouched() {
     let processes = cluster.list_processes().await;
     let copy = start_copy(&cluster, COPY_CONTROLLER).await;
 
-    let lookup = ControllerRequest::GetDatabase { database: counter.id.into() };
+    let lookup = ControllerRequest::create_lookup(counter.id);
     let route = copy.call_controller::<DatabaseInfo>(COPY_CONTROLLER, lookup).await;
     let created = copy.client.create_database(parse_name("orders"), Default::default()).await;
     let moved = copy.client.move_database(counter.id, get_server_id(1)).await;

@@ -11,8 +11,8 @@ use tokio::time::{Instant, sleep};
 use crate::harness::*;
 
 #[tokio::test(start_paused = true)]
-async fn a_crash_is_detected_within_a_second_and_silence_within_the_failure_timeout() {
-    for (is_silent, max_delay_ms) in [(false, 1000), (true, 2100)] {
+async fn a_crash_is_detected_at_once_and_silence_within_the_failure_timeout() {
+    for (is_silent, max_delay_ms) in [(false, 200), (true, 2100)] {
         let mut cluster = Cluster::start(3).await;
         if is_silent {
             cluster.network.isolate_host("server-0");
@@ -22,6 +22,40 @@ async fn a_crash_is_detected_within_a_second_and_silence_within_the_failure_time
         cluster.wait_for_state(0, ServerState::Down).await;
         assert!(start_time.elapsed().as_millis() <= max_delay_ms, "{:?}", start_time.elapsed());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reset_connections_are_no_evidence_of_an_exit() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.start_server_with(2, |options| {
+        options.settings.advertise_address = Some("server-2:9".into())
+    });
+    sleep(Duration::from_secs(2)).await;
+    let processes = cluster.list_processes().await;
+    for host in ["server-0", "server-2", CONTROLLER] {
+        cluster.network.reset_connections(host);
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(cluster.list_processes().await, processes, "{host}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_that_wait_for_a_recovery_delay_no_other_lookup_of_their_client() {
+    let mut cluster = Cluster::start(2).await;
+    let stuck_id = cluster.create_counter("stuck", 0).await.id;
+    let unaffected_id = cluster.create_counter("unaffected", 1).await.id;
+    let filter = RequestFilter::for_keys(get_manifest_key(stuck_id));
+    let _fault = cluster.store.intercept_requests(filter, Interception::Stall);
+    cluster.kill_server(0).await;
+    cluster.wait_for_state(0, ServerState::Down).await;
+    for _ in 0..5000 {
+        let client = cluster.client.clone();
+        tokio::spawn(async move { client.get_database(stuck_id).await });
+    }
+    sleep(Duration::from_millis(500)).await;
+    let start_time = Instant::now();
+    cluster.client.get_database(unaffected_id).await.unwrap();
+    assert!(start_time.elapsed() <= Duration::from_millis(100), "{:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

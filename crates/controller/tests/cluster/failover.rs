@@ -180,12 +180,12 @@ async fn a_store_outage_causes_no_failover() {
     measure_pause(&mut counters, async {
         cluster.store.set_outage(true);
         sleep(Duration::from_secs(20)).await;
-        let request = ControllerRequest::GetDatabase { database: id.into() };
+        let request = ControllerRequest::create_lookup(id);
         let answer = cluster.call_controller::<serde_json::Value>(CONTROLLER, request).await;
         assert_eq!(answer.unwrap_err().owner.unwrap().id, get_server_id(0));
         let database = cluster.client.open_database(id).await.unwrap();
         database.read_page(0, pagestore_types::Lsn(1)).await.unwrap();
-        let request = ControllerRequest::GetDatabase { database: parse_name("counter-0-0").into() };
+        let request = ControllerRequest::create_lookup(parse_name("counter-0-0"));
         let answer = cluster.call_controller::<serde_json::Value>(CONTROLLER, request).await;
         assert_eq!(get_error_code(answer), Some(pagestore_types::ErrorCode::Unavailable));
         cluster.store.set_outage(false);

@@ -64,7 +64,7 @@ async fn a_former_leader_never_resolves_a_name_to_a_deleted_database() {
     cluster.get_controller(STANDBY).wait_until_active().await;
     // From now on the standby can delete the database, whether or not the servers have noticed it.
     for _ in 0..20 {
-        let lookup = ControllerRequest::GetDatabase { database: parse_name("orders").into() };
+        let lookup = ControllerRequest::create_lookup(parse_name("orders"));
         let answer = cluster.call_controller::<DatabaseInfo>(CONTROLLER, lookup).await;
         assert_eq!(get_error_code(answer), Some(ErrorCode::Unavailable));
     }
@@ -106,7 +106,7 @@ async fn a_client_of_a_former_leader_gets_the_current_catalog_entry_by_id() {
 #[tokio::test(start_paused = true)]
 async fn a_former_leader_answers_a_lookup_by_id_only_with_a_route_hint() {
     let (cluster, info) = start_with_former_leader().await;
-    let lookup = ControllerRequest::GetDatabase { database: info.id.into() };
+    let lookup = ControllerRequest::create_lookup(info.id);
     let error = cluster.call_controller::<DatabaseInfo>(CONTROLLER, lookup).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::Unavailable);
     assert_eq!((error.owner, error.page_size), (Some(info.server.into()), Some(info.page_size)));
@@ -160,7 +160,7 @@ async fn a_delayed_response_to_a_takeover_grants_no_lease() {
 
     stall.release();
     cluster.get_controller(STANDBY).wait_until_active().await;
-    let lookup = ControllerRequest::GetDatabase { database: parse_name("orders").into() };
+    let lookup = ControllerRequest::create_lookup(parse_name("orders"));
     let answer = cluster.call_controller::<DatabaseInfo>(STANDBY, lookup).await;
     assert_eq!(get_error_code(answer), Some(ErrorCode::Unavailable));
 }
@@ -179,7 +179,7 @@ async fn a_former_leader_that_continues_a_move_loses_no_data() {
         counter.verify().await;
 
         let new_id = cluster.create_counter("new", 2).await.id;
-        let lookup = ControllerRequest::GetDatabase { database: new_id.into() };
+        let lookup = ControllerRequest::create_lookup(new_id);
         let stale_answer = cluster.call_controller::<DatabaseInfo>(CONTROLLER, lookup).await;
         assert_eq!(get_error_code(stale_answer), Some(ErrorCode::Unavailable));
 

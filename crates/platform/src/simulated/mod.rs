@@ -7,7 +7,7 @@ mod process;
 mod state;
 mod stream;
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 
@@ -46,6 +46,20 @@ impl SimulatedNetwork {
     /// Sets how many unread bytes one direction of a stream holds before writes wait.
     pub fn set_buffer_bytes(&self, buffer_bytes: usize) {
         self.change_state(|state| state.buffer_bytes = buffer_bytes);
+    }
+
+    /// Adds `delay` to everything that host `from` sends to host `to`.
+    pub fn set_link_delay(&self, from: &str, to: &str, delay: Duration) {
+        let mut state = self.state.lock();
+        let link = (state.register_host(from), state.register_host(to));
+        state.link_delays.insert(link, delay);
+    }
+
+    /// Adds `delay` to everything that `host` sends on the connections that it has accepted.
+    pub fn set_response_delay(&self, host: &str, delay: Duration) {
+        let mut state = self.state.lock();
+        let host_index = state.register_host(host);
+        state.response_delays.insert(host_index, delay);
     }
 
     /// Withholds everything that host `from` sends to host `to` until the link is healed.

@@ -82,6 +82,10 @@ pub(super) struct NetworkState {
     pub buffer_bytes: usize,
     pub hosts: Vec<HostState>,
     pub blocked_links: BTreeSet<(HostIndex, HostIndex)>,
+    /// By the sending and the receiving host.
+    pub link_delays: BTreeMap<(HostIndex, HostIndex), Duration>,
+    /// By the host that has accepted the connection. It applies to what that host sends.
+    pub response_delays: BTreeMap<HostIndex, Duration>,
     pub listeners: BTreeMap<String, ListenerState>,
     pub connections: BTreeMap<u64, ConnectionState>,
     next_connection_id: u64,
@@ -97,6 +101,8 @@ impl NetworkState {
             buffer_bytes: 256 * 1024,
             hosts: Vec::new(),
             blocked_links: BTreeSet::new(),
+            link_delays: BTreeMap::new(),
+            response_delays: BTreeMap::new(),
             listeners: BTreeMap::new(),
             connections: BTreeMap::new(),
             next_connection_id: 0,
@@ -160,7 +166,12 @@ impl NetworkState {
     }
 
     pub fn send_payload(&mut self, endpoint: Endpoint, payload: Payload) {
-        let arrival_time = Instant::now() + self.generate_latency();
+        let hosts = self.get_connection_mut(endpoint).processes.map(|process| process.host_index);
+        let (sender, receiver) = (hosts[endpoint.side], hosts[1 - endpoint.side]);
+        let response_delay = self.response_delays.get(&sender).filter(|_| endpoint.side == 1);
+        let delay: Duration =
+            self.link_delays.get(&(sender, receiver)).into_iter().chain(response_delay).sum();
+        let arrival_time = Instant::now() + self.generate_latency() + delay;
         let pipe = &mut self.get_connection_mut(endpoint).pipes[endpoint.side];
         if pipe.is_write_closed {
             return;

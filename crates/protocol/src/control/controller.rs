@@ -16,7 +16,12 @@ pub enum ControllerRequest {
     CreateDatabase { name: DatabaseName, options: CreateOptions },
     /// -> [`DatabaseInfo`]. A controller without the lease refuses it. If `database` has an id, the
     /// refusal can have the last known `owner` and the `page_size`, which suffice to reach it.
-    GetDatabase { database: DatabaseSelector },
+    GetDatabase {
+        database: DatabaseSelector,
+        /// The server of the client's route, if the client has no connection to it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        unreachable_server: Option<ServerId>,
+    },
     /// -> [`DatabaseList`], in name order.
     ListDatabases {
         cursor: Option<DatabaseName>,
@@ -56,12 +61,16 @@ pub enum ControllerRequest {
 }
 
 impl ControllerRequest {
+    pub fn create_lookup(database: impl Into<DatabaseSelector>) -> Self {
+        Self::GetDatabase { database: database.into(), unreachable_server: None }
+    }
+
     /// The handler of `GetDatabase` must also check [`Principal::authorize_lookup`].
     ///
     /// [`Principal::authorize_lookup`]: crate::Principal::authorize_lookup
     pub fn get_required_permission(&self) -> Permission {
         match self {
-            Self::GetDatabase { database } => match database.id {
+            Self::GetDatabase { database, .. } => match database.id {
                 Some(id) => Permission::Database(id, Access::Read),
                 None => Permission::Authenticated,
             },
@@ -246,6 +255,15 @@ pub struct Heartbeat {
     /// The sequence of the latest [`StoredHeartbeat`](super::StoredHeartbeat) whose write has begun.
     #[serde(default)]
     pub stored_heartbeat_sequence: u64,
+    /// The duration of the latest read of a key that all servers probe.
+    #[serde(default)]
+    pub store_probe_latency_ms: Option<u64>,
+    /// The duration of the previous heartbeat, if a controller accepted it.
+    #[serde(default)]
+    pub round_trip_ms: Option<u64>,
+    /// The databases that had a read or a commit during the last second.
+    #[serde(default)]
+    pub active_database_count: Option<usize>,
     #[serde(default)]
     pub zone: Option<Zone>,
     /// The highest level whose formats the server reads.
@@ -274,6 +292,9 @@ impl Heartbeat {
             storage_stall_ms: 0,
             log_write_age_ms: 0,
             stored_heartbeat_sequence: 0,
+            store_probe_latency_ms: None,
+            round_trip_ms: None,
+            active_database_count: Some(0),
             zone: None,
             supported_format_level: FormatLevel::LATEST,
             format_level: FormatLevel::V1,
@@ -297,6 +318,12 @@ pub struct LoadRates {
     pub reads_per_s: u64,
     pub ingested_bytes_per_s: u64,
     pub stored_bytes: u64,
+}
+
+impl LoadRates {
+    pub fn has_traffic(&self) -> bool {
+        self.reads_per_s > 0 || self.ingested_bytes_per_s > 0
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

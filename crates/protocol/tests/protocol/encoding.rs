@@ -61,9 +61,7 @@ fn generate_request() -> impl Strategy<Value = Request> {
                 request: ServerRequest::SetRetention { retention_s }.into(),
             }
         }),
-        id().prop_map(|id| {
-            Request::Controller(ControllerRequest::GetDatabase { database: id.into() }.into())
-        }),
+        id().prop_map(|id| { Request::Controller(ControllerRequest::create_lookup(id).into()) }),
     ]
 }
 

@@ -19,6 +19,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct LoadReport {
     pub load: ServerLoad,
     pub shortages: Vec<ResourceShortage>,
+    pub active_database_count: usize,
     pub busiest_databases: Vec<(DatabaseId, LoadRates)>,
 }
 
@@ -93,14 +94,17 @@ fn create_report(server: &ServerState, previous: &LoadSample, current: &LoadSamp
     LoadReport {
         load,
         shortages,
+        active_database_count: rates.iter().filter(|(_, rates)| rates.has_traffic()).count(),
         busiest_databases: select_busiest(rates, Heartbeat::MAX_DATABASE_COUNT),
     }
 }
 
-/// A counter that went down belongs to a new attachment; its rate is 0 for this interval.
+/// A counter that went down belongs to a new attachment; its rate is 0 for this interval. Rates are
+/// rounded up, so that a single request counts as traffic.
 fn compute_rates(previous: DatabaseLoad, current: DatabaseLoad, elapsed: Duration) -> LoadRates {
     let elapsed_s = elapsed.max(SAMPLE_INTERVAL).as_secs_f64();
-    let compute_rate = |from: u64, to: u64| (to.saturating_sub(from) as f64 / elapsed_s) as u64;
+    let compute_rate =
+        |from: u64, to: u64| (to.saturating_sub(from) as f64 / elapsed_s).ceil() as u64;
     LoadRates {
         reads_per_s: compute_rate(previous.read_count, current.read_count),
         ingested_bytes_per_s: compute_rate(previous.ingested_bytes, current.ingested_bytes),

@@ -150,7 +150,13 @@ impl Membership {
         };
         let monitor = &self.store_monitor;
         let store_heartbeats = monitor.store_heartbeats(reports);
-        tokio::join!(biased; monitor.run_ownership_checks(), store_heartbeats, restore_marker);
+        tokio::join!(
+            biased;
+            monitor.run_ownership_checks(),
+            monitor.run_latency_probes(),
+            store_heartbeats,
+            restore_marker
+        );
     }
 
     /// Sends heartbeats until the server is fenced. `handle_acceptance` is called before the first
@@ -162,13 +168,15 @@ impl Membership {
         handle_acceptance: impl Fn(),
     ) {
         let mut interval = INITIAL_HEARTBEAT_INTERVAL;
-        let mut was_accepted = None;
+        let (mut was_accepted, mut round_trip) = (None, None);
         while !self.fenced.is_cancelled() {
             let start_time = Instant::now();
-            let request = ControllerRequest::Heartbeat(self.create_heartbeat(&mut reports));
+            let request =
+                ControllerRequest::Heartbeat(self.create_heartbeat(&mut reports, round_trip));
             let attempt_timeout = (interval * 4).max(MIN_HEARTBEAT_TIMEOUT);
             let result =
                 self.link.call_and_detect_refusal::<HeartbeatReply>(request, attempt_timeout).await;
+            round_trip = result.is_ok().then(|| start_time.elapsed());
             let has_changed = was_accepted.replace(result.is_ok()) != Some(result.is_ok());
             let mut write_start_time = Instant::now();
             match result {
@@ -224,15 +232,23 @@ impl Membership {
         });
     }
 
-    fn create_heartbeat(&self, reports: &mut watch::Receiver<LoadReport>) -> Heartbeat {
+    fn create_heartbeat(
+        &self,
+        reports: &mut watch::Receiver<LoadReport>,
+        round_trip: Option<Duration>,
+    ) -> Heartbeat {
+        let convert_to_ms = |duration: Duration| duration.as_millis() as u64;
         let log_health = self.store_monitor.measure_health();
         let report = reports.borrow_and_update();
         Heartbeat {
             server: self.address.clone(),
             zone: self.zone.clone(),
             log_id: self.log.get_id(),
-            storage_stall_ms: log_health.stall.as_millis() as u64,
-            log_write_age_ms: log_health.write_age.as_millis() as u64,
+            storage_stall_ms: convert_to_ms(log_health.stall),
+            log_write_age_ms: convert_to_ms(log_health.write_age),
+            store_probe_latency_ms: self.store_monitor.get_probe_latency().map(convert_to_ms),
+            round_trip_ms: round_trip.map(convert_to_ms),
+            active_database_count: Some(report.active_database_count),
             stored_heartbeat_sequence: self.store_monitor.get_sequence(),
             supported_format_level: FormatLevel::LATEST,
             format_level: self.bucket.get_format_level(),

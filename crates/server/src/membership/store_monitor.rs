@@ -3,6 +3,7 @@
 //! - The log's ownership is confirmed at an interval, so an idle server learns that it is fenced.
 //! - While no controller accepts heartbeats, they are written to the store. The controller can then
 //!   tell a partition from a failure. The same write is the probe that a controller can request.
+//! - All servers read the same key at an interval, so the controller can compare their latencies.
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -22,6 +23,9 @@ use super::LoadReport;
 
 const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const STORED_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+const LATENCY_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// No object has this key. It is the same on all servers, so a slow endpoint affects them equally.
+const LATENCY_PROBE_KEY: &str = "logs/heartbeats/probe";
 /// A slower request is repeated, so that one slow request does not count as a stall.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(750);
 /// No small commit waits for a checkpoint, whose objects are large. Its writes count as stalled only
@@ -33,6 +37,7 @@ pub(super) struct StoreMonitor {
     bucket: Bucket,
     progress: Mutex<LogProgress>,
     sequence: AtomicU64,
+    probe_latency: Mutex<Option<Duration>>,
     /// From this time on, heartbeats are written to the store.
     write_start_time: watch::Sender<Instant>,
 }
@@ -48,7 +53,8 @@ impl StoreMonitor {
     pub fn new(log: CommitLog, bucket: Bucket, write_start_time: Instant) -> Self {
         let progress = Mutex::new(LogProgress::new());
         let write_start_time = watch::Sender::new(write_start_time);
-        Self { log, bucket, progress, sequence: AtomicU64::new(0), write_start_time }
+        let (sequence, probe_latency) = Default::default();
+        Self { log, bucket, progress, sequence, probe_latency, write_start_time }
     }
 
     /// Returns the sequence of the latest stored heartbeat whose write has begun.
@@ -62,6 +68,21 @@ impl StoreMonitor {
 
     pub fn measure_health(&self) -> LogHealth {
         self.progress.lock().measure_health(self.log.get_statistics())
+    }
+
+    pub fn get_probe_latency(&self) -> Option<Duration> {
+        *self.probe_latency.lock()
+    }
+
+    /// Never returns. A latency counts from the probe's due time, so it includes any wait for a CPU.
+    pub async fn run_latency_probes(&self) {
+        let mut due_time = Instant::now();
+        loop {
+            _ = timeout(REQUEST_TIMEOUT, self.bucket.get(LATENCY_PROBE_KEY)).await;
+            *self.probe_latency.lock() = Some(due_time.elapsed());
+            due_time = Instant::now().max(due_time + LATENCY_PROBE_INTERVAL);
+            sleep_until(due_time).await;
+        }
     }
 
     /// Never returns. A confirmation that finds a seal fences the log.

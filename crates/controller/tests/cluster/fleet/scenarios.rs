@@ -47,6 +47,8 @@ async fn isolate_servers(simulation: &Simulation, indexes: &[usize], duration: D
 #[tokio::test(start_paused = true)]
 async fn a_fault_of_the_log_storage_moves_nothing_to_an_idle_server() {
     let mut simulation = Simulation::start_default().await;
+    // Otherwise the new server would get its share of the databases, and would not be idle.
+    simulation.cluster.client.set_rebalance_paused(true).await.unwrap();
     simulation.start_server(simulation.size.server_count);
     sleep(Duration::from_secs(5)).await;
     let fault = fail_log_requests(&simulation);
@@ -217,19 +219,18 @@ async fn drains_during_mass_deletion_fill_the_new_servers() {
         async |index| while needs_retry(client.drain_server(get_server_id(index)).await) {};
     futures::join!(join_all((0..drained_count).map(drain_server)), deletions.join_all());
 
-    let count_per_server = simulation.size.get_count_per_server();
-    let min_new_count = drained_count * count_per_server / 2 / new_count;
+    let mean_count = database_count * 3 / 4 / (server_count - drained_count + new_count);
     let has_expected_layout = |info: &ClusterInfo| {
         info.servers.iter().all(|server| match parse_server_index(&server.id) {
             index if index < drained_count => server.state == ServerState::Drained,
-            index if index < server_count => server.database_count <= count_per_server * 3 / 4 + 1,
-            _ => server.database_count >= min_new_count,
+            _ => server.database_count.abs_diff(mean_count) <= mean_count / 20 + 1,
         })
     };
     let report =
         simulation.finish_with_layout(|index| index < drained_count, has_expected_layout).await;
     assert!(report.max_pause <= Duration::from_secs(1), "{report:#?}");
-    assert!(report.move_count <= drained_count * count_per_server, "{report:#?}");
+    // Each new server needs the mean count. Some databases move before their deletion is requested.
+    assert!(report.move_count <= new_count * mean_count * 3 / 2, "{report:#?}");
 }
 
 /// Applies one fault to a zone, a machine or a random subset of the servers, and repairs it.

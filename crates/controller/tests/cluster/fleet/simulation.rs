@@ -190,7 +190,10 @@ impl Simulation {
         let report = Report {
             convergence_duration: convergence_time - fault_period.end,
             failover_count: sum_metric("failovers_total"),
-            move_count: ["drain", "shutdown", "recovery", "refill"].map(count_moves).iter().sum(),
+            move_count: ["drain", "shutdown", "recovery", "refill", "rebalance"]
+                .map(count_moves)
+                .iter()
+                .sum(),
             peaks: *self.peaks.lock(),
             ..Report::from_samples(&samples, fault_period, self.leaderless_period, is_affected)
         };
