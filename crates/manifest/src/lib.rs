@@ -3,19 +3,23 @@
 //! A manifest changes only by compare-and-swap (CAS) and is never deleted: a deleted database
 //! keeps a tombstone, which fences every late writer.
 
+mod branch;
 mod copy;
 mod descriptor;
 mod format;
 mod keys;
 mod layer_list;
 mod manifest;
+mod references;
 mod store;
 
+pub use branch::{MAX_BRANCH_COUNT, NewDatabase, generate_first_epoch};
 pub use copy::{get_copy_key, parse_copy_version, read_manifest_copy};
 pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, LayerOrigin};
 pub use keys::{ObjectName, get_layer_prefix, get_manifest_key};
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
 pub use manifest::{Manifest, Ownership, RecoverableDeletion, VersionHold};
+pub use references::BranchReferences;
 pub use store::{
     CasOutcome, ManifestError, StoredManifest, create_manifest, purge_objects,
     read_existing_manifest, read_manifest, replace_manifest, write_tombstone,

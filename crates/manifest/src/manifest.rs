@@ -18,7 +18,7 @@ pub enum Ownership {
     Owned { server: ServerAddress, log_id: LogId },
     /// Everything is flushed. `successor` attaches on its first request, without the controller.
     Released { successor: Option<ServerAddress> },
-    /// A tombstone. No later state exists.
+    /// A tombstone. No server attaches the database again.
     Deleted,
 }
 
@@ -124,6 +124,11 @@ impl Manifest {
     /// Returns whether the attachment of `generation` still owns the database.
     pub fn is_owned_in(&self, generation: Generation) -> bool {
         self.generation == generation && matches!(self.ownership, Ownership::Owned { .. })
+    }
+
+    /// Returns whether this is a tombstone that cannot be recovered.
+    pub fn is_purged(&self) -> bool {
+        self.ownership == Ownership::Deleted && self.deletion.is_none()
     }
 
     /// Turns this manifest into a tombstone that cannot be recovered.

@@ -6,7 +6,7 @@ use pagestore_types::{
     envelope::{FormatError, StoredFormat},
 };
 
-use crate::{Manifest, Ownership, get_layer_prefix, get_manifest_key};
+use crate::{BranchReferences, Manifest, Ownership, get_layer_prefix, get_manifest_key};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ManifestError {
@@ -135,7 +135,7 @@ pub async fn replace_manifest(
     Ok(outcome)
 }
 
-/// Marks a database as deleted, even one whose creation has not reached its manifest.
+/// Marks a database as purged, even one whose creation has not reached its manifest.
 ///
 /// While the database is owned, `ensure_owner_stopped` must return `Ok` only if that owner can
 /// acknowledge no further commit of it: the log is sealed, or the attachment has shut down.
@@ -158,8 +158,8 @@ where
             }
             Some(stored) => {
                 match &stored.manifest.ownership {
-                    Ownership::Deleted => return Ok(()),
-                    Ownership::Released { .. } => {}
+                    Ownership::Deleted if stored.manifest.is_purged() => return Ok(()),
+                    Ownership::Deleted | Ownership::Released { .. } => {}
                     Ownership::Owned { server, log_id } => {
                         ensure_owner_stopped(server.clone(), *log_id).await?;
                     }
@@ -176,10 +176,16 @@ where
     }
 }
 
-/// Removes every object of a deleted database except its tombstone. Returns the object count.
-pub async fn purge_objects(bucket: &Bucket, database_id: DatabaseId) -> Result<usize, BucketError> {
+/// Removes every object of a purged database, except its tombstone and the layers in `references`.
+/// Returns the object count.
+pub async fn purge_objects(
+    bucket: &Bucket,
+    database_id: DatabaseId,
+    references: &BranchReferences,
+) -> Result<usize, BucketError> {
     let objects = bucket.list(&get_layer_prefix(database_id)).await?;
-    let keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+    let mut keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+    keys.retain(|key| !references.contains_key(key));
     if !keys.is_empty() {
         bucket.delete(&keys).await?;
     }

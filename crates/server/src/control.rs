@@ -100,6 +100,12 @@ async fn execute_request(
         ServerRequest::Delete => encode_result(engine.delete(database_id).await),
         ServerRequest::Purge => encode_result(engine.purge(database_id).await),
         ServerRequest::PrepareMove => encode_result(engine.prepare_move(database_id).await),
+        ServerRequest::CreateBranch { branch_id, version, server } => {
+            encode_result(get_attachment().await?.create_branch(branch_id, version, server).await)
+        }
+        ServerRequest::RaiseNameVersion { name_version } => {
+            encode_result(get_attachment().await?.raise_name_version(name_version).await)
+        }
         ServerRequest::Flush => encode_result(get_attachment().await?.flush().await),
         ServerRequest::Compact => encode_result(get_attachment().await?.compact().await),
         ServerRequest::Evict => encode_result(get_attachment().await?.evict().await),

@@ -25,3 +25,11 @@ pub struct UsageCounters {
     pub read_count: u64,
     pub ingested_bytes: u64,
 }
+
+/// The cluster's values for what a database does not set itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DatabaseDefaults {
+    pub retention_s: Option<u64>,
+    pub limits: DatabaseLimits,
+}

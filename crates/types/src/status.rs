@@ -16,6 +16,11 @@ pub struct DatabaseStatus {
     pub oldest_lsn: Lsn,
     pub retention_s: Option<u64>,
     pub writer_epoch: WriterEpoch,
+    #[serde(default)]
+    pub branch_point: Option<BranchPoint>,
+    /// Rises before each rename.
+    #[serde(default)]
+    pub name_version: u64,
 }
 
 /// The commit of its parent at which a branch starts.

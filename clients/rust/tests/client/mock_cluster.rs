@@ -105,6 +105,8 @@ impl Model {
                     .map_err(|error| CommitRequest::convert_refusal(is_pipelined, error))
             }
             Request::GetStatus { .. } => Ok(Response::encode_json(&DatabaseStatus {
+                branch_point: None,
+                name_version: 0,
                 id: DATABASE_ID,
                 generation: Generation(1),
                 page_size: PageSize::MIN,

@@ -103,7 +103,7 @@ impl Purger {
             }
         }
         self.check_tombstone(id).await?;
-        purge_objects(&self.term.bucket, id).await?;
+        purge_objects(&self.term.bucket, id, &Default::default()).await?;
         Ok(())
     }
 

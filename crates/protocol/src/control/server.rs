@@ -36,8 +36,18 @@ pub enum ServerRequest {
     FinishRelease,
     /// Shuts the attachment down and writes the tombstone.
     Delete,
-    /// Removes the objects of a database that has a tombstone. Any server can do it.
+    /// Removes the objects of a purged database without branches. Any server can do it.
     Purge,
+    /// Stores the first manifest of `branch_id`, for `server` to attach, unless it has one.
+    CreateBranch {
+        branch_id: DatabaseId,
+        version: Option<VersionQuery>,
+        server: ServerAddress,
+    },
+    /// Precedes a rename, so that no client opens the database by its cached name afterwards.
+    RaiseNameVersion {
+        name_version: u64,
+    },
     Flush,
     /// Compacts and collects garbage.
     Compact,
@@ -205,6 +215,8 @@ impl ServerRequest {
             Self::FinishRelease => "finish_release",
             Self::Delete => "delete",
             Self::Purge => "purge",
+            Self::CreateBranch { .. } => "create_branch",
+            Self::RaiseNameVersion { .. } => "raise_name_version",
             Self::Flush => "flush",
             Self::Compact => "compact",
             Self::Evict => "evict",

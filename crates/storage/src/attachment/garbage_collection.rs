@@ -117,7 +117,7 @@ impl Attachment {
         .await
     }
 
-    async fn update_settings(
+    pub(super) async fn update_settings(
         self: &Arc<Self>,
         change: impl FnOnce(&mut Manifest) -> Result<()> + Send + 'static,
     ) -> Result<()> {
@@ -139,6 +139,14 @@ impl Attachment {
             .load()
             .as_ref()
             .is_some_and(|map| find_expired_file_end(manifest, map, now).is_some())
+    }
+
+    /// Returns whether the retention has passed the commit at which the database was branched.
+    pub(super) fn has_branch_point_expired(&self) -> bool {
+        let now = self.store.process.environment.get_cluster_time().earliest;
+        let manifest = &self.manifest.load().stored.manifest;
+        (manifest.branch_point.zip(get_retention_limits(manifest, now)))
+            .is_some_and(|(branch_point, (cutoff_time, _))| branch_point.time <= cutoff_time)
     }
 
     /// Numbers the erasure periods by the cluster's time, so that moves do not postpone their end.
@@ -193,25 +201,38 @@ impl Attachment {
         Ok(())
     }
 
-    /// Deletes the objects whose last handle has been dropped, once a manifest copy lacks them too.
-    pub(super) async fn delete_unused_objects(&self) -> Result<()> {
-        // The keys stay queued until they are deleted, so that shutdown knows about them.
-        let mut keys = self.store.objects.lock().deletable_keys.clone();
-        let queued_count = keys.len();
-        if queued_count > 0 {
-            let current = self.manifest.load_full();
-            self.store.store_manifest_copy(Priority::Compaction, &current.stored.manifest).await?;
+    /// Deletes the objects whose last handle has been dropped, once a manifest copy lacks them too and
+    /// no branch needs them.
+    pub(super) async fn delete_unused_objects(self: &Arc<Self>) -> Result<()> {
+        if !self.is_deletion_due() {
+            return Ok(());
         }
+        // The keys stay queued until they are deleted, so that shutdown knows about them.
+        let (queued_keys, needs_copy) = {
+            let mut objects = self.store.objects.lock();
+            (objects.deletable_keys.clone(), std::mem::take(&mut objects.needs_copy))
+        };
+        let queued_count = queued_keys.len();
+        if queued_count > 0 || needs_copy {
+            let current = self.manifest.load_full();
+            let copy =
+                self.store.store_manifest_copy(Priority::Compaction, &current.stored.manifest);
+            copy.await.inspect_err(|_| self.store.objects.lock().needs_copy = true)?;
+        }
+        let references = self.find_branch_references().await?;
+        let (shared_keys, mut keys): (Vec<_>, Vec<_>) = BTreeSet::from_iter(queued_keys)
+            .into_iter()
+            .partition(|key| references.contains_key(key));
         let versions = self.store.list_obsolete_copies();
         keys.extend(versions.iter().map(|&version| get_copy_key(self.get_id(), version)));
         if !keys.is_empty() {
             let (bucket, _guard) =
                 self.store.enter_bucket(Priority::Compaction, "delete objects")?;
             bucket.delete(&keys).await?;
-            let mut objects = self.store.objects.lock();
-            objects.deletable_keys.drain(..queued_count);
-            objects.copy_versions.retain(|version| !versions.contains(version));
         }
+        let mut objects = self.store.objects.lock();
+        objects.deletable_keys.splice(..queued_count, shared_keys);
+        objects.copy_versions.retain(|version| !versions.contains(version));
         Ok(())
     }
 
@@ -231,7 +252,8 @@ impl Attachment {
             let prefix = get_layer_prefix(store.database_id);
             let objects = bucket.list(&prefix).await?;
             let missing_key = (map.iter_files())
-                .map(|layer| prefix.clone() + &layer.descriptor.get_file_name())
+                .filter(|layer| layer.descriptor.origin.is_none())
+                .map(|layer| layer.get_key())
                 .find(|key| objects.binary_search_by(|object| object.key.cmp(key)).is_err());
             if let Some(key) = missing_key {
                 tracing::error!(key, "a layer object does not exist, so no orphan is deleted");

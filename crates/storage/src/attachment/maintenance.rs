@@ -88,10 +88,13 @@ fn plan_jobs(
     forced_lsn: Option<Lsn>,
     erasure_lsn: Lsn,
 ) -> Jobs<'_> {
+    if map.flushed.lsn == map.branch_lsn {
+        return Box::new(std::iter::empty());
+    }
     let mut jobs = policy.plan_jobs(map, forced_lsn).peekable();
     match jobs.peek() {
-        Some(_) => Box::new(jobs),
-        None => Box::new(map.plan_retention_images(erasure_lsn)),
+        None if map.has_expired_history() => Box::new(map.plan_retention_images(erasure_lsn)),
+        _ => Box::new(jobs),
     }
 }
 
@@ -107,6 +110,7 @@ impl Attachment {
             attachment.maintenance.is_erasure_requested.store(true, Ordering::Relaxed);
             attachment.clean_up_objects(true).await?;
             attachment.run_compaction_steps(Some(flushed_lsn)).await?;
+            attachment.reference_searches.set_delay(Duration::ZERO);
             attachment.clean_up_objects(false).await
         };
         self.run_task(&self.scopes.maintenance, Priority::Compaction, COMPACTION_TASK, compaction)
@@ -154,10 +158,7 @@ impl Attachment {
     }
 
     fn check_cleanup(self: &Arc<Self>) {
-        if !self.store.objects.lock().deletable_keys.is_empty()
-            || !self.store.list_obsolete_copies().is_empty()
-            || self.store.is_orphan_sweep_due()
-        {
+        if self.is_deletion_due() || self.store.is_orphan_sweep_due() {
             self.schedule_job(Job::Cleanup);
         }
     }
@@ -214,6 +215,10 @@ impl Attachment {
             let is_erasure_due = state.is_erasure_requested.load(Ordering::Relaxed);
             if expiry_outcome.is_ok() && (is_erasure_due || self.has_expired_file()) {
                 expiry_outcome = self.expire_history().await;
+            }
+            if forced_lsn.is_some() || (is_erasure_due && self.has_branch_point_expired()) {
+                // From now on, erasing the parent's history takes precedence over sharing its files.
+                self.update_map(|map| map.branch_lsn = Lsn::ZERO);
             }
             if is_erasure_due && expiry_outcome.is_ok() {
                 state.erasure_lsn.store(self.load_map()?.oldest_lsn.0, Ordering::Relaxed);

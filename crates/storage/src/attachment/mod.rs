@@ -11,6 +11,7 @@
 //! await.
 
 mod backpressure;
+mod branch;
 mod commit_stream;
 mod compaction;
 mod diagnostics;
@@ -93,6 +94,7 @@ pub struct Attachment {
     flush_lock: tokio::sync::Mutex<()>,
     is_flush_scheduled: AtomicBool,
     maintenance: MaintenanceState,
+    reference_searches: branch::ReferenceSearchSchedule,
     /// Set when shutdown begins.
     shutdown: OnceLock<Shutdown>,
     last_error: Mutex<Option<String>>,
@@ -134,6 +136,7 @@ impl Attachment {
             applied: Mutex::new(AppliedState::new(&durable)),
             durable: watch::Sender::new(durable),
             maintenance: MaintenanceState::new(manifest),
+            reference_searches: Default::default(),
             manifest: ArcSwap::from_pointee(committed),
             manifest_lock: tokio::sync::Mutex::new(()),
             flush_lock: tokio::sync::Mutex::new(()),

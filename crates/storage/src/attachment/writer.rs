@@ -8,10 +8,9 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use pagestore_commit_log::LogPayload;
 use pagestore_layers::MemoryLayer;
-use pagestore_platform::Environment;
+use pagestore_manifest::generate_first_epoch;
 use pagestore_types::{
-    ApiError, Commit, ErrorCode, Lsn, Timestamp, VersionQuery, WriterEpoch, WriterEpochStart,
-    WriterToken,
+    ApiError, Commit, ErrorCode, Lsn, VersionQuery, WriterEpoch, WriterEpochStart, WriterToken,
 };
 
 use super::{
@@ -24,10 +23,6 @@ const MAX_REMEMBERED_EPOCH_COUNT: usize = 1024;
 /// A flush stores this many of them, and a release all.
 pub(super) const MIN_REMEMBERED_EPOCH_COUNT: usize = 32;
 const THROTTLED_RETRY_AFTER_MS: u32 = 20;
-
-/// With the time limited to this, 2^27 attachments keep the epochs below 2^53.
-const MAX_EPOCH_TIME: Timestamp = Timestamp(1 << 52);
-const MAX_EPOCH_GAP: u64 = 1 << 26;
 
 /// The state in which a new writer may fence the current one.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,13 +43,6 @@ impl WriterCondition {
         }
         Ok(())
     }
-}
-
-/// Returns the first epoch of an attachment. The time and a random gap keep it distinct from the
-/// epochs of a deleted database with the same name, and from those that a restore has discarded.
-fn generate_first_epoch(last_epoch: WriterEpoch, environment: &Environment) -> WriterEpoch {
-    let time = environment.get_cluster_time().earliest.min(MAX_EPOCH_TIME);
-    WriterEpoch(last_epoch.0.max(time.0) + 1 + environment.generate_u64() % MAX_EPOCH_GAP)
 }
 
 /// Appends `start` to `epochs` unless they have it already.
@@ -156,7 +144,7 @@ impl Attachment {
             } else {
                 let epoch = match std::mem::replace(&mut admission.has_opened_writer, true) {
                     true => last_epoch.next(),
-                    false => generate_first_epoch(last_epoch, &self.store.process.environment),
+                    false => self.generate_first_epoch(last_epoch),
                 };
                 let start = WriterEpochStart { epoch, start_lsn: admission.last_lsn, token };
                 admission.end_stream();
@@ -174,6 +162,15 @@ impl Attachment {
         }
         let (durable, epoch) = (self.confirm_durable_state().await?, epoch?);
         durable.check_epoch(epoch).map(|_| (epoch, durable.commit.lsn))
+    }
+
+    pub(super) fn generate_first_epoch(&self, last_epoch: WriterEpoch) -> WriterEpoch {
+        let environment = &self.store.process.environment;
+        generate_first_epoch(
+            last_epoch,
+            environment.get_cluster_time().earliest,
+            environment.generate_u64(),
+        )
     }
 
     /// Returns the LSN of the last admitted commit, which may never become durable.

@@ -116,16 +116,18 @@ impl StorageEngine {
         Ok(())
     }
 
-    /// Removes the objects of a deleted database, except its tombstone.
+    /// Removes the objects of a purged database without branches, except its tombstone.
     pub async fn purge(&self, database_id: DatabaseId) -> Result<()> {
         let bucket = self.files.remote.get_bucket(Priority::Compaction).clone();
         let purge = async move {
             let stored = read_manifest(&bucket, database_id).await?;
-            if !stored.is_some_and(|stored| stored.manifest.ownership == Ownership::Deleted) {
-                let message = format!("database {database_id} has no tombstone");
+            if !stored.is_some_and(|stored| {
+                stored.manifest.is_purged() && stored.manifest.branch_ids.is_empty()
+            }) {
+                let message = format!("database {database_id} is not purged, or has branches");
                 return Err(ApiError::invalid_argument(message));
             }
-            Ok(purge_objects(&bucket, database_id).await.map(drop)?)
+            Ok(purge_objects(&bucket, database_id, &Default::default()).await.map(drop)?)
         };
         self.run_task(Priority::Compaction, database_id, "purge", purge).await
     }

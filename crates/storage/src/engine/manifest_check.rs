@@ -37,12 +37,17 @@ pub(super) async fn check_manifest_is_current(
         )));
     }
     let listed_names: BTreeSet<_> = map.iter_files().map(|layer| layer.descriptor.name).collect();
-    let candidates: Vec<_> = (objects.into_iter())
+    let mut candidates: Vec<_> = (objects.into_iter())
         .filter(|object| object.key.ends_with(".delta") || object.key.ends_with(".image"))
         .filter_map(|object| Some((ObjectName::parse(&object.key)?, object)))
         .filter(|(name, _)| !name.is_provisional())
         .filter(|(name, _)| name.generation >= manifest.generation && !listed_names.contains(name))
         .collect();
+    if !manifest.branch_ids.is_empty() {
+        // Branches can keep thousands of dropped layers, and a later commit would be in the newest files.
+        candidates.sort_by_key(|&(name, _)| std::cmp::Reverse(name));
+        candidates.truncate(MAX_CONCURRENT_READS);
+    }
     let check_object = |(name, ListedObject { key, byte_count, .. })| async move {
         let tail =
             match bucket.get_range(&key, byte_count.saturating_sub(TAIL_BYTES)..byte_count).await {

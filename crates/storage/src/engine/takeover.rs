@@ -255,6 +255,7 @@ impl Takeover {
             .map(|d| Layer::new(store, LayerDescriptor::clone(d), true))
             .collect();
         let mut map = FileMap::new(previous.page_size, previous.flushed, previous.oldest_lsn);
+        map.branch_lsn = previous.branch_point.map(|point| point.lsn).unwrap_or_default();
         map.insert_files(layers.iter().cloned());
         store.adopt_spare_directory(&layers).await;
         // These downloads overlap the CAS, which saves the read a round trip.
@@ -277,6 +278,10 @@ impl Takeover {
             self.replay_log(store, previous, map, reader, priority).await?;
         let objects = listing.await?;
         store.record_manifest_copies(&objects);
+        if previous.origin_id.is_some() {
+            let mut tracker = store.objects.lock();
+            tracker.needs_copy = tracker.copy_versions.is_empty() || manifest.may_have_orphans;
+        }
         check_manifest_is_current(bucket, previous, &map, objects).await?;
         // The last owner may have stopped between the CAS of a streamed commit and its copy.
         if layers

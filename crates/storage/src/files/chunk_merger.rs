@@ -19,13 +19,16 @@ const INDEX_READ_AHEAD_BLOCK_COUNT: usize = 16;
 pub(crate) struct PageChunk {
     pub page: u64,
     first_lsn: Lsn,
+    /// Later records are not part of the layer.
+    end_lsn: Lsn,
     pub chunk: Chunk,
 }
 
 impl PageChunk {
     pub fn iter_operations(&self) -> impl Iterator<Item = (Lsn, Operation<'_>)> {
         let image = self.chunk.get_image().map(|data| (self.first_lsn, Operation::Image { data }));
-        image.into_iter().chain(self.chunk.iter_records(self.first_lsn))
+        let operations = image.into_iter().chain(self.chunk.iter_records(self.first_lsn));
+        operations.take_while(|&(lsn, _)| lsn <= self.end_lsn)
     }
 }
 
@@ -71,7 +74,8 @@ impl<'a> ChunkMerger<'a> {
             if entry.get_page() == page {
                 cursor.entries.pop_front();
                 let chunk = self.provider.resolve(|source| source.get_chunk(layer, &entry)).await?;
-                return Ok(Some(PageChunk { page, first_lsn: entry.get_first_lsn(), chunk }));
+                let (first_lsn, end_lsn) = (entry.get_first_lsn(), layer.descriptor.end_lsn);
+                return Ok(Some(PageChunk { page, first_lsn, end_lsn, chunk }));
             }
         }
         Ok(None)

@@ -131,9 +131,11 @@ impl Layer {
                 Ok(Err(error)) if is_retry => break format!("is corrupt: {error}"),
                 Ok(Err(_)) => is_retry = true,
                 Err(BucketError::NotFound { .. }) => {
-                    // A later owner may have compacted the layer away.
+                    // A later owner may have compacted the layer away, and the origin of an
+                    // inherited layer does not wait for the readers of other databases.
                     let stored = read_existing_manifest(bucket, store.database_id).await?;
-                    if !stored.manifest.is_owned_in(store.generation)
+                    if (self.descriptor.origin.is_some()
+                        || !stored.manifest.is_owned_in(store.generation))
                         && !self.is_listed_in(bucket, &stored.manifest).await
                     {
                         return Err(store.create_refusal());

@@ -13,7 +13,7 @@ use std::sync::{
 
 use arc_swap::ArcSwapOption;
 use pagestore_layers::{Block, BlockAddress, FileContent, LayerHandle, LayerIdentity, Summary};
-use pagestore_manifest::{LayerDescriptor, LayerId, get_layer_prefix};
+use pagestore_manifest::{LayerDescriptor, LayerId};
 
 use super::{
     LayerStore,
@@ -84,6 +84,7 @@ impl CachedLayer for Layer {
     #[inline]
     fn get_identity(&self) -> LayerIdentity {
         let LayerStore { database_id, page_size, .. } = *self.store;
+        let database_id = self.descriptor.get_database_id(database_id);
         LayerIdentity { database_id, name: self.descriptor.name, page_size }
     }
 }
@@ -120,7 +121,7 @@ impl Layer {
     }
 
     pub fn get_key(&self) -> String {
-        get_layer_prefix(self.store.database_id) + &self.descriptor.get_file_name()
+        self.descriptor.get_key(self.store.database_id)
     }
 
     pub fn set_listed(&self, is_listed: bool) {
@@ -160,9 +161,11 @@ impl Layer {
         layers.push_front(Arc::downgrade(self));
     }
 
-    /// Makes the cached blocks of this layer preferred victims.
+    /// Makes the cached blocks of this layer preferred victims, unless other databases may share them.
     pub fn retire_cached_blocks(&self) {
-        self.store.block_cache.set_layer_retired(self.get_cache_id(), true);
+        if self.descriptor.origin.is_none() {
+            self.store.block_cache.set_layer_retired(self.get_cache_id(), true);
+        }
     }
 
     /// Offers the blocks of the whole file to the cache. A corrupt block is reported to the read
@@ -244,7 +247,10 @@ impl Drop for Layer {
         let mut objects = self.store.objects.lock();
         objects.live_ids.remove(&self.get_id());
         if !self.is_listed.load(Ordering::Acquire) {
-            objects.deletable_keys.push(self.get_key());
+            match self.descriptor.origin {
+                Some(_) => objects.needs_copy = true,
+                None => objects.deletable_keys.push(self.get_key()),
+            }
         }
     }
 }

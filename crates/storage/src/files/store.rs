@@ -50,6 +50,8 @@ pub(crate) struct ObjectTracker {
     pub deletable_keys: Vec<String>,
     /// The versions of the manifest that are known to have a copy.
     pub copy_versions: BTreeSet<u64>,
+    /// The newest copy has other inherited layers than the manifest, and no own object shows them.
+    pub needs_copy: bool,
     /// When to search the store for objects that this tracker does not know.
     pub sweeps: SweepSchedule,
     /// A manifest update has begun and not succeeded. If it was cancelled, its new objects have
@@ -150,6 +152,7 @@ impl LayerStore {
                 live_ids: BTreeSet::new(),
                 deletable_keys: Vec::new(),
                 copy_versions: BTreeSet::new(),
+                needs_copy: false,
                 sweeps: SweepSchedule::new(Duration::MAX, &services.process.environment),
                 has_unfinished_update: false,
             }),
@@ -294,6 +297,7 @@ impl LayerStore {
         let objects = self.objects.lock();
         !objects.deletable_keys.is_empty()
             || objects.copy_versions.len() > 1
+            || objects.needs_copy
             || objects.sweeps.has_early_sweep()
             || objects.has_unfinished_update
             || objects.live_ids.len() != map.iter_files().len()

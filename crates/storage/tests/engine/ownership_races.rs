@@ -141,7 +141,10 @@ async fn a_deleted_database_is_never_attached_again() {
         assert_eq!(error.code, ErrorCode::DatabaseNotFound);
         server.engine.delete(database.id).await.unwrap();
     }
-    assert_eq!(purge_objects(&cluster.store.connect(), database.id).await, Ok(2));
+    assert_eq!(
+        purge_objects(&cluster.store.connect(), database.id, &Default::default()).await,
+        Ok(2)
+    );
     assert_eq!(cluster.read_manifest(&database).await.ownership, Ownership::Deleted);
     assert_eq!(restarted.disk.list_files(), []);
 }

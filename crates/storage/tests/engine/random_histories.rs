@@ -1,7 +1,8 @@
 //! Compares random histories with the reference replay at every LSN.
 
-use std::time::Duration;
+use std::{collections::VecDeque, mem::replace, time::Duration};
 
+use pagestore_manifest::LayerCatalog;
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::{ChangeQuery, StorageConfig};
 use pagestore_types::{Lsn, WriterToken};
@@ -34,6 +35,12 @@ enum Step {
         seconds: u64,
     },
     OpenWriter,
+    /// Continues with a branch at one of the retained LSNs.
+    Branch {
+        lsn_offset: u64,
+    },
+    /// Continues with the ancestor or branch that has been idle for longest.
+    SwitchDatabase,
     Move {
         is_prefetched: bool,
     },
@@ -62,6 +69,8 @@ fn generate_step() -> impl Strategy<Value = Step> {
         2 => prop::option::weighted(0.8, 0..6u64).prop_map(Step::SetRetention),
         5 => (0..4u64).prop_map(|seconds| Step::Sleep { seconds }),
         1 => Just(Step::OpenWriter),
+        2 => (0..12u64).prop_map(|lsn_offset| Step::Branch { lsn_offset }),
+        2 => Just(Step::SwitchDatabase),
         2 => any::<bool>().prop_map(|is_prefetched| Step::Move { is_prefetched }),
         2 => any::<bool>().prop_map(|keeps_disk| Step::Crash { keeps_disk }),
         2 => Just(Step::Verify),
@@ -152,6 +161,7 @@ async fn run_history(config: StorageConfig, steps: Vec<Step>, streams_commits: b
     let (mut cluster, mut owner, mut other, mut database) = start_cluster(config).await;
     // For each commit, when it was submitted; and the shortest retention there has been.
     let (mut submissions, mut min_retention_s) = (Vec::new(), None);
+    let (mut idle_databases, mut branch_lsn) = (VecDeque::new(), 0);
     for (step_index, step) in steps.iter().enumerate() {
         match *step {
             Step::Commit { seed, .. } => {
@@ -174,7 +184,28 @@ async fn run_history(config: StorageConfig, steps: Vec<Step>, streams_commits: b
                 let token = WriterToken(100 + step_index as u128);
                 database.epoch = database.attachment.open_writer(token).await.unwrap().0;
             }
+            Step::Branch { lsn_offset } => {
+                let lsn = database.history.get_last_lsn().saturating_sub(lsn_offset);
+                match database.create_branch(lsn, &owner).await {
+                    Ok(branch) => {
+                        let parent_lsn = replace(&mut branch_lsn, branch.history.get_last_lsn());
+                        idle_databases.push_back((
+                            replace(&mut database, branch),
+                            submissions.clone(),
+                            parent_lsn,
+                        ));
+                    }
+                    Err(error) => database.check_read(0, lsn, Err(error)),
+                }
+            }
+            Step::SwitchDatabase => {
+                idle_databases.push_back((database, submissions, branch_lsn));
+                (database, submissions, branch_lsn) = idle_databases.pop_front().unwrap();
+            }
             Step::Move { is_prefetched } => {
+                for (idle, ..) in &mut idle_databases {
+                    idle.move_between(&owner, &other).await;
+                }
                 if is_prefetched {
                     let hot_set = database.attachment.prepare_move().await.unwrap();
                     other.engine.prefetch(database.id, hot_set, Duration::MAX).await.unwrap();
@@ -185,20 +216,29 @@ async fn run_history(config: StorageConfig, steps: Vec<Step>, streams_commits: b
             Step::Crash { keeps_disk } => {
                 owner = cluster.crash_and_restart(&owner, keeps_disk).await;
                 database.attach(&owner).await;
+                for (idle, ..) in &mut idle_databases {
+                    idle.attach(&owner).await;
+                }
             }
             Step::Verify => database.verify(&list_pages()).await,
         }
         let oldest_lsn = database.attachment.describe().status.oldest_lsn;
-        if let Some((_, submission_time)) = submissions.iter().find(|(lsn, _)| *lsn == oldest_lsn.0)
+        if let Some((_, submission_time)) =
+            submissions.iter().find(|(lsn, _)| *lsn == oldest_lsn.0 && *lsn > branch_lsn)
         {
             assert!(submission_time.elapsed() >= Duration::from_secs(min_retention_s.unwrap()));
         } else {
-            assert_eq!(oldest_lsn, Lsn::ZERO);
+            assert_eq!(oldest_lsn, Lsn(branch_lsn));
         }
     }
     database.verify(&list_pages()).await;
     verify_changes(&database).await;
     verify_written_pages(&database).await;
+    for (idle, ..) in idle_databases {
+        idle.attachment.evict().await.unwrap();
+        idle.verify(&list_pages()).await;
+        owner.engine.delete(idle.id).await.unwrap();
+    }
 
     // With all history expired, one image of the written pages is all that stays.
     database.attachment.set_retention(Some(0)).await.unwrap();
@@ -207,7 +247,11 @@ async fn run_history(config: StorageConfig, steps: Vec<Step>, streams_commits: b
     let diagnostics = database.attachment.describe();
     assert!(diagnostics.layers.iter().all(|layer| layer.kind == "image"), "{diagnostics:#?}");
     let keys = cluster.list_layer_keys(&database);
-    assert_eq!(keys.len(), diagnostics.layer_count, "{keys:#?}");
+    let manifest = cluster.read_manifest(&database).await;
+    let catalog = LayerCatalog::load(&cluster.store.connect(), &manifest).await.unwrap();
+    let inherited_count =
+        catalog.iter_layers(&manifest).filter(|layer| layer.origin.is_some()).count();
+    assert_eq!(keys.len() + inherited_count, diagnostics.layer_count, "{keys:#?}");
     owner = cluster.crash_and_restart(&owner, false).await;
     database.attach(&owner).await;
     database.verify(&list_pages()).await;
@@ -221,7 +265,10 @@ proptest! {
         shared_memory_bytes in prop::sample::select(vec![0, 8 << 20]),
         is_compression_enabled: bool,
         streams_commits: bool,
+        creates_branches: bool,
     ) {
+        let mut steps = steps;
+        steps.retain(|step| creates_branches || !matches!(step, Step::Branch { .. }));
         let mut config = StorageConfig { shared_memory_bytes, is_compression_enabled, ..create_small_config() };
         config.compaction.target_layer_bytes = target_layer_bytes;
         let mut runtime = tokio::runtime::Builder::new_current_thread();

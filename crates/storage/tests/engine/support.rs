@@ -276,6 +276,24 @@ impl Database {
         self.attachment = server.engine.attach(self.id, AttachMode::OnDemand).await.unwrap();
     }
 
+    /// Creates a branch at `lsn` on `server`, and opens its writer.
+    pub async fn create_branch(&self, lsn: u64, server: &Server) -> Result<Database, ApiError> {
+        let (id, query) =
+            (DatabaseId(server.environment.generate_u128()), VersionQuery::Lsn(Lsn(lsn)));
+        self.attachment.create_branch(id, Some(query), server.address.clone()).await?;
+        Ok(self.open_branch(id, lsn, server).await)
+    }
+
+    pub async fn open_branch(&self, id: DatabaseId, lsn: u64, server: &Server) -> Database {
+        let attachment = server.engine.attach(id, AttachMode::OnDemand).await.unwrap();
+        let (epoch, _) = attachment.open_writer(WriterToken(1)).await.unwrap();
+        let mut history = reference::History::new(PAGE_BYTES);
+        for commit in self.history.get_commits().iter().filter(|commit| commit.lsn <= lsn) {
+            history.append_commit(commit.clone());
+        }
+        Database { id, attachment, epoch, history }
+    }
+
     pub async fn move_between(&mut self, source: &Server, destination: &Server) {
         source.engine.release(self.id, Some(destination.address.clone())).await.unwrap();
         self.attach(destination).await;

@@ -1,0 +1,93 @@
+//! Finds the layers of a database that its descendants still list.
+//!
+//! A layer that its own database has dropped may be deleted if this search does not find it. The
+//! search needs no lock, because:
+//! - A database inherits layers only when it is created, and only those that its parent lists then.
+//! - Its id is in the parent's `branch_ids` from before that, and a tombstone keeps those ids.
+//! - A parent is read before its branches. If it no longer lists a layer, it therefore names every
+//!   branch that can have inherited it.
+//! - A branch whose manifest does not exist fails the search (I12). Every creation ends with a
+//!   manifest, which is a tombstone if the creation is abandoned.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use pagestore_bucket::Bucket;
+use pagestore_types::{DatabaseId, envelope::FormatError};
+use tokio::time::sleep;
+
+use crate::{
+    LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, get_manifest_key, read_manifest,
+};
+
+const MAX_CONCURRENT_READS: usize = 16;
+/// A branch that is being created, or whose lists are being replaced, is read again after these delays.
+const RETRY_DELAYS_MS: [u64; 5] = [20, 100, 400, 1500, 3000];
+/// Repeated searches wait this long for each request that they make.
+const REPETITION_DELAY_PER_REQUEST: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, Default)]
+pub struct BranchReferences {
+    /// The layers that the database has written and a descendant lists.
+    pub layer_ids: BTreeSet<LayerId>,
+    /// The descendants that have not been purged.
+    pub descendant_ids: BTreeSet<DatabaseId>,
+    /// The direct branches that have been purged, as have all their descendants.
+    pub purged_branch_ids: BTreeSet<DatabaseId>,
+    /// The least time until the next search, which bounds the request rate.
+    pub repetition_delay: Duration,
+}
+
+impl BranchReferences {
+    pub async fn load(bucket: &Bucket, manifest: &Manifest) -> Result<Self, ManifestError> {
+        let mut references =
+            Self { purged_branch_ids: manifest.branch_ids.clone(), ..Self::default() };
+        // Each database is paired with the direct branch from which it descends.
+        let mut unread: Vec<_> = manifest.branch_ids.iter().map(|&id| (id, id)).collect();
+        let mut reads = FuturesUnordered::new();
+        loop {
+            while reads.len() < MAX_CONCURRENT_READS
+                && let Some((branch_id, id)) = unread.pop()
+            {
+                reads.push(async move { (branch_id, read_descendant(bucket, id).await) });
+            }
+            let Some((branch_id, result)) = reads.next().await else { return Ok(references) };
+            let (descendant, catalog) = result?;
+            let id = descendant.database_id;
+            unread.extend(descendant.branch_ids.iter().map(|&id| (branch_id, id)));
+            references.repetition_delay +=
+                REPETITION_DELAY_PER_REQUEST * (1 + descendant.layer_lists.len() as u32);
+            if !descendant.is_purged() {
+                references.descendant_ids.insert(id);
+                references.purged_branch_ids.remove(&branch_id);
+            }
+            let layers = (catalog.iter_layers(&descendant))
+                .filter(|layer| layer.get_database_id(id) == manifest.database_id);
+            references.layer_ids.extend(layers.map(|layer| layer.name.id));
+        }
+    }
+
+    pub fn contains_key(&self, key: &str) -> bool {
+        ObjectName::parse(key).is_some_and(|name| self.layer_ids.contains(&name.id))
+    }
+}
+
+async fn read_descendant(
+    bucket: &Bucket,
+    id: DatabaseId,
+) -> Result<(Manifest, LayerCatalog), ManifestError> {
+    let mut delays_ms = RETRY_DELAYS_MS.into_iter();
+    loop {
+        let error = match read_manifest(bucket, id).await? {
+            Some(stored) => match LayerCatalog::load(bucket, &stored.manifest).await {
+                Err(error @ ManifestError::MissingLayerList { .. }) => error,
+                result => return Ok((stored.manifest, result?)),
+            },
+            None => ManifestError::Corrupt {
+                key: get_manifest_key(id),
+                source: FormatError::Malformed("the manifest of a branch does not exist".into()),
+            },
+        };
+        sleep(Duration::from_millis(delays_ms.next().ok_or(error)?)).await;
+    }
+}

@@ -1,0 +1,200 @@
+//! Creates branches, and finds out which dropped layers they still need.
+//!
+//! Invariants:
+//! - A branch's id is in the stored manifest before its layers are selected. Until the branch has a
+//!   manifest, every search for references fails, so no ancestor deletes a layer in between.
+//! - Only the database that has written a layer deletes it.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use pagestore_manifest::{
+    BranchReferences, MAX_BRANCH_COUNT, Manifest, NewDatabase, create_manifest,
+};
+use pagestore_types::{
+    ApiError, CommitInfo, DatabaseId, Lsn, ServerAddress, VersionQuery, envelope::FormatLevel,
+};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{Attachment, read::create_expired_error};
+use crate::{Result, files::FLUSH_TASK, process::Priority};
+
+#[derive(Default)]
+pub(super) struct ReferenceSearchSchedule {
+    /// The next search starts no earlier.
+    earliest_time: Mutex<Option<Instant>>,
+    /// A search is due even without an object to delete, so that the ids of purged branches do not accumulate.
+    has_new_branch: AtomicBool,
+}
+
+impl ReferenceSearchSchedule {
+    pub fn set_delay(&self, delay: Duration) {
+        *self.earliest_time.lock() = Some(Instant::now() + delay);
+    }
+
+    fn is_allowed(&self) -> bool {
+        self.earliest_time.lock().is_none_or(|time| time <= Instant::now())
+    }
+}
+
+impl Attachment {
+    /// Stores the first manifest of `branch_id`, for `server` to attach, unless it has one. Without a
+    /// `query`, the branch has every commit that was acknowledged before the call.
+    pub async fn create_branch(
+        self: &Arc<Self>,
+        branch_id: DatabaseId,
+        query: Option<VersionQuery>,
+        server: ServerAddress,
+    ) -> Result<()> {
+        self.ensure_version_2_formats()?;
+        let commit = match query {
+            Some(query) => Some(self.select_branch_commit(query).await?),
+            None => None,
+        };
+        let flush = async {
+            let lsn = commit.map_or(self.get_durable_lsn(), |commit| commit.lsn);
+            if lsn > self.load_map()?.flushed.lsn { self.flush().await } else { Ok(()) }
+        };
+        // The CAS that adds the id also proves that no other server had attached the database.
+        tokio::try_join!(biased; self.add_branch_id(branch_id), flush)?;
+
+        let epoch = self.generate_first_epoch(self.durable.borrow().get_writer_epoch());
+        let branch = NewDatabase { id: branch_id, server, epoch };
+        let task = self.clone().store_branch_manifest(branch, commit);
+        self.run_task(&self.scopes.maintenance, Priority::Handover, FLUSH_TASK, task).await
+    }
+
+    pub fn get_name_version(&self) -> u64 {
+        self.manifest.load().stored.manifest.name_version
+    }
+
+    /// Makes clients stop trusting a name that they have looked up at a lower `name_version`.
+    pub async fn raise_name_version(self: &Arc<Self>, name_version: u64) -> Result<()> {
+        self.ensure_version_2_formats()?;
+        self.update_settings(move |manifest| {
+            manifest.name_version = manifest.name_version.max(name_version);
+            Ok(())
+        })
+        .await?;
+        let attachment = self.clone();
+        let copy = async move { attachment.store_current_copy(Priority::Foreground).await };
+        self.run_task(&self.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy).await
+    }
+
+    /// The controller sends no such request before the finalization, so the refusal is temporary.
+    fn ensure_version_2_formats(&self) -> Result<()> {
+        if self.store.get_format_level() < FormatLevel::V2 {
+            return Err(ApiError::unavailable("the server does not write format level 2 yet"));
+        }
+        self.ensure_active()
+    }
+
+    async fn select_branch_commit(&self, query: VersionQuery) -> Result<CommitInfo> {
+        if let VersionQuery::Lsn(lsn) = query
+            && lsn > self.get_durable_lsn()
+            && lsn > self.confirm_durable_state().await?.commit.lsn
+        {
+            return Err(self.create_not_durable_error(lsn));
+        }
+        let is_before_first_commit =
+            |commit: CommitInfo| commit.lsn == Lsn::ZERO && matches!(query, VersionQuery::Time(_));
+        let mut commit = self.search_version(query).await?;
+        if is_before_first_commit(commit) {
+            commit = self.find_version(query).await?;
+        }
+        if is_before_first_commit(commit) {
+            return Err(ApiError::lsn_expired("the requested time is before the first commit"));
+        }
+        Ok(commit)
+    }
+
+    async fn add_branch_id(self: &Arc<Self>, branch_id: DatabaseId) -> Result<()> {
+        let attachment = self.clone();
+        let add_id = move |manifest: &mut Manifest| {
+            manifest.branch_ids.insert(branch_id);
+            if manifest.branch_ids.len() > MAX_BRANCH_COUNT {
+                let message = format!("the database has the limit of {MAX_BRANCH_COUNT} branches");
+                return Err(ApiError::too_large(message));
+            }
+            Ok(())
+        };
+        let update = async move {
+            let outcome = attachment
+                .update_manifest(Priority::Foreground, Vec::new(), Vec::new(), add_id)
+                .await;
+            attachment.reference_searches.has_new_branch.store(true, Ordering::Relaxed);
+            outcome
+        };
+        self.run_task(&self.scopes.maintenance, Priority::Foreground, "branch", update).await
+    }
+
+    async fn store_branch_manifest(
+        self: Arc<Self>,
+        branch: NewDatabase,
+        commit: Option<CommitInfo>,
+    ) -> Result<()> {
+        let manifest = {
+            let map = self.load_map()?;
+            let commit = commit.unwrap_or(map.flushed);
+            if commit.lsn < map.oldest_lsn {
+                return Err(create_expired_error(commit.lsn, map.oldest_lsn));
+            }
+            let layers = map.list_version_files(commit.lsn);
+            let descriptors = layers.iter().map(|layer| &layer.descriptor);
+            self.manifest.load().stored.manifest.create_branch(branch, commit, descriptors)
+        };
+        self.store.reach_failpoint("branch.before_manifest").await?;
+        let (bucket, _guard) = self.store.enter_bucket(Priority::Handover, "create manifest")?;
+        // A conflict means that another attempt has created or abandoned the branch.
+        let creation = async { Ok(create_manifest(bucket, manifest).await?) };
+        tokio::try_join!(biased; creation, self.store_current_copy(Priority::Handover)).map(drop)
+    }
+
+    /// Makes an attach notice a manifest that has lost a branch id or a name version by going back.
+    async fn store_current_copy(&self, priority: Priority) -> Result<()> {
+        self.store.store_manifest_copy(priority, &self.manifest.load_full().stored.manifest).await
+    }
+
+    /// Returns whether objects are waiting for their deletion, and it may be tried now.
+    pub(super) fn is_deletion_due(&self) -> bool {
+        let searches = &self.reference_searches;
+        let objects = self.store.objects.lock();
+        let has_work = searches.has_new_branch.load(Ordering::Relaxed)
+            || !objects.deletable_keys.is_empty()
+            || objects.needs_copy
+            || objects.copy_versions.len() > 1;
+        has_work
+            && (searches.is_allowed() || self.manifest.load().stored.manifest.branch_ids.is_empty())
+    }
+
+    /// Returns references that include every layer which was dropped before this call and is still
+    /// needed. It removes the ids of purged branches from the manifest.
+    pub(super) async fn find_branch_references(self: &Arc<Self>) -> Result<BranchReferences> {
+        let (searches, min_delay) =
+            (&self.reference_searches, self.store.config.orphan_sweep_delay);
+        searches.has_new_branch.store(false, Ordering::Relaxed);
+        let committed = self.manifest.load_full();
+        if committed.stored.manifest.branch_ids.is_empty() {
+            return Ok(BranchReferences::default());
+        }
+        searches.set_delay(min_delay);
+        let references = {
+            let (bucket, _guard) =
+                self.store.enter_bucket(Priority::Compaction, "read branches")?;
+            BranchReferences::load(bucket, &committed.stored.manifest).await?
+        };
+        searches.set_delay(references.repetition_delay.max(min_delay));
+        self.update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |manifest| {
+            manifest.branch_ids.retain(|id| !references.purged_branch_ids.contains(id));
+            Ok(())
+        })
+        .await?;
+        Ok(references)
+    }
+}

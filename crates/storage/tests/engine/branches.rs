@@ -1,0 +1,111 @@
+//! Which layers a branch shares, and when they are deleted.
+
+use pagestore_storage::StorageConfig;
+use pagestore_types::{DatabaseId, ErrorCode, Lsn};
+
+use crate::support::{
+    Database, create_manual_config, create_small_config, start_cluster, wait_for_background_work,
+};
+
+/// Makes `database` drop every layer that it has.
+async fn replace_all_layers(database: &mut Database) {
+    database.commit_additions(4).await;
+    database.attachment.expire_versions(Lsn(database.history.get_last_lsn())).await.unwrap();
+    // It reports an error while the manifest of a branch is missing.
+    _ = database.attachment.compact().await;
+    wait_for_background_work().await;
+    assert_eq!(database.attachment.describe().layer_count, 1);
+}
+
+async fn verify_without_caches(database: &Database) {
+    database.attachment.evict().await.unwrap();
+    database.verify(&[0, 1, 2, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_branch_without_commits_stores_no_layer() {
+    let (cluster, a, _, mut parent) = start_cluster(create_small_config()).await;
+    for _ in 0..30 {
+        parent.commit_additions(40).await;
+        parent.commit_additions(40).await;
+        parent.attachment.flush().await.unwrap();
+    }
+    for lsn in 0..=60 {
+        let branch = parent.create_branch(lsn, &a).await.unwrap();
+        wait_for_background_work().await;
+        branch.verify(&[0, 39]).await;
+        assert_eq!(cluster.list_layer_keys(&branch), [""; 0], "lsn {lsn}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_layer_is_kept_for_the_branch_of_a_purged_branch_until_that_drops_it() {
+    let (cluster, a, b, mut parent) = start_cluster(create_manual_config()).await;
+    parent.create_deltas(3).await;
+    let child = parent.create_branch(2, &a).await.unwrap();
+    let mut grandchild = child.create_branch(2, &b).await.unwrap();
+    a.engine.delete(child.id).await.unwrap();
+    replace_all_layers(&mut parent).await;
+    parent.move_between(&a, &b).await;
+    wait_for_background_work().await;
+    assert_eq!(cluster.list_layer_keys(&parent).len(), 3);
+    verify_without_caches(&grandchild).await;
+
+    replace_all_layers(&mut grandchild).await;
+    assert_eq!(cluster.list_layer_keys(&parent).len(), 1);
+    verify_without_caches(&grandchild).await;
+
+    b.engine.delete(grandchild.id).await.unwrap();
+    replace_all_layers(&mut parent).await;
+    assert!(cluster.read_manifest(&parent).await.branch_ids.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_that_a_former_owner_creates_late_finds_all_its_layers() {
+    let (cluster, a, b, mut root) = start_cluster(create_manual_config()).await;
+    root.create_deltas(1).await;
+    let mut parent = root.create_branch(1, &a).await.unwrap();
+    parent.create_deltas(1).await;
+    let pause = a.pause_at("branch.before_manifest", &parent);
+    let (id, attachment, server) = (DatabaseId(7), parent.attachment.clone(), b.address.clone());
+    let creation = tokio::spawn(async move { attachment.create_branch(id, None, server).await });
+    pause.wait_until_reached().await;
+
+    cluster.fail_over(&mut parent, &a, &b).await;
+    cluster.fail_over(&mut root, &a, &b).await;
+    replace_all_layers(&mut parent).await;
+    replace_all_layers(&mut root).await;
+    drop(pause);
+    creation.await.unwrap().unwrap();
+    verify_without_caches(&parent.open_branch(id, 2, &b).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_erases_the_history_that_a_branch_has_inherited() {
+    let config = StorageConfig { max_concurrent_compactions: 1, ..create_manual_config() };
+    let (cluster, a, _, mut parent) = start_cluster(config).await;
+    parent.attachment.set_retention(Some(1000)).await.unwrap();
+    parent.create_deltas(2).await;
+    let branch = parent.create_branch(2, &a).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(900)).await;
+    assert_eq!(cluster.list_layer_keys(&branch), [""; 0]);
+
+    tokio::time::sleep(std::time::Duration::from_secs(700)).await;
+    let keys = [cluster.list_layer_keys(&parent), cluster.list_layer_keys(&branch)].concat();
+    assert!(keys.iter().all(|key| key.ends_with(".image")), "{keys:?}");
+    verify_without_caches(&branch).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_branch_refuses_another_file_in_place_of_an_inherited_one() {
+    let (cluster, a, b, mut parent) = start_cluster(create_manual_config()).await;
+    let mut other = cluster.create_database(&a).await;
+    parent.create_deltas(1).await;
+    other.create_deltas(1).await;
+    let [key, other_key] = [&parent, &other].map(|it| cluster.list_layer_keys(it).remove(0));
+    let content = cluster.store.connect().get(&other_key).await.unwrap().unwrap().content;
+    cluster.store.set_object(&key, content);
+    let branch = parent.create_branch(1, &b).await.unwrap();
+    let error = branch.attachment.read_page(0, Lsn(1)).await.unwrap_err();
+    assert!(error.code == ErrorCode::DataCorrupt && error.message.contains(&key), "{error}");
+}
