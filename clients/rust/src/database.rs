@@ -26,6 +26,7 @@ use crate::{
     commit_queue::{MAX_BATCH_BYTES, decode_acknowledgement, prepare_commit},
     config::MAX_TIMEOUT,
     read::MAX_SERVER_WAIT_COUNT,
+    read_window::ReadWindow,
     retry::Retry,
     route::Route,
 };
@@ -58,6 +59,7 @@ struct Shared {
     durable_lsn: AtomicU64,
     /// One permit for each read that may wait in the server.
     wait_permits: Semaphore,
+    read_window: ReadWindow,
 }
 
 /// An open database. It is bound to an id, so it never reaches a later database of the same name.
@@ -71,7 +73,14 @@ pub struct Database {
 impl Database {
     pub(crate) fn new(page_size: PageSize, route: Route, config: Arc<ClientConfig>) -> Self {
         let (route, wait_permits) = (Arc::new(route), Semaphore::new(MAX_SERVER_WAIT_COUNT));
-        let shared = Shared { page_size, route, config, durable_lsn: 0.into(), wait_permits };
+        let shared = Shared {
+            page_size,
+            route,
+            config,
+            durable_lsn: 0.into(),
+            read_window: ReadWindow::default(),
+            wait_permits,
+        };
         Self { shared: Arc::new(shared), uses_retry_budget: true }
     }
 
@@ -114,6 +123,10 @@ impl Database {
 
     pub(crate) fn get_route(&self) -> &Arc<Route> {
         &self.shared.route
+    }
+
+    pub(crate) fn get_read_window(&self) -> &ReadWindow {
+        &self.shared.read_window
     }
 
     pub(crate) fn get_wait_permits(&self) -> &Semaphore {

@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_protocol::{MAX_PAGES_PER_READ, PageNumbers, Pages, ReadRequest, Request, Response};
 use pagestore_types::{ApiError, ErrorCode, Lsn};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{Database, retry::Retry};
 
@@ -19,6 +19,8 @@ const MAX_CONCURRENT_READS: usize = 8;
 /// then take at most half of its credit for waits.
 pub(crate) const MAX_SERVER_WAIT_COUNT: usize = 8;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Keeps a caller that retries at once from starving the reads in flight.
+const LOCAL_REFUSAL_DELAY: Duration = Duration::from_millis(1);
 
 /// Optional parameters of a read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -100,7 +102,19 @@ impl Database {
         };
         let mut retry = Retry::new(timeout, request_timeout);
         retry.uses_budget = self.uses_retry_budget;
-        match self.send_read(&read, Duration::ZERO, &mut retry).await {
+        let slot =
+            match retry.uses_budget.then(|| self.get_read_window().acquire_slot()).transpose() {
+                Ok(slot) => slot,
+                Err(refusal) => {
+                    Box::pin(sleep(LOCAL_REFUSAL_DELAY)).await;
+                    return Err(refusal);
+                }
+            };
+        let result = self.send_read(&read, Duration::ZERO, &mut retry).await;
+        if let Some(slot) = slot {
+            slot.record_outcome(result.as_ref().err());
+        }
+        match result {
             Err(error) if error.code == ErrorCode::LsnNotDurable => {
                 Box::pin(self.wait_and_read(&read, lsn_timeout, &mut retry, error)).await
             }

@@ -81,7 +81,7 @@ async fn retry_budget_hides_rare_refusals_and_does_not_multiply_frequent_ones() 
     cluster.lock_model().throttled_read_count = usize::MAX;
     let outcomes = try_join_all(offer_reads(&database, 1, 1000).await).await.unwrap();
     assert!(outcomes.iter().all(|outcome| outcome.0 == Some(ErrorCode::Throttled)));
-    assert_eq!(cluster.lock_model().get_request_count("server-a"), 1016);
+    assert!(cluster.lock_model().get_request_count("server-a") <= 1016);
 
     cluster.lock_model().throttled_read_count = 20;
     expect_successes(vec![spawn_read(&database.with_retry_budget(false), 0)], 2000).await;
@@ -134,4 +134,21 @@ async fn retry_budget_drops_no_read_while_a_new_owner_catches_up() {
     cluster.lock_model().throttled_read_count = 500;
     let outcomes = try_join_all(offer_reads(&database, 100, 1).await).await.unwrap();
     assert!(outcomes.iter().all(|outcome| outcome.0 == Some(ErrorCode::Throttled)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn excess_of_an_overload_is_refused_without_being_sent() {
+    let cluster = MockCluster::start(1).await;
+    let database = cluster.open_database().await;
+    cluster.lock_model().throttled_read_count = usize::MAX;
+    let outcomes = try_join_all(offer_reads(&database, 20, 500).await).await.unwrap();
+    assert!(
+        outcomes.iter().all(|outcome| outcome.0 == Some(ErrorCode::Throttled) && outcome.1 <= 100)
+    );
+    let request_count = cluster.lock_model().get_request_count("server-a");
+    assert!(request_count < 1000, "{request_count} of 10,000 reads were sent");
+
+    cluster.lock_model().throttled_read_count = 0;
+    sleep(Duration::from_millis(250)).await;
+    expect_successes(offer_reads(&database, 20, 10).await, 100).await;
 }

@@ -62,7 +62,7 @@ use self::{
     reads::{ReadEvent, ReadState},
     shedding::LoadShedder,
     timeouts::ActivityMonitor,
-    turn::{INPUT_QUANTUM_BYTES, TURN_COSTS, Turn},
+    turn::{INPUT_QUANTUM_BYTES, MIN_TURN_COST, Turn},
     writes::{WriteEvent, WriteState},
 };
 use crate::{balancer::ConnectionLoad, metrics::ReactorMetrics, state::ServerState};
@@ -116,6 +116,7 @@ struct Connection {
     turn: Turn,
     /// What the latest complete turn has cost the reactor.
     turn_cost: Duration,
+    turn_duration: Duration,
     /// When the previous turn ended, if the socket did not accept all its output.
     output_block_time: Option<Instant>,
 }
@@ -172,7 +173,8 @@ impl Connection {
             activity: ActivityMonitor::new(server.settings.idle_timeout),
             buffer_account: BufferAccount::new(server.resources.buffer_memory.clone(), consumer),
             turn: Turn::start(None),
-            turn_cost: *TURN_COSTS.start(),
+            turn_cost: MIN_TURN_COST,
+            turn_duration: Duration::ZERO,
             output_block_time: None,
             server,
         }
@@ -258,6 +260,7 @@ impl Connection {
         self.shedder.remove_expired_queues(self.turn.start_time);
         // The responses of a whole quantum, and the refusals beside them, fit in one write.
         self.stream.reset_quota(self.turn.quantum_bytes + INPUT_QUANTUM_BYTES / 2);
+        self.reads.has_unpolled_fetches = self.reads.poll_quota.has_deferred_poll();
         self.reads.poll_quota.reset(self.turn.quantum_bytes / PAGE_POLL_COST_BYTES);
         let accepts_input = self.output.get_queued_bytes() < self.turn.quantum_bytes;
         // Earlier requests go first, so that a stream of new ones cannot starve them.
@@ -271,7 +274,10 @@ impl Connection {
         self.poll_pending(context);
         let output_state = self.poll_output(context)?;
         let turn_end = Instant::now();
-        self.turn_cost = self.turn.compute_cost(turn_end);
+        // A preemption rarely lengthens two turns in a row.
+        let duration = turn_end - self.turn.start_time;
+        let previous_duration = std::mem::replace(&mut self.turn_duration, duration);
+        self.turn_cost = self.turn.compute_cost(duration.min(previous_duration));
         self.record_cached_reads(turn_end);
         self.record_refusals();
         if let Some(activity) = &self.server.reactors[self.reactor_index].activity {

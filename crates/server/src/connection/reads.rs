@@ -48,6 +48,8 @@ pub(super) struct ReadState {
     cached_read_count: u64,
     /// Shared with the reads of several pages.
     pub poll_quota: Arc<PollQuota>,
+    /// The previous turn used up that quota. Further reads stay queued, where they can be refused.
+    pub has_unpolled_fetches: bool,
 }
 
 impl ReadState {
@@ -217,7 +219,7 @@ impl Connection {
 
     pub(super) fn queue_fetch(&mut self, read: DurableRead) {
         if self.reads.queue.count_reads() == 0
-            && self.has_quantum_left()
+            && self.has_time_for_fetch()
             && self.reserve_fetch_window(read.request.database_id, read.get_response_bytes())
         {
             self.start_fetch(read);
@@ -232,7 +234,7 @@ impl Connection {
     pub(super) fn start_queued_fetches(&mut self) {
         self.reads.is_window_full = false;
         while let Some(read) = self.reads.queue.peek_read()
-            && self.has_quantum_left()
+            && self.has_time_for_fetch()
         {
             let (database_id, response_bytes) =
                 (read.request.database_id, read.get_response_bytes());
@@ -248,6 +250,10 @@ impl Connection {
                 self.start_fetch(read)
             }
         }
+    }
+
+    fn has_time_for_fetch(&self) -> bool {
+        self.has_quantum_left() && !self.reads.has_unpolled_fetches
     }
 
     /// Returns whether a fetch of `response_bytes` may join those that are running.

@@ -1,6 +1,6 @@
 //! Limits the work of one turn. `journal/network-runtime.md` has the measurements.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::time::Duration;
 
 use tokio::time::Instant;
 
@@ -19,10 +19,8 @@ const MIN_QUANTUM_BYTES: usize = 32 << 10;
 pub(super) const INPUT_QUANTUM_BYTES: usize = BACKLOG_QUANTUM_BYTES;
 /// About the rate at which a reactor sends cached pages.
 const BYTES_PER_NS: usize = 2;
-/// The least is that of a turn's system calls. A turn above the most was preempted, which is not the
-/// fault of its database.
-pub(super) const TURN_COSTS: RangeInclusive<Duration> =
-    Duration::from_micros(5)..=Duration::from_micros(500);
+/// What a turn costs even if it finds nothing to do.
+pub(super) const MIN_TURN_COST: Duration = Duration::from_micros(2);
 /// A page may need a replay, so its size says little about its cost. Lookups are also limited by time.
 pub(super) const PAGES_PER_CLOCK_READ: usize = 8;
 
@@ -52,10 +50,12 @@ impl Turn {
         }
     }
 
-    /// Returns the reactor time that is charged for a turn that ended at `end_time`.
+    /// Returns the reactor time that is charged for the turn: its counted work, or half of `duration`
+    /// if that is more. A duration alone would include preemptions, which are not the database's fault.
     #[inline]
-    pub fn compute_cost(&self, end_time: Instant) -> Duration {
-        (end_time - self.start_time).clamp(*TURN_COSTS.start(), *TURN_COSTS.end())
+    pub fn compute_cost(&self, duration: Duration) -> Duration {
+        let work_ns = (self.input_cost_bytes + self.response_cost_bytes) / BYTES_PER_NS;
+        (MIN_TURN_COST + Duration::from_nanos(work_ns as u64)).max(duration / 2)
     }
 
     /// Uses up the quantum if the turn has taken as long as sending it would.
