@@ -7,6 +7,7 @@ mod file_watcher;
 mod http;
 mod log_queue;
 mod process;
+mod process_list;
 mod process_marker;
 mod security;
 
@@ -15,5 +16,6 @@ pub use data_directory::{claim_directory, list_directory_entries};
 pub use http::create_monitoring_router;
 pub use log_queue::LogQueue;
 pub use process::ProcessSignals;
-pub use process_marker::{PROCESS_MARKER_PREFIX, ProcessMarker};
+pub use process_list::{has_process, move_markers_to_list};
+pub use process_marker::{PROCESS_MARKER_PREFIX, ProcessMarker, SERVER_LOCATION_PREFIX};
 pub use security::{SecurityConfig, secure_node_environment};

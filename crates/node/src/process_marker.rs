@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A process presents its id only after the marker is in every store of the bucket. Any one of
 //!   them may be a copy.
-//! - Only ids that were found stay cached, so the markers in the store bound the cache.
+//! - Only ids that were found stay cached, so it grows by one per process of the cluster.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -18,7 +18,11 @@ use pagestore_types::{ApiError, ClusterId, ProcessId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+use crate::has_process;
+
 pub const PROCESS_MARKER_PREFIX: &str = "processes/";
+/// Followed by a server id, it has the store location with which a controller last accepted that server.
+pub const SERVER_LOCATION_PREFIX: &str = "servers/";
 
 /// Concurrent connections with one id share a request.
 type Verification = Shared<BoxFuture<'static, Result<(), ApiError>>>;
@@ -32,7 +36,7 @@ pub struct ProcessMarker {
     verifications: Arc<Mutex<BTreeMap<ProcessId, Verification>>>,
 }
 
-fn get_marker_key(process_id: ProcessId) -> String {
+pub(crate) fn get_marker_key(process_id: ProcessId) -> String {
     format!("{PROCESS_MARKER_PREFIX}{process_id}")
 }
 
@@ -69,10 +73,11 @@ impl ProcessMarker {
         let verifications = self.verifications.clone();
         let task = self.runtime.spawn(async move {
             let key = &get_marker_key(peer_id);
-            let reads =
-                bucket.split_into_stores().map(|(_, store)| async move { store.get(key).await });
+            let reads = bucket
+                .split_into_stores()
+                .map(|(_, store)| async move { has_process(&store, peer_id).await });
             let error = match try_join_all(reads).await {
-                Ok(markers) if markers.iter().all(Option::is_some) => return Ok(()),
+                Ok(results) if !results.contains(&false) => return Ok(()),
                 Ok(_) => ApiError::permission_denied(format!(
                     "the nodes use different object stores: a store of cluster {cluster_id} has \
                      no object {key:?}, so one of them is configured with another cluster's \

@@ -129,16 +129,15 @@ async fn list_journal_leaks(testbed: &Testbed) -> Result<Vec<String>> {
     Ok(leaks)
 }
 
-/// Tombstones, log headers and final seals are fences, and stay. So do controllers' markers.
+/// Tombstones, log headers and final seals are fences, and stay.
 async fn list_object_leaks(bucket: &Bucket) -> Result<Vec<String>> {
     let mut leaks = Vec::new();
     let mut keys_by_log = BTreeMap::<String, Vec<String>>::new();
     for object in bucket.list("").await? {
         let is_expected = match object.key.split('/').collect::<Vec<_>>()[..] {
-            ["cluster"]
-            | ["processes", _]
+            ["cluster" | "process-list"]
             | ["catalog" | "catalog-backup", ..]
-            | ["log-servers", _]
+            | ["log-servers" | "servers", _]
             | ["logs", _, "header"] => true,
             ["logs", log_id, ..] => {
                 keys_by_log.entry(log_id.to_owned()).or_default().push(object.key.clone());

@@ -1,10 +1,12 @@
 //! Background work that reclaims storage. Nothing waits for it, and the store budget paces it.
 
+mod imports;
 mod logs;
 mod orphans;
 mod purges;
 mod retention;
 
 pub(crate) use self::{
-    logs::LogCleaner, orphans::OrphanScanner, purges::Purger, retention::RetentionScanner,
+    imports::ImportCleaner, logs::LogCleaner, orphans::OrphanScanner, purges::Purger,
+    retention::RetentionScanner,
 };

@@ -9,7 +9,9 @@ use std::{
 
 use futures::{StreamExt, stream};
 use pagestore_bucket::Bucket;
-use pagestore_node::{PROCESS_MARKER_PREFIX, ProcessMarker};
+use pagestore_node::{
+    PROCESS_MARKER_PREFIX, ProcessMarker, SERVER_LOCATION_PREFIX, has_process, move_markers_to_list,
+};
 use pagestore_protocol::{StoreBinding, control::StoredHeartbeat};
 use pagestore_types::{ApiError, LogId, ProcessId};
 use parking_lot::Mutex;
@@ -51,14 +53,17 @@ impl OrphanScanner {
     }
 
     pub async fn run_scans(self: Arc<Self>) {
-        let mut candidates = Candidates::new();
+        let (mut candidates, mut marker_ids) = (Candidates::new(), BTreeSet::new());
         loop {
             candidates = self.scan_logs(candidates).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot scan for orphan logs");
                 Candidates::new()
             });
-            if let Err(error) = self.sweep_process_objects().await {
-                tracing::warn!(%error, "cannot remove the objects of ended processes");
+            match self.sweep_process_objects(&marker_ids).await {
+                Ok(remaining_ids) => marker_ids = remaining_ids,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot remove the objects of ended processes")
+                }
             }
             sleep(SCAN_INTERVAL).await;
         }
@@ -117,17 +122,37 @@ impl OrphanScanner {
         ))
     }
 
-    /// The markers of controllers stay, because clients present their ids long afterwards.
-    async fn sweep_process_objects(&self) -> Result<(), ApiError> {
+    /// Returns the markers that belong to no server. Those among `previous_ids` are moved to the
+    /// process list, since a starting server would have registered by now.
+    async fn sweep_process_objects(
+        &self,
+        previous_ids: &BTreeSet<ProcessId>,
+    ) -> Result<BTreeSet<ProcessId>, ApiError> {
+        let mut remaining_ids = BTreeSet::new();
         for (_, store) in self.term.bucket.split_into_stores() {
-            self.sweep_process_objects_in(&store).await?;
+            let mut ids = self.sweep_process_objects_in(&store).await?;
+            remaining_ids.extend(ids.extract_if(.., |id| !previous_ids.contains(id)));
+            move_markers_to_list(&store, &ids).await?;
         }
-        Ok(())
+        self.sweep_location_records().await?;
+        Ok(remaining_ids)
     }
 
-    async fn sweep_process_objects_in(&self, store: &Bucket) -> Result<(), ApiError> {
+    /// A server stores its record after it has registered, so the catalog is read second.
+    async fn sweep_location_records(&self) -> Result<(), ApiError> {
+        let Term { bucket, catalog, .. } = &self.term;
+        let objects = bucket.list(SERVER_LOCATION_PREFIX).await?;
+        let mut keys: BTreeSet<_> = objects.into_iter().map(|object| object.key).collect();
+        for id in catalog.get_state().servers.keys() {
+            keys.remove(&format!("{SERVER_LOCATION_PREFIX}{id}"));
+        }
+        Ok(bucket.delete(&Vec::from_iter(keys)).await?)
+    }
+
+    /// Removes the objects of ended servers, and returns the markers that belong to no server.
+    async fn sweep_process_objects_in(&self, store: &Bucket) -> Result<Vec<ProcessId>, ApiError> {
         let markers = list_process_objects(store, PROCESS_MARKER_PREFIX).await?;
-        if !markers.keys().any(|&id| ProcessId::from(id) == self.marker.get_process_id()) {
+        if !has_process(store, self.marker.get_process_id()).await? {
             tracing::warn!("storing this controller's process marker again, because it is missing");
             self.marker.store_marker().await?;
         }
@@ -135,10 +160,13 @@ impl OrphanScanner {
         let state = self.term.catalog.get_state();
         let has_ended =
             |id| state.has_log_ended(id) || self.unlisted_trimmed_ids.lock().contains(&id);
+        let other_ids = markers.keys().filter(|&&id| !has_ended(id) && !is_registered(&state, id));
+        let other_ids = other_ids.map(|&id| ProcessId::from(id)).collect();
         let ended_keys: Vec<_> = (markers.into_iter().chain(heartbeats))
             .filter_map(|(log_id, key)| has_ended(log_id).then_some(key))
             .collect();
-        Ok(store.delete(&ended_keys).await?)
+        store.delete(&ended_keys).await?;
+        Ok(other_ids)
     }
 }
 

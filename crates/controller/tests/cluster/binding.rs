@@ -228,3 +228,24 @@ async fn a_controller_on_a_copy_cannot_drain_a_log_server_that_reaches_it() {
     sleep(Duration::from_secs(20)).await;
     cluster.call_controller::<LogServerInfo>(CONTROLLER, drain).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_route_of_a_former_controller_works_after_its_marker_is_removed() {
+    let mut cluster = Cluster::start(0).await;
+    let former_id = cluster.connect(CONTROLLER).await.unwrap().get_peer_id();
+    for index in 0..3000 {
+        cluster.store.set_object(&format!("processes/{}", LogId(index)), "");
+    }
+    cluster.restart_controller().await;
+    wait_until(async || cluster.store.list_keys("processes/").is_empty()).await;
+    assert!(cluster.store.get_object("process-list").unwrap().len() < 20_000);
+
+    cluster.start_server(0);
+    sleep(Duration::from_secs(1)).await;
+    cluster.crash_controller(CONTROLLER);
+    let (environment, token) =
+        (Environment::simulated(&cluster.network, "client"), ADMIN_TOKEN.into());
+    Connection::connect_with_process_id(&environment, "server-0:1", &token, former_id)
+        .await
+        .unwrap();
+}

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use pagestore_manifest::{get_layer_prefix, get_manifest_key};
-use pagestore_protocol::control::{ServerRequest, ServerState};
-use pagestore_types::Lsn;
+use pagestore_protocol::control::{CreateOptions, DatabaseUpdate, ServerRequest, ServerState};
+use pagestore_types::{Commit, Lsn, WriterToken};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -73,5 +73,30 @@ async fn the_marker_and_the_stored_heartbeat_of_an_ended_process_are_removed() {
     cluster.kill_server(0).await;
     cluster.wait_for_state(0, ServerState::Down).await;
     wait_until(async || keys.iter().all(|key| cluster.store.get_object(key).is_none())).await;
-    assert_eq!(cluster.store.list_keys("processes/").len(), 2);
+    let expected = [format!("processes/{}", cluster.get_server(1).await.log_id)];
+    wait_until(async || cluster.store.list_keys("processes/") == expected).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_is_deleted_only_once_it_is_abandoned() {
+    let cluster = Cluster::start(1).await;
+    let mut ids = Vec::new();
+    for name in ["empty", "resumable", "published"] {
+        let options = CreateOptions { import_key: Some("source".into()), ..Default::default() };
+        ids.push(cluster.client.create_database(parse_name(name), options).await.unwrap().id);
+    }
+    let database = cluster.client.open_database(ids[1]).await.unwrap();
+    let epoch = database.open_epoch(WriterToken(1)).await.unwrap().epoch;
+    let commit =
+        Commit { previous_lsn: Lsn::ZERO, lsn: Lsn(1), page_count: 1, batches: Vec::new() };
+    database.commit(epoch, commit).await.unwrap();
+    let update = DatabaseUpdate { publish: true, ..Default::default() };
+    cluster.client.update_database(ids[2], update).await.unwrap();
+
+    sleep(Duration::from_secs(25 * 60)).await;
+    let mut results = Vec::new();
+    for id in ids {
+        results.push(cluster.client.get_database(id).await.is_ok());
+    }
+    assert_eq!(results, [false, true, true]);
 }
