@@ -6,7 +6,7 @@ use pagestore_protocol::{
     Principal, Request, Response,
     control::{ControllerRequest, DatabaseSelector},
 };
-use pagestore_types::ApiError;
+use pagestore_types::{ApiError, ErrorCode};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -17,6 +17,25 @@ use crate::{
 
 /// An operation that has been recorded continues after this, and a repeated request joins it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Leader {
+    /// A controller has no local state, so it cannot tell a new cluster from a wrong, empty store.
+    /// Until a server has joined, it therefore does not claim that a database is absent.
+    fn check_cluster_established(&self) -> Result<(), ApiError> {
+        let state = self.catalog.get_state();
+        if state.servers.is_empty()
+            && state.databases.is_empty()
+            && state.retired_logs.is_empty()
+            && state.trimmed_logs.is_empty()
+        {
+            return Err(ApiError::unavailable(
+                "no server has joined this controller's cluster yet; start a server, or, if the cluster \
+                 exists, correct the controller's s3_endpoints and s3_bucket",
+            ));
+        }
+        Ok(())
+    }
+}
 
 impl Node {
     pub async fn handle_request(
@@ -35,6 +54,9 @@ impl Node {
             self.dispatch_request(&leader, principal, lookup_permits, *request),
         );
         let result = match leader.term_ended.run_until_cancelled(Box::pin(dispatch)).await {
+            Some(Ok(Err(error))) if error.code == ErrorCode::DatabaseNotFound => {
+                leader.check_cluster_established().and(Err(error))
+            }
             Some(Ok(result)) => result,
             Some(Err(_)) => Err(ApiError::unavailable(format!(
                 "the request has not finished within {REQUEST_TIMEOUT:?}"
@@ -63,6 +85,9 @@ impl Node {
                 GetDatabase { database, .. } => leader.routes.add_route_hint(refusal, database),
                 _ => refusal,
             })?;
+        }
+        if matches!(request, GetDatabase { .. } | ListDatabases { .. }) {
+            leader.check_cluster_established()?;
         }
         match request {
             CreateDatabase { name, options } => {

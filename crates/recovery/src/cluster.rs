@@ -11,10 +11,13 @@ use pagestore_platform::Environment;
 use pagestore_types::{
     ClusterId, DatabaseId, Generation, LogId, Lsn, Secret, envelope::FormatLevel,
 };
+use tokio::sync::OnceCell;
 
-use crate::{Finding, Outcome, RecoveryError, database::DatabaseRecovery};
+use crate::{
+    Finding, Outcome, RecoveryError, branch_index::BranchIndex, database::DatabaseRecovery,
+};
 
-const DATABASE_CONCURRENCY: usize = 64;
+pub(crate) const DATABASE_CONCURRENCY: usize = 64;
 const LOG_CONCURRENCY: usize = 8;
 
 /// What the sealed logs hold.
@@ -42,6 +45,8 @@ pub struct ClusterRecovery {
     environment: Environment,
     /// Replaced objects are kept under this prefix.
     copy_prefix: String,
+    /// Loaded when the first manifest is rebuilt.
+    branch_index: OnceCell<BranchIndex>,
 }
 
 impl ClusterRecovery {
@@ -58,7 +63,14 @@ impl ClusterRecovery {
         let stored_logs = access_logs(&bucket);
         let bucket = if is_dry_run { bucket.with_writes_in_memory() } else { bucket };
         let copy_prefix = format!("replaced/{}/", environment.get_wall_time().0);
-        Self { logs: access_logs(&bucket), bucket, stored_logs, environment, copy_prefix }
+        Self {
+            logs: access_logs(&bucket),
+            bucket,
+            stored_logs,
+            environment,
+            copy_prefix,
+            branch_index: OnceCell::new(),
+        }
     }
 
     /// Returns no finding if the cluster is intact.
@@ -205,6 +217,10 @@ impl ClusterRecovery {
 
     async fn salvage_log(&self, log_id: LogId) -> Result<Option<SalvageReport>, LogError> {
         self.logs.salvage_log(log_id, "unknown".parse().expect("the id is valid")).await
+    }
+
+    pub(crate) async fn load_branch_index(&self) -> Result<&BranchIndex, RecoveryError> {
+        self.branch_index.get_or_try_init(|| BranchIndex::load(&self.bucket)).await
     }
 
     pub(crate) async fn keep_copy(&self, key: &str) -> Result<(), RecoveryError> {

@@ -7,6 +7,7 @@
 //! - A dry run is the same code on a bucket handle that keeps its writes in memory. Only logs that
 //!   are on log servers are really sealed, as the next start would do.
 
+mod branch_index;
 mod cluster;
 mod database;
 mod error;

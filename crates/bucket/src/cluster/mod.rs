@@ -142,6 +142,7 @@ async fn complete_cluster(
         Some(stored) => stored,
         None if is_existing_cluster => return Err(first_store.create_missing_marker_error()),
         None => {
+            tracing::warn!("the object store is empty, so a new cluster is created");
             first_store
                 .create_marker(ClusterId(first_store.environment.generate_u128()), initial_level)
                 .await?

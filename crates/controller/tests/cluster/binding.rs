@@ -249,3 +249,26 @@ async fn the_route_of_a_former_controller_works_after_its_marker_is_removed() {
         .await
         .unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_on_an_empty_store_denies_no_database_and_names_the_cause() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let mut empty = Cluster::with_parts(cluster.network.clone(), MemoryStore::new());
+    empty.start_controller(STANDBY).await;
+    empty.get_controller(STANDBY).wait_until_active().await;
+    let lookup = ControllerRequest::create_lookup(counter.id);
+    let error = empty.call_controller::<DatabaseInfo>(STANDBY, lookup).await.unwrap_err();
+    assert!(error.is_retryable() && error.message.contains("s3_endpoints"), "{error}");
+
+    let create_client = || {
+        let environment = Environment::simulated(&cluster.network, "client");
+        let urls = format!("{STANDBY}:1,{CONTROLLER}:1");
+        Client::new(ClientConfig { environment, ..ClientConfig::new(&urls, ADMIN_TOKEN) }).unwrap()
+    };
+    create_client().open_database(parse_name("orders")).await.unwrap();
+    assert_eq!(create_client().list_all_databases(false).await.unwrap().len(), 1);
+    counter.verify().await;
+    create_client().delete_database(parse_name("orders")).await.unwrap();
+    assert!(cluster.client.get_database(counter.id).await.is_err());
+}
