@@ -16,8 +16,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use hdrhistogram::Histogram;
 use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_commit_log::{
-    BackgroundServices, CommitLog, CommitPart, Coverage, DurabilityTicket, LogConfig, LogEntry,
-    LogError, LogPayload, LogRecovery, RecoveredEntry,
+    CommitLog, CommitPart, Coverage, DurabilityTicket, IoRuntime, LogConfig, LogEntry, LogError,
+    LogPayload, LogRecovery, LogRuntimes, RecoveredEntry,
 };
 use pagestore_object_server::{FaultAction, FaultRule, ObjectServer, ObjectServerConfig};
 use pagestore_platform::Environment;
@@ -236,12 +236,21 @@ fn main() -> Result<(), Box<dyn Error>> {
     let connect = || Bucket::connect(&BucketConfig::new(&endpoint, "example", "example-secret"));
 
     let buckets = [connect()?, connect()?];
-    let log = foreground.block_on(CommitLog::create_with_background(
+    let log = foreground.block_on(CommitLog::create_with_runtimes(
         buckets[0].clone(),
         Environment::system(),
         "example".parse()?,
         options.create_log_config(),
-        BackgroundServices { runtime: background.handle().clone(), bucket: buckets[1].clone() },
+        LogRuntimes {
+            segments: IoRuntime {
+                runtime: foreground.handle().clone(),
+                bucket: buckets[0].clone(),
+            },
+            background: IoRuntime {
+                runtime: background.handle().clone(),
+                bucket: buckets[1].clone(),
+            },
+        },
     ))?;
     let small_load = Load {
         name: "small",

@@ -30,6 +30,6 @@ pub use entry::{CommitPart, Coverage, LogEntry, LogPayload, RecoveredEntry};
 pub use error::{LogClosed, LogError};
 pub use format::{LogHeader, LogState, ObjectDescription, describe_object, is_log_object};
 pub use owner::{
-    BackgroundServices, CommitLog, DurabilityTicket, LogStatistics, ReplicationServices,
+    CommitLog, DurabilityTicket, IoRuntime, LogRuntimes, LogStatistics, ReplicationServices,
 };
 pub use recovery::{DamagedObject, EntryReader, LogRecovery, SalvageReport, SalvagedDatabase};

@@ -109,18 +109,30 @@ impl Failpoints {
         Box::pin(self.perform_action(name, database_id)).await
     }
 
+    /// Returns whether [`Self::reach`] would perform an action.
+    pub fn is_armed(&self, name: &'static str, database_id: Option<DatabaseId>) -> bool {
+        self.registry.is_any_armed.load(Ordering::Relaxed)
+            && self.find_armed(name, database_id).is_some()
+    }
+
+    fn find_armed(
+        &self,
+        name: &str,
+        database_id: Option<DatabaseId>,
+    ) -> Option<Arc<ArmedFailpoint>> {
+        let is_match = |failpoint: &&Arc<ArmedFailpoint>| {
+            failpoint.name == name
+                && (failpoint.database_id.is_none() || failpoint.database_id == database_id)
+        };
+        self.registry.armed.lock().iter().find(is_match).cloned()
+    }
+
     async fn perform_action(
         &self,
         name: &'static str,
         database_id: Option<DatabaseId>,
     ) -> Result<(), InjectedFailure> {
-        let is_match = |failpoint: &&Arc<ArmedFailpoint>| {
-            failpoint.name == name
-                && (failpoint.database_id.is_none() || failpoint.database_id == database_id)
-        };
-        let Some(failpoint) = self.registry.armed.lock().iter().find(is_match).cloned() else {
-            return Ok(());
-        };
+        let Some(failpoint) = self.find_armed(name, database_id) else { return Ok(()) };
         failpoint.hit_count.send_modify(|hit_count| *hit_count += 1);
         match failpoint.action {
             FailpointAction::Fail => return Err(InjectedFailure { name }),

@@ -12,18 +12,28 @@ use crate::set_affinity;
 /// Single-threaded runtimes, each on its own thread. Dropping it stops them without waiting.
 pub struct Reactors {
     runtimes: Vec<Handle>,
-    _lifetime: watch::Sender<()>,
+    lifetime: watch::Sender<()>,
 }
 
 impl Reactors {
     /// Starts `count` reactors. `select_cpu` maps an index to the CPU that its reactor is pinned to.
     pub fn start(count: usize, select_cpu: impl Fn(usize) -> Option<usize>) -> io::Result<Self> {
         let lifetime = watch::Sender::new(());
-        let start = |index| start_reactor(index, select_cpu(index), lifetime.subscribe());
-        Ok(Self {
-            runtimes: (0..count).map(start).collect::<io::Result<_>>()?,
-            _lifetime: lifetime,
-        })
+        let start = |index| {
+            let cpu = select_cpu(index);
+            let pin_thread = move || cpu.into_iter().for_each(|cpu| set_affinity(None, &[cpu]));
+            start_event_loop(format!("reactor-{index}"), pin_thread, lifetime.subscribe())
+        };
+        Ok(Self { runtimes: (0..count).map(start).collect::<io::Result<_>>()?, lifetime })
+    }
+
+    /// Starts a further single-threaded runtime that stops with the reactors.
+    pub(crate) fn start_companion(
+        &self,
+        name: &str,
+        prepare_thread: impl FnOnce() + Send + 'static,
+    ) -> io::Result<Handle> {
+        start_event_loop(name.to_owned(), prepare_thread, self.lifetime.subscribe())
     }
 
     pub fn get_runtimes(&self) -> &[Handle] {
@@ -31,15 +41,15 @@ impl Reactors {
     }
 }
 
-fn start_reactor(
-    index: usize,
-    cpu: Option<usize>,
+fn start_event_loop(
+    name: String,
+    prepare_thread: impl FnOnce() + Send + 'static,
     mut lifetime: watch::Receiver<()>,
 ) -> io::Result<Handle> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
-    thread::Builder::new().name(format!("reactor-{index}")).spawn(move || {
-        cpu.into_iter().for_each(|cpu| set_affinity(None, &[cpu]));
+    thread::Builder::new().name(name).spawn(move || {
+        prepare_thread();
         // Nothing is ever sent, so `changed` returns when the sender is dropped.
         let _ = runtime.block_on(lifetime.changed());
         runtime.shutdown_background();

@@ -9,7 +9,7 @@ use crate::{
     cpu_plan::CpuPlan,
     executor::{PoolConfig, WorkerPool},
     list_allowed_cpus, set_affinity,
-    thread_priority::lower_thread_priority,
+    thread_priority::{lower_thread_priority, shorten_time_slice},
 };
 
 /// For name resolution. Disk calls have threads of their own.
@@ -52,10 +52,12 @@ fn count_usable_cpus() -> usize {
 /// The threads of a server. Dropping it tells them to exit, and waits for none, since one may be stuck.
 ///
 /// - Each *reactor* is a single-threaded runtime on its own thread, for connections and reads.
+/// - The *log* runtime is one thread that writes segments. It preempts the executors, whose CPUs it shares.
 /// - The *foreground* executor is for short, latency-sensitive work that belongs to no connection.
 /// - The *background* executor runs at low scheduling priority.
 pub struct Runtimes {
     reactors: Reactors,
+    log_runtime: Handle,
     reserve_reactor_count: usize,
     service_cpus: Vec<usize>,
     /// Of the foreground and the background executor.
@@ -106,7 +108,12 @@ impl Runtimes {
                 .get_runtime()
                 .spawn(plan.lend_idle_cpus(reactors.get_runtimes().to_vec(), pools.clone()));
         }
-        Ok(Self { reactors, reserve_reactor_count, service_cpus, pools })
+        let log_cpus = service_cpus.clone();
+        let log_runtime = reactors.start_companion("log", move || {
+            set_affinity(None, &log_cpus);
+            shorten_time_slice();
+        })?;
+        Ok(Self { reactors, log_runtime, reserve_reactor_count, service_cpus, pools })
     }
 
     /// Returns how many of the last reactors share their CPU with the executors.
@@ -121,6 +128,10 @@ impl Runtimes {
 
     pub fn get_reactors(&self) -> &[Handle] {
         self.reactors.get_runtimes()
+    }
+
+    pub fn get_log_runtime(&self) -> &Handle {
+        &self.log_runtime
     }
 
     pub fn get_foreground(&self) -> Executor {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rustix::process::setpriority_process;
+use rustix::process::{getpriority_process, setpriority_process};
 
 /// About a tenth of the CPU share of a reactor, so that flushes still advance on a saturated core.
 const BACKGROUND_NICE_VALUE: i32 = 10;
@@ -21,5 +21,25 @@ pub fn set_idle_thread_priority() {
     // SAFETY: `sched_param` is plain data, for which zero is the value that this policy requires.
     if unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } != 0 {
         tracing::debug!(error = %io::Error::last_os_error(), "kept the scheduling policy of a thread");
+    }
+}
+
+/// Gives the calling thread the shortest time slice, with which it preempts a thread of equal priority
+/// when it wakes up. That needs no privilege. Kernels before Linux 6.12 ignore it.
+pub(crate) fn shorten_time_slice() {
+    const MIN_SLICE_NS: u64 = 100_000;
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: 0,
+        sched_nice: getpriority_process(Some(rustix::thread::gettid())).unwrap_or(0),
+        sched_priority: 0,
+        sched_runtime: MIN_SLICE_NS,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel reads `attributes.size` bytes from a value of that size, and keeps no pointer.
+    if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } != 0 {
+        tracing::debug!(error = %io::Error::last_os_error(), "kept the time slice of a thread");
     }
 }

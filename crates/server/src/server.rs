@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::wait_for_cluster;
 use pagestore_commit_log::{
-    BackgroundServices, CommitLog, LogError, LogRecovery, ReplicationServices,
+    CommitLog, IoRuntime, LogError, LogRecovery, LogRuntimes, ReplicationServices,
 };
 use pagestore_node::{
     Acceptor, AuthenticatedConnection, ProcessMarker, close_with_error, create_monitoring_router,
@@ -269,20 +269,30 @@ async fn start_storage(
     token: SharedSecret,
     resources: StorageResources,
 ) -> Result<(CommitLog, Arc<ProcessMarker>, Arc<StorageEngine>), ServerError> {
-    let StorageResources { log_bucket, bucket, background_bucket, disk, foreground, background } =
-        resources;
+    let StorageResources {
+        log_bucket,
+        log_runtime,
+        bucket,
+        background_bucket,
+        disk,
+        foreground,
+        background,
+    } = resources;
     let cluster_id = wait_for_cluster(&bucket, &environment).await?;
     let mut backoff =
         Backoff::new(&environment, Duration::from_millis(100), Duration::from_secs(1));
     let log = loop {
-        let create_log = CommitLog::create_with_background(
-            log_bucket.clone(),
+        let create_log = CommitLog::create_with_runtimes(
+            bucket.clone(),
             environment.clone(),
             settings.id.clone(),
             settings.log.clone(),
-            BackgroundServices {
-                runtime: background.get_runtime().clone(),
-                bucket: background_bucket.clone(),
+            LogRuntimes {
+                segments: IoRuntime { runtime: log_runtime.clone(), bucket: log_bucket.clone() },
+                background: IoRuntime {
+                    runtime: background.get_runtime().clone(),
+                    bucket: background_bucket.clone(),
+                },
             },
         );
         match create_log.await {

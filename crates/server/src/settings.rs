@@ -19,8 +19,8 @@ pub(crate) const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
 /// Connection buffers and waiting requests may use these fractions of the memory limit.
 const BUFFER_MEMORY_DIVISOR: u64 = 16;
 const WAIT_MEMORY_DIVISOR: u64 = 32;
-/// So may the segments of the commit log that no checkpoint covers.
-const LOG_TAIL_MEMORY_DIVISOR: u64 = 16;
+/// A checkpoint of the commit log starts when its segments take this fraction, or earlier.
+const CHECKPOINT_MEMORY_DIVISOR: u64 = 128;
 
 /// The resolved settings of a server.
 #[derive(Clone, Debug)]
@@ -60,6 +60,8 @@ pub struct ServerSettings {
 impl ServerSettings {
     /// Returns the default settings for the given resource limits.
     pub fn new(id: ServerId, memory_bytes: u64, local_disk_bytes: u64) -> Self {
+        let (storage, log) =
+            (StorageConfig::new(memory_bytes, local_disk_bytes), LogConfig::default());
         Self {
             id,
             zone: None,
@@ -76,11 +78,14 @@ impl ServerSettings {
             balance_threshold: None,
             reserve_reactor_count: 0,
             enable_failpoints: false,
-            storage: StorageConfig::new(memory_bytes, local_disk_bytes),
             log: LogConfig {
-                max_tail_bytes: memory_bytes / LOG_TAIL_MEMORY_DIVISOR,
-                ..LogConfig::default()
+                max_tail_bytes: memory_bytes / 16,
+                checkpoint_tail_bytes: log
+                    .checkpoint_tail_bytes
+                    .min(memory_bytes / CHECKPOINT_MEMORY_DIVISOR),
+                ..log
             },
+            storage,
         }
     }
 }
@@ -97,10 +102,12 @@ pub struct ServerServices {
 
 /// What the commit log and the storage engine run on.
 pub struct StorageResources {
-    /// For the commit log alone, so that a segment never waits for a new connection in a burst of
+    /// For the segments of the commit log, so that none waits for a new connection in a burst of
     /// other requests.
     pub log_bucket: Bucket,
-    /// For manifests and the reads that clients wait for.
+    /// Writes those segments, to log servers or through `log_bucket`.
+    pub log_runtime: Handle,
+    /// For manifests, bulk packs and the reads that clients wait for.
     pub bucket: Bucket,
     /// A separate connection pool for uploads and downloads of whole layers.
     pub background_bucket: Bucket,

@@ -268,6 +268,7 @@ async fn run_server(
         listener: process.environment.network.listen(address).await?,
         reactors: vec![Handle::current()],
         storage: StorageResources {
+            log_runtime: Handle::current(),
             log_bucket: bucket.clone(),
             background_bucket: bucket.clone(),
             bucket,

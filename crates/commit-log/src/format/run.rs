@@ -10,7 +10,7 @@ use super::ObjectName;
 use crate::Coverage;
 
 /// Identifies the entries of one generation of one database.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct StreamId {
     pub database_id: DatabaseId,
     pub generation: Generation,

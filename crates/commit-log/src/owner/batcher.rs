@@ -11,11 +11,9 @@
 //!
 //! The queues hold what callers have appended, so the callers' memory budget bounds them.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::{
@@ -154,7 +152,7 @@ pub(super) struct Batcher {
     config: LogConfig,
     senders: SenderClassifier,
     tail_bytes: u64,
-    backlogs: BTreeMap<StreamId, StreamBacklog>,
+    backlogs: FxHashMap<StreamId, StreamBacklog>,
     segment_pacer: Pacer,
     segment_queue: VecDeque<SegmentItem>,
     bulk_pacer: Pacer,
@@ -175,7 +173,7 @@ impl Batcher {
             config: config.clone(),
             senders: SenderClassifier::new(config),
             tail_bytes: 0,
-            backlogs: BTreeMap::new(),
+            backlogs: FxHashMap::default(),
             segment_pacer: Pacer::new(config.segment_policy),
             segment_queue: VecDeque::new(),
             bulk_pacer: Pacer::new(config.bulk_policy),
@@ -343,8 +341,8 @@ impl Batcher {
 
     /// Marks the backlogs of `stream` and its lower generations as covered.
     pub fn mark_covered(&mut self, stream: StreamId) {
-        for (_, backlog) in self.backlogs.range_mut(stream.get_generation_range()) {
-            backlog.is_covered = true;
+        for (other, backlog) in &mut self.backlogs {
+            backlog.is_covered |= stream.get_generation_range().contains(other);
         }
     }
 

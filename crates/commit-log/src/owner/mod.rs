@@ -43,7 +43,9 @@ use self::{
     replication::run_placement, shared::SharedState, writer::Writer,
 };
 pub use self::{
-    ledger::LogStatistics, replication::ReplicationServices, shared::BackgroundServices,
+    ledger::LogStatistics,
+    replication::ReplicationServices,
+    shared::{IoRuntime, LogRuntimes},
     ticket::DurabilityTicket,
 };
 use crate::{
@@ -91,26 +93,28 @@ impl CommitLog {
         server_id: ServerId,
         config: LogConfig,
     ) -> Result<Self, LogError> {
-        let background = BackgroundServices { runtime: Handle::current(), bucket: bucket.clone() };
-        Self::create_with_background(bucket, environment, server_id, config, background).await
+        let current = IoRuntime { runtime: Handle::current(), bucket: bucket.clone() };
+        let runtimes = LogRuntimes { segments: current.clone(), background: current };
+        Self::create_with_runtimes(bucket, environment, server_id, config, runtimes).await
     }
 
-    /// Like [`Self::create`], but checkpoints and merges copy their data in `background`.
-    pub async fn create_with_background(
+    /// Like [`Self::create`], but segments are written and data is copied on `runtimes`.
+    pub async fn create_with_runtimes(
         bucket: Bucket,
         environment: Environment,
         server_id: ServerId,
         config: LogConfig,
-        background: BackgroundServices,
+        runtimes: LogRuntimes,
     ) -> Result<Self, LogError> {
         let header = create_header(&bucket, &environment, server_id).await?;
         let recovery = LogRecovery::new(bucket.clone(), environment.clone());
         let log_id = header.header.log_id;
-        let shared = Arc::new(SharedState::new(log_id, config, environment, bucket, background));
+        let shared = Arc::new(SharedState::new(log_id, config, environment, bucket, runtimes));
         let (confirmer, confirmer_task) = Confirmer::new(shared.clone());
         let (commands, command_receiver) = mpsc::channel(1);
         let mut tasks = JoinSet::new();
-        tasks.spawn(supervise_task(&shared, Writer::new(shared.clone()).run(command_receiver)));
+        let writer = Writer::new(shared.clone()).run(command_receiver);
+        tasks.spawn_on(supervise_task(&shared, writer), &shared.runtimes.segments.runtime);
         tasks.spawn(supervise_task(&shared, run_checkpointer(shared.clone(), header, commands)));
         tasks.spawn(supervise_task(&shared, run_merger(shared.clone())));
         tasks.spawn(supervise_task(&shared, confirmer_task));

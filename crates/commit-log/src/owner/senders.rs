@@ -4,8 +4,9 @@
 //! checkpoint has copied them. A database that would take too much of either is sent through packs,
 //! where it waits only for itself.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::{LogConfig, format::StreamId};
@@ -21,8 +22,9 @@ struct SenderUsage {
     /// All appended bytes, each weighted by `exp(-age / RATE_WINDOW)` as of `update_time`.
     recent_bytes: f64,
     update_time: Instant,
-    /// The bytes that went into segments since the last trim.
+    /// The bytes that went into segments since the trim with the number `trim_count`.
     tail_bytes: u64,
+    trim_count: u64,
 }
 
 impl SenderUsage {
@@ -45,13 +47,20 @@ pub(super) struct SegmentLoad {
 
 pub(super) struct SenderClassifier {
     config: LogConfig,
-    /// Each trim removes the streams that have become idle.
-    senders: BTreeMap<StreamId, SenderUsage>,
+    senders: FxHashMap<StreamId, SenderUsage>,
+    trim_count: u64,
+    /// Idle streams are removed whenever the number of streams has doubled.
+    retained_count: usize,
 }
 
 impl SenderClassifier {
     pub fn new(config: &LogConfig) -> Self {
-        Self { config: config.clone(), senders: BTreeMap::new() }
+        Self {
+            config: config.clone(),
+            senders: FxHashMap::default(),
+            trim_count: 0,
+            retained_count: 0,
+        }
     }
 
     /// Records an entry of `byte_count` bytes, and returns whether it is bulk data.
@@ -63,9 +72,13 @@ impl SenderClassifier {
         now: Instant,
     ) -> bool {
         let config = &self.config;
-        let idle_usage = SenderUsage { recent_bytes: 0.0, update_time: now, tail_bytes: 0 };
+        let idle_usage =
+            SenderUsage { recent_bytes: 0.0, update_time: now, tail_bytes: 0, trim_count: 0 };
         let usage = self.senders.entry(stream).or_insert(idle_usage);
         usage.advance_to(now);
+        if usage.trim_count != self.trim_count {
+            (usage.tail_bytes, usage.trim_count) = (0, self.trim_count);
+        }
         let bytes_per_s = usage.recent_bytes / RATE_WINDOW.as_secs_f64();
         let free_tail_bytes = config.max_tail_bytes.saturating_sub(load.tail_bytes);
         let is_bulk = byte_count > config.max_inline_commit_bytes
@@ -84,9 +97,10 @@ impl SenderClassifier {
     }
 
     pub fn record_trim(&mut self, now: Instant) {
-        self.senders.retain(|_, usage| {
-            usage.tail_bytes = 0;
-            now.saturating_duration_since(usage.update_time) < RATE_WINDOW * 8
-        });
+        self.trim_count += 1;
+        if self.senders.len() > 2 * self.retained_count {
+            self.senders.retain(|_, usage| now - usage.update_time < RATE_WINDOW * 8);
+            self.retained_count = self.senders.len();
+        }
     }
 }

@@ -32,11 +32,20 @@ use crate::{LogClosed, LogConfig};
 /// every background thread, and must not stop the trim.
 const BACKGROUND_JOB_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Where checkpoints and merges copy data, away from the threads and connections of commits.
+/// A runtime, with the connections to object storage that it drives.
 #[derive(Clone)]
-pub struct BackgroundServices {
+pub struct IoRuntime {
     pub runtime: Handle,
     pub bucket: Bucket,
+}
+
+/// Where a log does the work that it keeps off the runtime that created it.
+#[derive(Clone)]
+pub struct LogRuntimes {
+    /// Writes the segments. Every commit waits for it, so it should have no other work.
+    pub segments: IoRuntime,
+    /// Copies the data of checkpoints and merges.
+    pub background: IoRuntime,
 }
 
 pub(super) struct SharedState {
@@ -44,7 +53,9 @@ pub(super) struct SharedState {
     pub config: LogConfig,
     pub environment: Environment,
     pub bucket: Bucket,
-    background: BackgroundServices,
+    /// The runtime of `bucket`, which uploads bulk packs.
+    pub foreground: Handle,
+    pub runtimes: LogRuntimes,
     pub replication: OnceLock<ReplicationServices>,
     pub member_health: MemberHealth,
     pub desired_destination: watch::Sender<Destination>,
@@ -69,13 +80,14 @@ impl SharedState {
         config: LogConfig,
         environment: Environment,
         bucket: Bucket,
-        background: BackgroundServices,
+        runtimes: LogRuntimes,
     ) -> Self {
         Self {
             log_id,
             environment,
             bucket,
-            background,
+            foreground: Handle::current(),
+            runtimes,
             replication: OnceLock::new(),
             member_health: MemberHealth::default(),
             desired_destination: watch::Sender::default(),
@@ -103,8 +115,11 @@ impl SharedState {
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
-        let background_job =
-            self.background.runtime.spawn(create_job(self.background.bucket.clone()));
+        let background_job = self
+            .runtimes
+            .background
+            .runtime
+            .spawn(create_job(self.runtimes.background.bucket.clone()));
         let foreground_job = async {
             sleep(BACKGROUND_JOB_TIMEOUT).await;
             AbortOnDropHandle::new(tokio::spawn(create_job(self.bucket.clone()))).await

@@ -156,12 +156,12 @@ impl Writer {
         self.shared.durable_position.send_replace(durable_position);
     }
 
-    /// Encodes in another task, because megabytes of checksumming would delay the segments.
+    /// Uses another runtime, because checksumming and sending megabytes would delay the segments.
     fn start_pack(&mut self, fragments: Vec<PendingFragment>) {
         let sequence = self.shared.ledger.lock().allocate_pack();
         let hedge = self.pack_hedge.hedge.clone();
         let write = write_pack(self.shared.clone(), sequence, fragments, hedge);
-        self.pack_writes.push_back(AbortOnDropHandle::new(tokio::spawn(write)));
+        self.pack_writes.push_back(AbortOnDropHandle::new(self.shared.foreground.spawn(write)));
     }
 
     fn complete_pack(&mut self, pack: StoredPack, result: &PackResult) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
-use pagestore_commit_log::{BackgroundServices, CommitLog, Coverage, LogConfig, LogPayload};
+use pagestore_commit_log::{CommitLog, Coverage, IoRuntime, LogConfig, LogPayload, LogRuntimes};
 use pagestore_platform::FailpointAction;
 use pagestore_types::{DatabaseId, Lsn};
 use tokio::time::{Instant, sleep};
@@ -199,10 +199,11 @@ async fn trim_continues_while_the_background_runtime_makes_no_progress() {
     // No thread drives this runtime.
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     let (bucket, environment) = (fixture.store.connect(), fixture.environment.clone());
-    let background =
-        BackgroundServices { runtime: runtime.handle().clone(), bucket: bucket.clone() };
+    let background = IoRuntime { runtime: runtime.handle().clone(), bucket: bucket.clone() };
     let (server_id, config) = ("server".parse().unwrap(), LogConfig::default());
-    let log = CommitLog::create_with_background(bucket, environment, server_id, config, background);
+    let segments = IoRuntime { runtime: tokio::runtime::Handle::current(), bucket: bucket.clone() };
+    let runtimes = LogRuntimes { segments, background };
+    let log = CommitLog::create_with_runtimes(bucket, environment, server_id, config, runtimes);
     fixture.log = log.await.unwrap();
     fixture.write_commits(FIRST, 1..=3).await;
     advance_until_idle().await;

@@ -406,6 +406,7 @@ async fn run_server(
             authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
             reactors: vec![Handle::current()],
             storage: StorageResources {
+                log_runtime: Handle::current(),
                 log_bucket: bucket.clone(),
                 background_bucket: bucket.clone(),
                 bucket,

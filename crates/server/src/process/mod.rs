@@ -124,6 +124,7 @@ async fn start_server(
         listener,
         reactors: runtimes.get_reactors().to_vec(),
         storage: StorageResources {
+            log_runtime: runtimes.get_log_runtime().clone(),
             log_bucket: Bucket::connect(&config.bucket)?,
             bucket,
             background_bucket: Bucket::connect(&config.bucket)?,

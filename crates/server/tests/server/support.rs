@@ -76,6 +76,7 @@ impl TestServer {
             authenticator: create_authenticator(),
             reactors: vec![Handle::current(); 2],
             storage: StorageResources {
+                log_runtime: Handle::current(),
                 log_bucket: store.connect_as(settings.id.as_str()),
                 bucket: store.connect_as(settings.id.as_str()),
                 background_bucket: store.connect_as(settings.id.as_str()),

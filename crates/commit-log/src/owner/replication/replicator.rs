@@ -83,7 +83,10 @@ impl Replicator {
                 self.candidate = Some(Candidate { destination, catch_up_position, ready });
             }
             ReplicatorCommand::ApplyHeader { destination, trim_position } => {
-                self.tail.trim_segments(trim_position);
+                if trim_position > self.tail.get_first_position() {
+                    let trimmed = self.tail.trim_segments(trim_position);
+                    self.shared.runtimes.background.runtime.spawn(async move { drop(trimmed) });
+                }
                 self.candidate = None;
                 self.set_required(RequiredDestinations { current: destination, next: None });
             }

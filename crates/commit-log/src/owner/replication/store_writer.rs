@@ -54,7 +54,9 @@ impl StoreWriter {
                     (&ObjectName::Segment(position).get_key(shared.log_id), &content);
                 let create =
                     |bucket: Bucket| async move { bucket.create(key, content.clone()).await };
-                hedge.run_request(|| shared.write_checked(&shared.bucket, create)).await
+                hedge
+                    .run_request(|| shared.write_checked(&shared.runtimes.segments.bucket, create))
+                    .await
             };
             self.writes.push_back(write.boxed());
         }

@@ -10,10 +10,11 @@ use crate::run_table::NumberedRun;
 #[derive(Default)]
 pub(super) struct Tail {
     first_position: u64,
-    /// Each segment with its share of `memory_bytes`.
+    /// Each segment, with the value of `pushed_bytes` before it.
     segments: VecDeque<(Bytes, u64)>,
-    /// Includes the ledger's entries for the runs, which outweigh very small commits.
-    memory_bytes: u64,
+    /// The memory of all segments so far. It includes the ledger's entries for the runs, which outweigh
+    /// very small commits.
+    pushed_bytes: u64,
 }
 
 impl Tail {
@@ -26,7 +27,7 @@ impl Tail {
     }
 
     pub fn get_memory_bytes(&self) -> u64 {
-        self.memory_bytes
+        self.segments.front().map_or(0, |(_, earlier_bytes)| self.pushed_bytes - earlier_bytes)
     }
 
     pub fn get_segment(&self, position: u64) -> Option<Bytes> {
@@ -36,13 +37,14 @@ impl Tail {
 
     pub fn push_segment(&mut self, content: Bytes, run_count: usize) {
         let memory_bytes = (content.len() + (run_count + 1) * size_of::<NumberedRun>()) as u64;
-        self.memory_bytes += memory_bytes;
-        self.segments.push_back((content, memory_bytes));
+        self.segments.push_back((content, self.pushed_bytes));
+        self.pushed_bytes += memory_bytes;
     }
 
-    pub fn trim_segments(&mut self, trim_position: u64) {
-        let trimmed = self.segments.drain(..(trim_position - self.first_position) as usize);
-        self.memory_bytes -= trimmed.map(|(_, memory_bytes)| memory_bytes).sum::<u64>();
+    /// Returns the trimmed segments, because freeing them takes long enough to delay commits.
+    pub fn trim_segments(&mut self, trim_position: u64) -> impl Send + use<> {
+        let rest = self.segments.split_off((trim_position - self.first_position) as usize);
         self.first_position = trim_position;
+        std::mem::replace(&mut self.segments, rest)
     }
 }
