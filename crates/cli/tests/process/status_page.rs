@@ -206,3 +206,15 @@ async fn status_page_shows_a_dead_server_and_the_age_of_stale_data() {
     controller.send_signal(Signal::CONT).unwrap();
     browser.wait_until("!isVisible('error')").await;
 }
+
+#[tokio::test]
+#[ignore = "needs ChromeDriver; scripts/test runs it"]
+async fn status_page_shows_a_dead_log_server() {
+    let cluster =
+        TestCluster::start_with(1, |config| config.log_servers = vec![Default::default(); 3]).await;
+    let browser = Browser::open_page(&cluster, &format!("token={}", cluster.token)).await;
+    let active_count = "document.querySelectorAll('#log-servers .state.active').length";
+    browser.wait_until(&format!("isVisible('log-servers') && {active_count} === 3")).await;
+    cluster.processes.get_node(Role::LogServer, 0).kill().await.unwrap();
+    browser.wait_until(&format!("{active_count} === 2")).await;
+}

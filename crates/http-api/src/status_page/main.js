@@ -8,6 +8,7 @@ const RENDER_INTERVAL_MS = 500;
 // A search can read the whole catalog.
 const SEARCH_INTERVAL_MS = 10000;
 const DATABASES_PER_PAGE = 100;
+const NO_REPLICATION = { log_servers: [], replicated_log_count: 0, degraded_log_count: 0, unreplicated_log_count: 0 };
 
 const getElement = (id) => document.getElementById(id);
 const createState = (state) => createHtml("span", { class: `state ${state}` }, state);
@@ -121,7 +122,7 @@ function renderCluster() {
   updateChildren("summary", cluster.isStale() ? "The state of the cluster is unknown." : (summary?.join(" · ") ?? ""));
   renderTable("servers", SERVER_COLUMNS, servers);
   // During an upgrade, the answer may come from a controller that knows no log servers.
-  if (cluster.replication) renderReplication(cluster.replication);
+  renderReplication(cluster.value?.replication ?? NO_REPLICATION);
   renderTable("operations", OPERATION_COLUMNS, operations);
   renderTable("busiest-databases", LOAD_COLUMNS, busiestDatabases ?? []);
   getElement("load").hidden = !busiestDatabases?.length;
