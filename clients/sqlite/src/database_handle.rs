@@ -29,6 +29,8 @@ use crate::{
 
 const FEED_POLL_TIMEOUT: Duration = Duration::from_secs(10);
 const FEED_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A larger response is copied to the cache outside the event loop, which receives the next meanwhile.
+const MAX_INLINE_COPY_BYTES: usize = 256 << 10;
 
 /// The epoch and LSN of a commit of this process, and when it was acknowledged.
 pub type LastCommit = Mutex<Option<((WriterEpoch, Lsn), Instant)>>;
@@ -200,6 +202,7 @@ impl DatabaseHandle {
     }
 
     async fn poll_feed(self: Arc<Self>) {
+        let _work = self.get_runtime().begin_background_work();
         loop {
             // A transaction reports the failure once its `max_lag` is exceeded.
             if self.read_changes(FEED_POLL_TIMEOUT, true).await.is_err() {
@@ -248,10 +251,18 @@ impl DatabaseHandle {
         if self.get_latest_snapshot().history != snapshot.history {
             return Err(Error::DiscardedSnapshot(snapshot.lsn));
         }
-        let contents: Vec<Page> = response.iter().map(Page::from).collect();
-        for (page, content) in pages.into_iter().zip(&contents) {
-            self.cache_page(snapshot, page, content.clone());
+        let is_large = response.content.len() > MAX_INLINE_COPY_BYTES;
+        let cache_pages = move || {
+            let contents: Vec<Page> = response.iter().map(Page::from).collect();
+            for (page, content) in pages.into_iter().zip(&contents) {
+                self.cache_page(snapshot, page, content.clone());
+            }
+            contents
+        };
+        if !is_large {
+            return Ok(cache_pages());
         }
-        Ok(contents)
+        let result = tokio::task::spawn_blocking(cache_pages).await;
+        result.map_err(|_| Error::Internal("a task panicked"))
     }
 }

@@ -6,12 +6,13 @@
 //! | One connection | `open_request`, `connection_state` |
 //! | One file | `database_file`, `transaction`, `write_lock`, `write_prediction`, `prefetch`, `header` |
 //! | Local files | `journal`, `temporary_file`, `vacuum_output` |
-//! | Shared by a process | `process`, `database_handle`, `snapshot_holds`, `page_cache`, `runtime` |
+//! | Shared by a process | `process`, `database_handle`, `snapshot_holds`, `page_cache`, `runtime`, `event_loop` |
 
 mod connection_state;
 mod database_file;
 mod database_handle;
 mod error;
+mod event_loop;
 mod header;
 mod interface;
 mod journal;

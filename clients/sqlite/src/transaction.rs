@@ -199,6 +199,7 @@ impl Transaction {
             }
             Ok((records.finish(), index))
         };
+        let _work = self.database.get_runtime().begin_background_work();
         self.lock.send_commit(header, send, || {
             for (index, reply) in requests {
                 let _ = reply.send(encode_batch(index));

@@ -20,7 +20,7 @@ use crate::{
     error::{Error, Result},
     interface::Connection,
     page_cache::Snapshot,
-    runtime::{BackgroundTask, Completion, PendingResult},
+    runtime::{BackgroundTask, PendingResult},
 };
 
 /// How long a killed or paused process keeps other writers waiting.
@@ -175,7 +175,7 @@ impl WriteLock {
         };
         let mut reservation = connection.wait_interruptibly(start_request(Duration::ZERO)?)??;
         // The first call only asks whether to wait. Later ones pace a server without a queue.
-        let mut skipped_sleep = Some(Completion::create_complete());
+        let mut skipped_sleep = Some(database.get_runtime().create_signaled_completion());
         while reservation.is_none() && connection.invoke_busy_handler(skipped_sleep.take()) {
             let pending = start_request(MAX_QUEUE_WAIT)?;
             while !pending.is_complete() {

@@ -6,8 +6,7 @@
 use std::{
     ffi::{CStr, c_int},
     iter, ptr,
-    sync::{
-        Arc, Weak,
+    sync::{ Weak,
         atomic::{AtomicPtr, Ordering::Relaxed},
     },
 };
@@ -361,7 +360,7 @@ impl Connection {
 
     /// Returns whether the application wants to keep waiting for a lock. SQLite's own handler
     /// sleeps first, until `completion` at the latest.
-    pub fn invoke_busy_handler(self, completion: Option<Arc<Completion>>) -> bool {
+    pub fn invoke_busy_handler(self, completion: Option<Completion>) -> bool {
         let outer_completion = LOCK_COMPLETION.replace(completion);
         // SAFETY: this is the documented use of `SQLITE_FCNTL_BUSYHANDLER`.
         let invoke = |handler: ffi::BusyHandler| unsafe { (handler.function)(handler.argument) };

@@ -7,7 +7,6 @@ use std::{
     cell::RefCell,
     ffi::{CStr, c_char, c_int},
     ptr,
-    sync::Arc,
     thread,
     time::Duration,
 };
@@ -30,7 +29,7 @@ pub const VFS_NAME: &CStr = c"pagestore";
 
 thread_local! {
     /// The lock request for which this thread is running the busy handler.
-    pub static LOCK_COMPLETION: RefCell<Option<Arc<Completion>>> = const { RefCell::new(None) };
+    pub static LOCK_COMPLETION: RefCell<Option<Completion>> = const { RefCell::new(None) };
 }
 
 pub fn create_vfs(host: &'static Host) -> ffi::Vfs {

@@ -10,6 +10,7 @@ mod tree;
 
 use std::{collections::VecDeque, sync::Arc};
 
+use futures::FutureExt;
 use pagestore_client::MAX_PAGES_PER_READ;
 use rustc_hash::FxHashMap;
 
@@ -141,7 +142,9 @@ impl SnapshotReader {
         let batch_page_count = (MAX_BATCH_BYTES / page_size).min(MAX_PAGES_PER_READ);
         for pages in pages.chunks(batch_page_count) {
             let fetch = self.database.clone().fetch_pages(self.snapshot, pages.to_vec());
-            let pending = Some(self.database.get_runtime().spawn_task(fetch)?);
+            let runtime = self.database.get_runtime();
+            let work = runtime.begin_background_work();
+            let pending = Some(runtime.spawn_task(fetch.inspect(|_| drop(work)))?);
             let batch_number = self.first_batch_number + self.batches.len();
             let positions = (0..).map(|index| (batch_number, index));
             self.unread_pages.extend(pages.iter().copied().zip(positions));
