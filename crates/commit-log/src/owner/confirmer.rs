@@ -4,6 +4,10 @@
 //! moves only once the log is sealed, and either of these proves that it was not:
 //! - The header is still `open`.
 //! - A quorum of each ensemble that the header may name is not fenced.
+//!
+//! A caller that finds no round in progress starts a *direct* one, and polls the links itself, which
+//! saves two thread wake-ups. It locks them only during a poll and never polls them during a round of
+//! the task, so a caller that stops polling delays nobody else.
 
 use std::{
     future::poll_fn,
@@ -12,10 +16,12 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use pagestore_log_protocol::{MemberRequest, MemberResponse};
+use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use super::{
@@ -31,10 +37,14 @@ const MAX_QUEUED_REQUESTS: usize = 65_536;
 const HEDGE_FACTOR: f64 = 2.0;
 /// If the log servers have not confirmed by then, the header is read as well.
 const HEADER_READ_DELAY: Duration = Duration::from_millis(20);
+/// After this long, the caller of a direct round joins the next round of the task.
+const DIRECT_ROUND_TIMEOUT: Duration = Duration::from_millis(5);
 
 type Reply = oneshot::Sender<Result<(), LogError>>;
 
 pub(super) struct Confirmer {
+    shared: Arc<SharedState>,
+    members: Arc<Mutex<MemberRounds>>,
     requests: mpsc::Sender<Reply>,
 }
 
@@ -42,23 +52,48 @@ impl Confirmer {
     /// Also returns the task that sends the requests.
     pub fn new(shared: Arc<SharedState>) -> (Self, impl Future<Output = ()>) {
         let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let members = Arc::<Mutex<MemberRounds>>::default();
+        let confirmer = Self { shared: shared.clone(), members: members.clone(), requests };
         let task = async move {
-            shared.stopped.run_until_cancelled(serve_requests(&shared, receiver)).await;
+            shared.stopped.run_until_cancelled(serve_requests(&shared, &members, receiver)).await;
+            members.lock().links = LinkSet::default();
         };
-        (Self { requests }, task)
+        (confirmer, task)
     }
 
     pub async fn confirm_ownership(&self) -> Result<(), LogError> {
+        if self.run_direct_round().await && !self.shared.stopped.is_cancelled() {
+            return Ok(());
+        }
         let (reply, result) = oneshot::channel();
         self.requests.send(reply).await.map_err(|_| LogClosed)?;
         result.await.map_err(|_| LogClosed)?
     }
+
+    /// Returns whether a direct round was possible and has confirmed the ownership.
+    async fn run_direct_round(&self) -> bool {
+        let required = self.shared.required_destinations.borrow().clone();
+        let Some(mut confirmation) = self.members.lock().start_direct_round(required) else {
+            return false;
+        };
+        let poll_round = poll_fn(|context| {
+            let mut members = self.members.lock();
+            if !members.has_task_round && confirmation.is_empty() {
+                members.poll_links(context, &self.shared, Poller::Caller);
+            }
+            confirmation.poll_unpin(context)
+        });
+        matches!(timeout(DIRECT_ROUND_TIMEOUT, poll_round).await, Ok(Ok(())))
+    }
 }
 
-async fn serve_requests(shared: &SharedState, mut requests: mpsc::Receiver<Reply>) {
+async fn serve_requests(
+    shared: &SharedState,
+    members: &Mutex<MemberRounds>,
+    mut requests: mpsc::Receiver<Reply>,
+) {
     let (mut replies, mut hedge) = (Vec::new(), AdaptiveHedge::new(Some(HEDGE_FACTOR)));
     let mut destinations = shared.required_destinations.subscribe();
-    let mut members = MemberRounds::default();
     loop {
         tokio::select! {
             biased;
@@ -66,14 +101,14 @@ async fn serve_requests(shared: &SharedState, mut requests: mpsc::Receiver<Reply
                 return;
             },
             _ = destinations.changed() => {}
-            () = members.poll_until(shared, |_| false) => {}
+            () = poll_until(shared, members, |_| false) => {}
         }
         let required = destinations.borrow_and_update().clone();
-        members.links.set_members(shared, required.iter());
+        members.lock().links.set_members(shared, required.iter());
         if replies.is_empty() {
             continue;
         }
-        members.round += 1;
+        let round = members.lock().start_task_round();
         let read_header = async {
             if !required.has_store() {
                 sleep(HEADER_READ_DELAY).await;
@@ -84,9 +119,10 @@ async fn serve_requests(shared: &SharedState, mut requests: mpsc::Receiver<Reply
         };
         let mut result = tokio::select! {
             biased;
-            () = members.poll_until(shared, |members| members.has_confirmed(&required)) => Ok(()),
+            () = poll_until(shared, members, |it| it.has_confirmed(round, &required)) => Ok(()),
             result = read_header => result,
         };
+        members.lock().has_task_round = false;
         // An owner that closes its own log fences no member.
         if shared.stopped.is_cancelled() {
             result = result.and(Err(LogClosed.into()));
@@ -95,6 +131,32 @@ async fn serve_requests(shared: &SharedState, mut requests: mpsc::Receiver<Reply
             _ = reply.send(result.clone());
         }
     }
+}
+
+async fn poll_until(
+    shared: &SharedState,
+    members: &Mutex<MemberRounds>,
+    is_done: impl Fn(&MemberRounds) -> bool,
+) {
+    poll_fn(|context| {
+        let mut members = members.lock();
+        members.poll_links(context, shared, Poller::Task);
+        if is_done(&members) { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await
+}
+
+/// Only the task polls the timer and the connection attempts, so that they keep waking it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Poller {
+    Task,
+    Caller,
+}
+
+struct DirectRound {
+    round: u64,
+    required: RequiredDestinations,
+    confirmation: oneshot::Sender<()>,
 }
 
 #[derive(Default)]
@@ -111,12 +173,32 @@ struct MemberRounds {
     links: LinkSet<MemberProgress>,
     /// The round of the latest callers. A probe repeats it.
     round: u64,
+    has_task_round: bool,
+    /// Whoever polls the links completes it.
+    direct_round: Option<DirectRound>,
 }
 
 impl MemberRounds {
-    fn has_confirmed(&self, required: &RequiredDestinations) -> bool {
+    fn start_task_round(&mut self) -> u64 {
+        self.has_task_round = true;
+        self.round += 1;
+        self.round
+    }
+
+    fn start_direct_round(&mut self, required: RequiredDestinations) -> Option<oneshot::Receiver<()>> {
+        self.direct_round.take_if(|direct| direct.confirmation.is_closed());
+        if self.has_task_round || self.direct_round.is_some() || required.has_store() {
+            return None;
+        }
+        let (confirmation, receiver) = oneshot::channel();
+        self.round += 1;
+        self.direct_round = Some(DirectRound { round: self.round, required, confirmation });
+        Some(receiver)
+    }
+
+    fn has_confirmed(&self, round: u64, required: &RequiredDestinations) -> bool {
         let has_member_confirmed = |member: &_| {
-            self.links.get_state(member).is_some_and(|state| state.confirmed_round == self.round)
+            self.links.get_state(member).is_some_and(|state| state.confirmed_round >= round)
         };
         required.iter().all(|destination| {
             (destination.get_members())
@@ -124,17 +206,12 @@ impl MemberRounds {
         })
     }
 
-    async fn poll_until(&mut self, shared: &SharedState, is_done: impl Fn(&Self) -> bool) {
-        poll_fn(|context| {
-            self.poll_links(context, shared);
-            if is_done(self) { Poll::Ready(()) } else { Poll::Pending }
-        })
-        .await
-    }
-
-    fn poll_links(&mut self, context: &mut Context<'_>, shared: &SharedState) {
-        let has_ticked = self.links.take_tick(context);
+    fn poll_links(&mut self, context: &mut Context<'_>, shared: &SharedState, poller: Poller) {
+        let has_ticked = poller == Poller::Task && self.links.take_tick(context);
         for (link, progress) in &mut self.links.links {
+            if poller == Poller::Caller && link.get_connection().is_none() {
+                continue;
+            }
             if has_ticked {
                 let is_waiting =
                     progress.requested_round.is_some() || link.get_connection().is_none();
@@ -162,6 +239,12 @@ impl MemberRounds {
                     }
                 }
             }
+        }
+        if let Some(DirectRound { round, required, .. }) = &self.direct_round
+            && self.has_confirmed(*round, required)
+            && let Some(direct) = self.direct_round.take()
+        {
+            _ = direct.confirmation.send(());
         }
     }
 }

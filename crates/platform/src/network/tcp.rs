@@ -18,7 +18,7 @@ pub struct TcpNetwork;
 #[async_trait]
 impl Network for TcpNetwork {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        Ok(Box::new(configure_stream(TcpStream::connect(address).await?)?))
+        configure_stream(TcpStream::connect(address).await?)
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
@@ -36,9 +36,9 @@ impl Network for TcpNetwork {
     }
 }
 
-fn configure_stream(stream: TcpStream) -> io::Result<TcpStream> {
+fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
-    Ok(stream)
+    Ok(Box::new(MigratingStream::new(stream)))
 }
 
 struct BoundListener {
@@ -61,6 +61,6 @@ impl Listener for BoundListener {
 #[async_trait]
 impl AcceptedConnection for std::net::TcpStream {
     async fn into_stream(self: Box<Self>) -> io::Result<Box<dyn Stream>> {
-        Ok(Box::new(MigratingStream::new(configure_stream(TcpStream::from_std(*self)?)?)))
+        configure_stream(TcpStream::from_std(*self)?)
     }
 }
