@@ -7,15 +7,18 @@ mod support;
 
 use std::{
     env,
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
+    thread,
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
 };
 
 use rand::Rng;
 use rusqlite::{Connection, ErrorCode};
-use support::{ClusterAccess, query_value};
+use support::{ClusterAccess, create_command, query_value};
 
-const ROUND_COUNT: usize = 5;
+const ROUND_COUNT: usize = 3;
 const ROW_COUNT: i64 = 20_000;
 const WRITER_COUNT: usize = 8;
 const WRITE_DURATION: Duration = Duration::from_secs(6);
@@ -87,6 +90,39 @@ fn measure_writer_processes(uri: &str) -> Latencies {
     latencies
 }
 
+/// Connects to a thread that echoes each byte, after an exchange with `next_server` if there is one.
+fn start_echo_server(mut next_server: Option<TcpStream>) -> TcpStream {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (mut stream, _) = listener.accept().unwrap();
+    thread::spawn(move || {
+        while stream.read_exact(&mut [0]).is_ok() {
+            next_server.iter_mut().for_each(exchange_byte);
+            stream.write_all(&[0]).unwrap();
+        }
+    });
+    client
+}
+
+fn exchange_byte(stream: &mut TcpStream) {
+    stream.write_all(&[0]).unwrap();
+    stream.read_exact(&mut [0]).unwrap();
+}
+
+/// Returns the microseconds that the selected tests of speedtest1 take on a new database beside `uri`.
+fn measure_speedtest(mut command: Command, uri: &str, is_selected: fn(u32) -> bool) -> f64 {
+    let (path, parameters) = uri.split_at(uri.find('?').unwrap_or(uri.len()));
+    let uri = format!("{path}-{}{parameters}", rand::random::<u32>());
+    let output = command.args(["--size", "20", "--journal", "wal", &uri]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let parse_line = |line: &str| {
+        let mut words = line.split_whitespace();
+        words.next()?.parse().ok().filter(|number| is_selected(*number))?;
+        Some(words.last()?.trim_end_matches('s').parse::<f64>().unwrap() * 1e6)
+    };
+    String::from_utf8(output.stdout).unwrap().lines().filter_map(parse_line).sum()
+}
+
 /// Prints the median and range of each statistic over the rounds.
 fn compare_databases(
     title: &str,
@@ -140,6 +176,13 @@ fn main() {
         );
         connection.execute_batch(&sql).unwrap();
     }
+    let mut stream = start_echo_server(Some(start_echo_server(None)));
+    let mut latencies = measure_operations(Duration::from_secs(1), |_| {
+        exchange_byte(&mut stream);
+        Ok(())
+    });
+    latencies.sort_by(f64::total_cmp);
+    println!("two nested round trips on bare sockets: p50 {:.0} us", latencies[latencies.len() / 2]);
     compare_databases("SELECT in its own transaction", uris, None, measure_selects);
     compare_databases("one-row UPDATE", uris, None, |uri| {
         measure_updates(uri, Duration::from_secs(1))
@@ -151,4 +194,13 @@ fn main() {
         command.args(["-c", include_str!("django_view.py"), uri, "300"]);
         read_latencies(command.stdout(Stdio::piped()).spawn().unwrap())
     });
+    if let Ok(program) = env::var("SPEEDTEST1") {
+        compare_databases("speedtest1", uris, None, |uri| {
+            vec![measure_speedtest(create_command(&cluster, &program), uri, |_| true)]
+        });
+        compare_databases("speedtest1 without its 28,000 single-SELECT transactions", uris, None, |uri| {
+            let command = create_command(&cluster, &program);
+            vec![measure_speedtest(command, uri, |number| ![410, 510].contains(&number))]
+        });
+    }
 }
