@@ -1,3 +1,4 @@
+from collections.abc import Callable, Iterable
 from os import PathLike
 from typing import TypeAlias, final
 
@@ -7,7 +8,7 @@ _Selector: TypeAlias = tuple[str, str | None]
 
 @final
 class Records:
-    """An ordered list of page changes. Each method appends one record and returns the list."""
+    """An ordered list of page changes. Each method appends to the list and returns it."""
 
     def __len__(self) -> int: ...
     def replace_page(self, page: int, data: bytes | bytearray) -> Records:
@@ -19,6 +20,9 @@ class Records:
     def copy_bytes(self, page: int, source: int, destination: int, length: int) -> Records:
         """Copy `length` bytes within the page. The ranges may overlap."""
 
+    def discard_pages(self, first_page: int, end_page: int) -> Records:
+        """Make `range(first_page, end_page)` zeros. It has at most 2**20 pages."""
+
     def add_integer(self, page: int, offset: int, value: int) -> Records:
         """Add `value` to the little-endian 64-bit integer at `offset`, modulo 2**64."""
 
@@ -28,6 +32,9 @@ class Writer:
     def get_durable_lsn(self) -> int: ...
     def get_submitted_lsn(self) -> int: ...
     def submit_commit(self, records: Records, page_count: int, lsn: int | None) -> int: ...
+    def commit_stream(
+        self, read_records: Callable[[], Iterable[Records]], page_count: int, lsn: int | None
+    ) -> int: ...
     def check_epoch(self) -> None: ...
     def wait_until_fenced(self, timeout_s: float | None) -> bool: ...
     def wait_until_durable(self, lsn: int) -> None: ...

@@ -2,6 +2,7 @@
 
 import os
 import weakref
+from collections.abc import Callable, Iterable, Iterator
 
 from . import _native
 from ._native import Records
@@ -75,6 +76,31 @@ class Writer:
         call blocks only while 256 MiB are unacknowledged. After an error, nothing has been queued.
         """
         return self._writer.submit_commit(records, page_count, lsn)
+
+    def commit_stream(
+        self,
+        read_records: Callable[[], Iterable[Records]],
+        *,
+        page_count: int,
+        lsn: int | None = None,
+    ) -> int:
+        """Send one atomic commit that need not fit in memory, and return its durable LSN.
+
+        `read_records`, such as a generator function, returns all the records in order. It is called
+        again if a move or a failure interrupts the transfer. An error ends the writer.
+        """
+        last_iterator: Iterator[Records] | None = None
+
+        def start_attempt() -> Iterator[Records]:
+            nonlocal last_iterator
+            previous_iterator, last_iterator = last_iterator, iter(read_records())
+            if last_iterator is previous_iterator:  # The commit would lack its first records.
+                raise ValueError("read_records must return a new iterator on each call")
+            return last_iterator
+
+        lsn = self._writer.commit_stream(start_attempt, page_count, lsn)
+        self._finalizer.awaited_lsn = lsn
+        return lsn
 
     def wait_until_durable(self, lsn: int | None = None) -> None:
         """Wait until `lsn`, by default `submitted_lsn`, is durable."""

@@ -3,11 +3,13 @@
 use pagestore_client::{Operation, Record, RecordBatch};
 use pyo3::{prelude::*, pybacked::PyBackedBytes};
 
-/// An ordered list of page changes. Each method appends one record and returns the list.
+use crate::error::Result;
+
+/// An ordered list of page changes. Each method appends to the list and returns it.
 #[pyclass(module = "pagestore")]
 #[derive(Default)]
 pub struct Records {
-    encoded_records: Vec<u8>,
+    pub encoded_records: Vec<u8>,
     record_count: usize,
 }
 
@@ -68,6 +70,16 @@ impl Records {
         length: u32,
     ) -> PyRefMut<'_, Self> {
         append_record(records, page, Operation::Copy { source, destination, length })
+    }
+
+    /// Makes the pages from `first_page` up to `end_page` zeros.
+    fn discard_pages(
+        records: PyRefMut<'_, Self>,
+        first_page: u64,
+        end_page: u64,
+    ) -> Result<PyRefMut<'_, Self>> {
+        let discards = Record::create_discards(first_page..end_page)?;
+        Ok(discards.fold(records, |records, it| append_record(records, it.page, it.operation)))
     }
 
     /// Adds `value` to the little-endian 64-bit integer at `offset`, modulo 2**64.

@@ -2,8 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagestore_client::{self as api, ApiError, ErrorCode, Lsn};
-use pyo3::prelude::*;
+use futures::stream;
+use pagestore_client::{self as api, ApiError, ErrorCode, Lsn, RecordBatch, RecordBatchBuilder};
+use parking_lot::Mutex;
+use pyo3::{prelude::*, types::PyIterator};
 
 use crate::{client::parse_duration, error::Result, executor::Executor, records::Records};
 
@@ -31,6 +33,25 @@ impl Writer {
             result.unwrap_or_else(|_| Err(create_error()))
         })
     }
+}
+
+/// Joins the next items of `read_records()` into a batch. Returns `None` after the last.
+fn read_batch(
+    python: Python<'_>,
+    read_records: &Py<PyAny>,
+    iterator: &mut Option<Py<PyIterator>>,
+) -> PyResult<Option<Vec<RecordBatch>>> {
+    let iterator = match iterator {
+        Some(iterator) => iterator,
+        None => iterator.insert(read_records.bind(python).call0()?.try_iter()?.unbind()),
+    };
+    let (mut items, mut batch) = (iterator.bind(python).clone(), Vec::new());
+    while batch.len() < RecordBatchBuilder::TARGET_BATCH_BYTES
+        && let Some(item) = items.next()
+    {
+        batch.extend_from_slice(&item?.cast::<Records>()?.try_borrow()?.encoded_records);
+    }
+    Ok((!batch.is_empty()).then(|| vec![RecordBatch(batch.into())]))
 }
 
 #[pymethods]
@@ -64,6 +85,33 @@ impl Writer {
                 }
                 result => return Ok(result.map(|_| lsn.0)?),
             }
+        }
+    }
+
+    fn commit_stream(
+        &self,
+        python: Python<'_>,
+        read_records: Py<PyAny>,
+        page_count: u64,
+        lsn: Option<u64>,
+    ) -> Result<u64> {
+        let lsn = lsn.map_or_else(|| self.writer.get_submitted_lsn().next(), Lsn);
+        let (read_records, exception) = (&read_records, &Mutex::new(None));
+        let read_batches = move || {
+            let mut iterator = None;
+            stream::iter(std::iter::from_fn(move || {
+                let batch = Python::attach(|python| read_batch(python, read_records, &mut iterator));
+                let save_exception = |error| {
+                    *exception.lock() = Some(error);
+                    ApiError::invalid_argument("read_records has raised an exception")
+                };
+                batch.map_err(save_exception).transpose()
+            }))
+        };
+        let commit = self.writer.commit_stream(lsn, page_count, read_batches);
+        match self.executor.run_future(python, commit) {
+            Ok(()) => Ok(lsn.0),
+            Err(error) => Err(exception.lock().take().map_or(error, Into::into)),
         }
     }
 

@@ -204,3 +204,48 @@ def test_new_token_resumes_a_writer_whose_token_expired(client, database):
     restricted_client.set_token(client.issue_token(database, can_write=True))
     writer.wait_until_durable()
     assert read_counter(database, writer.commit(INCREMENT, page_count=1)) == 2
+
+
+def test_discarded_pages_are_zeros_and_keep_their_past_versions(database):
+    writer, records, image = database.open_writer(), Records(), b"x" * 512
+    for page in range(5):
+        records.replace_page(page, image)
+    writer.commit(records, page_count=5)
+    writer.commit(Records().discard_pages(1, 4).write_bytes(2, 0, b"new"), page_count=5)
+    expected_pages = [image, bytes(512), b"new".ljust(512, b"\0"), bytes(512), image]
+    assert database.read_pages(range(5)) == expected_pages
+    assert database.read_pages(range(5), 1) == [image] * 5
+    with pytest.raises(errors.InvalidArgumentError, match="end_page 1"):
+        Records().discard_pages(2, 1)
+    with pytest.raises(errors.TooLargeError):
+        Records().discard_pages(0, 2**60)
+
+
+def test_streamed_commit_starts_again_after_a_move(client, database):
+    attempts = []
+
+    def read_records():
+        attempts.append(client.get_database(database.name).server)
+        for page in range(4000):
+            if page == 2000 and len(attempts) == 1:
+                servers = [server.id for server in client.list_servers()]
+                client.move_database(database.name, min(set(servers) - set(attempts)))
+            yield Records().replace_page(page, page.to_bytes(4, "little") * 128)
+
+    writer = database.open_writer()
+    writer.submit_commit(INCREMENT, page_count=1)
+    assert writer.commit_stream(read_records, page_count=4000) == 2
+    assert len(set(attempts)) == 2
+    assert writer.commit(INCREMENT, page_count=4000) == 3
+    expected_pages = [page.to_bytes(4, "little") * 128 for page in range(4000)]
+    assert database.read_pages(range(4000), 2) == expected_pages
+
+
+def test_streamed_commit_is_not_stored_after_an_exception(database):
+    def read_records():
+        yield from [Records().replace_page(0, bytes(512))] * 3000
+        raise KeyError("source")
+
+    with pytest.raises(KeyError, match="source"):
+        database.open_writer().commit_stream(read_records, page_count=1)
+    assert database.open_writer().durable_lsn == 0

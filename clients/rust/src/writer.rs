@@ -8,7 +8,7 @@ use pagestore_types::{ApiError, Commit, CommitHeader, ErrorCode, Lsn, RecordBatc
 
 use crate::{
     CommitAcknowledgement, Database,
-    commit_queue::{CommitQueue, MAX_BATCH_BYTES, create_stopped_error, prepare_commit},
+    commit_queue::{CommitQueue, MAX_BATCH_BYTES, prepare_commit},
     commit_sender::CommitSender,
 };
 
@@ -84,9 +84,10 @@ impl Writer {
     /// Sends a commit of any size after the submitted ones, and returns once it is durable. See
     /// [`Database::commit_stream`].
     ///
-    /// An error or a cancellation ends the writer, since the commit may be stored.
+    /// Other commits are refused meanwhile. An error or a cancellation ends the writer, since the commit
+    /// may be stored.
     pub async fn commit_stream<Records>(
-        &mut self,
+        &self,
         lsn: Lsn,
         page_count: u64,
         read_records: impl FnMut() -> Records,
@@ -97,10 +98,20 @@ impl Writer {
         let header = CommitHeader { previous_lsn: self.get_submitted_lsn(), lsn, page_count };
         header.with_batches(Vec::new()).validate_lsns()?;
         self.wait_until(|queue| {
-            queue.failure.is_none() && queue.durable_lsn == header.previous_lsn
+            queue.failure.is_none() && queue.durable_lsn >= header.previous_lsn
         })
         .await?;
-        self.0.queue.lock().failure = Some(create_stopped_error());
+        match &mut *self.0.queue.lock() {
+            queue if queue.failure.is_none() && queue.submitted_lsn == header.previous_lsn => {
+                let message = "a streamed commit of this writer is in progress or was cancelled";
+                queue.failure = Some(ApiError::unavailable(message));
+            }
+            queue => {
+                self.0.check_usable(queue)?;
+                let message = format!("a concurrent commit follows lsn {}", header.previous_lsn);
+                return Err(ApiError::lsn_conflict(message));
+            }
+        }
         let result = self.0.database.commit_stream(self.0.epoch, header, read_records).await;
         // In both cases the log has passed `lsn` in this epoch, so the commit is stored.
         let is_stored =

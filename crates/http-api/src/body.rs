@@ -1,6 +1,6 @@
 //! Reads JSON request bodies within limits on size, total memory and time.
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 use axum::{
     body::{Body, BodyDataStream, HttpBody},
@@ -21,11 +21,13 @@ const MIB: usize = 1024 * KIB;
 
 /// The limit for every body except a commit's.
 const MAX_SMALL_BODY_BYTES: usize = 64 * KIB;
-/// Larger commits need the binary protocol, which sends them in parts.
+/// A larger commit must be streamed.
 pub const MAX_COMMIT_BODY_BYTES: usize = 128 * MIB;
 /// The limit on the sum of all bodies whose requests are in progress.
 const MAX_TOTAL_BODY_BYTES: usize = 384 * MIB;
-const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
+/// What the parts of one streamed commit occupy while they are encoded and sent.
+const STREAM_BUFFER_BYTES: usize = 6 * MIB;
+pub(crate) const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER_MS: u32 = 200;
 
@@ -40,6 +42,15 @@ impl Default for BodyBudget {
 }
 
 impl BodyBudget {
+    /// A stream can last for long, so it leaves half of the budget to other requests.
+    pub(crate) fn reserve_stream_buffer(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        if self.0.available_permits() < MAX_TOTAL_BODY_BYTES / 2 {
+            let error = ApiError::throttled("half of the memory for request bodies is in use");
+            return Err(error.with_retry_after_ms(RETRY_AFTER_MS));
+        }
+        self.reserve_bytes(STREAM_BUFFER_BYTES)
+    }
+
     fn reserve_bytes(&self, byte_count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
         let permit_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
         self.0.clone().try_acquire_many_owned(permit_count).map_err(|_| {
@@ -70,7 +81,7 @@ where
         let (content, reservation) =
             receive_body(request.into_body(), MAX_BYTES, &BodyBudget::from_ref(state)).await?;
         let is_large = content.len() > MAX_SMALL_BODY_BYTES;
-        let parse = move || Ok(Self { value: parse_json(&content)?, _reservation: reservation });
+        let parse = move || Ok(Self { value: parse_json(&content, "body")?, _reservation: reservation });
         if !is_large {
             return parse();
         }
@@ -113,21 +124,22 @@ async fn receive_body(
 
 /// Many clients read the response only after they have sent the whole body. Closing the connection
 /// before that would show them a reset instead of the error.
-fn discard_body(mut chunks: BodyDataStream) {
+pub(crate) fn discard_body(mut chunks: BodyDataStream) {
     tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
         while let Some(Ok(_)) = chunks.next().await {}
     }));
 }
 
-fn parse_json<T: DeserializeOwned>(content: &[u8]) -> Result<T, ApiError> {
+/// `subject` names the content in errors.
+pub(crate) fn parse_json<T: DeserializeOwned>(content: &[u8], subject: impl Display) -> Result<T, ApiError> {
     let content = match content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(content).trim_ascii()
     {
         [] | b"null" => b"{}",
         content @ [b'{', ..] => content,
-        _ => return Err(ApiError::invalid_argument("body must be a JSON object")),
+        _ => return Err(ApiError::invalid_argument(format!("{subject} must be a JSON object"))),
     };
     let mut deserializer = serde_json::Deserializer::from_slice(content);
-    let format_error = |error: String| ApiError::invalid_argument(format!("body: {error:.500}"));
+    let format_error = |error: String| ApiError::invalid_argument(format!("{subject}: {error:.500}"));
     let value = serde_path_to_error::deserialize(&mut deserializer)
         .map_err(|error| format_error(error.to_string()))?;
     deserializer.end().map_err(|error| format_error(error.to_string()))?;

@@ -8,6 +8,7 @@ mod caller;
 mod error;
 pub mod models;
 mod parameters;
+mod record_stream;
 mod records;
 mod routes;
 mod status_page;

@@ -1,7 +1,9 @@
 //! The JSON form of a commit.
 
+use std::ops::Range;
+
 use base64::{Engine, prelude::BASE64_STANDARD};
-use pagestore_types::{Commit, Lsn, Operation, RecordBatch, RecordBatchBuilder, WriterEpoch};
+use pagestore_types::{Commit, Lsn, Operation, Record, RecordBatch, RecordBatchBuilder, WriterEpoch};
 use serde::{
     Deserialize, Deserializer,
     de::{self, SeqAccess, Visitor},
@@ -37,15 +39,18 @@ impl CommitRequest {
 }
 
 /// A change to one page. `image` takes `data`; `write` takes `offset` and `data`; `copy` takes
-/// `source`, `destination` and `length`; `add` takes `offset` and `value`.
+/// `source`, `destination` and `length`; `add` takes `offset` and `value`. `discard` makes the page
+/// zeros, and with `end_page` also the pages up to that one.
 // A tagged enum would buffer each record, and its errors would not name the field.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 #[schema(as = Record)]
-struct JsonRecord {
+pub(crate) struct JsonRecord {
     #[schema(inline)]
     op: OperationKind,
     page: u64,
+    /// The first page that is not discarded.
+    end_page: Option<u64>,
     /// Bytes in base64.
     data: Option<String>,
     offset: Option<u32>,
@@ -64,12 +69,23 @@ enum OperationKind {
     Write,
     Copy,
     Add,
+    Discard,
 }
 
 impl JsonRecord {
-    fn append_to(mut self, builder: &mut RecordBatchBuilder) -> Result<(), String> {
+    /// Returns the pages that the record discards, for which the caller appends the records.
+    pub(crate) fn append_to(
+        mut self,
+        builder: &mut RecordBatchBuilder,
+    ) -> Result<Range<u64>, String> {
         let data;
+        let mut end_page = self.page;
         let operation = match self.op {
+            OperationKind::Discard => {
+                end_page = (self.end_page.take().or(self.page.checked_add(1)))
+                    .ok_or_else(|| format!("page {} is not below page_count", self.page))?;
+                Operation::Discard
+            }
             OperationKind::Image => {
                 data = self.take_data()?;
                 Operation::Image { data: &data }
@@ -92,6 +108,7 @@ impl JsonRecord {
             },
         };
         let remaining_fields = [
+            ("end_page", self.end_page.is_some()),
             ("data", self.data.is_some()),
             ("offset", self.offset.is_some()),
             ("source", self.source.is_some()),
@@ -102,8 +119,10 @@ impl JsonRecord {
         if let Some((name, _)) = remaining_fields.iter().find(|(_, is_present)| *is_present) {
             return Err(format!("field `{name}` does not belong to this op"));
         }
-        builder.push(self.page, operation);
-        Ok(())
+        if operation != Operation::Discard {
+            builder.push(self.page, operation);
+        }
+        Ok(self.page..end_page)
     }
 
     fn take_data(&mut self) -> Result<Vec<u8>, String> {
@@ -116,7 +135,8 @@ fn take_field<T>(name: &str, field: &mut Option<T>) -> Result<T, String> {
     field.take().ok_or_else(|| format!("missing field `{name}`"))
 }
 
-/// Encodes each record as soon as it is parsed, so that memory stays below the size of the body.
+/// Encodes each record as soon as it is parsed, so that memory exceeds the size of the body only by
+/// the records of discarded pages, which are limited.
 fn encode_records<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<RecordBatch>, D::Error> {
     struct RecordsVisitor;
 
@@ -129,9 +149,19 @@ fn encode_records<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<RecordBatch
 
         fn visit_seq<A: SeqAccess<'de>>(self, mut records: A) -> Result<Self::Value, A::Error> {
             let mut builder = RecordBatchBuilder::default();
+            let (mut discarded_count, limit) = (0_u64, Record::MAX_DISCARDED_PAGE_COUNT);
             for index in 0_usize.. {
                 let Some(record) = records.next_element::<JsonRecord>()? else { break };
-                let result = record.append_to(&mut builder);
+                let result = record.append_to(&mut builder).and_then(|pages| {
+                    discarded_count =
+                        discarded_count.saturating_add(pages.end.saturating_sub(pages.start));
+                    if discarded_count > limit {
+                        return Err(format!(
+                            "the commit discards {discarded_count} pages; the limit is {limit}"
+                        ));
+                    }
+                    builder.discard_pages(pages).map_err(|error| error.message)
+                });
                 result.map_err(|error| de::Error::custom(format!("records[{index}]: {error}")))?;
             }
             Ok(builder.finish())

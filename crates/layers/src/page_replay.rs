@@ -35,6 +35,7 @@ impl ChunkRecords {
         {
             let work = match operation {
                 Operation::Copy { length, .. } => RECORD_WORK + length as usize,
+                Operation::Discard => RECORD_WORK + page.as_slice().len(),
                 _ => RECORD_WORK,
             };
             if work > *remaining_work {

@@ -1,10 +1,12 @@
 //! Commits: the atomic unit of a database's log.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApiError, Lsn, Operation, PageSize, Record, RecordError, Timestamp, WriterEpoch, WriterToken,
+    ApiError, Lsn, Operation, PageSize, Record, RecordError, Timestamp, WriterEpoch, WriterToken, envelope::FormatLevel,
 };
 
 /// An atomic group of records. A read at L sees exactly the commits with `lsn <= L`.
@@ -53,6 +55,19 @@ impl Commit {
             record_count += 1;
         }
         Ok(record_count)
+    }
+
+    /// Checks that every release that runs at `format_level` can replay the records.
+    pub fn check_format_level(&self, format_level: FormatLevel) -> Result<(), ApiError> {
+        let mut records = self.batches.iter().flat_map(RecordBatch::iter).flatten();
+        if format_level < FormatLevel::V2
+            && let Some(index) = records.position(|record| record.operation == Operation::Discard)
+        {
+            return Err(ApiError::invalid_argument(format!(
+                "records[{index}]: a discard requires format level 2; run `pagestore cluster finalize`"
+            )));
+        }
+        Ok(())
     }
 }
 
@@ -110,6 +125,13 @@ impl RecordBatchBuilder {
         if self.current_batch.len() >= Self::TARGET_BATCH_BYTES {
             self.end_batch();
         }
+    }
+
+    /// Makes `pages` zeros, with a record of a few bytes for each. One range has at most
+    /// [`Record::MAX_DISCARDED_PAGE_COUNT`] pages.
+    pub fn discard_pages(&mut self, pages: Range<u64>) -> Result<(), ApiError> {
+        Record::create_discards(pages)?.for_each(|record| self.push(record.page, record.operation));
+        Ok(())
     }
 
     /// Returns the size of the encoded records so far.

@@ -3,8 +3,10 @@
 //! The same encoding is used on the wire, in commit logs and in layers, so ingest copies bytes
 //! and never converts them.
 
+use std::ops::Range;
+
 use crate::{
-    PageSize,
+    ApiError, PageSize,
     varint::{read_varint, write_varint},
 };
 
@@ -12,6 +14,9 @@ const IMAGE_TAG: u8 = 0;
 const WRITE_TAG: u8 = 1;
 const COPY_TAG: u8 = 2;
 const ADD_TAG: u8 = 3;
+const DISCARD_TAG: u8 = 4;
+/// With it no record is shorter than 4 bytes, which bounds the index memory per byte of records.
+const DISCARD_PADDING: &[u8] = &[0; 2];
 
 /// A change to one page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +36,8 @@ pub enum Operation<'a> {
     Copy { source: u32, destination: u32, length: u32 },
     /// Adds `value` to the little-endian 64-bit integer at `offset`, wrapping on overflow.
     Add { offset: u32, value: u64 },
+    /// Makes the page zeros, which take no space once its earlier versions have expired.
+    Discard,
 }
 
 /// Why a record cannot be decoded or applied.
@@ -46,6 +53,27 @@ pub enum RecordError {
     OutsidePage { field: &'static str, offset: u32, length: usize, page_size: PageSize },
     #[error("page {page} is not below page_count {page_count}")]
     PageOutOfRange { page: u64, page_count: u64 },
+}
+
+impl Record<'static> {
+    /// The limit for one range of [`Self::create_discards`].
+    pub const MAX_DISCARDED_PAGE_COUNT: u64 = 1 << 20;
+
+    /// Returns the records that discard `pages`, one for each page.
+    pub fn create_discards(
+        pages: Range<u64>,
+    ) -> Result<impl Iterator<Item = Self>, ApiError> {
+        let (Range { start, end }, limit) = (pages.clone(), Self::MAX_DISCARDED_PAGE_COUNT);
+        match end.checked_sub(start) {
+            None => Err(ApiError::invalid_argument(format!(
+                "end_page {end} is below the first discarded page {start}"
+            ))),
+            Some(page_count) if page_count > limit => Err(ApiError::too_large(format!(
+                "the discarded range has {page_count} pages; the limit is {limit}"
+            ))),
+            Some(_) => Ok(pages.map(|page| Record { page, operation: Operation::Discard })),
+        }
+    }
 }
 
 impl<'a> Record<'a> {
@@ -94,6 +122,10 @@ impl<'a> Operation<'a> {
                 write_varint(output, offset.into());
                 output.extend_from_slice(&value.to_le_bytes());
             }
+            Self::Discard => {
+                output.push(DISCARD_TAG);
+                output.extend_from_slice(DISCARD_PADDING);
+            }
         }
     }
 
@@ -113,6 +145,10 @@ impl<'a> Operation<'a> {
                 let (value, rest) = input.split_first_chunk().ok_or(RecordError::Malformed)?;
                 *input = rest;
                 Ok(Self::Add { offset, value: u64::from_le_bytes(*value) })
+            }
+            DISCARD_TAG => {
+                *input = input.strip_prefix(DISCARD_PADDING).ok_or(RecordError::Malformed)?;
+                Ok(Self::Discard)
             }
             tag => Err(RecordError::UnknownTag(tag)),
         }
@@ -138,6 +174,7 @@ impl<'a> Operation<'a> {
                 check_range("destination", destination, length as usize)
             }
             Self::Add { offset, .. } => check_range("offset", offset, size_of::<u64>()),
+            Self::Discard => Ok(()),
         }
     }
 
@@ -170,6 +207,7 @@ impl<'a> Operation<'a> {
                 let integer = page[offset as usize..].first_chunk_mut().expect("offset is valid");
                 *integer = u64::from_le_bytes(*integer).wrapping_add(value).to_le_bytes();
             }
+            Self::Discard => page.fill(0),
         }
     }
 }
@@ -199,6 +237,7 @@ mod tests {
     fn operations_round_trip_and_apply() {
         let mut page = [0; 512];
         for operation in [
+            Operation::Discard,
             Operation::Image { data: &[1; 512] },
             Operation::Write { offset: 0, data: &[0xff, 2, 3] },
             Operation::Copy { source: 0, destination: 1, length: 3 },

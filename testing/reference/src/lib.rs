@@ -26,6 +26,8 @@ pub enum Operation {
     Copy { source: usize, destination: usize, length: usize },
     /// Adds `value` to the little-endian 64-bit integer at `offset`, wrapping on overflow.
     Add { offset: usize, value: u64 },
+    /// Makes the page zeros.
+    Discard,
 }
 
 impl Operation {
@@ -46,6 +48,7 @@ impl Operation {
                 let sum = u64::from_le_bytes(integer).wrapping_add(value);
                 content[offset..offset + 8].copy_from_slice(&sum.to_le_bytes());
             }
+            Self::Discard => content.fill(0),
         }
     }
 }

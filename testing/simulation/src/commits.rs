@@ -47,6 +47,7 @@ fn generate_operation(Context { random, scenario, .. }: &Context) -> reference::
     let length = random.generate_in_range(8..=page_size / 4);
     let generate_offset = || random.generate_in_range(0..=page_size - length);
     match random.generate_in_range(0..10) {
+        9 if length.is_multiple_of(4) => reference::Operation::Discard,
         0 => reference::Operation::Image { data: random.generate_bytes(page_size) },
         1..=3 => reference::Operation::Write {
             offset: generate_offset(),

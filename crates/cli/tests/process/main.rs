@@ -13,6 +13,7 @@ mod formats;
 mod http_api;
 mod recovery;
 mod status_page;
+mod streamed_commits;
 mod support;
 mod transfer;
 mod upgrade;

@@ -4,22 +4,26 @@ use std::time::Duration;
 
 use axum::{
     Json,
+    body::Body,
+    extract::State,
     http::header,
     response::{IntoResponse, Response},
 };
+use futures::{StreamExt, stream};
 use pagestore_client::{ReadOptions, WriterCondition};
-use pagestore_types::{ApiError, Lsn, VersionQuery, WriterEpoch, WriterToken};
+use pagestore_types::{ApiError, CommitHeader, Lsn, VersionQuery, WriterEpoch, WriterToken};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::databases::open_database;
 use crate::{
-    body::{JsonBody, MAX_COMMIT_BODY_BYTES},
+    body::{BodyBudget, JsonBody, MAX_COMMIT_BODY_BYTES, discard_body},
     caller::Caller,
     error::HttpResult,
     models::{Version, parse_time},
     parameters::{DatabaseParameters, Parameters},
-    records::CommitRequest,
+    record_stream::decode_record_stream,
+    records::{CommitRequest, JsonRecord},
 };
 
 const DEFAULT_READ_TIMEOUT_MS: u64 = 5000;
@@ -166,4 +170,49 @@ pub(super) async fn append_commit(
     let (epoch, commit) = request.into_commit();
     let durable_lsn = open_database(caller, parameters).await?.commit(epoch, commit).await?;
     Ok(Json(Acknowledgement { durable_lsn: durable_lsn.0 }))
+}
+
+/// Appends an atomic commit that need not fit in memory. The body has one record per line, and then
+/// the line `{"record_count": N}`. A retry applies nothing.
+#[utoipa::path(
+    post, path = "/v1/databases/{name}/streamed-commits",
+    params(
+        DatabaseParameters,
+        ("epoch" = u64, Query, description = "The epoch that opening the writer returned"),
+        ("previous_lsn" = u64, Query, description = "The end of the log before this commit"),
+        ("lsn" = u64, Query, description = "The end of the log after this commit"),
+        ("page_count" = u64, Query, description = "The size of the database after this commit"),
+    ),
+    request_body(content = JsonRecord, content_type = "application/x-ndjson"),
+    responses((status = OK, description = "The commit is durable", body = Acknowledgement))
+)]
+pub(super) async fn stream_commit(
+    caller: Caller,
+    mut parameters: Parameters,
+    State(budget): State<BodyBudget>,
+    body: Body,
+) -> HttpResult<Json<Acknowledgement>> {
+    let mut body = body.into_data_stream();
+    let commit = async {
+        let epoch = WriterEpoch(parameters.take_required("epoch")?);
+        let header = CommitHeader {
+            previous_lsn: Lsn(parameters.take_required("previous_lsn")?),
+            lsn: Lsn(parameters.take_required("lsn")?),
+            page_count: parameters.take_required("page_count")?,
+        };
+        let database = open_database(caller, parameters).await?;
+        let _reservation = budget.reserve_stream_buffer()?;
+        let mut records = Some(decode_record_stream(&mut body).left_stream());
+        let read_records = || {
+            records.take().unwrap_or_else(|| {
+                let message = "a move or a failure has interrupted the stream; send the commit again";
+                stream::iter([Err(ApiError::unavailable(message))]).right_stream()
+            })
+        };
+        let durable_lsn = database.commit_stream(epoch, header, read_records).await?;
+        HttpResult::Ok(Json(Acknowledgement { durable_lsn: durable_lsn.0 }))
+    };
+    let result = commit.await;
+    discard_body(body);
+    result
 }

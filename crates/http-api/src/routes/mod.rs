@@ -49,6 +49,7 @@ pub(crate) fn create_router() -> Router<ApiState> {
         .routes(routes!(data::find_version))
         .routes(routes!(data::open_writer))
         .routes(routes!(data::append_commit))
+        .routes(routes!(data::stream_commit))
         .routes(routes!(data::read_page))
         .routes(routes!(servers::list_servers))
         .routes(routes!(servers::remove_server))
