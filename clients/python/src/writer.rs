@@ -100,7 +100,8 @@ impl Writer {
         let read_batches = move || {
             let mut iterator = None;
             stream::iter(std::iter::from_fn(move || {
-                let batch = Python::attach(|python| read_batch(python, read_records, &mut iterator));
+                let batch =
+                    Python::attach(|python| read_batch(python, read_records, &mut iterator));
                 let save_exception = |error| {
                     *exception.lock() = Some(error);
                     ApiError::invalid_argument("read_records has raised an exception")

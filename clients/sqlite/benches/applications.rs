@@ -9,8 +9,8 @@ use std::{
     env,
     io::{Read, Write},
     net::{TcpListener, TcpStream},
-    thread,
     process::{Child, Command, Stdio},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -182,7 +182,10 @@ fn main() {
         Ok(())
     });
     latencies.sort_by(f64::total_cmp);
-    println!("two nested round trips on bare sockets: p50 {:.0} us", latencies[latencies.len() / 2]);
+    println!(
+        "two nested round trips on bare sockets: p50 {:.0} us",
+        latencies[latencies.len() / 2]
+    );
     compare_databases("SELECT in its own transaction", uris, None, measure_selects);
     compare_databases("one-row UPDATE", uris, None, |uri| {
         measure_updates(uri, Duration::from_secs(1))
@@ -198,9 +201,14 @@ fn main() {
         compare_databases("speedtest1", uris, None, |uri| {
             vec![measure_speedtest(create_command(&cluster, &program), uri, |_| true)]
         });
-        compare_databases("speedtest1 without its 28,000 single-SELECT transactions", uris, None, |uri| {
-            let command = create_command(&cluster, &program);
-            vec![measure_speedtest(command, uri, |number| ![410, 510].contains(&number))]
-        });
+        compare_databases(
+            "speedtest1 without its 28,000 single-SELECT transactions",
+            uris,
+            None,
+            |uri| {
+                let command = create_command(&cluster, &program);
+                vec![measure_speedtest(command, uri, |number| ![410, 510].contains(&number))]
+            },
+        );
     }
 }

@@ -12,7 +12,12 @@
 //! - No thread receives `SIGPIPE` for a socket of the loop. A C program does not ignore that signal, so
 //!   a write to a killed server would end it.
 
-use std::{io, mem::MaybeUninit, ptr, thread, time::{Duration, Instant}};
+use std::{
+    io,
+    mem::MaybeUninit,
+    ptr, thread,
+    time::{Duration, Instant},
+};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::{

@@ -4,7 +4,7 @@
 //! - An entry is the content of its page at every LSN from `valid_from` through the latest LSN of
 //!   its generation. No snapshot of a generation is above that LSN, so a lookup takes no lock of
 //!   the database.
-//! - [`CacheState`] removes changed pages before it publishes a later snapshot.
+//! - [`CacheState`] removes or updates changed pages before it publishes a later snapshot.
 //! - A page that was read at an older snapshot is inserted only if it is known not to have changed
 //!   since. `&mut CacheState` serializes that check with removals.
 //! - A restore of the cluster reuses LSNs, so they are compared only within one [`History`].
@@ -14,7 +14,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use pagestore_client::{ChangeSet, Lsn, WriterEpoch};
+use pagestore_client::{ChangeSet, Lsn, PageSize, RecordBatch, WriterEpoch};
 use quick_cache::{Weighter, sync::Cache};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -98,6 +98,25 @@ impl PageStore {
         entry.is_some_and(|entry| entry.valid_from <= snapshot.lsn)
     }
 
+    /// Returns the content after `records` of the pages that they change and that are cached for
+    /// `snapshot`, or `None` if a record is invalid.
+    fn replay_records(
+        &self,
+        snapshot: Snapshot,
+        records: &RecordBatch,
+    ) -> Option<FxHashMap<u64, Page>> {
+        let mut pages = FxHashMap::default();
+        for record in records.iter() {
+            let record = record.ok()?;
+            let get_cached_page = || self.get_page(snapshot, record.page);
+            if let Some(content) = pages.entry(record.page).or_insert_with(get_cached_page) {
+                record.operation.validate(PageSize::try_from(content.len() as u64).ok()?).ok()?;
+                record.operation.apply(Arc::make_mut(content));
+            }
+        }
+        Some(pages.into_iter().filter_map(|(page, content)| Some((page, content?))).collect())
+    }
+
     fn allocate_generation(&self) -> Generation {
         Generation(self.last_generation.fetch_add(1, Relaxed) + 1)
     }
@@ -162,10 +181,16 @@ impl CacheState {
         };
         self.epoch = writer_epoch;
         self.removed_pages.clear();
+        // The records apply only to the version that they follow.
+        let mut updated_pages = (changes.records.as_ref().filter(|_| base.lsn == self.latest.lsn))
+            .and_then(|records| store.replay_records(self.latest, records))
+            .unwrap_or_default();
         for page in pages.iter().copied().chain(dropped_pages) {
-            if store.entries.remove(&(self.latest.generation, page)).is_some()
-                && self.removed_pages.len() < MAX_REFETCHED_PAGE_COUNT
-            {
+            let key = (self.latest.generation, page);
+            let was_cached = store.entries.remove(&key).is_some();
+            if let Some(content) = updated_pages.remove(&page) {
+                store.entries.insert(key, Entry { valid_from: lsn, content });
+            } else if was_cached && self.removed_pages.len() < MAX_REFETCHED_PAGE_COUNT {
                 self.removed_pages.push(page);
             }
             self.change_lsns.insert(page, lsn);
@@ -194,9 +219,24 @@ impl CacheState {
 
 #[cfg(test)]
 mod tests {
+    use pagestore_client::{Operation, RecordBatchBuilder};
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
+
+    /// Returns the records between consecutive `versions`, unless one is a shrink. They are
+    /// additions, so applying one twice gives a wrong page.
+    fn encode_records(versions: &[(Vec<u64>, u64)]) -> Option<RecordBatch> {
+        let mut records = RecordBatchBuilder::default();
+        for [(old_pages, _), (new_pages, page)] in versions.array_windows() {
+            if new_pages.len() < old_pages.len() {
+                return None;
+            }
+            let value = new_pages[*page as usize] - old_pages.get(*page as usize).unwrap_or(&0);
+            records.push(*page, Operation::Add { offset: 0, value });
+        }
+        records.finish().pop()
+    }
 
     /// Interleaves overlapping change sets with insertions and lookups at old snapshots.
     #[test]
@@ -225,6 +265,7 @@ mod tests {
                     writer_epoch: WriterEpoch::ZERO,
                     is_diverged: false,
                     is_start_unknown: false,
+                    records: encode_records(&versions[after_lsn as usize..]),
                     pages: random
                         .random_bool(0.98)
                         .then(|| range.iter().map(|version| version.1).collect()),
@@ -244,9 +285,10 @@ mod tests {
                 let Some(expected) = pages.get(page as usize).map(|lsn| lsn.to_le_bytes()) else {
                     continue;
                 };
+                let expected = [&expected[..], &[0; 504]].concat();
                 match store.get_page(snapshot, page) {
                     Some(content) => {
-                        assert_eq!(*content, expected, "page {page} at {snapshot:?}");
+                        assert_eq!(*content, *expected, "page {page} at {snapshot:?}");
                         hit_count += 1;
                     }
                     None => state.insert_page(&store, snapshot, page, expected.into()),

@@ -120,6 +120,7 @@ impl Transaction {
             page_count,
             min_page_count: page_count,
             pages: Some(pages),
+            records: None,
             writer_epoch,
             is_diverged: false,
             is_start_unknown: false,

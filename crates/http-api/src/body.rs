@@ -81,7 +81,8 @@ where
         let (content, reservation) =
             receive_body(request.into_body(), MAX_BYTES, &BodyBudget::from_ref(state)).await?;
         let is_large = content.len() > MAX_SMALL_BODY_BYTES;
-        let parse = move || Ok(Self { value: parse_json(&content, "body")?, _reservation: reservation });
+        let parse =
+            move || Ok(Self { value: parse_json(&content, "body")?, _reservation: reservation });
         if !is_large {
             return parse();
         }
@@ -131,7 +132,10 @@ pub(crate) fn discard_body(mut chunks: BodyDataStream) {
 }
 
 /// `subject` names the content in errors.
-pub(crate) fn parse_json<T: DeserializeOwned>(content: &[u8], subject: impl Display) -> Result<T, ApiError> {
+pub(crate) fn parse_json<T: DeserializeOwned>(
+    content: &[u8],
+    subject: impl Display,
+) -> Result<T, ApiError> {
     let content = match content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(content).trim_ascii()
     {
         [] | b"null" => b"{}",
@@ -139,7 +143,8 @@ pub(crate) fn parse_json<T: DeserializeOwned>(content: &[u8], subject: impl Disp
         _ => return Err(ApiError::invalid_argument(format!("{subject} must be a JSON object"))),
     };
     let mut deserializer = serde_json::Deserializer::from_slice(content);
-    let format_error = |error: String| ApiError::invalid_argument(format!("{subject}: {error:.500}"));
+    let format_error =
+        |error: String| ApiError::invalid_argument(format!("{subject}: {error:.500}"));
     let value = serde_path_to_error::deserialize(&mut deserializer)
         .map_err(|error| format_error(error.to_string()))?;
     deserializer.end().map_err(|error| format_error(error.to_string()))?;

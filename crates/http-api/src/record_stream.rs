@@ -82,7 +82,8 @@ impl<R: AsyncBufRead + Unpin> Decoder<R> {
                 return self.check_end(trailer).await;
             }
         };
-        let create_error = |message| ApiError::invalid_argument(format!("records[{index}]: {message}"));
+        let create_error =
+            |message| ApiError::invalid_argument(format!("records[{index}]: {message}"));
         let discards = Record::create_discards(record.append_to(builder).map_err(create_error)?);
         self.discards = Box::new(discards.map_err(|error| create_error(error.message))?);
         self.record_count += 1;

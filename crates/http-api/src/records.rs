@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use pagestore_types::{Commit, Lsn, Operation, Record, RecordBatch, RecordBatchBuilder, WriterEpoch};
+use pagestore_types::{
+    Commit, Lsn, Operation, Record, RecordBatch, RecordBatchBuilder, WriterEpoch,
+};
 use serde::{
     Deserialize, Deserializer,
     de::{self, SeqAccess, Visitor},

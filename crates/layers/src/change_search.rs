@@ -1,6 +1,6 @@
 //! Finds the pages that changed in a range of LSNs, for readers that keep a page cache.
 
-use pagestore_types::{ChangeSet, CommitInfo, Lsn, WriterEpoch};
+use pagestore_types::{ChangeSet, CommitInfo, Lsn, RecordBatch, WriterEpoch};
 
 use crate::{BlockSource, LayerHandle, LayerMap, commit_search::get_commit_range};
 
@@ -8,6 +8,46 @@ use crate::{BlockSource, LayerHandle, LayerMap, commit_search::get_commit_range}
 const MAX_WORK_FACTOR: usize = 4;
 
 impl<L: LayerHandle> LayerMap<L> {
+    /// Like [`Self::find_changes`], and with the records. Returns `None` unless the memory layers
+    /// have the whole range, with at most `max_record_bytes` and no shrink.
+    pub fn find_recent_changes(
+        &self,
+        start_lsn: Lsn,
+        (CommitInfo { lsn, page_count, .. }, writer_epoch): (CommitInfo, WriterEpoch),
+        max_record_bytes: usize,
+    ) -> Option<ChangeSet> {
+        if start_lsn < self.flushed.lsn.max(self.oldest_lsn) {
+            return None;
+        }
+        let (mut records, mut remaining_bytes) = (Vec::new(), max_record_bytes);
+        for layer in &self.memory_layers {
+            let content = layer.lock_content();
+            if content.shrinks.last().is_some_and(|shrink| shrink.lsn > start_lsn) {
+                return None;
+            }
+            let batches = content.list_batches_after(start_lsn).iter();
+            for (_, batch) in batches.take_while(|(batch_lsn, _)| *batch_lsn <= lsn) {
+                // An empty batch is work too.
+                remaining_bytes = remaining_bytes.checked_sub(batch.len().max(1))?;
+                records.extend_from_slice(batch);
+            }
+        }
+        let records = RecordBatch(records.into());
+        let mut pages = Vec::from_iter(records.iter().flatten().map(|record| record.page));
+        pages.sort_unstable();
+        pages.dedup();
+        Some(ChangeSet {
+            lsn,
+            page_count,
+            min_page_count: page_count,
+            records: (!pages.is_empty()).then_some(records),
+            pages: Some(pages),
+            is_diverged: false,
+            is_start_unknown: false,
+            writer_epoch,
+        })
+    }
+
     /// Returns what changed above `start_lsn` through `end`, or `None` if `source` lacks a block.
     pub fn find_changes(
         &self,
@@ -22,6 +62,7 @@ impl<L: LayerHandle> LayerMap<L> {
             page_count,
             min_page_count: 0,
             pages: None,
+            records: None,
             is_diverged: false,
             is_start_unknown: false,
             writer_epoch,
@@ -73,6 +114,7 @@ impl<L: LayerHandle> LayerMap<L> {
             page_count,
             min_page_count,
             pages,
+            records: None,
             is_diverged: false,
             is_start_unknown: false,
             writer_epoch,

@@ -101,10 +101,14 @@ impl MemoryContent {
         self.load_records(&records);
     }
 
+    /// Returns each batch of records above `lsn`, with the LSN of its commit.
+    pub(crate) fn list_batches_after(&self, lsn: Lsn) -> &[(Lsn, Bytes)] {
+        &self.batches[self.batches.partition_point(|(batch_lsn, _)| *batch_lsn <= lsn)..]
+    }
+
     /// Returns the page of each record above `lsn`.
     pub(crate) fn iter_pages_changed_after(&self, lsn: Lsn) -> impl Iterator<Item = u64> {
-        let first_index = self.batches.partition_point(|(batch_lsn, _)| *batch_lsn <= lsn);
-        self.batches[first_index..].iter().flat_map(|(_, batch)| {
+        self.list_batches_after(lsn).iter().flat_map(|(_, batch)| {
             let mut input = &batch[..];
             std::iter::from_fn(move || Record::decode(&mut input).ok().map(|record| record.page))
         })

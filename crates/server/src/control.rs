@@ -1,4 +1,5 @@
-//! Handlers of the control messages. They run on the foreground executor, off the reactors.
+//! Handlers of the control messages. Those that start a transaction run on the reactor, where they
+//! wake no other thread. The others may take long, and run on the foreground executor.
 
 use std::{sync::Arc, time::Duration};
 
@@ -48,9 +49,14 @@ pub(crate) fn create_query(
     request: ServerRequest,
 ) -> (impl Future<Output = Result<Response, ApiError>> + use<>, usize) {
     let (operation, executor) = (request.get_name(), server.foreground.clone());
+    let starts_transaction =
+        matches!(request, ServerRequest::ReadChanges { .. } | ServerRequest::ReserveCommit(_));
     let response = Box::pin(execute_request(server.clone(), principal, database_id, request));
     let task_bytes = size_of_val(&*response);
     let query = async move {
+        if starts_transaction {
+            return response.await;
+        }
         let cancellation = CancellationToken::new();
         let spawner = executor.create_spawner(Consumer::new(WorkClass::Read, database_id));
         let task = spawner.spawn_task(cancellation.clone().run_until_cancelled_owned(response));

@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    ApiError, Lsn, Operation, PageSize, Record, RecordError, Timestamp, WriterEpoch, WriterToken, envelope::FormatLevel,
+    ApiError, Lsn, Operation, PageSize, Record, RecordError, Timestamp, WriterEpoch, WriterToken,
+    envelope::FormatLevel,
 };
 
 /// An atomic group of records. A read at L sees exactly the commits with `lsn <= L`.
@@ -100,6 +102,20 @@ impl RecordBatch {
         std::iter::from_fn(move || {
             (!input.is_empty()).then(|| Record::decode(&mut input).inspect_err(|_| input = &[]))
         })
+    }
+}
+
+/// The serialized form is a string in base64.
+impl Serialize for RecordBatch {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&BASE64_STANDARD.encode(&self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for RecordBatch {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let content = BASE64_STANDARD.decode(String::deserialize(deserializer)?);
+        Ok(Self(content.map_err(de::Error::custom)?.into()))
     }
 }
 

@@ -60,9 +60,7 @@ impl Record<'static> {
     pub const MAX_DISCARDED_PAGE_COUNT: u64 = 1 << 20;
 
     /// Returns the records that discard `pages`, one for each page.
-    pub fn create_discards(
-        pages: Range<u64>,
-    ) -> Result<impl Iterator<Item = Self>, ApiError> {
+    pub fn create_discards(pages: Range<u64>) -> Result<impl Iterator<Item = Self>, ApiError> {
         let (Range { start, end }, limit) = (pages.clone(), Self::MAX_DISCARDED_PAGE_COUNT);
         match end.checked_sub(start) {
             None => Err(ApiError::invalid_argument(format!(

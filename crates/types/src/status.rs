@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseId, Generation, Lsn, PageSize, Timestamp, WriterEpoch};
+use crate::{DatabaseId, Generation, Lsn, PageSize, RecordBatch, Timestamp, WriterEpoch};
 
 /// The state of a database, confirmed to be current after the request arrived.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +114,10 @@ pub struct ChangeSet {
     /// A sorted superset of the pages that records changed. `None` means that any page may have
     /// changed: the list is too long, or the range starts in expired or discarded history.
     pub pages: Option<Vec<u64>>,
+    /// All records of the range in order, if they are few and recent and no commit of the range
+    /// lowered the page count. A cache can apply them instead of dropping `pages`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub records: Option<RecordBatch>,
     /// The version that the request named is known not to be in the database's history.
     #[serde(default)]
     pub is_diverged: bool,

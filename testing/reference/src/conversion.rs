@@ -15,7 +15,7 @@ impl<'a> From<&'a Operation> for product::Operation<'a> {
                 length: length as u32,
             },
             Operation::Add { offset, value } => Self::Add { offset: offset as u32, value },
-Operation::Discard => Self::Discard,
+            Operation::Discard => Self::Discard,
         }
     }
 }
@@ -35,7 +35,7 @@ impl From<product::Operation<'_>> for Operation {
             product::Operation::Add { offset, value } => {
                 Self::Add { offset: offset as usize, value }
             }
-product::Operation::Discard => Self::Discard,
+            product::Operation::Discard => Self::Discard,
         }
     }
 }

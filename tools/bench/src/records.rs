@@ -117,7 +117,7 @@ mod tests {
                 }
                 Operation::Copy { .. } => counts[2] += 1,
                 Operation::Add { .. } => counts[3] += 1,
-Operation::Discard => panic!("no weight selects a discard"),
+                Operation::Discard => panic!("no weight selects a discard"),
             }
         }
         assert!(counts.iter().all(|count| (900..1100).contains(count)), "{counts:?}");

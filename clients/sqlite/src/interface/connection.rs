@@ -6,7 +6,8 @@
 use std::{
     ffi::{CStr, c_int},
     iter, ptr,
-    sync::{ Weak,
+    sync::{
+        Weak,
         atomic::{AtomicPtr, Ordering::Relaxed},
     },
 };

@@ -6,8 +6,7 @@
 use std::{
     cell::RefCell,
     ffi::{CStr, c_char, c_int},
-    ptr,
-    thread,
+    ptr, thread,
     time::Duration,
 };
 

@@ -119,6 +119,7 @@ fn a_read_takes_one_round_trip_a_write_two_and_a_new_connection_none() {
         )
     });
     let other_process = cluster.open_isolated_connection("items", "");
+    let database = cluster.open_database("items");
     Connection::open(&uri).unwrap().execute_batch(UPDATE).unwrap();
     cluster.runtime.block_on(cluster.processes.get_node(Role::Controller, 0).kill()).unwrap();
     proxy.take_requests();
@@ -139,12 +140,18 @@ fn a_read_takes_one_round_trip_a_write_two_and_a_new_connection_none() {
     assert_requests(&format!("BEGIN IMMEDIATE; {select}; {UPDATE}; COMMIT"), &["lock", "commit"]);
     assert_requests(&format!("BEGIN; {UPDATE}; ROLLBACK"), &["lock", "unlock"]);
     assert_requests(&format!("BEGIN; {select}; {UPDATE}; COMMIT"), &["changes", "lock", "commit"]);
-    // The changed pages come in one request, and the epoch comes with the lock.
+    // The changes and the epoch come with the lock.
     other_process.execute_batch(UPDATE).unwrap();
+    assert_requests(UPDATE, &["lock", "commit"]);
+    other_process.execute_batch(UPDATE).unwrap();
+    assert_requests(select, &["changes"]);
+    // The pages of a flushed commit come in one further request.
+    other_process.execute_batch(UPDATE).unwrap();
+    cluster.runtime.block_on(database.flush()).unwrap();
     assert_requests(UPDATE, &["lock", "pages", "commit"]);
 
     let with_other_token = Connection::open(other_uri).unwrap();
-    assert_eq!(query_value::<i64>(&with_other_token, "SELECT value FROM items"), 8);
+    assert_eq!(query_value::<i64>(&with_other_token, "SELECT value FROM items"), 11);
     assert!(!proxy.take_requests().contains(&"pages"));
 }
 

@@ -106,9 +106,9 @@ async fn every_http_call_checks_its_token() {
             "GET /v1/databases/{name}"
             | "GET /v1/databases/{name}/pages/{page}"
             | "GET /v1/databases/{name}/version" => Privilege::Read,
-            "POST /v1/databases/{name}/writers" | "POST /v1/databases/{name}/commits" | "POST /v1/databases/{name}/streamed-commits" => {
-                Privilege::Write
-            }
+            "POST /v1/databases/{name}/writers"
+            | "POST /v1/databases/{name}/commits"
+            | "POST /v1/databases/{name}/streamed-commits" => Privilege::Write,
             _ => Privilege::Admin,
         };
         for token in &tokens {

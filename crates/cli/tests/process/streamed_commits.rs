@@ -39,9 +39,7 @@ async fn a_stream_is_stored_only_if_it_is_whole_and_discarded_ranges_are_zeros()
         cluster.send_raw(&request_line, format!("{records}\n{trailer}\n")).await.into_success();
     }
 
-    let create_commit = |records: Value| {
-        json!({"epoch": epoch, "previous_lsn": 1, "lsn": 2, "page_count": 1 << 30, "records": records})
-    };
+    let create_commit = |records: Value| json!({"epoch": epoch, "previous_lsn": 1, "lsn": 2, "page_count": 1 << 30, "records": records});
     let large_range = json!({"op": "discard", "page": 0, "end_page": 600_000});
     let commit = create_commit(json!([large_range, large_range]));
     let reply = cluster.send("POST /v1/databases/a/commits", &commit).await;

@@ -185,7 +185,10 @@ impl MemberRounds {
         self.round
     }
 
-    fn start_direct_round(&mut self, required: RequiredDestinations) -> Option<oneshot::Receiver<()>> {
+    fn start_direct_round(
+        &mut self,
+        required: RequiredDestinations,
+    ) -> Option<oneshot::Receiver<()>> {
         self.direct_round.take_if(|direct| direct.confirmation.is_closed());
         if self.has_task_round || self.direct_round.is_some() || required.has_store() {
             return None;

@@ -205,7 +205,8 @@ pub(super) async fn stream_commit(
         let mut records = Some(decode_record_stream(&mut body).left_stream());
         let read_records = || {
             records.take().unwrap_or_else(|| {
-                let message = "a move or a failure has interrupted the stream; send the commit again";
+                let message =
+                    "a move or a failure has interrupted the stream; send the commit again";
                 stream::iter([Err(ApiError::unavailable(message))]).right_stream()
             })
         };

@@ -20,7 +20,9 @@ use pagestore_protocol::{
     Authenticator, Connection,
     control::{ReservationReply, ReservationRequest, ServerRequest, TransactionStart},
 };
-use pagestore_storage::{Attachment, ChangeQuery, StorageConfig, StorageEngine, WriterCondition};
+use pagestore_storage::{
+    Attachment, ChangeQuery, PendingEpoch, StorageConfig, StorageEngine, WriterCondition,
+};
 use pagestore_types::{
     ApiError, DatabaseId, ErrorCode, Lsn, ReservationOutcome, ServerAddress, WriterEpoch,
 };
@@ -44,6 +46,12 @@ pub(crate) struct Reservations {
     authenticator: Authenticator,
     max_commit_bytes: u64,
     max_streamed_commit_bytes: u64,
+}
+
+/// A request has become the holder.
+struct Grant {
+    /// The epoch that the previous holder's commit has started for it.
+    pending_epoch: Option<PendingEpoch>,
 }
 
 /// Updates a queue when it is dropped, which a cancelled request does too.
@@ -113,18 +121,22 @@ impl Reservations {
         let database_id = attachment.get_id();
         check_duration(duration_ms)?;
         let release = |queue: &mut Queue| queue.release_reservation(holder_id);
-        if duration_ms == 0 {
-            self.update_open_queue(database_id, release)?;
-        }
-        let is_holder = duration_ms > 0 && self.wait_until_holder(attachment, request).await?;
+        let grant = match duration_ms {
+            0 => self.update_open_queue(database_id, release).map(|()| None)?,
+            _ => self.wait_until_holder(attachment, request).await?,
+        };
+        let is_holder = grant.is_some();
         let reserved_lsn = Mutex::new(Lsn::ZERO);
         let _request = is_holder.then(|| {
             self.update_on_drop(database_id, |queue| {
                 queue.finish_request(holder_id, *reserved_lsn.lock());
             })
         });
-        let opened_epoch = match transaction.filter(|_| is_holder) {
-            Some(transaction) => open_epoch(attachment, previous_lsn, transaction).await?,
+        let opened_epoch = match grant.zip(transaction) {
+            Some((Grant { pending_epoch: Some(PendingEpoch { epoch, durability }) }, _)) => {
+                durability.await.map(|_| Some(epoch))?
+            }
+            Some((_, transaction)) => open_epoch(attachment, previous_lsn, transaction).await?,
             None => None,
         };
         if is_holder {
@@ -154,12 +166,12 @@ impl Reservations {
         Ok(ReservationReply { outcome, opened_epoch, changes: transaction.map(|_| changes) })
     }
 
-    /// Returns whether [`Queue::start_request`] has accepted `request` within its `wait_ms`.
+    /// Returns `None` unless [`Queue::start_request`] has accepted `request` within its `wait_ms`.
     async fn wait_until_holder(
         &self,
         attachment: &Attachment,
         request: ReservationRequest,
-    ) -> Result<bool, ApiError> {
+    ) -> Result<Option<Grant>, ApiError> {
         let (database_id, duration) = (attachment.get_id(), check_duration(request.duration_ms)?);
         let max_wait = get_wait_timeout(request.transaction.map_or(0, |start| start.wait_ms));
         let (deadline, signal) = (Instant::now() + max_wait, Arc::new(Notify::new()));
@@ -175,6 +187,7 @@ impl Reservations {
             queue.waiters.retain(|(_, other)| !Arc::ptr_eq(other, &signal));
             queue.wake_first_waiter();
         });
+        let mut pending_epoch = None;
         loop {
             let (is_holder, position, holder) = self.update_open_queue(database_id, |queue| {
                 let admitted_lsn = attachment.get_admitted_lsn();
@@ -190,19 +203,22 @@ impl Reservations {
                 || Instant::now() >= deadline
                 || !attachment.is_active()
             {
-                return Ok(is_holder);
+                return Ok(is_holder.then_some(Grant { pending_epoch }));
             }
             // Only the first waiter watches the holder. Each of the holder's requests wakes it.
             let holder = holder.filter(|holder| position == Some(0) && !holder.is_starting);
             let expiration_time = (holder.filter(|holder| holder.request_count == 0))
                 .map_or(deadline, |holder| holder.expiration_time.min(deadline));
             let reserved_lsn = holder.map_or(Lsn::MAX, |holder| holder.previous_lsn);
-            tokio::select! {
+            let token = (request.transaction)
+                .filter(|start| start.accepts_later_lsn && needs_epoch(attachment, start))
+                .map(|start| start.writer_token);
+            pending_epoch = tokio::select! {
                 biased;
-                () = signal.notified() => {}
-                () = sleep_until(expiration_time) => {}
-                result = attachment.wait_for_admission(reserved_lsn), if holder.is_some() => result?,
-            }
+                result = attachment.wait_for_admission(reserved_lsn, token), if holder.is_some() => result?,
+                () = signal.notified() => None,
+                () = sleep_until(expiration_time) => None,
+            };
         }
     }
 
@@ -285,6 +301,10 @@ fn check_duration(duration_ms: u32) -> Result<Duration, ApiError> {
     Ok(duration)
 }
 
+fn needs_epoch(attachment: &Attachment, transaction: &TransactionStart) -> bool {
+    transaction.owned_epoch != Some(attachment.get_admitted_epoch())
+}
+
 /// Opens an epoch for the new holder, unless it has the current one. That saves it a round trip,
 /// and settles every commit of earlier holders.
 async fn open_epoch(
@@ -292,9 +312,7 @@ async fn open_epoch(
     previous_lsn: Lsn,
     transaction: TransactionStart,
 ) -> Result<Option<WriterEpoch>, ApiError> {
-    let after_lsn = attachment.get_durable_lsn();
-    let query = ChangeQuery { after_lsn, may_lag: true, ..ChangeQuery::default() };
-    if transaction.owned_epoch == Some(attachment.read_changes(query).await?.writer_epoch) {
+    if !needs_epoch(attachment, &transaction) {
         return Ok(None);
     }
     let expected_lsn = (!transaction.accepts_later_lsn).then_some(previous_lsn);

@@ -307,6 +307,7 @@ impl Attachment {
             let record_count = part.validate_records(store.page_size).map_err(|error| {
                 ApiError::invalid_argument(format!("part {part_index}: {}", error.message))
             })?;
+            part.check_format_level(store.get_format_level())?;
             part_index += 1;
             slice_bytes += MemoryLayer::estimate_max_bytes(&part, record_count as u64);
             slice.extend(part.batches);
@@ -343,7 +344,7 @@ impl Attachment {
         {
             let mut admission = self.admission.lock();
             (admission.last_lsn, admission.last_time) = (commit.lsn, commit.time);
-            admission.commit_signal = None;
+            admission.next_writer = None;
             self.durable.send_modify(|state| {
                 self.durable_lsn.store(commit.lsn.0, Ordering::Release);
                 state.commit = commit;

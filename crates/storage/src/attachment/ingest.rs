@@ -82,7 +82,7 @@ pub(super) struct AdmissionState {
     pub is_paused: bool,
     pub last_lsn: Lsn,
     /// Is dropped when `last_lsn` rises. It exists only while something waits for that.
-    pub commit_signal: Option<tokio::sync::watch::Sender<()>>,
+    pub next_writer: Option<Box<super::writer::NextWriter>>,
     pub last_time: Timestamp,
     pub writer_epochs: Arc<Vec<WriterEpochStart>>,
     /// Covers the queue and the memory layers.
@@ -99,7 +99,7 @@ impl AdmissionState {
             stream: None,
             is_paused: false,
             last_lsn: durable.commit.lsn,
-            commit_signal: None,
+            next_writer: None,
             last_time: durable.commit.time,
             writer_epochs: durable.writer_epochs.clone(),
             memory: UnflushedMemory::new(store),

@@ -46,8 +46,8 @@ pub(crate) use services::AttachmentServices;
 pub(crate) use shutdown::ShutdownMode;
 use tokio::sync::watch;
 pub use versions::ChangeQuery;
-pub use writer::WriterCondition;
 pub(crate) use writer::record_writer_epoch;
+pub use writer::{PendingEpoch, WriterCondition};
 
 use self::{
     ingest::{AdmissionState, AppliedState},

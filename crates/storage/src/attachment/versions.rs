@@ -8,15 +8,19 @@ use std::{sync::Arc, time::Duration};
 use pagestore_types::{
     ApiError, ChangeSet, CommitInfo, DatabaseStatus, Lsn, VersionQuery, WriterEpoch,
 };
+use tokio::sync::oneshot;
 
 use super::{Attachment, DurableState, read::create_expired_error};
 use crate::{
     Result,
     files::{BlockProvider, CacheProvider, FileMap},
+    process::Priority,
 };
 
 /// A change set with more pages than this has no page list.
 const MAX_CHANGED_PAGE_COUNT: usize = 16_384;
+/// A change set has the records of its commits if they are at most this large.
+const MAX_CHANGE_RECORD_BYTES: usize = 16 << 10;
 
 /// A request for the changes after a version.
 #[derive(Clone, Copy, Debug, Default)]
@@ -123,7 +127,8 @@ impl Attachment {
         Ok((map, commit))
     }
 
-    /// Returns what changed above `query.after_lsn` through the durable LSN.
+    /// Returns what changed above `query.after_lsn` through the durable LSN. The calling task does little
+    /// work, so it can be a reactor's.
     pub async fn read_changes(&self, query: ChangeQuery) -> Result<ChangeSet> {
         if !query.max_wait.is_zero() {
             let mut durable = self.durable.subscribe();
@@ -147,6 +152,7 @@ impl Attachment {
                 page_count,
                 min_page_count: 0,
                 pages: None,
+                records: None,
                 is_diverged,
                 is_start_unknown: true,
                 writer_epoch,
@@ -156,10 +162,34 @@ impl Attachment {
             return Err(self.create_not_durable_error(query.after_lsn));
         }
         let end = (durable.commit, writer_epoch);
-        CacheProvider::for_client(&self.store)
-            .resolve(|source| {
-                map.find_changes(source, query.after_lsn, end, MAX_CHANGED_PAGE_COUNT)
-            })
-            .await
+        self.search_changes(map, query.after_lsn, end).await
+    }
+
+    async fn search_changes(
+        &self,
+        map: Arc<FileMap>,
+        after_lsn: Lsn,
+        end: (CommitInfo, WriterEpoch),
+    ) -> Result<ChangeSet> {
+        if let Some(changes) = map.find_recent_changes(after_lsn, end, MAX_CHANGE_RECORD_BYTES) {
+            return Ok(changes);
+        }
+        let (store, (mut reply, changes)) = (self.store.clone(), oneshot::channel());
+        let search = async move {
+            let mut provider = CacheProvider::for_client(&store);
+            let changes = provider
+                .resolve(|source| map.find_changes(source, after_lsn, end, MAX_CHANGED_PAGE_COUNT));
+            tokio::select! {
+                biased;
+                () = reply.closed() => {}
+                result = changes => drop(reply.send(result)),
+            }
+        };
+        self.store.spawn(&self.scopes.requests, Priority::Foreground, "change search", search)?;
+        tokio::select! {
+            biased;
+            () = self.scopes.requests.cancelled() => Err(self.store.create_refusal()),
+            result = changes => result.map_err(|_| self.store.create_refusal())?,
+        }
     }
 }

@@ -12,6 +12,7 @@ use pagestore_manifest::generate_first_epoch;
 use pagestore_types::{
     ApiError, Commit, ErrorCode, Lsn, VersionQuery, WriterEpoch, WriterEpochStart, WriterToken,
 };
+use tokio::sync::oneshot;
 
 use super::{
     Attachment, CommitTicket, DurableState, backpressure::ThrottlingCause, ingest::AdmissionState,
@@ -43,6 +44,19 @@ impl WriterCondition {
         }
         Ok(())
     }
+}
+
+/// An epoch that has been admitted. It may be used once `durability` has resolved.
+#[derive(Debug)]
+pub struct PendingEpoch {
+    pub epoch: WriterEpoch,
+    pub durability: CommitTicket,
+}
+
+/// The caller of [`Attachment::wait_for_admission`].
+pub(super) struct NextWriter {
+    token: Option<WriterToken>,
+    reply: oneshot::Sender<PendingEpoch>,
 }
 
 /// Appends `start` to `epochs` unless they have it already.
@@ -108,6 +122,10 @@ impl AdmissionState {
             && previous_lsn == self.last_lsn
     }
 
+    fn find_epoch(&self, token: WriterToken) -> Option<WriterEpoch> {
+        self.writer_epochs.iter().find(|start| start.token == token).map(|start| start.epoch)
+    }
+
     pub(super) fn ensure_not_paused(&self) -> Result<()> {
         if self.is_paused {
             let error = ApiError::throttled(ThrottlingCause::StreamedCommit.to_string());
@@ -137,23 +155,13 @@ impl Attachment {
             }
             admission.ensure_not_paused()?;
             let last_epoch = get_last_epoch(&admission.writer_epochs);
-            if let Some(start) = admission.writer_epochs.iter().find(|start| start.token == token) {
-                (Ok(start.epoch), false, self.enqueue(&mut admission, None))
+            if let Some(epoch) = admission.find_epoch(token) {
+                (Ok(epoch), false, self.enqueue(&mut admission, None))
             } else if let Err(error) = condition.check_state(last_epoch, admission.last_lsn) {
                 (Err(error), false, self.enqueue(&mut admission, None))
             } else {
-                let epoch = match std::mem::replace(&mut admission.has_opened_writer, true) {
-                    true => last_epoch.next(),
-                    false => self.generate_first_epoch(last_epoch),
-                };
-                let start = WriterEpochStart { epoch, start_lsn: admission.last_lsn, token };
-                admission.end_stream();
-                record_writer_epoch(Arc::make_mut(&mut admission.writer_epochs), start);
-                (
-                    Ok(epoch),
-                    true,
-                    self.enqueue(&mut admission, Some((LogPayload::WriterEpoch(start), 0))),
-                )
+                let PendingEpoch { epoch, durability } = self.start_epoch(&mut admission, token);
+                (Ok(epoch), true, durability)
             }
         };
         let durable_lsn = ticket.await?;
@@ -173,23 +181,51 @@ impl Attachment {
         )
     }
 
+    fn start_epoch(
+        self: &Arc<Self>,
+        admission: &mut AdmissionState,
+        token: WriterToken,
+    ) -> PendingEpoch {
+        let last_epoch = get_last_epoch(&admission.writer_epochs);
+        let epoch = match std::mem::replace(&mut admission.has_opened_writer, true) {
+            true => last_epoch.next(),
+            false => self.generate_first_epoch(last_epoch),
+        };
+        let start = WriterEpochStart { epoch, start_lsn: admission.last_lsn, token };
+        admission.end_stream();
+        record_writer_epoch(Arc::make_mut(&mut admission.writer_epochs), start);
+        let durability = self.enqueue(admission, Some((LogPayload::WriterEpoch(start), 0)));
+        PendingEpoch { epoch, durability }
+    }
+
+    /// Returns the last admitted epoch, which may never become durable.
+    pub fn get_admitted_epoch(&self) -> WriterEpoch {
+        get_last_epoch(&self.admission.lock().writer_epochs)
+    }
+
     /// Returns the LSN of the last admitted commit, which may never become durable.
     pub fn get_admitted_lsn(&self) -> Lsn {
         self.admission.lock().last_lsn
     }
 
-    /// Waits until a commit above `lsn` has been admitted.
-    pub async fn wait_for_admission(&self, lsn: Lsn) -> Result<()> {
-        loop {
-            let mut signal = match &mut *self.admission.lock() {
-                admission if admission.last_lsn > lsn => return Ok(()),
-                admission => admission.commit_signal.get_or_insert_default().subscribe(),
-            };
-            tokio::select! {
-                biased;
-                () = self.scopes.requests.cancelled() => return Err(self.store.create_refusal()),
-                _ = signal.changed() => {}
-            }
+    /// Waits until a commit above `lsn` has been admitted, or until another call replaces this one.
+    ///
+    /// With a `token`, the admission of that commit may also start the token's epoch, so that one
+    /// write to the commit log stores both.
+    pub async fn wait_for_admission(
+        &self,
+        lsn: Lsn,
+        token: Option<WriterToken>,
+    ) -> Result<Option<PendingEpoch>> {
+        let (reply, pending_epoch) = oneshot::channel();
+        match &mut *self.admission.lock() {
+            admission if admission.last_lsn > lsn => return Ok(None),
+            admission => admission.next_writer = Some(Box::new(NextWriter { token, reply })),
+        }
+        tokio::select! {
+            biased;
+            () = self.scopes.requests.cancelled() => Err(self.store.create_refusal()),
+            pending_epoch = pending_epoch => Ok(pending_epoch.ok()),
         }
     }
 
@@ -212,6 +248,7 @@ impl Attachment {
             commit.validate_lsns()?;
         }
         let record_count = commit.validate_records(self.get_page_size())?;
+        commit.check_format_level(store.get_format_level())?;
         let peak_bytes = MemoryLayer::estimate_max_bytes(&commit, record_count as u64);
         let max_memory_bytes = store.config.get_max_commit_memory_bytes();
         if peak_bytes > max_memory_bytes && !is_within_log {
@@ -251,10 +288,16 @@ impl Attachment {
         let time = admission.last_time.max(wall_time);
         admission.last_lsn = commit.lsn;
         admission.last_time = time;
-        admission.commit_signal = None;
         admission.end_stream();
         let payload = LogPayload::Commit { commit: Arc::new(commit), time };
-        Ok(self.enqueue(&mut admission, Some((payload, peak_bytes))))
+        let ticket = self.enqueue(&mut admission, Some((payload, peak_bytes)));
+        if let Some(writer) = admission.next_writer.take()
+            && let Some(token) = writer.token.filter(|_| !writer.reply.is_closed())
+            && admission.find_epoch(token).is_none()
+        {
+            let _ = writer.reply.send(self.start_epoch(&mut admission, token));
+        }
+        Ok(ticket)
     }
 
     pub(super) fn start_resend_check(

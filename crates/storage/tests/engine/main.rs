@@ -10,6 +10,7 @@ mod commit_streams;
 mod compaction;
 mod compaction_races;
 mod damage;
+mod discards;
 mod flush_races;
 mod local_files;
 mod long_pages;

@@ -78,7 +78,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
 }
 
 fn generate_operation(random: &mut SmallRng, allows_image: bool) -> Operation {
-    let length = random.random_range(0..=96);
+    let length: usize = random.random_range(0..=96);
     let mut generate_offset = |length| random.random_range(0..=PAGE_BYTES - length);
     let (source, destination) = (generate_offset(length), generate_offset(length));
     let offset = generate_offset(8);
@@ -89,6 +89,7 @@ fn generate_operation(random: &mut SmallRng, allows_image: bool) -> Operation {
                 (0..PAGE_BYTES).map(|i| if i < source { random.random() } else { fill_byte });
             Operation::Image { data: data.collect() }
         }
+        1 if allows_image && length.is_multiple_of(4) => Operation::Discard,
         1 => Operation::Copy { source, destination, length },
         2 => Operation::Add { offset, value: random.random() },
         _ => Operation::Write {
@@ -129,6 +130,12 @@ async fn verify_changes(database: &Database) {
         for page in list_pages().into_iter().filter(|&page| page < changes.min_page_count) {
             let read_page = |lsn| history.read_page(page, lsn).unwrap_or(vec![0; PAGE_BYTES]);
             assert!(read_page(lsn) == read_page(changes.lsn.0) || changed_pages.contains(&page));
+            if let Some(records) = &changes.records {
+                let mut content = read_page(lsn);
+                let records = records.iter().flatten().filter(|record| record.page == page);
+                records.for_each(|record| record.operation.apply(&mut content));
+                assert_eq!(content, read_page(changes.lsn.0), "page {page} after lsn {lsn}");
+            }
         }
     }
 }

@@ -280,7 +280,13 @@ impl Database {
     pub async fn create_branch(&self, lsn: u64, server: &Server) -> Result<Database, ApiError> {
         let (id, query) =
             (DatabaseId(server.environment.generate_u128()), VersionQuery::Lsn(Lsn(lsn)));
-        self.attachment.create_branch(id, Some(query), server.address.clone()).await?;
+        if let Err(error) =
+            self.attachment.create_branch(id, Some(query), server.address.clone()).await
+        {
+            // The controller ends an abandoned creation with a tombstone.
+            server.engine.delete(id).await.unwrap();
+            return Err(error);
+        }
         Ok(self.open_branch(id, lsn, server).await)
     }
 

@@ -161,3 +161,22 @@ async fn a_commit_with_epoch_zero_is_invalid() {
     let error = submit(&database, WriterEpoch::ZERO, 0, 1).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::InvalidArgument);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_starts_the_epoch_of_the_next_writer_unless_it_has_stopped_waiting() {
+    let (mut cluster, server, _, mut database) = start_cluster(create_small_config()).await;
+    let (attachment, first_epoch) = (database.attachment.clone(), database.epoch);
+    let wait_for_admission = |lsn| attachment.wait_for_admission(Lsn(lsn), Some(WriterToken(77)));
+    tokio::time::timeout(Duration::from_secs(1), wait_for_admission(0)).await.unwrap_err();
+    database.commit_additions(1).await;
+    assert_eq!(attachment.get_admitted_epoch(), first_epoch);
+
+    let (pending, ()) = tokio::join!(biased; wait_for_admission(1), database.commit_additions(1));
+    let pending = pending.unwrap().unwrap();
+    assert_eq!(pending.durability.await, Ok(Lsn(2)));
+    let server = cluster.crash_and_restart(&server, false).await;
+    database.attach(&server).await;
+    let error = submit(&database, first_epoch, 2, 3).await.unwrap_err();
+    assert_eq!((error.code, error.final_lsn), (ErrorCode::WriterFenced, Some(Lsn(2))));
+    assert_eq!(submit(&database, pending.epoch, 2, 3).await, Ok(Lsn(3)));
+}

@@ -186,6 +186,19 @@ impl<'a> Reader<'a> {
         let model = database.get_model();
         model.check_page_count(changes.lsn.0, changes.page_count)?;
         let Some(pages) = &changes.pages else { return Ok(true) };
+        if let Some(records) = &changes.records {
+            for &page in pages {
+                let expected = model.history.read_page(page, changes.lsn.0).unwrap_or_default();
+                let mut content =
+                    model.history.read_page(page, start_lsn).unwrap_or(vec![0; expected.len()]);
+                let records = records.iter().flatten().filter(|record| record.page == page);
+                records.for_each(|record| record.operation.apply(&mut content));
+                ensure!(
+                    content == expected,
+                    "{changes:?} after {start_lsn} has wrong records for page {page}"
+                );
+            }
+        }
         let written_pages = model.list_written_pages(changes.min_page_count);
         for page in written_pages.into_iter().filter(|page| !pages.contains(page)) {
             let [old, new] =
