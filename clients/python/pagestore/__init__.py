@@ -5,7 +5,15 @@ from ._native import Records
 from .client import Client
 from .database import Database
 from .errors import PagestoreError
-from .models import ChangeSet, DatabaseInfo, DatabaseStatus, ServerInfo, Version
+from .models import (
+    ChangeSet,
+    DatabaseInfo,
+    DatabaseStatus,
+    DeletedDatabase,
+    DeletionResult,
+    ServerInfo,
+    Version,
+)
 from .writer import Writer
 
 __all__ = [
@@ -14,6 +22,8 @@ __all__ = [
     "Database",
     "DatabaseInfo",
     "DatabaseStatus",
+    "DeletedDatabase",
+    "DeletionResult",
     "PagestoreError",
     "Records",
     "ServerInfo",

@@ -6,7 +6,17 @@ import os
 from . import _native
 from .database import Database
 from .errors import InvalidArgumentError
-from .models import DatabaseInfo, ServerInfo, parse_database_info, parse_model
+from .models import (
+    DatabaseInfo,
+    DeletedDatabase,
+    DeletionResult,
+    ServerInfo,
+    encode_version_limit,
+    parse_database_info,
+    parse_deleted_database,
+    parse_deletion_result,
+    parse_model,
+)
 
 
 class Client:
@@ -84,9 +94,50 @@ class Client:
         reply = self._client.move_database(_create_selector(database), server)
         return parse_database_info(json.loads(reply))
 
-    def delete_database(self, database: str | Database | DatabaseInfo) -> None:
-        """Delete the database with all its history. Return once the deletion is durable."""
-        self._client.delete_database(_create_selector(database))
+    def rename_database(
+        self, database: str | Database | DatabaseInfo, new_name: str
+    ) -> DatabaseInfo:
+        """Change the name. The id, the tokens and open databases and writers stay valid."""
+        reply = self._client.rename_database(_create_selector(database), new_name)
+        if isinstance(database, Database):
+            database.name = new_name
+        return parse_database_info(json.loads(reply))
+
+    def create_branch(
+        self, parent: str | Database | DatabaseInfo, name: str, limit: int | datetime | None = None
+    ) -> Database:
+        """Create and open a copy-on-write branch.
+
+        It starts at the last commit of `parent` at or before `limit`, an LSN or a time with a time
+        zone, or else at the latest commit.
+        """
+        version = None if limit is None else encode_version_limit(limit)
+        return Database(name, self._client.create_branch(_create_selector(parent), name, version))
+
+    def delete_database(
+        self, database: str | Database | DatabaseInfo | DeletedDatabase, *, purge: bool = False
+    ) -> DeletionResult:
+        """Return once the deletion is durable.
+
+        `purge` skips the cluster's grace period, or ends that of a database that is deleted already.
+        """
+        reply = self._client.delete_database(_create_selector(database), purge)
+        return parse_deletion_result(json.loads(reply))
+
+    def list_deleted_databases(self) -> list[DeletedDatabase]:
+        """Return the databases that can be undeleted, by name and then by deletion time."""
+        return list(map(parse_deleted_database, json.loads(self._client.list_deleted_databases())))
+
+    def undelete_database(
+        self, database: str | DeletedDatabase, *, new_name: str | None = None
+    ) -> Database:
+        """Restore and open a deleted database, with all its history and a new id.
+
+        A name selects its most recently deleted database.
+        """
+        selector = _create_selector(database)
+        name = selector[0] if new_name is None else new_name
+        return Database(name, self._client.undelete_database(selector, name))
 
     def issue_token(
         self, database: str | Database | DatabaseInfo, *, can_write: bool = False, ttl_s: int = 3600
@@ -126,5 +177,7 @@ def _get_setting(name: str, value: str | None) -> str:
     return os.environ[variable] if value is None else value
 
 
-def _create_selector(database: str | Database | DatabaseInfo) -> tuple[str, str | None]:
+def _create_selector(
+    database: str | Database | DatabaseInfo | DeletedDatabase,
+) -> tuple[str, str | None]:
     return (database, None) if isinstance(database, str) else (database.name, database.id)

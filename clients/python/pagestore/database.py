@@ -10,7 +10,7 @@ from .models import (
     ChangeSet,
     DatabaseStatus,
     Version,
-    convert_to_microseconds,
+    encode_version_limit,
     parse_model,
     parse_version,
 )
@@ -23,7 +23,7 @@ class Database:
     def __init__(self, name: str, database: _native.Database) -> None:
         self._database = database
         self.id: Final = database.get_id()
-        self.name: Final = name
+        self.name = name
         self.page_size: Final = database.get_page_size()
 
     def __repr__(self) -> str:
@@ -50,11 +50,14 @@ class Database:
 
     def find_version(self, limit: int | datetime) -> Version:
         """Return the last commit at or before `limit`: an LSN, or a time with a time zone."""
-        if isinstance(limit, datetime):
-            reply = self._database.find_version_by_time(convert_to_microseconds(limit))
-        else:
-            reply = self._database.find_version_by_lsn(limit)
-        return parse_version(json.loads(reply))
+        return parse_version(json.loads(self._database.find_version(encode_version_limit(limit))))
+
+    def rewind_to_version(self, limit: int | datetime) -> int:
+        """Restore the last commit at or before `limit`, as a new commit, and return its LSN.
+
+        It fences every earlier writer. All history stays readable, so a second rewind undoes it.
+        """
+        return self._database.rewind_to_version(encode_version_limit(limit))
 
     def read_changes(self, after_lsn: int, *, timeout_s: float = 0) -> ChangeSet:
         """Return what changed after `after_lsn`, waiting up to `timeout_s` for a later commit."""

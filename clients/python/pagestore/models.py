@@ -24,6 +24,26 @@ class DatabaseInfo:
 
 
 @dataclass(frozen=True, slots=True)
+class DeletedDatabase:
+    """A database that can be undeleted until `purge_time`."""
+
+    id: str
+    name: str
+    deletion_time: datetime
+    purge_time: datetime
+
+
+@dataclass(frozen=True, slots=True)
+class DeletionResult:
+    """What remains of a deleted database."""
+
+    purge_time: datetime | None
+    """The end of the grace period, or `None` if the database has been purged."""
+    remaining_branches: list[str]
+    """After a purge: the branches that still have data of the database."""
+
+
+@dataclass(frozen=True, slots=True)
 class DatabaseStatus:
     """The current state of a database. `page_count` is the count at `durable_lsn`."""
 
@@ -79,11 +99,27 @@ def parse_database_info(value: dict[str, Any]) -> DatabaseInfo:
 
 
 def parse_version(value: dict[str, Any]) -> Version:
-    return Version(value["lsn"], _UNIX_EPOCH + value["time"] * _MICROSECOND, value["page_count"])
+    return Version(value["lsn"], _parse_time(value["time"]), value["page_count"])
 
 
-def convert_to_microseconds(time: datetime) -> int:
-    """Return the microseconds from the Unix epoch to `time`, or 0 for an earlier time."""
-    if time.utcoffset() is None:
-        raise InvalidArgumentError(f"time {time} has no time zone")
-    return max(0, (time - _UNIX_EPOCH) // _MICROSECOND)
+def parse_deleted_database(value: dict[str, Any]) -> DeletedDatabase:
+    times = _parse_time(value["deletion_time"]), _parse_time(value["purge_time"])
+    return DeletedDatabase(value["id"], value["name"], *times)
+
+
+def parse_deletion_result(value: dict[str, Any]) -> DeletionResult:
+    purge_time = None if value["purge_time"] is None else _parse_time(value["purge_time"])
+    return DeletionResult(purge_time, value["remaining_branches"])
+
+
+def _parse_time(time_us: int) -> datetime:
+    return _UNIX_EPOCH + time_us * _MICROSECOND
+
+
+def encode_version_limit(limit: int | datetime) -> tuple[int, bool]:
+    """Return an LSN or the microseconds since the Unix epoch, and whether it is the latter."""
+    if not isinstance(limit, datetime):
+        return limit, False
+    if limit.utcoffset() is None:
+        raise InvalidArgumentError(f"time {limit} has no time zone")
+    return max(0, (limit - _UNIX_EPOCH) // _MICROSECOND), True

@@ -15,6 +15,9 @@ use crate::{
 /// A database's name, and the id to which it must be bound.
 type Selector = (String, Option<String>);
 
+/// An LSN, or a time in microseconds if the flag is set.
+pub type Version = (u64, bool);
+
 /// Two Rust clients: one for reads on the calling thread, and one for everything else.
 #[pyclass(frozen, module = "pagestore._native")]
 pub struct Client {
@@ -112,8 +115,59 @@ impl Client {
         self.fetch_json(python, self.client.move_database(database, server.parse()?))
     }
 
-    fn delete_database(&self, python: Python<'_>, database: Selector) -> Result<()> {
-        self.executor.run_future(python, self.client.delete_database(parse_selector(database)?))
+    fn rename_database(
+        &self,
+        python: Python<'_>,
+        database: Selector,
+        new_name: &str,
+    ) -> Result<String> {
+        let database = parse_selector(database)?;
+        self.fetch_json(python, self.client.rename_database(database, new_name.parse()?))
+    }
+
+    fn create_branch(
+        &self,
+        python: Python<'_>,
+        parent: Selector,
+        name: &str,
+        version: Option<Version>,
+    ) -> Result<Database> {
+        let creation = self.client.create_branch(
+            parse_selector(parent)?,
+            name.parse()?,
+            version.map(parse_version),
+        );
+        let info = self.executor.run_future(python, creation)?;
+        Ok(Database::new(self, self.client.open_database_from_info(info)))
+    }
+
+    fn delete_database(
+        &self,
+        python: Python<'_>,
+        database: Selector,
+        purge: bool,
+    ) -> Result<String> {
+        let mode = if purge { api::DeletionMode::Purge } else { api::DeletionMode::Recoverable };
+        self.fetch_json(
+            python,
+            self.client.delete_database_with_mode(parse_selector(database)?, mode),
+        )
+    }
+
+    fn list_deleted_databases(&self, python: Python<'_>) -> Result<String> {
+        self.fetch_json(python, self.client.list_all_deleted_databases())
+    }
+
+    fn undelete_database(
+        &self,
+        python: Python<'_>,
+        database: Selector,
+        new_name: &str,
+    ) -> Result<Database> {
+        let (name, id) = (database.0.parse()?, parse_selector(database)?.id);
+        let creation = self.client.undelete_database(name, id, Some(new_name.parse()?));
+        let info = self.executor.run_future(python, creation)?;
+        Ok(Database::new(self, self.client.open_database_from_info(info)))
     }
 
     fn issue_token(
@@ -167,6 +221,13 @@ impl Client {
 
 fn parse_selector((name, id): Selector) -> Result<DatabaseSelector> {
     Ok(DatabaseSelector { name: Some(name.parse()?), id: id.map(|id| id.parse()).transpose()? })
+}
+
+pub fn parse_version((value, is_time): Version) -> api::VersionQuery {
+    match is_time {
+        true => api::VersionQuery::Time(api::Timestamp(value)),
+        false => api::VersionQuery::Lsn(api::Lsn(value)),
+    }
 }
 
 pub fn parse_duration(name: &str, seconds: f64) -> Result<Duration> {

@@ -4,13 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_client::{
-    self as api, Lsn, MAX_PAGES_PER_READ, ReadOptions, Timestamp, VersionQuery, WriterCondition,
-    WriterEpoch,
+    self as api, Lsn, MAX_PAGES_PER_READ, ReadOptions, WriterCondition, WriterEpoch,
 };
 use pyo3::{prelude::*, types::PyBytes};
 
 use crate::{
-    client::{Client, parse_duration},
+    client::{Client, Version, parse_duration, parse_version},
     error::{Result, encode_json},
     executor::Executor,
     writer::Writer,
@@ -101,14 +100,17 @@ impl Database {
         self.executor.run_future(python, self.database.get_status()).map(encode_json)
     }
 
-    fn find_version_by_lsn(&self, python: Python<'_>, lsn: u64) -> Result<String> {
-        let query = VersionQuery::Lsn(Lsn(lsn));
-        self.executor.run_future(python, self.database.find_version(query)).map(encode_json)
+    fn find_version(&self, python: Python<'_>, version: Version) -> Result<String> {
+        self.executor
+            .run_future(python, self.database.find_version(parse_version(version)))
+            .map(encode_json)
     }
 
-    fn find_version_by_time(&self, python: Python<'_>, time_us: u64) -> Result<String> {
-        let query = VersionQuery::Time(Timestamp(time_us));
-        self.executor.run_future(python, self.database.find_version(query)).map(encode_json)
+    fn rewind_to_version(&self, python: Python<'_>, version: Version) -> Result<u64> {
+        Ok(self
+            .executor
+            .run_future(python, self.database.rewind_to_version(parse_version(version)))?
+            .0)
     }
 
     fn read_changes(&self, python: Python<'_>, after_lsn: u64, timeout_s: f64) -> Result<String> {

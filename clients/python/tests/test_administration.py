@@ -30,6 +30,23 @@ def test_handle_does_not_select_a_later_database_of_the_same_name(client, databa
     assert client.get_database(database.name).id == successor.id != database.id
 
 
+def test_branch_rewind_rename_and_undelete(client, database):
+    writer = database.open_writer()
+    for data in (b"a", b"b"):
+        writer.commit(Records().write_bytes(0, 0, data), page_count=1)
+    branch = client.create_branch(database, f"{database.name}.branch", 1)
+    assert database.rewind_to_version(database.find_version(1).time) == 3
+    client.rename_database(database, f"{database.name}.renamed")
+
+    purge_time = client.delete_database(database).purge_time
+    [deleted] = [entry for entry in client.list_deleted_databases() if entry.id == database.id]
+    assert (deleted.name, deleted.purge_time) == (database.name, purge_time)
+    undeleted = client.undelete_database(deleted)
+    assert [undeleted.read_page(0, lsn)[:1] for lsn in (2, 3)] == [b"b", b"a"]
+    assert client.delete_database(undeleted, purge=True).remaining_branches == [branch.name]
+    assert branch.read_page(0)[:1] == b"a"
+
+
 def test_maintenance_expires_history(database):
     writer = database.open_writer()
     for data in (b"a", b"b"):

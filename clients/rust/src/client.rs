@@ -1,5 +1,8 @@
 //! The entry point: opens databases and calls the controller.
 
+mod branches;
+mod deletion;
+
 use std::{fmt, sync::Arc, time::Duration};
 
 use pagestore_protocol::{
@@ -11,7 +14,7 @@ use pagestore_protocol::{
     },
 };
 use pagestore_types::{
-    ApiError, DatabaseId, DatabaseName, ErrorCode, PageSize, Secret, ServerAddress, ServerId,
+    ApiError, DatabaseId, DatabaseName, PageSize, Secret, ServerAddress, ServerId,
 };
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -74,7 +77,7 @@ impl Client {
     /// Looks a database up and opens it.
     ///
     /// A database that this client has opened before needs no controller: its owner can confirm
-    /// that it still exists. With an id, the call also works during an object store outage: if no
+    /// that it still has its name. With an id, the call also works during an object store outage: if no
     /// controller has the lease, the database is opened at its last known server.
     pub async fn open_database(
         &self,
@@ -91,8 +94,10 @@ impl Client {
     async fn open_known_database(&self, selector: &DatabaseSelector) -> Option<Database> {
         let info = self.0.known_databases.lock().find_database(selector)?;
         tokio::time::sleep(LOOKUP_HEDGE_DELAY).await;
-        let database = self.open_database_at(info.id, info.page_size, info.server);
-        database.get_status().await.is_ok().then_some(database)
+        let database =
+            self.open_database_at(info.id, info.page_size, info.server, info.name_version);
+        database.get_status().await.ok()?;
+        (selector.name.is_none() || !database.is_renamed()).then_some(database)
     }
 
     async fn open_through_controller(
@@ -108,7 +113,7 @@ impl Client {
         );
         match (lookup.await, id) {
             (Err(ApiError { owner: Some(server), page_size: Some(page_size), .. }), Some(id)) => {
-                Ok(self.open_database_at(id, page_size, *server))
+                Ok(self.open_database_at(id, page_size, *server, 0))
             }
             (result, _) => Ok(self.open_database_from_info(result?)),
         }
@@ -117,12 +122,17 @@ impl Client {
     /// Opens a database without a lookup. `info.server` may be out of date.
     pub fn open_database_from_info(&self, info: DatabaseInfo) -> Database {
         self.0.known_databases.lock().insert_database(&info);
-        self.open_database_at(info.id, info.page_size, info.server)
+        self.open_database_at(info.id, info.page_size, info.server, info.name_version)
     }
 
     /// Opens a database that another client has opened, with this client's token and connections.
     pub fn reopen_database(&self, database: &Database) -> Database {
-        self.open_database_at(database.get_id(), database.get_page_size(), database.get_server())
+        self.open_database_at(
+            database.get_id(),
+            database.get_page_size(),
+            database.get_server(),
+            database.get_name_version(),
+        )
     }
 
     fn open_database_at(
@@ -130,6 +140,7 @@ impl Client {
         id: DatabaseId,
         page_size: PageSize,
         server: ServerAddress,
+        name_version: u64,
     ) -> Database {
         let mut pool = self.0.open_pool.lock();
         let database_count = Arc::strong_count(&pool) - 1;
@@ -139,7 +150,7 @@ impl Client {
         let Shared { controller, known_databases, .. } = &*self.0;
         let route =
             Route::new(id, server, controller.clone(), pool.clone(), known_databases.clone());
-        Database::new(page_size, route, self.0.config.clone())
+        Database::new(page_size, name_version, route, self.0.config.clone())
     }
 
     /// Creates a database, or returns the existing one if it has the same settings.
@@ -191,10 +202,31 @@ impl Client {
         database: impl Into<DatabaseSelector>,
         update: DatabaseUpdate,
     ) -> Result<DatabaseInfo, ApiError> {
-        self.call_controller(ControllerRequest::UpdateDatabase {
-            database: database.into(),
-            update,
-        })
+        let (mut database, new_name) = (database.into(), update.name.clone());
+        if new_name.is_some() && database.id.is_none() {
+            // A retry must not rename a later database of the same name.
+            database.id = Some(self.get_database(database.clone()).await?.id);
+        }
+        let info: DatabaseInfo =
+            self.call_controller(ControllerRequest::UpdateDatabase { database, update }).await?;
+        if new_name.is_some_and(|name| name != info.name) {
+            return Err(ApiError::invalid_argument(
+                "a controller of release 0.1.0 cannot rename a database",
+            ));
+        }
+        Ok(info)
+    }
+
+    /// Changes the name. The id, the tokens and the open handles of the database stay valid.
+    pub async fn rename_database(
+        &self,
+        database: impl Into<DatabaseSelector>,
+        new_name: DatabaseName,
+    ) -> Result<DatabaseInfo, ApiError> {
+        self.update_database(
+            database,
+            DatabaseUpdate { name: Some(new_name), ..DatabaseUpdate::default() },
+        )
         .await
     }
 
@@ -206,36 +238,6 @@ impl Client {
     ) -> Result<DatabaseInfo, ApiError> {
         let request = ControllerRequest::MoveDatabase { database: database.into(), server };
         self.call_controller_with_timeout(request, self.0.config.operation_timeout).await
-    }
-
-    /// Returns once the deletion is durable.
-    ///
-    /// A name is resolved to an id first, so that a retry cannot delete a recreated database.
-    pub async fn delete_database(
-        &self,
-        database: impl Into<DatabaseSelector>,
-    ) -> Result<(), ApiError> {
-        let (mut database, controller) = (database.into(), &self.0.controller);
-        let mut retry = self.create_retry(self.0.config.request_timeout);
-        match self.get_database(database.clone()).await {
-            Ok(info) => database.id = Some(info.id),
-            // A lookup by name does not find an unfinished import, but a deletion does. Without
-            // an id, that deletion is not retried.
-            Err(error) if error.code == ErrorCode::DatabaseNotFound && database.id.is_none() => {
-                let request =
-                    Request::Controller(ControllerRequest::DeleteDatabase { database }.into());
-                return retry.try_each_controller(controller, &request).await?.decode_json();
-            }
-            Err(error) => return Err(error),
-        }
-        let request = ControllerRequest::DeleteDatabase { database };
-        match retry.call_controller(controller, request, ApiError::is_retryable).await {
-            // An attempt whose response was lost may have deleted it.
-            Err(error) if error.code == ErrorCode::DatabaseNotFound && retry.failure_count > 0 => {
-                Ok(())
-            }
-            result => result,
-        }
     }
 
     /// Issues a token for one database that expires after `ttl`.

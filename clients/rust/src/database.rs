@@ -4,14 +4,14 @@ use std::{
     fmt,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use pagestore_protocol::{
     CommitRequest, Request, Response, WriterState,
-    control::{ReservationReply, ReservationRequest, ServerRequest},
+    control::{ReservationReply, ReservationRequest, ServerRequest, WithNameVersion},
 };
 use pagestore_types::{
     ApiError, ChangeSet, Commit, CommitInfo, DatabaseDiagnostics, DatabaseId, DatabaseStatus,
@@ -53,6 +53,9 @@ pub struct WriterCondition {
 
 struct Shared {
     page_size: PageSize,
+    /// The `name_version` of the lookup that opened the database.
+    name_version: u64,
+    is_renamed: AtomicBool,
     route: Arc<Route>,
     config: Arc<ClientConfig>,
     /// The highest LSN that a server has reported as durable through this handle.
@@ -71,10 +74,17 @@ pub struct Database {
 }
 
 impl Database {
-    pub(crate) fn new(page_size: PageSize, route: Route, config: Arc<ClientConfig>) -> Self {
+    pub(crate) fn new(
+        page_size: PageSize,
+        name_version: u64,
+        route: Route,
+        config: Arc<ClientConfig>,
+    ) -> Self {
         let (route, wait_permits) = (Arc::new(route), Semaphore::new(MAX_SERVER_WAIT_COUNT));
         let shared = Shared {
             page_size,
+            name_version,
+            is_renamed: false.into(),
             route,
             config,
             durable_lsn: 0.into(),
@@ -115,6 +125,31 @@ impl Database {
     /// Returns the highest LSN that this handle has seen reported as durable. It never decreases.
     pub fn get_known_durable_lsn(&self) -> Lsn {
         Lsn(self.shared.durable_lsn.load(Relaxed))
+    }
+
+    /// Returns whether a status or a change set has shown that the database may no longer have the
+    /// name by which it was opened. The handle works regardless.
+    pub fn is_renamed(&self) -> bool {
+        self.shared.is_renamed.load(Relaxed)
+    }
+
+    pub(crate) fn get_name_version(&self) -> u64 {
+        self.shared.name_version
+    }
+
+    fn decode_with_name_version<T: DeserializeOwned>(
+        &self,
+        response: Response,
+    ) -> Result<T, ApiError> {
+        let WithNameVersion { result, name_version } = response.decode_json()?;
+        self.record_name_version(name_version);
+        Ok(result)
+    }
+
+    fn record_name_version(&self, name_version: u64) {
+        if name_version != self.shared.name_version {
+            self.shared.is_renamed.store(true, Relaxed);
+        }
     }
 
     pub(crate) fn record_durable_lsn(&self, lsn: Lsn) {
@@ -159,6 +194,7 @@ impl Database {
             ));
         }
         self.record_durable_lsn(status.durable_lsn);
+        self.record_name_version(status.name_version);
         Ok(status)
     }
 
@@ -215,7 +251,8 @@ impl Database {
             })
         };
         let mut retry = Retry::new(timeout.saturating_add(request_timeout), request_timeout);
-        self.shared.route.call(&mut retry, timeout, create_request).await?.decode_json()
+        let response = self.shared.route.call(&mut retry, timeout, create_request).await?;
+        self.decode_with_name_version(response)
     }
 
     /// Keeps `lsn` readable for `duration`, whatever the retention. A later call with the same
@@ -270,7 +307,8 @@ impl Database {
             self.create_server_request(ServerRequest::ReserveCommit(request))
         };
         let mut retry = Retry::new(max_wait.saturating_add(timeout), timeout);
-        self.shared.route.call(&mut retry, Duration::ZERO, create_request).await?.decode_json()
+        let response = self.shared.route.call(&mut retry, Duration::ZERO, create_request).await?;
+        self.decode_with_name_version(response)
     }
 
     /// Starts a new writer epoch, which fences every earlier writer.

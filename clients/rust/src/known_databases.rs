@@ -1,7 +1,7 @@
 //! The databases that a client has opened, so that it can open them again without a controller.
 //!
-//! An entry proves nothing: its database may have moved or been deleted. But a name is bound to its
-//! id until the deletion, so an owner that confirms that the id still exists also confirms the name.
+//! An entry proves nothing: its database may have been moved, deleted or renamed. But an owner that
+//! confirms that the id still exists with the same `name_version` also confirms the name.
 
 use std::collections::BTreeMap;
 
@@ -32,7 +32,9 @@ impl KnownDatabases {
         if let Some(previous_id) = self.ids.insert(info.name.clone(), info.id) {
             self.entries.remove(&previous_id);
         }
-        self.entries.insert(info.id, info.clone());
+        if let Some(renamed) = self.entries.insert(info.id, info.clone()) {
+            self.ids.remove(&renamed.name);
+        }
     }
 
     pub fn set_server(&mut self, id: DatabaseId, server: &ServerAddress) {

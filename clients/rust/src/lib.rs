@@ -21,6 +21,7 @@ mod known_databases;
 mod read;
 mod read_window;
 mod retry;
+mod rewind;
 mod route;
 mod version;
 mod writer;
@@ -33,12 +34,13 @@ pub use pagestore_protocol::{
     Access, DatabaseGrant, MAX_PAGES_PER_READ, Pages, WriterState,
     control::{
         ClusterInfo, CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState,
-        DatabaseUpdate, IssuedToken, LogServerInfo, LogServerState, ReplicationInfo,
-        ReservationReply, ReservationRequest, ServerInfo, ServerState, TransactionStart,
+        DatabaseUpdate, DeletedDatabase, DeletedDatabaseList, DeletionMode, DeletionResult,
+        IssuedToken, LogServerInfo, LogServerState, ReplicationInfo, ReservationReply,
+        ReservationRequest, ServerInfo, ServerState, TransactionStart,
     },
 };
 pub use pagestore_types::{
-    ApiError, ChangeSet, Commit, CommitHeader, CommitInfo, DatabaseId, DatabaseName,
+    ApiError, BranchPoint, ChangeSet, Commit, CommitHeader, CommitInfo, DatabaseId, DatabaseName,
     DatabaseStatus, ErrorCode, Lsn, Operation, PageSize, Record, RecordBatch, RecordBatchBuilder,
     ReservationOutcome, Secret, ServerId, Timestamp, VersionQuery, WriterEpoch, WriterToken,
     WrittenPages,

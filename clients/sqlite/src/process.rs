@@ -112,7 +112,7 @@ impl DatabaseLocator {
         Some(self.clone().register_handle(handle))
     }
 
-    /// Is called when the database of the known handle has been deleted.
+    /// Is called when the database of the known handle has been deleted or renamed.
     pub fn forget_handle(&self) {
         let mut registry = self.process.registry.lock();
         registry.handles.0.remove(&(self.credentials.clone(), self.name.clone()));

@@ -14,7 +14,8 @@ use pagestore_platform::Environment;
 use pagestore_protocol::{
     Connection,
     control::{
-        ControllerRequest, CreateOptions, DatabaseInfo, Heartbeat, HeartbeatReply, LoadRates,
+        ControllerRequest, CreateOptions, DatabaseInfo, DeletionMode, DeletionResult, Heartbeat,
+        HeartbeatReply, LoadRates,
     },
 };
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, Secret, ServerAddress};
@@ -119,8 +120,11 @@ async fn create_database(connection: Connection, index: u32) -> Result<(), ApiEr
 }
 
 async fn delete_database(connection: Connection, index: u32) -> Result<(), ApiError> {
-    let request = ControllerRequest::DeleteDatabase { database: get_database_name(index).into() };
-    connection.call_controller(request, CALL_TIMEOUT).await
+    let request = ControllerRequest::DeleteDatabase {
+        database: get_database_name(index).into(),
+        mode: Some(DeletionMode::Purge),
+    };
+    connection.call_controller::<DeletionResult>(request, CALL_TIMEOUT).await.map(drop)
 }
 
 async fn send_heartbeat(

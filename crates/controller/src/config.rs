@@ -6,6 +6,7 @@ use pagestore_bucket::BucketConfig;
 use pagestore_node::SecurityConfig;
 
 const DEFAULT_FAILURE_TIMEOUT: &str = "2s";
+const DEFAULT_DELETION_GRACE_PERIOD: &str = "24h";
 const DEFAULT_MAX_CONNECTIONS: usize = 16_384;
 /// Servers send four heartbeats a second, and half of the timeout without any is a fault.
 const MIN_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -40,6 +41,11 @@ pub struct ControllerConfig {
     #[arg(value_parser = parse_failure_timeout)]
     pub failure_timeout: Duration,
 
+    /// How long a deleted database can be undeleted. With 0s, every deletion purges
+    #[arg(long, value_name = "DURATION", default_value = DEFAULT_DELETION_GRACE_PERIOD)]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub deletion_grace_period: Duration,
+
     /// Further connections are refused with `throttled`
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_CONNECTIONS)]
     pub max_connections: usize,
@@ -52,6 +58,8 @@ impl ControllerConfig {
             listen: listen.into(),
             rebalance: false,
             failure_timeout: parse_failure_timeout(DEFAULT_FAILURE_TIMEOUT)
+                .expect("the default is valid"),
+            deletion_grace_period: humantime::parse_duration(DEFAULT_DELETION_GRACE_PERIOD)
                 .expect("the default is valid"),
             max_connections: DEFAULT_MAX_CONNECTIONS,
         }

@@ -15,7 +15,7 @@ use pagestore_types::{ApiError, DatabaseId, DatabaseName, ServerId, Timestamp};
 use crate::{
     catalog::{CatalogState, Change, DatabaseRecord, MoveReason, Operation, Transaction},
     leader::Leader,
-    operations::{run_move, wait_until_idle},
+    operations::run_move,
     placement::{Placement, check_requested_server},
     routes::LookupPermits,
 };
@@ -46,10 +46,7 @@ impl Leader {
                     None => Ok((self.begin_create(transaction, name, options)?, true)),
                 });
             let (id, is_new) = bind.await?;
-            let is_transition = |operation: &Operation| {
-                matches!(operation, Operation::Create { .. } | Operation::Delete)
-            };
-            let state = self.catalog.wait_for_operation(id, is_transition).await;
+            let state = self.catalog.wait_for_operation(id, Operation::affects_name).await;
             // Without a record, the previous holder of the name has just been deleted.
             if let Some(record) = state.databases.get(&id) {
                 if !is_new {
@@ -76,16 +73,11 @@ impl Leader {
         };
         let id = DatabaseId(self.environment.generate_u128());
         transaction.push(Change::PutDatabase(Arc::new(DatabaseRecord {
-            id,
-            name: name.clone(),
-            page_size: options.page_size.unwrap_or_default(),
-            server,
-            home_server: None,
             operation: Some(Operation::Create { retention_s: options.retention_s }),
             is_protected: options.is_protected,
-            is_pinned: false,
             is_importing: options.import_key.is_some(),
             import_key: options.import_key.clone(),
+            ..DatabaseRecord::new(id, name.clone(), options.page_size.unwrap_or_default(), server)
         })));
         Ok(id)
     }
@@ -205,42 +197,19 @@ impl Leader {
         Ok(describe_database(&state, record))
     }
 
-    pub async fn delete_database(&self, selector: &DatabaseSelector) -> Result<(), ApiError> {
-        let begin_delete = self.catalog.transact(|transaction| {
-            // An abandoned import can be deleted by name, although lookups do not find it.
-            let record = match (&selector.name, selector.id) {
-                (Some(name), None) => transaction
-                    .get_database_by_name(name)
-                    .filter(|record| record.is_created())
-                    .ok_or_else(|| selector.to_not_found_error())?,
-                _ => transaction.select_database(selector)?,
-            };
-            if record.is_protected {
-                return Err(ApiError::permission_denied(format!(
-                    "database {} has deletion protection; turn it off first",
-                    record.name
-                )));
-            }
-            let id = record.id;
-            transaction.edit_database(id, |record| record.operation = Some(Operation::Delete));
-            Ok(id)
-        });
-        let id = begin_delete.await?;
-        self.reconciler.wait_unless_damaged(id, wait_until_idle(&self.catalog, id)).await.map(drop)
-    }
-
     pub async fn update_database(
         &self,
         selector: &DatabaseSelector,
         update: &DatabaseUpdate,
     ) -> Result<DatabaseInfo, ApiError> {
+        let selector = &match &update.name {
+            Some(new_name) => self.rename_database(selector, new_name).await?.into(),
+            None => selector.clone(),
+        };
         self.catalog
             .transact(|transaction| {
                 let record = transaction.select_database(selector)?;
-                if record.operation == Some(Operation::Delete) {
-                    let message = format!("database {} is being deleted", record.name);
-                    return Err(ApiError::database_not_found(message));
-                }
+                record.ensure_not_being_deleted()?;
                 let id = record.id;
                 transaction.edit_database(id, |record| {
                     record.is_protected = update.is_protected.unwrap_or(record.is_protected);
@@ -275,7 +244,7 @@ pub(crate) fn describe_database(state: &CatalogState, record: &DatabaseRecord) -
         id: record.id,
         name: record.name.clone(),
         state: match record.operation {
-            Some(Operation::Delete) => DatabaseState::Deleting,
+            _ if record.is_being_deleted() => DatabaseState::Deleting,
             _ if record.is_importing => DatabaseState::Importing,
             Some(Operation::Move { .. }) => DatabaseState::Moving,
             _ => DatabaseState::Active,
@@ -284,5 +253,6 @@ pub(crate) fn describe_database(state: &CatalogState, record: &DatabaseRecord) -
         page_size: record.page_size,
         is_protected: record.is_protected,
         is_pinned: record.is_pinned,
+        name_version: record.counters.name_version,
     }
 }

@@ -39,6 +39,7 @@ pub(crate) struct Leader {
     pub routes: Arc<Routes>,
     pub servers: ServerAdministration,
     pub term_ended: CancellationToken,
+    pub deletion_grace_period: std::time::Duration,
     budget: Arc<StoreBudget>,
     rebalancer: Option<Arc<Rebalancer>>,
 }
@@ -63,6 +64,7 @@ impl Leader {
             },
             rebalancer: config.rebalance.then(|| Rebalancer::new(term.clone(), fleet.clone())),
             term_ended: CancellationToken::new(),
+            deletion_grace_period: config.deletion_grace_period,
             term,
             fleet,
             log_servers,
@@ -97,6 +99,8 @@ impl Leader {
             spawn_task(&orphans, OrphanScanner::run_scans),
             spawn_task(&purger, Purger::run_purges),
             spawn_task(&purger, Purger::run_audits),
+            spawn_task(&purger, Purger::run_expirations),
+            spawn_task(&purger, Purger::run_reference_searches),
             spawn_task(&retention, RetentionScanner::supervise_scans),
         ];
         let _rebalancer = self

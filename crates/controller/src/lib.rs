@@ -17,11 +17,13 @@
 //! | Register, observe and call servers; place the ensembles of commit logs | `fleet`; `log_servers` |
 //! | Reach the catalog and the store | `term` |
 
+mod branches;
 mod budget;
 mod catalog;
 mod cleanup;
 mod config;
 mod databases;
+mod deletions;
 mod finalization;
 mod fleet;
 mod leader;
@@ -33,6 +35,7 @@ mod placement;
 mod process;
 mod rebalance;
 mod reconciler;
+mod rename;
 mod request_record;
 mod requests;
 mod routes;
@@ -41,7 +44,6 @@ mod term;
 
 pub use catalog::{
     CatalogError, CatalogRecovery, CatalogRepair, ManifestSummary, describe_catalog_object,
-    list_database_ids,
 };
 pub use config::{ControllerConfig, ControllerOptions};
 pub use node::{

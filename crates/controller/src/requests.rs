@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagestore_protocol::{
     Principal, Request, Response,
-    control::{ControllerRequest, DatabaseSelector},
+    control::{ControllerRequest, DatabaseSelector, DeletionMode},
 };
 use pagestore_types::{ApiError, ErrorCode};
 use serde::Serialize;
@@ -109,7 +109,20 @@ impl Node {
             MoveDatabase { database, server } => {
                 encode_result(leader.move_database(&database, &server).await)
             }
-            DeleteDatabase { database } => encode_result(leader.delete_database(&database).await),
+            CreateBranch { parent, name, version, request_id } => {
+                encode_result(leader.create_branch(&parent, &name, version, request_id).await)
+            }
+            DeleteDatabase { database, mode } => {
+                let deletion =
+                    leader.delete_database(&database, mode.unwrap_or(DeletionMode::Recoverable));
+                encode_result(deletion.await.map(|result| mode.and(Some(result))))
+            }
+            ListDeletedDatabases { cursor } => {
+                encode_result(Ok(leader.list_deleted_databases(cursor)))
+            }
+            UndeleteDatabase { name, id, new_name, request_id } => {
+                encode_result(leader.undelete_database((name, id), new_name, request_id).await)
+            }
             UpdateDatabase { database, update } => {
                 encode_result(leader.update_database(&database, &update).await)
             }

@@ -5,9 +5,11 @@ use std::{collections::BTreeMap, panic::AssertUnwindSafe, sync::Arc, time::Durat
 use futures::FutureExt;
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::{LogRecovery, LogState};
-use pagestore_manifest::{Manifest, read_existing_manifest};
+use pagestore_manifest::{
+    CasOutcome, Manifest, get_manifest_key, read_existing_manifest, replace_manifest,
+};
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, DatabaseId, LogId};
+use pagestore_types::{ApiError, DatabaseId, LogId, envelope::FormatLevel};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -40,6 +42,33 @@ impl Term {
     /// Reads the manifest of a database that has been created. A missing one is damage.
     pub async fn read_manifest(&self, id: DatabaseId) -> Result<Manifest, ApiError> {
         Ok(read_existing_manifest(&self.bucket, id).await?.manifest)
+    }
+
+    /// Returns the tombstone of a database that the catalog has purged, after making it unrecoverable.
+    pub async fn end_grace_period(&self, id: DatabaseId) -> Result<Manifest, ApiError> {
+        let mut stored = read_existing_manifest(&self.bucket, id).await?;
+        while stored.manifest.deletion.is_some() {
+            let mut tombstone = stored.manifest.clone();
+            tombstone.mark_deleted();
+            let (CasOutcome::Written(next) | CasOutcome::Conflict(next)) =
+                replace_manifest(&self.bucket, &stored, tombstone).await?;
+            stored = next;
+        }
+        ensure_purged(&stored.manifest).map(|()| stored.manifest)
+    }
+
+    pub fn is_finalized(&self) -> bool {
+        self.bucket.get_format_level().min(self.catalog.get_state().required_level)
+            >= FormatLevel::V2
+    }
+
+    pub fn ensure_finalized(&self, feature: &str) -> Result<(), ApiError> {
+        if !self.is_finalized() {
+            return Err(ApiError::invalid_argument(format!(
+                "{feature} needs format level 2; run `pagestore cluster finalize` first"
+            )));
+        }
+        Ok(())
     }
 
     /// Seals a log that the catalog lists as ended. Any other open log may belong to a process
@@ -91,6 +120,18 @@ impl Term {
             receiver.changed().await.expect("self holds the sender");
         }
     }
+}
+
+/// Checks the manifest of a database that the catalog does not have.
+pub(crate) fn ensure_purged(manifest: &Manifest) -> Result<(), ApiError> {
+    let id = manifest.database_id;
+    if !manifest.is_purged() {
+        return Err(ApiError::data_corrupt(format!(
+            "the catalog has no database {id}, but object {} is not the tombstone of a purge",
+            get_manifest_key(id)
+        )));
+    }
+    Ok(())
 }
 
 /// Runs the task that `create_task` returns for `part`, and starts it again after a panic.

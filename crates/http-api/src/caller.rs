@@ -82,6 +82,16 @@ impl Caller {
         DatabaseDetails::fetch(&self.client, info).await
     }
 
+    /// For a call that consists of requests which a database token could make too.
+    pub(crate) fn ensure_admin(&self) -> Result<(), ApiError> {
+        match self.principal {
+            Principal::Database(_) => {
+                Err(ApiError::permission_denied("the request requires the admin token"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn find_local_entry(&self, selector: &DatabaseSelector) -> Option<DatabaseInfo> {
         (self.local_lookup)(selector)
             .filter(|info| self.principal.authorize_lookup(info.id).is_ok())

@@ -4,7 +4,8 @@ use chrono::{DateTime, SecondsFormat};
 use pagestore_client::Client;
 use pagestore_protocol::Access;
 use pagestore_protocol::control::{
-    DatabaseInfo, DatabaseList, DatabaseState, IssuedToken, ServerInfo, ServerLoad, ServerState,
+    DatabaseInfo, DatabaseList, DatabaseState, DeletedDatabaseList, DeletionResult, IssuedToken,
+    ServerInfo, ServerLoad, ServerState,
 };
 use pagestore_types::{
     ApiError, CommitInfo, DatabaseId, DatabaseName, Secret, ServerId, Timestamp, Zone,
@@ -61,6 +62,11 @@ pub struct DatabaseDetails {
     /// Null keeps all history.
     pub retention_s: Option<u64>,
     pub writer_epoch: u64,
+    /// In a branch: the id of the database from which it was made.
+    #[schema(value_type = Option<String>)]
+    pub parent_id: Option<DatabaseId>,
+    /// In a branch: the LSN of the parent's commit at which it starts.
+    pub branch_lsn: Option<u64>,
 }
 
 impl DatabaseDetails {
@@ -77,6 +83,8 @@ impl DatabaseDetails {
             oldest_lsn: status.oldest_lsn.0,
             retention_s: status.retention_s,
             writer_epoch: status.writer_epoch.0,
+            parent_id: status.branch_point.map(|point| point.parent_id),
+            branch_lsn: status.branch_point.map(|point| point.lsn.0),
         })
     }
 }
@@ -94,6 +102,57 @@ impl From<DatabaseList> for DatabaseListing {
     fn from(list: DatabaseList) -> Self {
         let databases = list.databases.into_iter().map(Into::into).collect();
         Self { databases, next_cursor: list.next_cursor }
+    }
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Deletion {
+    /// The end of the grace period. It is absent after a purge.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(format = DateTime)]
+    pub purge_time: Option<String>,
+    /// After a purge: the branches that still have data of the database, if any.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub remaining_branches: Vec<DatabaseName>,
+}
+
+impl From<DeletionResult> for Deletion {
+    fn from(DeletionResult { purge_time, remaining_branches }: DeletionResult) -> Self {
+        Self { purge_time: purge_time.map(format_time), remaining_branches }
+    }
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct DeletedDatabase {
+    #[schema(value_type = String)]
+    pub id: DatabaseId,
+    #[schema(value_type = String)]
+    pub name: DatabaseName,
+    #[schema(format = DateTime)]
+    pub deletion_time: String,
+    /// The end of the grace period.
+    #[schema(format = DateTime)]
+    pub purge_time: String,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct DeletedDatabaseListing {
+    pub databases: Vec<DeletedDatabase>,
+    /// The `cursor` of the next page; null on the last page.
+    #[schema(value_type = Option<String>)]
+    pub next_cursor: Option<DatabaseId>,
+}
+
+impl From<DeletedDatabaseList> for DeletedDatabaseListing {
+    fn from(list: DeletedDatabaseList) -> Self {
+        let databases = list.databases.into_iter().map(|database| DeletedDatabase {
+            id: database.id,
+            name: database.name,
+            deletion_time: format_time(database.deletion_time),
+            purge_time: format_time(database.purge_time),
+        });
+        Self { databases: databases.collect(), next_cursor: list.next_cursor }
     }
 }
 

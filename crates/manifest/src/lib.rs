@@ -19,9 +19,9 @@ pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, L
 pub use keys::{ObjectName, get_layer_prefix, get_manifest_key};
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
 pub use manifest::{Manifest, Ownership, RecoverableDeletion, VersionHold};
-pub use references::BranchReferences;
+pub use references::{BranchReferences, list_inherited_layers};
 pub use store::{
-    CasOutcome, ManifestError, StoredManifest, create_manifest, purge_objects,
+    CasOutcome, ManifestError, StoredManifest, create_manifest, list_database_ids, purge_objects,
     read_existing_manifest, read_manifest, replace_manifest, write_tombstone,
 };
 

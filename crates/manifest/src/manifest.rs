@@ -131,6 +131,11 @@ impl Manifest {
         self.ownership == Ownership::Deleted && self.deletion.is_none()
     }
 
+    /// If an undelete has created the database, returns the id that it had before.
+    pub fn get_former_id(&self) -> Option<DatabaseId> {
+        self.origin_id.filter(|&id| self.branch_point.is_none_or(|point| point.parent_id != id))
+    }
+
     /// Turns this manifest into a tombstone that cannot be recovered.
     pub fn mark_deleted(&mut self) {
         *self = Self {
@@ -139,6 +144,7 @@ impl Manifest {
             ownership: Ownership::Deleted,
             branch_ids: std::mem::take(&mut self.branch_ids),
             origin_id: self.origin_id,
+            branch_point: self.branch_point,
             ..Self::new(self.database_id, self.page_size, None, None)
         };
     }

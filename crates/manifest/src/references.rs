@@ -9,15 +9,22 @@
 //! - A branch whose manifest does not exist fails the search (I12). Every creation ends with a
 //!   manifest, which is a tombstone if the creation is abandoned.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt, TryStreamExt, future,
+    stream::{self, FuturesUnordered},
+};
 use pagestore_bucket::Bucket;
 use pagestore_types::{DatabaseId, envelope::FormatError};
 use tokio::time::sleep;
 
 use crate::{
-    LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, get_manifest_key, read_manifest,
+    LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, get_manifest_key,
+    list_database_ids, read_manifest,
 };
 
 const MAX_CONCURRENT_READS: usize = 16;
@@ -70,6 +77,43 @@ impl BranchReferences {
     pub fn contains_key(&self, key: &str) -> bool {
         ObjectName::parse(key).is_some_and(|name| self.layer_ids.contains(&name.id))
     }
+}
+
+/// Returns the layers that the databases `ids` have inherited, by origin. It omits unreadable manifests
+/// and new branches, so it can prove only that a layer is still needed.
+pub async fn list_inherited_layers(
+    bucket: &Bucket,
+    ids: BTreeSet<DatabaseId>,
+) -> BTreeMap<DatabaseId, BTreeSet<LayerId>> {
+    let mut layer_ids = BTreeMap::<_, BTreeSet<_>>::new();
+    let mut reads = stream::iter(ids)
+        .map(|id| read_descendant(bucket, id))
+        .buffer_unordered(MAX_CONCURRENT_READS);
+    while let Some(result) = reads.next().await {
+        for layer in result.iter().flat_map(|(manifest, catalog)| catalog.iter_layers(manifest)) {
+            if let Some(origin) = layer.origin {
+                layer_ids.entry(origin.database_id).or_default().insert(layer.name.id);
+            }
+        }
+    }
+    layer_ids
+}
+
+/// Returns the `branch_ids` of a database whose manifest is lost, by reading every other manifest.
+pub(crate) async fn find_branch_ids(
+    bucket: &Bucket,
+    database_id: DatabaseId,
+) -> Result<BTreeSet<DatabaseId>, ManifestError> {
+    let check_origin = |id| async move {
+        match read_manifest(bucket, id).await {
+            Err(ManifestError::Corrupt { .. }) => Ok(None),
+            result => {
+                Ok(result?.filter(|it| it.manifest.origin_id == Some(database_id)).map(|_| id))
+            }
+        }
+    };
+    let checks = stream::iter(list_database_ids(bucket).await?).map(check_origin);
+    checks.buffer_unordered(8 * MAX_CONCURRENT_READS).try_filter_map(future::ok).try_collect().await
 }
 
 async fn read_descendant(

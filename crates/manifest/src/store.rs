@@ -6,7 +6,10 @@ use pagestore_types::{
     envelope::{FormatError, StoredFormat},
 };
 
-use crate::{BranchReferences, Manifest, Ownership, get_layer_prefix, get_manifest_key};
+use crate::{
+    BranchReferences, Manifest, Ownership, get_layer_prefix, get_manifest_key,
+    references::find_branch_ids,
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ManifestError {
@@ -154,6 +157,7 @@ where
             None => {
                 let mut tombstone = Manifest::new(database_id, PageSize::DEFAULT, None, None);
                 tombstone.mark_deleted();
+                tombstone.branch_ids = find_branch_ids(bucket, database_id).await?;
                 create_manifest(bucket, tombstone).await?
             }
             Some(stored) => {
@@ -190,4 +194,14 @@ pub async fn purge_objects(
         bucket.delete(&keys).await?;
     }
     Ok(keys.len())
+}
+
+/// Returns, in ascending order, the ids of all databases that have an object, deleted ones included.
+pub async fn list_database_ids(bucket: &Bucket) -> Result<Vec<DatabaseId>, BucketError> {
+    let list_ids = |digit: u8| async move {
+        let names = bucket.list_directories(&format!("databases/{digit:x}")).await?;
+        let ids = names.into_iter().filter_map(|name| format!("{digit:x}{name}").parse().ok());
+        Ok::<Vec<DatabaseId>, BucketError>(ids.collect())
+    };
+    Ok(futures::future::try_join_all((0..16).map(list_ids)).await?.concat())
 }

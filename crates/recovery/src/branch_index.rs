@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use pagestore_bucket::Bucket;
-use pagestore_controller::list_database_ids;
-use pagestore_manifest::{ManifestError, StoredManifest, read_manifest};
+use pagestore_manifest::{ManifestError, StoredManifest, list_database_ids, read_manifest};
 use pagestore_types::DatabaseId;
 
 use crate::{RecoveryError, cluster::DATABASE_CONCURRENCY};

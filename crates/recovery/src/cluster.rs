@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, CLUSTER_KEY, LOG_PREFIX};
 use pagestore_commit_log::{LogError, LogRecovery, SalvageReport};
-use pagestore_controller::{CatalogRecovery, CatalogRepair, ManifestSummary, list_database_ids};
-use pagestore_manifest::Ownership;
+use pagestore_controller::{CatalogRecovery, CatalogRepair, ManifestSummary};
+use pagestore_manifest::{Ownership, list_database_ids};
 use pagestore_platform::Environment;
 use pagestore_types::{
     ClusterId, DatabaseId, Generation, LogId, Lsn, Secret, envelope::FormatLevel,
@@ -189,7 +189,9 @@ impl ClusterRecovery {
                 index.flushed_lsns.entry(log_id).or_default().push((id, manifest.flushed.lsn));
             }
             let (ownership, page_size) = (manifest.ownership, manifest.page_size);
-            index.summaries.insert(id, ManifestSummary { ownership, page_size });
+            index
+                .summaries
+                .insert(id, ManifestSummary { ownership, page_size, deletion: manifest.deletion });
         }
         Ok(index)
     }

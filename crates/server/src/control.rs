@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, TryFutureExt};
 use pagestore_lifecycle::{Spawner, TaskError};
-use pagestore_protocol::{Principal, Response, WriterState, control::ServerRequest};
+use pagestore_protocol::{
+    Principal, Response, WriterState,
+    control::{ServerRequest, WithNameVersion},
+};
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{AttachMode, Attachment, ChangeQuery, WriterCondition};
 use pagestore_types::{ApiError, DatabaseDiagnostics, DatabaseId};
@@ -128,7 +131,8 @@ async fn execute_request(
                 max_wait: get_wait_timeout(timeout_ms),
                 may_lag,
             };
-            encode_result(get_attachment().await?.read_changes(query).await)
+            let attachment = get_attachment().await?;
+            encode_with_name_version(&attachment, attachment.read_changes(query).await?)
         }
         ServerRequest::OpenWriter { token, expected_epoch, expected_lsn } => {
             let condition = WriterCondition { expected_epoch, expected_lsn };
@@ -163,7 +167,10 @@ async fn execute_request(
             let duration = limit_to_token_lifetime(duration, principal, &server.environment);
             request.duration_ms = duration.as_millis() as u32;
             let attachment = get_attachment().await?;
-            encode_result(server.reservations.reserve_commit(&attachment, request).await)
+            encode_with_name_version(
+                &attachment,
+                server.reservations.reserve_commit(&attachment, request).await?,
+            )
         }
         ServerRequest::AdoptReservation { holder_id, previous_lsn, duration_ms } => {
             encode_result(server.reservations.adopt_reservation(
@@ -199,4 +206,11 @@ fn describe_database(server: &ServerState, attachment: &Attachment) -> Response 
 
 fn encode_result(result: Result<impl Serialize, ApiError>) -> Result<Response, ApiError> {
     result.map(|value| Response::encode_json(&value))
+}
+
+fn encode_with_name_version(
+    attachment: &Attachment,
+    result: impl Serialize,
+) -> Result<Response, ApiError> {
+    encode_result(Ok(WithNameVersion { result, name_version: attachment.get_name_version() }))
 }

@@ -307,6 +307,7 @@ async fn run_controller(
 ) -> ExitResult {
     let config = ControllerConfig {
         rebalance: context.scenario.has_rebalancing,
+        deletion_grace_period: context.scenario.deletion_grace_period,
         ..ControllerConfig::new(address)
     };
     let services = ControllerServices {

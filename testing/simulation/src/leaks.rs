@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use pagestore_client::Client;
+use pagestore_client::{Client, DeletionMode};
 use pagestore_manifest::{
-    LayerCatalog, ObjectName, get_layer_prefix, parse_copy_version, read_manifest,
+    LayerCatalog, LayerList, Manifest, get_layer_prefix, get_manifest_key, parse_copy_version,
+    read_manifest,
 };
 use pagestore_types::DatabaseId;
 use tokio::time::{Instant, sleep};
@@ -95,34 +96,53 @@ async fn find_leak(
     Ok(())
 }
 
+/// Checks that the stored layers are exactly those that some manifest lists.
 async fn find_orphan(context: &Context, workload: &Workload) -> Result<(), Violation> {
-    for database in workload.list_databases() {
-        let (id, is_live) =
-            (database.info.id, database.get_knowledge().existence == Existence::Live);
-        let listed_names =
+    let databases = workload.list_databases();
+    let mut listed_keys = BTreeSet::new();
+    // A creation whose client has stopped leaves a database that the workload does not know.
+    let stored_ids = context
+        .store
+        .list_keys("databases/")
+        .into_iter()
+        .filter_map(|key| key.split('/').nth(1)?.parse().ok());
+    for id in
+        BTreeSet::from_iter(stored_ids.chain(databases.iter().map(|database| database.info.id)))
+    {
+        let (manifest, keys) =
             list_referenced_objects(context, id).await.map_err(|error| error.to_string())?;
-        let mut keys = context.store.list_keys(&get_layer_prefix(id));
-        if let Some(index) =
-            keys.iter().position(|key| is_live && parse_copy_version(key).is_some())
-        {
-            keys.remove(index);
+        listed_keys.extend(keys);
+        let mut own_keys = context.store.list_keys(&get_layer_prefix(id)).into_iter();
+        match manifest.deletion {
+            // Nothing cleans up after a deleted database until its purge.
+            Some(_) => listed_keys.extend(own_keys),
+            None if manifest.is_purged() => {}
+            None => listed_keys.extend(own_keys.find(|key| parse_copy_version(key).is_some())),
         }
-        for key in keys {
-            let is_listed =
-                ObjectName::parse(&key).is_some_and(|name| listed_names.contains(&name));
-            ensure!(is_listed, "no manifest lists {key} (is_live: {is_live})");
-        }
+        let is_purge_due = databases.iter().any(|database| {
+            database.info.id == id
+                && database.get_knowledge().existence == Existence::Deleted
+                && (database.deletion_mode == DeletionMode::Purge
+                    || context.scenario.has_short_grace_period())
+        });
+        ensure!(manifest.is_purged() || !is_purge_due, "database {id} is not purged");
     }
+    for key in context.store.list_keys("databases/") {
+        ensure!(listed_keys.remove(&key), "no manifest lists {key}");
+    }
+    ensure!(listed_keys.is_empty(), "these listed objects do not exist: {listed_keys:?}");
     Ok(())
 }
 
 async fn list_referenced_objects(
     context: &Context,
     id: DatabaseId,
-) -> Result<BTreeSet<ObjectName>, Box<dyn std::error::Error>> {
+) -> Result<(Manifest, Vec<String>), Box<dyn std::error::Error>> {
     let bucket = context.store.connect_as("checker");
     let manifest = read_manifest(&bucket, id).await?.ok_or("a manifest has been deleted")?.manifest;
     let catalog = LayerCatalog::load(&bucket, &manifest).await?;
-    let layer_names = catalog.iter_layers(&manifest).map(|layer| layer.name);
-    Ok(layer_names.chain(manifest.layer_lists.iter().copied()).collect())
+    let layer_keys = catalog.iter_layers(&manifest).map(|layer| layer.get_key(id));
+    let list_keys = manifest.layer_lists.iter().map(|&name| LayerList::get_key(id, name));
+    let keys = layer_keys.chain(list_keys).chain([get_manifest_key(id)]).collect();
+    Ok((manifest, keys))
 }

@@ -36,6 +36,8 @@ pub(crate) struct DatabaseModel {
     pub history: History,
     /// The shortest retention that has been requested.
     pub min_retention: Option<Duration>,
+    /// Earlier versions belong to an ancestor.
+    branch_lsn: u64,
     /// The LSN at which each opened epoch started.
     start_lsns: BTreeMap<WriterEpoch, u64>,
     /// The final LSN that the writer of each fenced epoch was told.
@@ -49,6 +51,7 @@ impl DatabaseModel {
             knowledge: Knowledge::default(),
             history: History::new(page_size),
             min_retention: None,
+            branch_lsn: 0,
             start_lsns: BTreeMap::new(),
             final_lsns: BTreeMap::new(),
             submission_times: BTreeMap::new(),
@@ -66,6 +69,51 @@ impl DatabaseModel {
         let records = self.history.get_commits().iter().flat_map(|commit| &commit.records);
         let pages = records.map(|record| record.page).filter(|page| *page < page_count);
         BTreeSet::from_iter(pages).into_iter().collect()
+    }
+
+    /// Returns the LSN of the last commit at or before `lsn`.
+    pub fn find_commit_lsn(&self, lsn: u64) -> u64 {
+        self.submission_times.range(..=lsn).next_back().map_or(0, |(lsn, _)| *lsn)
+    }
+
+    /// Checks the first `status` of a branch that was requested at `lsn`, and returns its model.
+    pub fn check_branch(
+        &mut self,
+        before: Knowledge,
+        lsn: Option<u64>,
+        status: &DatabaseStatus,
+    ) -> Result<Self, Violation> {
+        let branch_lsn = status.durable_lsn.0;
+        match lsn.map(|lsn| self.find_commit_lsn(lsn)) {
+            Some(expected) => {
+                ensure!(branch_lsn == expected, "the branch is at {branch_lsn}, not {expected}")
+            }
+            None => self.check_log_end(before, branch_lsn)?,
+        }
+        self.derive_model(branch_lsn, status)
+    }
+
+    /// Checks the first `status` of the database that has replaced this deleted one, and returns its model.
+    pub fn check_undeleted(&mut self, status: &DatabaseStatus) -> Result<Self, Violation> {
+        self.check_status(Knowledge { existence: Existence::Live, ..self.knowledge }, status)?;
+        // A late acknowledgement of a commit that the undeleted database lacks then fails its check.
+        self.start_lsns.insert(WriterEpoch(u64::MAX), status.durable_lsn.0);
+        self.derive_model(self.branch_lsn, status)
+    }
+
+    fn derive_model(&self, branch_lsn: u64, status: &DatabaseStatus) -> Result<Self, Violation> {
+        let mut model = Self {
+            history: self.history.clone(),
+            min_retention: self.min_retention,
+            branch_lsn,
+            submission_times: self.submission_times.clone(),
+            ..Self::new(status.page_size.as_usize())
+        };
+        model.history.truncate_after(status.durable_lsn.0);
+        model.submission_times.split_off(&(status.durable_lsn.0 + 1));
+        model
+            .check_status(Knowledge { oldest_lsn: branch_lsn, ..Knowledge::default() }, status)
+            .map(|()| model)
     }
 
     fn check_commit_lsn(&self, lsn: u64) -> Result<(), Violation> {
@@ -196,6 +244,7 @@ impl DatabaseModel {
         content: Option<&[u8]>,
     ) -> Result<(), Violation> {
         self.record_durable_lsn(lsn)?;
+        ensure!(lsn >= self.branch_lsn, "LSN {lsn} is served, but is before the branch point");
         let expected = self.history.read_page(page, lsn);
         ensure!(
             content == expected.as_deref(),
@@ -210,7 +259,8 @@ impl DatabaseModel {
     pub fn check_expiration(&self, lsn: u64) -> Result<(), Violation> {
         let age = self.submission_times.range(lsn + 1..).next().map(|(_, time)| time.elapsed());
         ensure!(
-            age.zip(self.min_retention).is_some_and(|(age, retention)| age >= retention),
+            lsn < self.branch_lsn
+                || age.zip(self.min_retention).is_some_and(|(age, retention)| age >= retention),
             "P2: LSN {lsn} has expired; the next commit has age {age:?} and the retention is {:?}",
             self.min_retention
         );

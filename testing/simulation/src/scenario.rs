@@ -11,6 +11,8 @@ use pagestore_types::PageSize;
 
 use crate::{faults::Fault, random::Random, workload::Operation};
 
+/// It outlasts every run and every clock jump.
+const LONG_GRACE_PERIOD: Duration = Duration::from_secs(24 * 3600);
 const KIB: u64 = 1024;
 const MIB: u64 = KIB * KIB;
 
@@ -27,6 +29,8 @@ pub enum Profile {
     Replicated,
     /// Like `small` or `replicated`, and some commits are sent as streams
     Streaming,
+    /// Like `small`, with branches, recoverable deletions, undeletes, rewinds and renames
+    Branching,
 }
 
 #[derive(Debug)]
@@ -43,6 +47,8 @@ pub(crate) struct Scenario {
     /// The share of commits that are large enough to be sent in parts.
     pub large_commit_probability: f64,
     pub has_streamed_commits: bool,
+    pub has_branches: bool,
+    pub deletion_grace_period: Duration,
     /// How long the workload and the faults run.
     pub duration: Duration,
     pub request_timeout: Duration,
@@ -89,11 +95,28 @@ impl Scenario {
                 log_server_count: random.choose_one(&[0, 0, 3]),
                 ..small
             },
+            Profile::Branching => Self {
+                has_branches: true,
+                deletion_grace_period: random
+                    .choose_one(&[Duration::from_secs(3), LONG_GRACE_PERIOD]),
+                has_streamed_commits: random.generate_bool(0.3),
+                database_count: random.generate_in_range(2..=5),
+                operations: [
+                    &small.operations[..],
+                    &[Operation::Delete, Operation::Rewind, Operation::Rename],
+                ]
+                .concat(),
+                ..small
+            },
             Profile::Damage => {
                 let write_faults = vec![Fault::StoreWriteFaults; small.faults.len() / 2 + 1];
                 Self { faults: [&small.faults[..], &write_faults].concat(), ..small }
             }
         }
+    }
+
+    pub fn has_short_grace_period(&self) -> bool {
+        self.deletion_grace_period < LONG_GRACE_PERIOD
     }
 
     fn generate_small(random: &Random) -> Self {
@@ -111,6 +134,8 @@ impl Scenario {
             max_record_count: 20,
             large_commit_probability: if random.generate_bool(0.04) { 0.03 } else { 0.0 },
             has_streamed_commits: false,
+            has_branches: false,
+            deletion_grace_period: LONG_GRACE_PERIOD,
             duration: random.generate_duration(3000..=30_000),
             request_timeout: random.generate_duration(1000..=30_000),
             max_commit_interval_ms: random.choose_one(&[300, 1000, 4000]),

@@ -60,6 +60,18 @@ fn promises_hold_with_streamed_commits() {
 }
 
 #[test]
+fn promises_hold_with_branches() {
+    let events = [
+        "branch created",
+        "cleanup verified",
+        "database renamed",
+        "database rewound",
+        "database undeleted",
+    ];
+    check_seeds(Profile::Branching, 32, &events);
+}
+
+#[test]
 fn damaged_store_gives_the_right_answer_or_an_error_that_names_the_object() {
     check_seeds(Profile::Damage, 48, &["damage reported", "read verified"]);
 }

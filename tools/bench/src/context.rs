@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use pagestore_client::ClientConfig;
+use pagestore_client::{ClientConfig, DatabaseId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ pub(crate) struct RunContext {
     pub violations: Violations,
     /// Separates this run's database names from those that the cluster already has.
     pub name_prefix: String,
+    /// The parent of every branch, by the id of the branch.
+    pub parent_ids: Mutex<BTreeMap<DatabaseId, DatabaseId>>,
 }
 
 impl RunContext {

@@ -91,7 +91,11 @@ pub async fn sample_resources(
         // The catalog is listed second, so it has every live database whose objects are listed.
         let Ok(objects) = bucket.list("").await else { continue };
         let Ok(databases) = client.list_all_databases(false).await else { continue };
+        // The layers of a purged database stay for as long as a descendant needs them.
+        let parent_ids = context.parent_ids.lock();
+        let list_lineage = |id| std::iter::successors(Some(id), |id| parent_ids.get(id).copied());
         let live_ids = databases.iter().map(|info| info.id).collect();
+        classifier.ancestor_ids = databases.iter().flat_map(|info| list_lineage(info.id)).collect();
         let (objects, reclaim_delay_s) = classifier.classify_objects(time_s, &objects, &live_ids);
         samples.push(ResourceSample { time_s, nodes, objects, reclaim_delay_s });
     }
@@ -101,6 +105,8 @@ pub async fn sample_resources(
 #[derive(Default)]
 struct ObjectClassifier {
     previous_time_s: f64,
+    /// The databases from which a live one descends.
+    ancestor_ids: HashSet<DatabaseId>,
     /// For each deleted database that has had a layer, the time of the sample before the first one
     /// at which it was not in the catalog.
     last_live_times_s: HashMap<DatabaseId, f64>,
@@ -131,7 +137,9 @@ impl ObjectClassifier {
                 ["databases", _, "manifest"] => add_object(ObjectKind::Manifest, object),
                 ["databases", id, ..] => {
                     add_object(ObjectKind::Layer, object);
-                    if let Some(id) = parse_deleted_id(id) {
+                    if let Some(id) =
+                        parse_deleted_id(id).filter(|id| !self.ancestor_ids.contains(id))
+                    {
                         let entry = self.last_live_times_s.entry(id);
                         oldest_live_time_s =
                             entry.or_insert(self.previous_time_s).min(oldest_live_time_s);

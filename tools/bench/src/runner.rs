@@ -78,6 +78,7 @@ async fn run_on_cluster(
     deviations.extend(cluster.describe_unenforced_limit());
 
     let context = Arc::new(RunContext {
+        parent_ids: Default::default(),
         plan: Arc::new(Plan::for_shard(workload, options.existing.shard.unwrap_or_default())),
         client_config: cluster.client_config.clone(),
         clock: Clock::default(),

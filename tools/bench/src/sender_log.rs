@@ -33,6 +33,17 @@ impl SenderLog {
         Self { plan, content_seed, record_pages, versions, durable_times_s }
     }
 
+    /// Returns the log of a branch at the durable LSN.
+    pub fn create_branch(&self) -> Self {
+        let versions = self.versions[..self.durable_times_s.len()].to_vec();
+        let record_count = versions.last().map_or(0, |version| version.record_count);
+        let record_pages = self.record_pages[..record_count].to_vec();
+        let mut log =
+            Self { record_pages, versions, ..Self::new(self.plan.clone(), self.content_seed) };
+        log.finish_initial_load();
+        log
+    }
+
     pub fn create_zero_page(&self) -> Vec<u8> {
         vec![0; self.plan.workload.page_size.as_usize()]
     }

@@ -30,7 +30,7 @@ async fn deletion_succeeds_when_its_response_is_lost() {
     let client = Client::new(cluster.create_config()).unwrap();
     let name: DatabaseName = "orders".parse().unwrap();
     cluster.lock_model().faults.push_back(Fault::LoseResponse);
-    assert_eq!(client.delete_database(name.clone()).await, Ok(()));
+    assert_eq!(client.delete_database(name.clone()).await, Ok(Default::default()));
     assert_eq!(client.delete_database(name).await.unwrap_err().code, ErrorCode::DatabaseNotFound);
 }
 

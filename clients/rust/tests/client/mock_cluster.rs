@@ -170,6 +170,7 @@ impl Model {
         match request {
             _ if self.is_deleted => Err(ApiError::database_not_found("deleted")),
             ControllerRequest::GetDatabase { .. } => Ok(Response::encode_json(&DatabaseInfo {
+                name_version: 0,
                 id: DATABASE_ID,
                 name: "orders".parse()?,
                 state: DatabaseState::Active,
@@ -178,7 +179,7 @@ impl Model {
                 is_protected: false,
                 is_pinned: false,
             })),
-            ControllerRequest::DeleteDatabase { database } => self.apply_fault(|model| {
+            ControllerRequest::DeleteDatabase { database, .. } => self.apply_fault(|model| {
                 assert_eq!(database.id, Some(DATABASE_ID));
                 model.is_deleted = true;
                 Ok(Response::encode_json(&()))

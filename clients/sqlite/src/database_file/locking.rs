@@ -47,15 +47,18 @@ impl DatabaseFile {
         if self.reader.is_none() {
             self.look_up_database()?;
         }
-        let snapshot = match self.request_snapshot() {
-            Err(error)
-                if !self.has_confirmed_snapshot && error.has_code(ErrorCode::DatabaseNotFound) =>
-            {
-                self.replace_deleted_database()?;
-                self.request_snapshot()?
+        let mut snapshot = self.request_snapshot();
+        if !self.has_confirmed_snapshot
+            && (snapshot.as_ref().is_err_and(|error| error.has_code(ErrorCode::DatabaseNotFound))
+                || self.reader.as_ref().is_some_and(|reader| reader.database.remote.is_renamed()))
+        {
+            if matches!(self.write_state, WriteState::Requested(_)) {
+                self.write_state = WriteState::Predictable;
             }
-            result => result?,
-        };
+            self.replace_known_database()?;
+            snapshot = self.request_snapshot();
+        }
+        let snapshot = snapshot?;
         self.has_confirmed_snapshot = true;
         if let (Some(reader), Some(snapshot)) = (&mut self.reader, snapshot) {
             reader.reset(snapshot);

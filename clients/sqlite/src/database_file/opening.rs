@@ -72,8 +72,8 @@ impl DatabaseFile {
         Ok(())
     }
 
-    /// Replaces a known database that turns out to have been deleted before the file was opened.
-    pub(super) fn replace_deleted_database(&mut self) -> Result<()> {
+    /// Replaces a known database that turns out to have lost its name before the file was opened.
+    pub(super) fn replace_known_database(&mut self) -> Result<()> {
         self.locator.forget_handle();
         (self.reader, self.feed_follower, self.header) = Default::default();
         self.header.is_page_cache_stale = true;

@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use pagestore_client::{
-    Access, Client, CreateOptions, Database, DatabaseId, DatabaseList, DatabaseName,
-    DatabaseUpdate, ErrorCode, Lsn, PageSize, ServerId, VersionQuery,
+    Access, Client, CreateOptions, Database, DatabaseList, DatabaseName, DatabaseUpdate, Lsn,
+    PageSize, ServerId, VersionQuery,
 };
 use pagestore_http_api::models::{
     DatabaseDetails, DatabaseListing, DatabaseSummary, Token, Version,
@@ -22,8 +22,10 @@ use super::{
         DatabaseArgument, Retention, RetentionArgument, SettingsArguments, VersionArguments,
         parse_seconds,
     },
+    deletion::{DeleteArguments, UndeleteArguments, list_deleted_databases},
     diagnosis::{format_retention, show_database},
     transfer::TransferCommand,
+    versions::{BranchArguments, RewindArguments},
 };
 use crate::output::{
     Confirmation, Output, ask_for_confirmation, format_table, format_variant, print_line,
@@ -41,6 +43,9 @@ pub enum DatabaseCommand {
         /// Include unfinished imports and restores
         #[arg(long)]
         all: bool,
+        /// List the databases that can be undeleted instead
+        #[arg(long, conflicts_with = "all")]
+        deleted: bool,
     },
     /// Show a database with its lag, layers, last error and gate holders
     Show(DatabaseArgument),
@@ -57,13 +62,21 @@ pub enum DatabaseCommand {
         #[arg(long, conflicts_with = "destination")]
         server: Option<ServerId>,
     },
-    /// Delete a database with all its history
-    Delete {
+    /// Change the name of a database. Its id and its tokens stay valid
+    Rename {
         #[command(flatten)]
         database: DatabaseArgument,
-        #[command(flatten)]
-        confirmation: Confirmation,
+        /// A name that no database has
+        new_name: DatabaseName,
     },
+    /// Create a copy-on-write branch from the latest or an earlier version
+    Branch(BranchArguments),
+    /// Restore an earlier version in place, as a new commit
+    Rewind(RewindArguments),
+    /// Delete a database. It can be undeleted during the cluster's grace period
+    Delete(DeleteArguments),
+    /// Restore a deleted database with all its history, under a new id
+    Undelete(UndeleteArguments),
     /// Write one page to standard output; a terminal gets a hexadecimal dump
     Read {
         #[command(flatten)]
@@ -144,7 +157,8 @@ impl DatabaseCommand {
         match self {
             Self::Create(arguments) => create_database(client, arguments, output).await,
             Self::Transfer(command) => command.run(client, output).await,
-            Self::List { all } => {
+            Self::List { deleted: true, .. } => list_deleted_databases(client, output).await,
+            Self::List { all, .. } => {
                 let databases = client.list_all_databases(all).await?;
                 output
                     .print(&DatabaseList { databases, next_cursor: None }.into(), format_databases)
@@ -156,10 +170,16 @@ impl DatabaseCommand {
                 let info = client.move_database(database.to_selector(), server).await?;
                 output.print(&DatabaseSummary::from(info), format_placement)
             }
-            Self::Delete { database, confirmation } => {
-                delete_database(client, &database, confirmation).await?;
-                report_success("Deleted", &database)
+            Self::Rename { database, new_name } => {
+                let info = client.rename_database(database.to_selector(), new_name).await?;
+                output.print(&DatabaseSummary::from(info), |summary| {
+                    format!("Renamed {} to {}.", database.name, summary.name)
+                })
             }
+            Self::Branch(arguments) => arguments.run(client, output).await,
+            Self::Rewind(arguments) => arguments.run(client, output).await,
+            Self::Delete(arguments) => arguments.run(client, output).await,
+            Self::Undelete(arguments) => arguments.run(client, output).await,
             Self::Read { database, page, version } => {
                 let database = database.open_database(client).await?;
                 let lsn = version.resolve_lsn(&database).await?;
@@ -257,33 +277,6 @@ async fn confirm_retention(
         format_retention(retention_s)
     );
     ask_for_confirmation(&warning, name.as_str())
-}
-
-async fn delete_database(
-    client: &Client,
-    database: &DatabaseArgument,
-    confirmation: Confirmation,
-) -> Result<()> {
-    let mut selector = database.to_selector();
-    if confirmation.is_required() {
-        // The confirmation is for this id, even if the name is reused while the prompt is open.
-        let id = find_database_id(client, database).await?;
-        selector.id = Some(id);
-        let warning = format!("This deletes {} (id {id}) with all its history.", database.name);
-        ask_for_confirmation(&warning, database.name.as_str())?;
-    }
-    Ok(client.delete_database(selector).await?)
-}
-
-/// Unlike a lookup, this also finds an unfinished import.
-async fn find_database_id(client: &Client, database: &DatabaseArgument) -> Result<DatabaseId> {
-    match client.get_database(database.to_selector()).await {
-        Err(error) if error.code == ErrorCode::DatabaseNotFound && database.id.is_none() => {
-            let mut databases = client.list_all_databases(true).await?.into_iter();
-            Ok(databases.find(|info| info.name == database.name).ok_or(error)?.id)
-        }
-        result => Ok(result?.id),
-    }
 }
 
 fn print_page(page: u64, lsn: Lsn, content: &[u8], output: Output) -> Result<()> {

@@ -4,6 +4,7 @@ mod arguments;
 mod cluster;
 mod controller;
 mod database;
+mod deletion;
 mod demo;
 mod dev;
 mod diagnosis;
@@ -11,6 +12,7 @@ mod generate;
 mod inspect;
 mod node;
 mod transfer;
+mod versions;
 
 use std::{io, process::ExitCode};
 

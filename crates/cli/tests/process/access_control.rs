@@ -72,6 +72,10 @@ fn list_http_calls(epoch: u64) -> Vec<(&'static str, Value)> {
     let mut calls = list_database_calls(epoch);
     calls.extend([
         ("GET /v1/databases?", Value::Null),
+        ("GET /v1/deleted-databases?", Value::Null),
+        ("POST /v1/databases/a/branches?", json!({"name": "b"})),
+        ("POST /v1/databases/a/rewind?", json!({"lsn": 0})),
+        ("POST /v1/databases/a/undelete?", Value::Null),
         ("GET /v1/servers?", Value::Null),
         ("POST /v1/servers/server-0/drain?", Value::Null),
         ("POST /v1/servers/server-0/activate?", Value::Null),

@@ -62,6 +62,52 @@ async fn database_commands_agree_with_the_http_api() {
 }
 
 #[tokio::test]
+async fn branch_rewind_rename_and_undelete_work_as_commands_and_as_http_calls() {
+    let cluster = TestCluster::start(1).await;
+    for uses_http in [false, true] {
+        let run = async |command: &str, request_line: &str, body: Value| match uses_http {
+            true => cluster.call(request_line, body).await,
+            false => cluster.run_json_command(command).await,
+        };
+        let parent = cluster.create_database("a", "server-0").await;
+        for lsn in 1..=3 {
+            cluster.increment_counter("a", lsn).await;
+        }
+        let time = &cluster.run_json_command("db version a --lsn 2").await["time"];
+        let command = format!("db branch a b --time {}", time.as_str().unwrap());
+        let branch =
+            run(&command, "POST /v1/databases/a/branches", json!({"name": "b", "time": time}))
+                .await;
+        assert_eq!((&branch["parent_id"], &branch["durable_lsn"]), (&parent["id"], &json!(2)));
+
+        let rewound =
+            run("db rewind a --lsn 1", "POST /v1/databases/a/rewind", json!({"lsn": 1})).await;
+        assert_eq!((&rewound["id"], &rewound["durable_lsn"]), (&parent["id"], &json!(4)));
+        let renamed = run("db rename a c", "PATCH /v1/databases/a", json!({"name": "c"})).await;
+        assert_eq!(renamed["id"], parent["id"]);
+
+        let deletion = run("db delete c", "DELETE /v1/databases/c", Value::Null).await;
+        let listing = run("db list --deleted", "GET /v1/deleted-databases", Value::Null).await;
+        assert_eq!(listing["databases"][0]["purge_time"], deletion["purge_time"].as_str().unwrap());
+        let undeleted = run("db undelete c", "POST /v1/databases/c/undelete", Value::Null).await;
+        assert_ne!(undeleted["id"], parent["id"]);
+        assert_eq!(cluster.read_page("c", 0, 3).await, create_counter_page(3));
+        assert_eq!(cluster.read_page("c", 0, 4).await, create_counter_page(1));
+
+        let purge =
+            run("db delete c --purge", "DELETE /v1/databases/c?purge=true", Value::Null).await;
+        assert_eq!(purge, json!({"remaining_branches": ["b"]}));
+        cluster.increment_counter("b", 3).await;
+        cluster.assert_counter("b", 3).await;
+        assert_eq!(
+            run("db delete b --purge", "DELETE /v1/databases/b?purge=true", Value::Null).await,
+            json!({})
+        );
+    }
+    expect_failure(&mut cluster.create_command("db rewind a"), "--lsn").await;
+}
+
+#[tokio::test]
 async fn node_commands_drain_and_activate_a_server() {
     let cluster = TestCluster::start(2).await;
     cluster.create_database("a", "server-0").await;

@@ -76,7 +76,7 @@ async fn write_fixture(directory: &Path) {
     .await;
     let bucket = connect_to_bucket(&cluster);
     cluster.create_database("deleted", "server-0").await;
-    cluster.run_command("db delete deleted").await;
+    cluster.run_command("db delete deleted --purge").await;
     for (name, server) in DATABASE_NAMES.into_iter().zip(["server-0", "server-1"]) {
         cluster.create_database(name, server).await;
         cluster.run_command(&format!("db update {name} --retention 100years --protected")).await;

@@ -2,10 +2,11 @@
 //!
 //! A failure here is damage only if the head has not changed since it was read.
 
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use pagestore_bucket::{Bucket, BucketError};
-use pagestore_manifest::{ManifestError, Ownership, get_manifest_key, read_manifest};
-use pagestore_types::DatabaseId;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_bucket::Bucket;
+use pagestore_manifest::{
+    ManifestError, Ownership, get_manifest_key, list_database_ids, read_manifest,
+};
 
 use super::{
     CatalogError, CatalogState,
@@ -17,16 +18,6 @@ use super::{
 /// are random, which makes the lowest ones a uniform sample.
 const MAX_AUDITED_MANIFEST_COUNT: usize = 2048;
 const AUDIT_CONCURRENCY: usize = 128;
-
-/// Returns, in ascending order, the ids of all databases that have an object, deleted ones included.
-pub async fn list_database_ids(bucket: &Bucket) -> Result<Vec<DatabaseId>, BucketError> {
-    let list_ids = |digit: u8| async move {
-        let names = bucket.list_directories(&format!("databases/{digit:x}")).await?;
-        let ids = names.into_iter().filter_map(|name| format!("{digit:x}{name}").parse().ok());
-        Ok::<Vec<DatabaseId>, BucketError>(ids.collect())
-    };
-    Ok(try_join_all((0..16).map(list_ids)).await?.concat())
-}
 
 /// Fails if an object exists that only a later head can have caused.
 pub(super) async fn check_head_is_latest(

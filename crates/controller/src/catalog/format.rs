@@ -4,11 +4,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pagestore_manifest::RecoverableDeletion;
 use pagestore_types::{
-    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerId,
+    ApiError, ClusterId, DatabaseDefaults, DatabaseId, DatabaseName, ErrorCode, LogId, PageSize,
+    ServerId, VersionQuery,
     envelope::{FormatError, FormatLevel, StoredFormat, decode_body},
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub(crate) const HEAD_KEY: &str = "catalog/head";
 pub(crate) const CHUNK_PREFIX: &str = "catalog/chunks/";
@@ -170,9 +172,10 @@ impl StoredFormat for ChunkV1 {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) enum Change {
     PutDatabase(Arc<DatabaseRecord>),
-    /// The tombstone is durable: unbinds the name and schedules the purge.
+    /// The tombstone is durable: unbinds the name, or ends the grace period, and schedules the purge.
     RemoveDatabase(DatabaseId),
     FinishPurge(DatabaseId),
     PutServer(ServerRecord),
@@ -183,12 +186,61 @@ pub(crate) enum Change {
     RequireFormatLevel(FormatLevel),
     /// Since format version 2. Sets whether a new server still has to get its share of the databases.
     SetServerFilling(ServerId, bool),
+    /// How a `PutDatabase` is stored if its record has nonzero counters. It never exists in memory.
+    PutDatabaseWithCounters(Arc<DatabaseRecord>, DatabaseCounters),
+    /// The recoverable tombstone is durable: unbinds the name and starts the grace period.
+    PutDeletedDatabase(Arc<DeletedRecord>),
+    /// Removes a branch or an undeleted database that cannot be created, and states the error.
+    AbandonCreation(DatabaseId, ErrorCode, String),
+    SetDefaults(DatabaseDefaults),
+}
+
+impl Serialize for Change {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::PutDatabase(record) if record.counters != DatabaseCounters::default() => {
+                Self::serialize(
+                    &Self::PutDatabaseWithCounters(record.clone(), record.counters),
+                    serializer,
+                )
+            }
+            _ => Self::serialize(self, serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Change {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(match Self::deserialize(deserializer)? {
+            Self::PutDatabaseWithCounters(record, counters) => {
+                Self::PutDatabase(Arc::new(DatabaseRecord {
+                    counters,
+                    ..Arc::unwrap_or_clone(record)
+                }))
+            }
+            change => change,
+        })
+    }
+}
+
+/// Copies of the manifest's counters. They are zero until the cluster is finalized.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DatabaseCounters {
+    pub name_version: u64,
+    pub token_generation: u64,
+}
+
+/// A database in its grace period.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DeletedRecord {
+    pub id: DatabaseId,
+    pub page_size: PageSize,
+    pub deletion: RecoverableDeletion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DatabaseRecord {
     pub id: DatabaseId,
-    /// Never changes.
     pub name: DatabaseName,
     pub page_size: PageSize,
     /// The route. The manifest overrides it.
@@ -199,10 +251,29 @@ pub(crate) struct DatabaseRecord {
     pub is_protected: bool,
     pub is_pinned: bool,
     pub is_importing: bool,
+    /// Identifies the import, or the request, that has created the database.
     pub import_key: Option<String>,
+    #[serde(skip)]
+    pub counters: DatabaseCounters,
 }
 
 impl DatabaseRecord {
+    pub fn new(id: DatabaseId, name: DatabaseName, page_size: PageSize, server: ServerId) -> Self {
+        Self {
+            id,
+            name,
+            page_size,
+            server,
+            home_server: None,
+            operation: None,
+            is_protected: false,
+            is_pinned: false,
+            is_importing: false,
+            import_key: None,
+            counters: DatabaseCounters::default(),
+        }
+    }
+
     pub fn get_destination(&self) -> Option<&ServerId> {
         match &self.operation {
             Some(Operation::Move { destination, .. }) => Some(destination),
@@ -212,23 +283,68 @@ impl DatabaseRecord {
 
     /// Returns whether the manifest is known to exist.
     pub fn is_created(&self) -> bool {
-        !matches!(self.operation, Some(Operation::Create { .. }))
+        !self.operation.as_ref().is_some_and(Operation::is_creation)
+    }
+
+    pub fn ensure_not_being_deleted(&self) -> Result<(), ApiError> {
+        match self.is_being_deleted() {
+            true => Err(ApiError::database_not_found(format!(
+                "database {} is being deleted",
+                self.name
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    pub fn is_being_deleted(&self) -> bool {
+        self.operation.as_ref().is_some_and(Operation::is_deletion)
     }
 }
 
 /// An intent. It is durable before its first step, and every step is idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Operation {
-    Create { retention_s: Option<u64> },
-    Move { destination: ServerId, reason: MoveReason },
+    Create {
+        retention_s: Option<u64>,
+    },
+    Move {
+        destination: ServerId,
+        reason: MoveReason,
+    },
+    /// Purges the database.
     Delete,
+    RecoverableDelete {
+        grace_period_s: u64,
+    },
+    Branch {
+        parent_id: DatabaseId,
+        version: Option<VersionQuery>,
+    },
+    Undelete {
+        deleted_id: DatabaseId,
+    },
 }
 
 impl Operation {
+    pub fn is_creation(&self) -> bool {
+        matches!(self, Self::Create { .. } | Self::Branch { .. } | Self::Undelete { .. })
+    }
+
+    pub fn is_deletion(&self) -> bool {
+        matches!(self, Self::Delete | Self::RecoverableDelete { .. })
+    }
+
+    /// Returns whether the operation decides if the database has its name.
+    pub fn affects_name(&self) -> bool {
+        self.is_creation() || self.is_deletion()
+    }
+
     pub fn get_kind(&self) -> &'static str {
         match self {
             Self::Create { .. } => "create",
-            Self::Delete => "delete",
+            Self::Delete | Self::RecoverableDelete { .. } => "delete",
+            Self::Branch { .. } => "branch",
+            Self::Undelete { .. } => "undelete",
             Self::Move { reason, .. } => match reason {
                 MoveReason::Request => "move",
                 MoveReason::Drain => "drain",

@@ -10,6 +10,7 @@
 
 mod audit;
 mod backup;
+mod deleted;
 mod election;
 mod error;
 mod format;
@@ -22,12 +23,12 @@ mod tests;
 
 use std::{collections::BTreeMap, ops::Deref, sync::Arc, time::Duration};
 
-pub use audit::list_database_ids;
 pub(crate) use election::{Candidate, qualify_listen_address};
 pub use error::CatalogError;
 pub use format::describe_catalog_object;
 pub(crate) use format::{
-    Change, DatabaseRecord, EndedLogState, MoveReason, Operation, ProcessState, ServerRecord,
+    Change, DatabaseRecord, DeletedRecord, EndedLogState, MoveReason, Operation, ProcessState,
+    ServerRecord,
 };
 use pagestore_types::{ApiError, DatabaseId, LogId};
 use parking_lot::Mutex;
@@ -174,7 +175,10 @@ impl Catalog {
         for change in changes {
             match change {
                 Change::PutDatabase(record) => _ = signals.remove(&record.id),
-                Change::RemoveDatabase(id) => _ = signals.remove(id),
+                Change::PutDeletedDatabase(record) => _ = signals.remove(&record.id),
+                Change::RemoveDatabase(id) | Change::AbandonCreation(id, ..) => {
+                    _ = signals.remove(id)
+                }
                 Change::PutEndedLog(..) => self.log_end_signal.notify_waiters(),
                 _ => {}
             }

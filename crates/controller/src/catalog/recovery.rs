@@ -6,14 +6,15 @@ use std::{
 };
 
 use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
-use pagestore_manifest::Ownership;
+use pagestore_manifest::{Ownership, RecoverableDeletion};
 use pagestore_types::{
     ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress, envelope::StoredFormat,
 };
 use tokio::time::sleep;
 
 use super::{
-    CatalogError, CatalogState, Change, DatabaseRecord, LEASE_DURATION, ProcessState, ServerRecord,
+    CatalogError, CatalogState, Change, DatabaseRecord, DeletedRecord, LEASE_DURATION,
+    ProcessState, ServerRecord,
     audit::check_head_is_latest,
     format::{
         BACKUP_PREFIX, CHUNK_PREFIX, ChunkName, ChunkReference, HEAD_KEY, Head,
@@ -32,6 +33,7 @@ const VERSION_INCREMENT: u64 = 1 << 32;
 pub struct ManifestSummary {
     pub ownership: Ownership,
     pub page_size: PageSize,
+    pub deletion: Option<RecoverableDeletion>,
 }
 
 /// The result of rebuilding a damaged catalog.
@@ -153,16 +155,24 @@ impl CatalogRecovery {
     /// Returns the databases that must have a manifest, with their page sizes.
     pub fn list_databases(&self) -> BTreeMap<DatabaseId, PageSize> {
         let records = self.state.databases.values().filter(|record| record.is_created());
-        records.map(|record| (record.id, record.page_size)).collect()
+        let deleted =
+            self.state.deleted.iter_records_after(None).map(|record| (record.id, record.page_size));
+        records.map(|record| (record.id, record.page_size)).chain(deleted).collect()
     }
 
     /// Returns whether the catalog is intact and has no record of `id`.
     pub fn excludes_database(&self, id: DatabaseId) -> bool {
-        self.damage.is_none() && !self.state.databases.contains_key(&id)
+        self.damage.is_none() && self.get_database_name(id).is_none()
     }
 
     pub fn get_database_name(&self, id: DatabaseId) -> Option<DatabaseName> {
-        self.state.databases.get(&id).map(|record| record.name.clone())
+        let name = self.state.databases.get(&id).map(|record| record.name.clone());
+        name.or_else(|| Some(self.get_deletion(id)?.name))
+    }
+
+    /// Returns what the manifest of a database in its grace period must record.
+    pub fn get_deletion(&self, id: DatabaseId) -> Option<RecoverableDeletion> {
+        self.state.deleted.get_record(id).map(|record| record.deletion.clone())
     }
 
     /// Returns the logs that must have a header.
@@ -202,11 +212,25 @@ impl CatalogRecovery {
         for change in old_state.iter_snapshot() {
             match change {
                 Change::PutDatabase(record) if deleted.contains_key(&record.id) => {
-                    self.state.apply(Change::RemoveDatabase(record.id));
+                    if deleted[&record.id].deletion.is_none() {
+                        self.state.apply(Change::RemoveDatabase(record.id));
+                    }
                 }
                 Change::PutDatabase(record) => _ = self.known_records.insert(record.id, record),
                 Change::RemoveDatabase(id) if !deleted.contains_key(&id) => {}
                 change => self.state.apply(change),
+            }
+        }
+        for (&&id, ManifestSummary { page_size, deletion, .. }) in &deleted {
+            match deletion.clone() {
+                Some(deletion) if !self.state.pending_purges.contains(&id) => {
+                    let record = DeletedRecord { id, page_size: *page_size, deletion };
+                    self.state.apply(Change::PutDeletedDatabase(Arc::new(record)));
+                }
+                None if self.state.deleted.get_record(id).is_some() => {
+                    self.state.apply(Change::RemoveDatabase(id))
+                }
+                _ => {}
             }
         }
         self.state.apply(Change::RequireFormatLevel(self.reader.bucket.get_format_level()));
@@ -296,16 +320,6 @@ fn create_unnamed_record(
     page_size: PageSize,
     server: &ServerAddress,
 ) -> DatabaseRecord {
-    DatabaseRecord {
-        id,
-        name: create_recovered_name(id),
-        page_size,
-        server: server.id.clone(),
-        home_server: None,
-        operation: None,
-        is_protected: true,
-        is_pinned: false,
-        is_importing: false,
-        import_key: None,
-    }
+    let record = DatabaseRecord::new(id, create_recovered_name(id), page_size, server.id.clone());
+    DatabaseRecord { is_protected: true, ..record }
 }

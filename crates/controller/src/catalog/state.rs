@@ -8,14 +8,19 @@ use std::{
 use imbl::{OrdMap, OrdSet, Vector};
 use pagestore_protocol::control::DatabaseSelector;
 use pagestore_types::{
-    ApiError, DatabaseId, DatabaseName, LogId, ServerAddress, ServerId, envelope::FormatLevel,
+    ApiError, DatabaseDefaults, DatabaseId, DatabaseName, LogId, ServerAddress, ServerId,
+    envelope::FormatLevel,
 };
 
-use super::{Change, DatabaseRecord, EndedLogState, ServerRecord};
+use super::{
+    Change, DatabaseRecord, EndedLogState, Operation, ServerRecord, deleted::DeletedDatabases,
+};
 
 /// Covers a restart of every server of a large cluster. The header of an earlier log still shows
 /// that it has ended.
 const MAX_TRIMMED_LOG_COUNT: usize = 256;
+/// A request whose error has been displaced is told to retry.
+const MAX_CREATION_ERROR_COUNT: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct CatalogState {
@@ -23,7 +28,11 @@ pub(crate) struct CatalogState {
     pub servers: OrdMap<ServerId, ServerRecord>,
     /// New servers that do not have their share of the databases yet.
     pub filling_servers: OrdSet<ServerId>,
-    /// Deleted databases whose objects may still exist.
+    pub deleted: DeletedDatabases,
+    /// Why the most recent abandoned creations have failed. A snapshot omits them.
+    pub creation_errors: Vector<(DatabaseId, ApiError)>,
+    pub defaults: DatabaseDefaults,
+    /// Purged databases whose objects may still exist.
     pub pending_purges: OrdSet<DatabaseId>,
     pub retired_logs: OrdSet<LogId>,
     /// The most recently trimmed logs, oldest first.
@@ -47,15 +56,27 @@ pub(crate) struct CatalogState {
 impl CatalogState {
     pub fn apply(&mut self, change: Change) {
         match change {
-            Change::PutDatabase(record) => {
+            Change::PutDatabase(record) | Change::PutDatabaseWithCounters(record, _) => {
                 let previous = self.databases.insert(record.id, record.clone());
                 self.update_indexes(record.id, previous.as_deref(), Some(&record));
             }
             Change::RemoveDatabase(id) => {
-                let previous = self.databases.remove(&id);
-                self.update_indexes(id, previous.as_deref(), None);
+                self.remove_database(id);
+                self.deleted.remove_record(id);
                 self.pending_purges.insert(id);
             }
+            Change::PutDeletedDatabase(record) => {
+                self.remove_database(record.id);
+                self.deleted.insert_record(record);
+            }
+            Change::AbandonCreation(id, code, message) => {
+                self.remove_database(id);
+                self.creation_errors.push_back((id, ApiError::new(code, message)));
+                if self.creation_errors.len() > MAX_CREATION_ERROR_COUNT {
+                    self.creation_errors.pop_front();
+                }
+            }
+            Change::SetDefaults(defaults) => self.defaults = defaults,
             Change::FinishPurge(id) => _ = self.pending_purges.remove(&id),
             Change::PutServer(record) => _ = self.servers.insert(record.id.clone(), record),
             Change::RemoveServer(id) => {
@@ -83,6 +104,11 @@ impl CatalogState {
         }
     }
 
+    fn remove_database(&mut self, id: DatabaseId) {
+        let previous = self.databases.remove(&id);
+        self.update_indexes(id, previous.as_deref(), None);
+    }
+
     /// Leaves an unchanged index alone, because touching it copies nodes that versions share.
     fn update_indexes(
         &mut self,
@@ -91,10 +117,10 @@ impl CatalogState {
         new: Option<&DatabaseRecord>,
     ) {
         let records = [old, new];
-        match records {
-            [None, Some(record)] => _ = self.names.insert(record.name.clone(), id),
-            [Some(record), None] => _ = self.names.remove(&record.name),
-            _ => {}
+        let [old_name, new_name] = records.map(|record| Some(&record?.name));
+        if old_name != new_name {
+            old_name.map(|name| self.names.remove(name));
+            self.names.extend(new_name.map(|name| (name.clone(), id)));
         }
         if new.is_some_and(|record| record.operation.is_some()) {
             self.busy_databases.insert(id);
@@ -110,6 +136,7 @@ impl CatalogState {
     pub fn iter_snapshot(&self) -> impl Iterator<Item = Change> {
         let put_log = |state| move |&id| Change::PutEndedLog(id, state);
         let required_level = Some(self.required_level).filter(|level| *level > FormatLevel::V1);
+        let defaults = Some(self.defaults).filter(|defaults| *defaults != Default::default());
         std::iter::once(Change::SetRebalancePaused(self.is_rebalance_paused))
             .chain(required_level.map(Change::RequireFormatLevel))
             .chain(self.servers.values().cloned().map(Change::PutServer))
@@ -117,6 +144,8 @@ impl CatalogState {
             .chain(self.retired_logs.iter().map(put_log(EndedLogState::Retired)))
             .chain(self.trimmed_logs.iter().map(put_log(EndedLogState::Trimmed)))
             .chain(self.pending_purges.iter().copied().map(Change::RemoveDatabase))
+            .chain(defaults.map(Change::SetDefaults))
+            .chain(self.deleted.iter_records_after(None).cloned().map(Change::PutDeletedDatabase))
             .chain(self.databases.values().cloned().map(Change::PutDatabase))
     }
 
@@ -153,6 +182,21 @@ impl CatalogState {
         self.names.range((start, Bound::Unbounded)).map(|(_, id)| &self.databases[id])
     }
 
+    /// Yields the deleted databases whose undelete is in progress.
+    pub fn iter_undeleting_ids(&self) -> impl Iterator<Item = DatabaseId> {
+        self.busy_databases.iter().filter_map(|id| match self.databases[id].operation {
+            Some(Operation::Undelete { deleted_id }) => Some(deleted_id),
+            _ => None,
+        })
+    }
+
+    pub fn ensure_not_undeleting(&self, id: DatabaseId) -> Result<(), ApiError> {
+        match self.iter_undeleting_ids().any(|undeleting_id| undeleting_id == id) {
+            true => Err(ApiError::unavailable(format!("database id {id} is being undeleted"))),
+            false => Ok(()),
+        }
+    }
+
     pub fn get_server(&self, id: &ServerId) -> Result<&ServerRecord, ApiError> {
         let to_error = || ApiError::invalid_argument(format!("server {id} is not registered"));
         self.servers.get(id).ok_or_else(to_error)
@@ -165,6 +209,13 @@ impl CatalogState {
     /// Returns the server unless it is down or has been removed.
     pub fn get_live_server(&self, id: &ServerId) -> Option<&ServerRecord> {
         self.servers.get(id).filter(|server| !server.is_down())
+    }
+
+    /// Returns the server of the route, unless it is down.
+    pub fn get_live_owner(&self, record: &DatabaseRecord) -> Result<&ServerRecord, ApiError> {
+        let to_error =
+            || ApiError::unavailable(format!("database id {} is being recovered", record.id));
+        self.get_live_server(&record.server).ok_or_else(to_error)
     }
 
     /// Returns the server if the process that writes `log_id` has not been declared down.

@@ -107,9 +107,10 @@ impl CatalogStore {
         if head.tail.len() > MAX_TAIL_LENGTH {
             let tail = std::mem::take(&mut head.tail);
             head.chunks.extend(self.upload_chunks(cluster_id, tail).await);
-            let extra_chunk_count = (state.databases.len() / MAX_TAIL_LENGTH)
+            let record_count = state.databases.len() + state.deleted.count_records();
+            let extra_chunk_count = (record_count / MAX_TAIL_LENGTH)
                 .clamp(*EXTRA_CHUNK_COUNTS.start(), *EXTRA_CHUNK_COUNTS.end());
-            let max_chunk_count = state.databases.len() / SNAPSHOT_CHUNK_LENGTH + extra_chunk_count;
+            let max_chunk_count = record_count / SNAPSHOT_CHUNK_LENGTH + extra_chunk_count;
             if head.chunks.len() > max_chunk_count && self.snapshot.is_none() {
                 let upload =
                     tokio::spawn(self.upload_chunks(cluster_id, state.iter_snapshot().collect()));

@@ -37,6 +37,7 @@ async fn open_catalog(store: &MemoryStore, address: &str) -> (Arc<Catalog>, Comm
 
 fn create_record(index: u128) -> DatabaseRecord {
     DatabaseRecord {
+        counters: Default::default(),
         id: DatabaseId(index),
         name: format!("database-{index}").parse().unwrap(),
         page_size: PageSize::DEFAULT,

@@ -5,6 +5,7 @@ mod logs;
 mod orphans;
 mod purges;
 mod retention;
+mod shared_layers;
 
 pub(crate) use self::{
     imports::ImportCleaner, logs::LogCleaner, orphans::OrphanScanner, purges::Purger,

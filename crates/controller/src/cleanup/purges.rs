@@ -4,7 +4,8 @@
 //! fixed times is enough. An audit therefore lists the store again and again, and schedules another
 //! purge for every deleted database that has an object.
 //!
-//! Invariant: objects are removed only below a tombstone. A missing manifest is damage.
+//! Invariant: objects are removed only below a tombstone that cannot be recovered, and only if no branch
+//! lists them. A missing manifest is damage.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,21 +14,26 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use pagestore_manifest::{Ownership, get_layer_prefix, get_manifest_key, purge_objects};
+use pagestore_manifest::{
+    BranchReferences, Manifest, get_layer_prefix, list_inherited_layers, purge_objects,
+};
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, DatabaseId, ErrorCode};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::shared_layers::SharedLayers;
 use crate::{
     budget::{StoreBudget, WorkKind},
     catalog::{Change, ServerRecord},
     fleet::Fleet,
-    term::Term,
+    term::{Term, ensure_purged},
 };
 
 const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PURGE_COUNT_PER_ROUND: usize = 4096;
 const PURGE_CONCURRENCY: usize = 256;
+const REFERENCE_SEARCH_CONCURRENCY: usize = 16;
 const SERVER_PURGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The second pass removes uploads that were in flight. A shutdown takes at most 30 s.
 const SECOND_PURGE_DELAY: Duration = Duration::from_secs(45);
@@ -45,11 +51,69 @@ pub(crate) struct Purger {
     term: Term,
     fleet: Arc<Fleet>,
     budget: Arc<StoreBudget>,
+    shared_layers: Mutex<SharedLayers>,
 }
 
 impl Purger {
     pub fn new(term: Term, fleet: Arc<Fleet>, budget: Arc<StoreBudget>) -> Arc<Self> {
-        Arc::new(Self { term, fleet, budget })
+        Arc::new(Self { term, fleet, budget, shared_layers: Mutex::default() })
+    }
+
+    /// Schedules the purge of each deleted database whose grace period has ended.
+    pub async fn run_expirations(self: Arc<Self>) {
+        let catalog = &self.term.catalog;
+        loop {
+            sleep(PURGE_INTERVAL).await;
+            let now = self.term.environment.get_cluster_time().earliest;
+            if catalog.get_state().deleted.iter_expired_ids(now).next().is_none() {
+                continue;
+            }
+            let expiration = catalog.transact(|transaction| {
+                let undeleting_ids: BTreeSet<_> = transaction.iter_undeleting_ids().collect();
+                let ids = transaction
+                    .deleted
+                    .iter_expired_ids(now)
+                    .filter(|id| !undeleting_ids.contains(id));
+                for id in Vec::from_iter(ids.take(MAX_PURGE_COUNT_PER_ROUND)) {
+                    transaction.push(Change::RemoveDatabase(id));
+                }
+                Ok(())
+            });
+            // After a refusal the next round finds the same databases.
+            _ = expiration.await;
+        }
+    }
+
+    /// Removes the layers of purged databases once their descendants have dropped them.
+    pub async fn run_reference_searches(self: Arc<Self>) {
+        loop {
+            sleep(PURGE_INTERVAL).await;
+            let (mut tombstones, descendant_ids) = self.shared_layers.lock().start_due_searches();
+            // One pass over the known descendants usually shows that all their ancestors' layers are needed.
+            let layer_ids = list_inherited_layers(&self.term.bucket, descendant_ids).await;
+            tombstones.retain(|tombstone| {
+                let id = tombstone.database_id;
+                layer_ids.get(&id).map_or(0, BTreeSet::len)
+                    < self.shared_layers.lock().count_layers(id)
+            });
+            let search = async |tombstone: Arc<Manifest>| {
+                let id = tombstone.database_id;
+                self.budget.acquire_permits(WorkKind::Cleanup, 1).await;
+                if let Err(error) = self.purge_unreferenced_objects(tombstone).await {
+                    tracing::warn!(%id, %error, "cannot remove the shared layers of a purged database");
+                }
+            };
+            stream::iter(tombstones)
+                .for_each_concurrent(REFERENCE_SEARCH_CONCURRENCY, search)
+                .await;
+        }
+    }
+
+    async fn purge_unreferenced_objects(&self, tombstone: Arc<Manifest>) -> Result<(), ApiError> {
+        let references = BranchReferences::load(&self.term.bucket, &tombstone).await?;
+        purge_objects(&self.term.bucket, tombstone.database_id, &references).await?;
+        self.shared_layers.lock().record_purge(tombstone, references);
+        Ok(())
     }
 
     /// Purges every database in `pending_purges` twice, `SECOND_PURGE_DELAY` apart.
@@ -63,12 +127,13 @@ impl Purger {
             let is_due = |id: &DatabaseId| {
                 first_purge_times.get(id).is_none_or(|time| time.elapsed() >= SECOND_PURGE_DELAY)
             };
-            let due_ids: Vec<_> = (catalog.get_state().pending_purges.iter().copied())
+            let due_ids: BTreeSet<_> = (catalog.get_state().pending_purges.iter().copied())
                 .filter(is_due)
                 .take(MAX_PURGE_COUNT_PER_ROUND)
                 .collect();
             let purge = async |id| (id, self.purge_database(id).await);
-            let mut results = stream::iter(due_ids).map(purge).buffer_unordered(PURGE_CONCURRENCY);
+            let mut results =
+                stream::iter(due_ids.clone()).map(purge).buffer_unordered(PURGE_CONCURRENCY);
             let mut finished_ids = Vec::new();
             while let Some((id, result)) = results.next().await {
                 if let Err(error) = result {
@@ -81,6 +146,7 @@ impl Purger {
                     first_purge_times.insert(id, Instant::now());
                 }
             }
+            self.shared_layers.lock().expedite_searches(&due_ids);
             if !finished_ids.is_empty() {
                 let finish = catalog.transact(|transaction| {
                     finished_ids.iter().for_each(|&id| transaction.push(Change::FinishPurge(id)));
@@ -92,7 +158,8 @@ impl Purger {
         }
     }
 
-    /// A purge lists every endpoint of the store, so it is spread over the servers if they can.
+    /// A purge lists every endpoint of the store, so it is spread over the servers if they can. They
+    /// refuse one whose tombstone is recoverable or has branches.
     async fn purge_database(&self, id: DatabaseId) -> Result<(), ApiError> {
         self.budget.acquire_permits(WorkKind::Cleanup, 1).await;
         self.term.reach_failpoint("delete.before_purge", id).await?;
@@ -102,9 +169,7 @@ impl Purger {
                 return Ok(());
             }
         }
-        self.check_tombstone(id).await?;
-        purge_objects(&self.term.bucket, id, &Default::default()).await?;
-        Ok(())
+        self.purge_unreferenced_objects(Arc::new(self.term.end_grace_period(id).await?)).await
     }
 
     fn select_purging_server(&self, id: DatabaseId) -> Option<ServerRecord> {
@@ -115,13 +180,7 @@ impl Purger {
     }
 
     async fn check_tombstone(&self, id: DatabaseId) -> Result<(), ApiError> {
-        match self.term.read_manifest(id).await?.ownership {
-            Ownership::Deleted => Ok(()),
-            _ => Err(ApiError::data_corrupt(format!(
-                "the catalog has no database {id}, but object {} is not a tombstone",
-                get_manifest_key(id)
-            ))),
-        }
+        ensure_purged(&self.term.read_manifest(id).await?)
     }
 
     pub async fn run_audits(self: Arc<Self>) {
@@ -148,7 +207,7 @@ impl Purger {
         let objects = self.term.bucket.list(prefix).await?;
         // A database is in the catalog before it has an object.
         let state = catalog.get_state();
-        let unknown_ids: BTreeSet<DatabaseId> = (objects.iter())
+        let unknown_ids: Vec<DatabaseId> = (objects.iter())
             .filter_map(|object| {
                 let id =
                     object.key.strip_prefix(DATABASE_PREFIX)?.split('/').next()?.parse().ok()?;
@@ -158,7 +217,11 @@ impl Purger {
             })
             .collect();
         drop(state);
-        for id in unknown_ids {
+        for ids in unknown_ids.chunk_by(DatabaseId::eq) {
+            let (id, object_count) = (ids[0], ids.len());
+            if object_count <= self.shared_layers.lock().count_layers(id) {
+                continue;
+            }
             if let Err(error) = self.check_tombstone(id).await {
                 if error.code != ErrorCode::DataCorrupt {
                     return Err(error);

@@ -1,13 +1,98 @@
 //! Deletes a database: first the tombstone, then the name. Its objects are purged in the background.
 
-use pagestore_manifest::{read_manifest, write_tombstone};
+use std::{sync::Arc, time::Duration};
+
+use pagestore_manifest::{
+    CasOutcome, Manifest, Ownership, RecoverableDeletion, read_existing_manifest, read_manifest,
+    replace_manifest, write_tombstone,
+};
 use pagestore_protocol::control::ServerRequest;
-use pagestore_types::{ApiError, LogId, ServerAddress};
+use pagestore_types::{ApiError, LogId, ServerAddress, Timestamp};
 
 use super::Attempt;
-use crate::catalog::{Change, ServerRecord};
+use crate::{
+    catalog::{Change, DeletedRecord, ServerRecord},
+    placement::{Placement, create_no_server_error},
+};
 
 impl Attempt {
+    /// The tombstone replaces only a released manifest, whose layers have every acknowledged commit.
+    pub(super) async fn delete_recoverably(&self, grace_period_s: u64) -> Result<(), ApiError> {
+        let (term, id) = (&self.term, self.record.id);
+        term.reach_failpoint("delete.before_tombstone", id).await?;
+        let Manifest { page_size, deletion, .. } = loop {
+            let stored = read_existing_manifest(&term.bucket, id).await?;
+            match &stored.manifest.ownership {
+                Ownership::Deleted => break stored.manifest,
+                Ownership::Owned { server, log_id } => {
+                    self.release_database(server, *log_id).await?
+                }
+                Ownership::Released { .. } => {
+                    let deletion = Some(self.describe_deletion(grace_period_s));
+                    let tombstone = Manifest {
+                        ownership: Ownership::Deleted,
+                        deletion,
+                        ..stored.manifest.clone()
+                    };
+                    if let CasOutcome::Written(stored) =
+                        replace_manifest(&term.bucket, &stored, tombstone).await?
+                    {
+                        break stored.manifest;
+                    }
+                }
+            }
+        };
+        self.end_read_period().await;
+        term.reach_failpoint("delete.before_catalog", id).await?;
+        let change = deletion.map_or(Change::RemoveDatabase(id), |deletion| {
+            Change::PutDeletedDatabase(Arc::new(DeletedRecord { id, page_size, deletion }))
+        });
+        self.transact_if_pending(|transaction| transaction.push(change)).await
+    }
+
+    /// Deletions of one name get ascending times, whatever the clock does.
+    fn describe_deletion(&self, grace_period_s: u64) -> RecoverableDeletion {
+        let (name, state) = (self.record.name.clone(), self.term.catalog.get_state());
+        let now = self.term.environment.get_cluster_time();
+        let previous = state.deleted.select_record(&name.clone().into());
+        let min_time = Timestamp(previous.map_or(0, |record| record.deletion.deletion_time.0 + 1));
+        let purge_time = now.latest.saturating_add(Duration::from_secs(grace_period_s));
+        RecoverableDeletion { name, deletion_time: now.earliest.max(min_time), purge_time }
+    }
+
+    /// Has `owner` flush the database. If its process has ended, another server replays its log first.
+    async fn release_database(&self, owner: &ServerAddress, log_id: LogId) -> Result<(), ApiError> {
+        let (Self { term, fleet, .. }, id) = (self, self.record.id);
+        let process = term.catalog.get_state().get_live_process(&owner.id, log_id).cloned();
+        let server = match process {
+            Some(server) => server,
+            None => {
+                term.ensure_log_sealed(log_id).await?;
+                let server = self.select_replaying_server()?;
+                fleet.call_server::<()>(&server, id, ServerRequest::Attach).await?;
+                server
+            }
+        };
+        let release = ServerRequest::Release { successor: None, has_read_period: false };
+        fleet
+            .call_server(&server, id, release)
+            .await
+            .inspect_err(|_| fleet.record_blocked_request(&server))
+    }
+
+    /// Each attempt takes the next server. A drained one will do, because it keeps nothing.
+    fn select_replaying_server(&self) -> Result<ServerRecord, ApiError> {
+        let (state, view) = (self.term.catalog.get_state(), self.fleet.get_view());
+        let mut ids = Placement { state: &state, view: &view }.list_destinations();
+        if ids.is_empty() {
+            ids.extend(state.servers.keys().filter(|id| state.get_live_server(id).is_some()));
+        }
+        let index = (self.record.id.0 as usize).wrapping_add(self.failure_count as usize);
+        state
+            .get_server(ids[index.checked_rem(ids.len()).ok_or_else(create_no_server_error)?])
+            .cloned()
+    }
+
     pub(super) async fn delete_database(&self) -> Result<(), ApiError> {
         let Self { term, record, .. } = self;
         term.reach_failpoint("delete.before_tombstone", record.id).await?;

@@ -1,8 +1,9 @@
-//! One attempt at the pending create, move or delete of a database.
+//! One attempt at the pending creation, move or deletion of a database.
 //!
 //! A database has at most one operation. A delete replaces a move; a move waits for the operation
 //! before it. An attempt that succeeds has finished the operation or replaced it by another.
 
+mod branch;
 mod deletion;
 mod intent;
 mod moves;
@@ -38,6 +39,13 @@ impl Attempt {
                 self.move_database(destination, *reason).await
             }
             Some(Operation::Delete) => self.delete_database().await,
+            Some(Operation::RecoverableDelete { grace_period_s }) => {
+                self.delete_recoverably(*grace_period_s).await
+            }
+            Some(Operation::Branch { parent_id, version }) => {
+                self.create_branch(*parent_id, *version).await
+            }
+            Some(Operation::Undelete { deleted_id }) => self.undelete_database(*deleted_id).await,
             None => Ok(()),
         }
     }

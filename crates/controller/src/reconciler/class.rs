@@ -81,8 +81,12 @@ pub(super) struct QueueId {
 impl QueueId {
     pub fn new(record: &DatabaseRecord, operation: &Operation, is_urgent: bool) -> Self {
         let (class, server) = match operation {
-            Operation::Create { .. } => (Class::Create, &record.server),
-            Operation::Delete => (Class::Delete, &record.server),
+            Operation::Create { .. } | Operation::Branch { .. } | Operation::Undelete { .. } => {
+                (Class::Create, &record.server)
+            }
+            Operation::Delete | Operation::RecoverableDelete { .. } => {
+                (Class::Delete, &record.server)
+            }
             Operation::Move { destination, .. } if is_urgent => {
                 (Class::UrgentRecovery, destination)
             }

@@ -57,7 +57,7 @@ async fn a_controller_on_a_copy_of_the_store_leaves_the_original_untouched() {
     let route = copy.call_controller::<DatabaseInfo>(COPY_CONTROLLER, lookup).await;
     let created = copy.client.create_database(parse_name("orders"), Default::default()).await;
     let moved = copy.client.move_database(counter.id, get_server_id(1)).await;
-    let deleted = copy.client.delete_database(counter.id).await;
+    let deleted = copy.client.purge_database(counter.id).await;
     counter.verify().await;
     cluster.assert_served_by(&counter, 0).await;
     assert_eq!(cluster.list_processes().await, processes);
@@ -98,7 +98,7 @@ async fn a_copy_with_servers_of_its_own_is_an_independent_cluster() {
         .await
         .unwrap();
     assert_eq!(database.get_status().await.unwrap().durable_lsn, Lsn(1));
-    copy.client.delete_database(counter.id).await.unwrap();
+    copy.client.purge_database(counter.id).await.unwrap();
     counter.verify().await;
 }
 

@@ -33,7 +33,7 @@ async fn an_upload_that_lands_long_after_a_deletion_is_removed() {
     let mut cluster = Cluster::start(2).await;
     let id = cluster.create_counter("orders", 0).await.id;
     cluster.kill_server(0).await;
-    cluster.client.delete_database(id).await.unwrap();
+    cluster.client.purge_database(id).await.unwrap();
     for delay_s in [60, 600] {
         sleep(Duration::from_secs(delay_s)).await;
         cluster.restart_controller().await;
@@ -50,7 +50,7 @@ async fn objects_without_a_tombstone_are_never_purged() {
     for (counter, has_manifest) in cluster.create_counters(2, 0).await.iter().zip([false, true]) {
         let manifest_key = get_manifest_key(counter.id);
         let live_manifest = cluster.store.get_object(&manifest_key).unwrap();
-        cluster.client.delete_database(counter.id).await.unwrap();
+        cluster.client.purge_database(counter.id).await.unwrap();
         cluster.wait_until_settled().await;
         match has_manifest {
             true => cluster.store.set_object(&manifest_key, live_manifest),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagestore_client::{DeletionMode, DeletionResult};
 use pagestore_manifest::get_layer_prefix;
 use pagestore_protocol::{
     Access,
@@ -64,10 +65,10 @@ async fn databases_are_spread_evenly_and_listed_in_pages() {
 async fn a_recreated_name_has_a_new_id() {
     let cluster = Cluster::start(1).await;
     let old = cluster.create_counter("orders", 0).await;
-    cluster.client.delete_database(parse_name("orders")).await.unwrap();
+    cluster.client.purge_database(parse_name("orders")).await.unwrap();
     let mut new = cluster.create_counter("orders", 0).await;
     let stale = DatabaseSelector { name: Some(parse_name("orders")), id: Some(old.id) };
-    let result = cluster.client.delete_database(stale).await;
+    let result = cluster.client.purge_database(stale).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::DatabaseNotFound));
     new.verify().await;
 }
@@ -99,7 +100,7 @@ async fn an_abandoned_import_can_be_deleted_by_name() {
     let cluster = Cluster::start(1).await;
     let options = CreateOptions { import_key: Some("file".into()), ..CreateOptions::default() };
     cluster.client.create_database(parse_name("orders"), options).await.unwrap();
-    cluster.client.delete_database(parse_name("orders")).await.unwrap();
+    cluster.client.purge_database(parse_name("orders")).await.unwrap();
     assert_eq!(cluster.client.list_all_databases(true).await.unwrap(), []);
 }
 
@@ -113,11 +114,11 @@ async fn protection_refuses_a_delete() {
         cluster.client.update_database(id, update)
     };
     set_protected(true).await.unwrap();
-    let result = cluster.client.delete_database(id).await;
+    let result = cluster.client.purge_database(id).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::PermissionDenied));
     counter.verify().await;
     set_protected(false).await.unwrap();
-    cluster.client.delete_database(id).await.unwrap();
+    cluster.client.purge_database(id).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -130,7 +131,7 @@ async fn a_database_token_finds_only_its_own_database() {
     assert_eq!(client.get_database(parse_name("own")).await.unwrap().id, own.id);
     let denied = Some(ErrorCode::PermissionDenied);
     assert_eq!(get_error_code(client.get_database(parse_name("other")).await), denied);
-    assert_eq!(get_error_code(client.delete_database(own.id).await), denied);
+    assert_eq!(get_error_code(client.purge_database(own.id).await), denied);
     let result = cluster.client.issue_token(own.id, Access::Read, Duration::MAX).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::InvalidArgument));
 }
@@ -159,7 +160,7 @@ async fn the_token_of_a_deleted_database_cannot_tell_which_names_exist() {
     cluster.create_counter("other", 0).await;
     let issued = cluster.client.issue_token(own.id, Access::Read, Duration::from_secs(600)).await;
     let client = create_client(&cluster.network, issued.unwrap().token.expose());
-    cluster.client.delete_database(own.id).await.unwrap();
+    cluster.client.purge_database(own.id).await.unwrap();
     let expected = client.get_database(parse_name("other")).await.unwrap_err();
     for name in ["unused", "own"] {
         assert_eq!(client.get_database(parse_name(name)).await.unwrap_err(), expected);
@@ -186,7 +187,7 @@ async fn create_move_and_delete_take_few_round_trips() {
     cluster.assert_served_by(&counters[0], 1).await;
 
     let start_time = Instant::now();
-    cluster.client.delete_database(id).await.unwrap();
+    cluster.client.purge_database(id).await.unwrap();
     assert!(start_time.elapsed() < 14 * STORE_LATENCY, "{:?}", start_time.elapsed());
     let metrics = cluster.get_controller(CONTROLLER).encode_metrics();
     assert!(metrics.contains(r#"requests_total{kind="delete_database",outcome="ok"} 1"#));
@@ -250,9 +251,12 @@ async fn delete_resumes_after_a_crash_at_every_step() {
         let mut counter = cluster.create_counter("orders", 0).await;
         counter.database.flush().await.unwrap();
         let failpoint = cluster.pause_at(step, None);
-        let request = ControllerRequest::DeleteDatabase { database: counter.id.into() };
+        let request = ControllerRequest::DeleteDatabase {
+            database: counter.id.into(),
+            mode: Some(DeletionMode::Purge),
+        };
         if step == "delete.before_purge" {
-            cluster.call_controller::<()>(CONTROLLER, request).await.unwrap();
+            cluster.call_controller::<DeletionResult>(CONTROLLER, request).await.unwrap();
             failpoint.wait_until_reached().await;
         } else {
             cluster.run_until_failpoint(request, &failpoint).await;
@@ -270,7 +274,7 @@ async fn an_upload_that_lands_after_the_first_purge_is_removed_within_a_minute()
     let counter = cluster.create_counter("orders", 0).await;
     counter.database.flush().await.unwrap();
     let start_time = Instant::now();
-    cluster.client.delete_database(counter.id).await.unwrap();
+    cluster.client.purge_database(counter.id).await.unwrap();
     let prefix = get_layer_prefix(counter.id);
     wait_until(async || cluster.store.list_keys(&prefix).is_empty()).await;
     tokio::time::sleep(Duration::from_secs(30)).await;

@@ -163,7 +163,7 @@ async fn an_operation_on_a_corrupt_manifest_names_it_and_finishes_after_the_repa
     let key = get_manifest_key(id);
     cluster.store.corrupt_object(&key, 10);
     let move_error = cluster.client.move_database(id, get_server_id(1)).await.unwrap_err();
-    for error in [move_error, cluster.client.delete_database(id).await.unwrap_err()] {
+    for error in [move_error, cluster.client.purge_database(id).await.unwrap_err()] {
         assert!(error.code == ErrorCode::DataCorrupt && error.message.contains(&key), "{error}");
     }
     cluster.store.corrupt_object(&key, 10);
@@ -177,6 +177,6 @@ async fn the_deletion_of_a_database_without_a_manifest_stops_its_owner() {
     let mut counter = cluster.create_counter("orders", 0).await;
     cluster.network.partition_hosts("server-0", CONTROLLER);
     cluster.store.remove_object(&get_manifest_key(counter.id));
-    cluster.client.delete_database(counter.id).await.unwrap();
+    cluster.client.purge_database(counter.id).await.unwrap();
     assert_eq!(get_error_code(counter.increment().await), Some(ErrorCode::DatabaseNotFound));
 }

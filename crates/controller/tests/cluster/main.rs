@@ -1,6 +1,7 @@
 //! The controller with real servers and clients, on a simulated network and a paused clock.
 
 mod binding;
+mod branches;
 mod cleanup;
 mod damage;
 mod databases;
@@ -15,3 +16,4 @@ mod harness;
 mod overlap;
 mod rebalance;
 mod standby;
+mod undelete;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::{future::join_all, join};
+use pagestore_client::{DeletionMode, DeletionResult};
 use pagestore_protocol::control::{ControllerRequest, DatabaseInfo, ServerRequest, ServerState};
 use pagestore_types::{ErrorCode, ServerAddress};
 use tokio::time::{sleep, timeout};
@@ -20,7 +21,7 @@ async fn a_delete_cancels_a_move_at_every_step() {
         let failpoint = cluster.pause_at(step, None);
         let delete = async {
             failpoint.wait_until_reached().await;
-            cluster.client.delete_database(counter.id).await.unwrap();
+            cluster.client.purge_database(counter.id).await.unwrap();
         };
         let (result, ()) =
             join!(cluster.client.move_database(counter.id, get_server_id(1)), delete);
@@ -36,7 +37,8 @@ async fn a_move_and_a_second_delete_end_in_not_found_during_a_delete() {
     let cluster = Cluster::start(2).await;
     let id = cluster.create_counter("orders", 0).await.id;
     let failpoint = cluster.pause_at("delete.before_tombstone", None);
-    let delete = ControllerRequest::DeleteDatabase { database: id.into() };
+    let delete =
+        ControllerRequest::DeleteDatabase { database: id.into(), mode: Some(DeletionMode::Purge) };
     cluster.run_until_failpoint(delete.clone(), &failpoint).await;
     let release = async {
         tokio::time::sleep(20 * STORE_LATENCY).await;
@@ -44,12 +46,12 @@ async fn a_move_and_a_second_delete_end_in_not_found_during_a_delete() {
     };
     let (moved, deleted, ()) = join!(
         cluster.client.move_database(id, get_server_id(1)),
-        cluster.call_controller::<()>(CONTROLLER, delete.clone()),
+        cluster.call_controller::<DeletionResult>(CONTROLLER, delete.clone()),
         release
     );
     assert_eq!(get_error_code(moved), Some(ErrorCode::DatabaseNotFound));
-    assert_eq!(deleted, Ok(()));
-    let repeated = cluster.call_controller::<()>(CONTROLLER, delete).await;
+    assert_eq!(deleted, Ok(DeletionResult::default()));
+    let repeated = cluster.call_controller::<DeletionResult>(CONTROLLER, delete).await;
     assert_eq!(get_error_code(repeated), Some(ErrorCode::DatabaseNotFound));
     cluster.wait_until_settled().await;
     cluster.assert_deleted(id).await;
@@ -107,7 +109,7 @@ async fn a_delete_seals_the_log_of_an_unreachable_owner() {
     let cluster = Cluster::start(2).await;
     let mut counter = cluster.create_counter("orders", 0).await;
     cluster.network.partition_hosts("server-0", CONTROLLER);
-    cluster.client.delete_database(counter.id).await.unwrap();
+    cluster.client.purge_database(counter.id).await.unwrap();
     // The client can still reach the former owner.
     assert_eq!(get_error_code(counter.increment().await), Some(ErrorCode::DatabaseNotFound));
     cluster.wait_until_settled().await;
@@ -162,9 +164,8 @@ async fn a_backlog_of_stuck_moves_is_bounded_delays_nothing_and_is_dropped_when_
     let failpoint = cluster.pause_at("move.before_prefetch", None);
     sleep(Duration::from_secs(60)).await;
     assert_eq!(failpoint.get_hit_count(), 256);
-    let create_and_delete = async {
-        cluster.client.delete_database(cluster.create_counter("orders", 0).await.id).await
-    };
+    let create_and_delete =
+        async { cluster.client.purge_database(cluster.create_counter("orders", 0).await.id).await };
     timeout(Duration::from_millis(500), create_and_delete).await.unwrap().unwrap();
 
     let generation = cluster.get_manifest(counters[999].id).await.generation;
@@ -215,7 +216,10 @@ async fn a_retried_delete_goes_to_the_owner_that_the_manifest_names() {
         cluster.client.create_database(parse_name("orders"), Default::default()).await.unwrap();
     cluster.call_server(1, info.id, ServerRequest::Attach).await.unwrap();
     let failpoint = cluster.panic_at("delete.before_tombstone");
-    let request = ControllerRequest::DeleteDatabase { database: info.id.into() };
+    let request = ControllerRequest::DeleteDatabase {
+        database: info.id.into(),
+        mode: Some(DeletionMode::Purge),
+    };
     cluster.run_until_failpoint(request, &failpoint).await;
     failpoint.release();
     sleep(Duration::from_secs(5)).await;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_client::{DeletionMode, DeletionResult};
 use pagestore_protocol::control::{ControllerRequest, CreateOptions, DatabaseInfo, DatabaseUpdate};
 use pagestore_types::ErrorCode;
 use serde_json::Value;
@@ -118,8 +119,9 @@ async fn a_client_of_a_former_leader_does_not_open_a_deleted_database() {
     let id = cluster.create_counter("orders", 0).await.id;
     cluster.store.set_disconnected(CONTROLLER, true);
     cluster.get_controller(STANDBY).wait_until_active().await;
-    let deletion = ControllerRequest::DeleteDatabase { database: id.into() };
-    cluster.call_controller::<()>(STANDBY, deletion).await.unwrap();
+    let deletion =
+        ControllerRequest::DeleteDatabase { database: id.into(), mode: Some(DeletionMode::Purge) };
+    cluster.call_controller::<DeletionResult>(STANDBY, deletion).await.unwrap();
     let result = cluster.client.open_database(id).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::DatabaseNotFound));
 }
@@ -155,8 +157,9 @@ async fn a_delayed_response_to_a_takeover_grants_no_lease() {
     sleep(Duration::from_millis(500)).await;
     cluster.start_controller(CONTROLLER).await;
     cluster.get_controller(CONTROLLER).wait_until_active().await;
-    let deletion = ControllerRequest::DeleteDatabase { database: id.into() };
-    cluster.call_controller::<()>(CONTROLLER, deletion).await.unwrap();
+    let deletion =
+        ControllerRequest::DeleteDatabase { database: id.into(), mode: Some(DeletionMode::Purge) };
+    cluster.call_controller::<DeletionResult>(CONTROLLER, deletion).await.unwrap();
 
     stall.release();
     cluster.get_controller(STANDBY).wait_until_active().await;

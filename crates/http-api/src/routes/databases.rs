@@ -154,6 +154,9 @@ pub(super) async fn get_database(
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct UpdateRequest {
+    /// The new name. The id and the tokens stay valid.
+    #[schema(value_type = Option<String>)]
+    name: Option<DatabaseName>,
     /// Null keeps all history.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<u64>)]
@@ -169,7 +172,7 @@ fn deserialize_present<'de, D: Deserializer<'de>>(
     Deserialize::deserialize(input).map(Some)
 }
 
-/// Changes the retention, the deletion protection or the pin of a database.
+/// Changes the name, the retention, the deletion protection or the pin of a database.
 #[utoipa::path(
     patch, path = "/v1/databases/{name}", params(DatabaseParameters),
     request_body = UpdateRequest,
@@ -180,28 +183,13 @@ pub(super) async fn update_database(
     parameters: Parameters,
     JsonBody { value: request, .. }: JsonBody<UpdateRequest>,
 ) -> HttpResult<Json<DatabaseDetails>> {
-    let UpdateRequest { retention_s, is_protected, is_pinned } = request;
-    let update = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
+    let UpdateRequest { name, retention_s, is_protected, is_pinned } = request;
+    let update = DatabaseUpdate { name, is_protected, is_pinned, ..DatabaseUpdate::default() };
     let info = client.update_database(parameters.into_database()?, update).await?;
     if let Some(retention_s) = retention_s {
         client.open_database_from_info(info.clone()).set_retention(retention_s).await?;
     }
     Ok(Json(DatabaseDetails::fetch(&client, info).await?))
-}
-
-/// Deletes a database with all its history. It answers once the deletion is durable.
-#[utoipa::path(
-    delete, path = "/v1/databases/{name}", params(DatabaseParameters),
-    responses((status = OK, description = "Done", body = Empty))
-)]
-pub(super) async fn delete_database(
-    Caller { client, .. }: Caller,
-    parameters: Parameters,
-    // Ignoring an `id` in the body would delete a database that the caller meant to exclude.
-    _: JsonBody<Empty>,
-) -> HttpResult<Json<Empty>> {
-    client.delete_database(parameters.into_database()?).await?;
-    Ok(Json(Empty {}))
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -2,8 +2,10 @@
 
 mod data;
 mod databases;
+mod deletion;
 mod log_servers;
 mod servers;
+mod versions;
 
 use axum::{Json, Router, routing::get};
 use serde::{Deserialize, Serialize};
@@ -38,8 +40,12 @@ pub(crate) fn create_router() -> Router<ApiState> {
             databases::create_database,
             databases::get_database,
             databases::update_database,
-            databases::delete_database
+            deletion::delete_database
         ))
+        .routes(routes!(deletion::undelete_database))
+        .routes(routes!(deletion::list_deleted_databases))
+        .routes(routes!(versions::create_branch))
+        .routes(routes!(versions::rewind_database))
         .routes(routes!(databases::move_database))
         .routes(routes!(databases::get_diagnostics))
         .routes(routes!(databases::issue_token))

@@ -2,11 +2,11 @@
 
 use pagestore_types::{
     ApiError, DatabaseId, DatabaseName, LogId, PageSize, ResourceShortage, Secret, ServerAddress,
-    ServerId, Timestamp, Zone, envelope::FormatLevel,
+    ServerId, Timestamp, VersionQuery, Zone, envelope::FormatLevel,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{LogServerRequest, ReplicationInfo};
+use super::{DeletionMode, LogServerRequest, ReplicationInfo};
 use crate::{Access, DatabaseGrant, Permission};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,8 +31,31 @@ pub enum ControllerRequest {
     },
     /// -> [`DatabaseInfo`], once `server` serves the database.
     MoveDatabase { database: DatabaseSelector, server: ServerId },
-    /// -> `()`, once the tombstone is durable.
-    DeleteDatabase { database: DatabaseSelector },
+    /// -> [`DatabaseInfo`] of a copy-on-write branch at `version`, or else at the latest commit. A
+    /// repeated `request_id` returns the same database.
+    CreateBranch {
+        parent: DatabaseSelector,
+        name: DatabaseName,
+        version: Option<VersionQuery>,
+        request_id: u64,
+    },
+    /// -> [`DeletionResult`](super::DeletionResult), once the tombstone is durable. Release 0.1.0 sends no
+    /// `mode`, which makes the deletion recoverable and the reply `()`.
+    DeleteDatabase {
+        database: DatabaseSelector,
+        #[serde(default)]
+        mode: Option<DeletionMode>,
+    },
+    /// -> [`DeletedDatabaseList`](super::DeletedDatabaseList), in id order.
+    ListDeletedDatabases { cursor: Option<DatabaseId> },
+    /// -> [`DatabaseInfo`] with a new id. A name alone selects its most recently deleted database. A
+    /// repeated `request_id` returns the same database.
+    UndeleteDatabase {
+        name: DatabaseName,
+        id: Option<DatabaseId>,
+        new_name: Option<DatabaseName>,
+        request_id: u64,
+    },
     /// -> [`DatabaseInfo`].
     UpdateDatabase { database: DatabaseSelector, update: DatabaseUpdate },
     /// -> [`IssuedToken`], bound to the database's id.
@@ -132,6 +155,8 @@ impl DatabaseSelector {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct DatabaseUpdate {
+    /// Renames the database. Its id, its tokens and its open handles stay valid.
+    pub name: Option<DatabaseName>,
     /// A protected database cannot be deleted.
     pub is_protected: Option<bool>,
     /// Rebalancing does not move a pinned database.
@@ -149,6 +174,9 @@ pub struct DatabaseInfo {
     pub page_size: PageSize,
     pub is_protected: bool,
     pub is_pinned: bool,
+    /// While the owner reports the same value, `name` is still bound to `id`.
+    #[serde(default)]
+    pub name_version: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -233,7 +261,7 @@ pub enum RebalanceState {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OperationInfo {
     pub database: DatabaseName,
-    /// `create`, `delete`, `move`, `drain`, `shutdown`, `recovery`, `refill` or `rebalance`.
+    /// `create`, `branch`, `undelete`, `delete`, `move`, `drain`, `shutdown`, `recovery`, `refill` or `rebalance`.
     pub kind: String,
     pub server: ServerId,
     pub destination: Option<ServerId>,

@@ -4,11 +4,13 @@
 //! message without a result is answered with `null`.
 
 mod controller;
+mod deletion;
 mod log_servers;
 mod server;
 mod stored_heartbeat;
 
 pub use controller::*;
+pub use deletion::*;
 pub use log_servers::*;
 pub use server::*;
 pub use stored_heartbeat::StoredHeartbeat;

@@ -176,6 +176,15 @@ pub struct ReservationReply {
     pub opened_epoch: Option<WriterEpoch>,
 }
 
+/// How a server sends the results of `ReadChanges` and `ReserveCommit`, with which transactions start.
+#[derive(Serialize, Deserialize)]
+pub struct WithNameVersion<T> {
+    #[serde(flatten)]
+    pub result: T,
+    #[serde(default)]
+    pub name_version: u64,
+}
+
 /// Controls the failpoint `name` for the frame's database, or for [`Self::ANY_DATABASE`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FailpointRequest {

@@ -76,7 +76,7 @@ impl<'a> Session<'a> {
     pub async fn delete_database(&self) -> Result<()> {
         let (start_time, database_id) = (Instant::now(), self.database.get_id());
         loop {
-            let deletion = self.load.client.delete_database(database_id);
+            let deletion = self.load.client.purge_database(database_id);
             match self.record_operation(Request::Delete, deletion).await {
                 Err(error) if error.code == ErrorCode::DatabaseNotFound => break,
                 Err(_) if start_time.elapsed() < RECOVERY_TIMEOUT => sleep(LSN_TIMEOUT).await,

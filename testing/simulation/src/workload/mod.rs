@@ -1,11 +1,12 @@
 //! The clients: writers, a reader and an operator per database, each with its own connections.
 
+mod branching;
 mod operator;
 mod reader;
 mod writer;
 
 use std::{
-    cell::{RefCell, RefMut},
+    cell::{Cell, RefCell, RefMut},
     fmt,
     rc::Rc,
     time::Duration,
@@ -13,7 +14,7 @@ use std::{
 
 use pagestore_client::{Client, ClientConfig, Database};
 use pagestore_platform::Environment;
-use pagestore_protocol::control::{CreateOptions, DatabaseInfo};
+use pagestore_protocol::control::{CreateOptions, DatabaseInfo, DeletionMode};
 use pagestore_types::{ApiError, DatabaseName, ErrorCode};
 use tokio::task::JoinSet;
 
@@ -34,6 +35,10 @@ pub(crate) struct TrackedDatabase {
     pub context: Rc<Context>,
     pub info: DatabaseInfo,
     model: RefCell<DatabaseModel>,
+    pub deletion_mode: DeletionMode,
+    is_undelete_requested: Cell<bool>,
+    /// Held shared while a writer opens an epoch, and exclusively during a rewind.
+    epoch_lock: tokio::sync::RwLock<()>,
 }
 
 impl TrackedDatabase {
@@ -126,17 +131,38 @@ impl Workload {
     ) -> Result<Rc<TrackedDatabase>, Violation> {
         let page_size = self.context.scenario.page_size;
         let options = CreateOptions { page_size: Some(page_size), ..CreateOptions::default() };
-        let info = loop {
-            match client.create_database(name.clone(), options.clone()).await {
-                Ok(info) => break info,
-                Err(error) => ensure!(error.is_retryable(), "P4: create failed: {error}"),
+        let Context { scenario, random, .. } = &*self.context;
+        let derived = match scenario.has_branches {
+            true => {
+                branching::derive_database(&self.context, client, self.list_databases()).await?
             }
+            false => None,
+        };
+        let (info, model) = match derived {
+            Some(derived) => derived,
+            None => loop {
+                match client.create_database(name.clone(), options.clone()).await {
+                    Ok(info) => break (info, DatabaseModel::new(page_size.as_usize())),
+                    Err(error) => ensure!(error.is_retryable(), "P4: create failed: {error}"),
+                }
+            },
         };
         let mut databases = self.databases.borrow_mut();
         let is_new = databases.iter().all(|database| database.info.id != info.id);
         ensure!(is_new, "I9: create returned the deleted database {}", info.id);
-        let model = RefCell::new(DatabaseModel::new(page_size.as_usize()));
-        let database = Rc::new(TrackedDatabase { context: self.context.clone(), info, model });
+        let is_recoverable = scenario.has_branches && random.generate_bool(0.6);
+        let database = Rc::new(TrackedDatabase {
+            context: self.context.clone(),
+            info,
+            model: RefCell::new(model),
+            deletion_mode: if is_recoverable {
+                DeletionMode::Recoverable
+            } else {
+                DeletionMode::Purge
+            },
+            is_undelete_requested: Cell::new(false),
+            epoch_lock: Default::default(),
+        });
         database.record_event("database created", format_args!("on {}", database.info.server.id));
         databases.push(database.clone());
         Ok(database)

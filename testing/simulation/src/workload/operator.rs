@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagestore_client::{Client, Database};
 use pagestore_types::{ApiError, ErrorCode};
 
-use super::{TrackedDatabase, create_client};
+use super::{TrackedDatabase, branching, create_client};
 use crate::{cluster::get_server_id, faults::Fault, model::Existence, report::Violation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +17,8 @@ pub(crate) enum Operation {
     SetRetention,
     Drain,
     Delete,
+    Rewind,
+    Rename,
 }
 
 impl Operation {
@@ -40,7 +42,9 @@ pub(crate) async fn run_operator(
     let handle = database.open_handle();
     loop {
         let operation = wait_for_operation(database).await;
-        if operation == Operation::Delete && database.context.random.generate_bool(0.15) {
+        // Branches are created in place of deleted databases.
+        let probability = if database.context.scenario.has_branches { 0.6 } else { 0.15 };
+        if operation == Operation::Delete && database.context.random.generate_bool(probability) {
             return delete_database(database, client).await;
         }
         run_operation(database, client, &handle, operation).await?;
@@ -86,6 +90,8 @@ async fn run_operation(
         }
         Operation::Drain => ("activation", client.activate_server(server.clone()).await.map(drop)),
         Operation::Delete => return Ok(()),
+        Operation::Rewind => return branching::rewind_database(database, handle).await,
+        Operation::Rename => return branching::rename_database(database, client).await,
     };
     match result {
         Ok(()) => database.record_event(kind, format_args!("{server}")),
@@ -119,8 +125,8 @@ pub(crate) async fn delete_database(
     database.get_model().knowledge.existence = Existence::DeletionRequested;
     database.record_event("deletion requested", format_args!(""));
     loop {
-        match client.delete_database(database.info.id).await {
-            Ok(()) => break,
+        match client.delete_database_with_mode(database.info.id, database.deletion_mode).await {
+            Ok(_) => break,
             Err(error) if error.code == ErrorCode::DatabaseNotFound && is_retry => break,
             Err(error) if database.accept_damage_report(&error) => {
                 is_retry = true;

@@ -161,8 +161,7 @@ impl<'a> Reader<'a> {
         match self.handle.find_version(VersionQuery::Lsn(Lsn(lsn))).await {
             Ok(found) => {
                 let model = database.get_model();
-                let mut commit_lsns = model.history.get_commits().iter().map(|commit| commit.lsn);
-                let expected = commit_lsns.rfind(|commit_lsn| *commit_lsn <= lsn).unwrap_or(0);
+                let expected = model.find_commit_lsn(lsn);
                 ensure!(
                     found.lsn.0 == expected,
                     "the version at {lsn} is {found:?}, not {expected}"

@@ -38,6 +38,23 @@ pub(crate) async fn commit_once(database: &TrackedDatabase) -> Result<(), Violat
     }
 }
 
+/// Returns `None` after a refusal that the model allows.
+pub(super) async fn open_writer(
+    database: &TrackedDatabase,
+    handle: &Database,
+) -> Result<Option<Writer>, Violation> {
+    let before = database.get_knowledge();
+    let writer = match handle.open_writer().await {
+        Ok(writer) => writer,
+        // The epoch was replaced before a retry of the request arrived.
+        Err(error) if error.code == ErrorCode::WriterFenced => return Ok(None),
+        Err(error) => return database.check_error("open_writer", &error).map(|()| None),
+    };
+    let (epoch, start_lsn) = (writer.get_epoch(), writer.get_durable_lsn().0);
+    database.record_event("epoch opened", format_args!("epoch {epoch} at {start_lsn}"));
+    database.get_model().check_opened_epoch(before, epoch, start_lsn).map(|()| Some(writer))
+}
+
 /// One writer epoch.
 struct Session<'a> {
     database: &'a TrackedDatabase,
@@ -50,18 +67,10 @@ impl<'a> Session<'a> {
         database: &'a TrackedDatabase,
         handle: &Database,
     ) -> Result<Option<Self>, Violation> {
-        let before = database.get_knowledge();
-        let writer = match handle.open_writer().await {
-            Ok(writer) => writer,
-            // The epoch was replaced before a retry of the request arrived.
-            Err(error) if error.code == ErrorCode::WriterFenced => return Ok(None),
-            Err(error) => return database.check_error("open_writer", &error).map(|()| None),
-        };
-        let (epoch, start_lsn) = (writer.get_epoch(), writer.get_durable_lsn().0);
-        database.record_event("epoch opened", format_args!("epoch {epoch} at {start_lsn}"));
-        let mut model = database.get_model();
-        model.check_opened_epoch(before, epoch, start_lsn)?;
-        Ok(Some(Self { database, writer, page_count: model.history.get_page_count(start_lsn) }))
+        let _shared = database.epoch_lock.read().await;
+        let Some(writer) = open_writer(database, handle).await? else { return Ok(None) };
+        let page_count = database.get_model().history.get_page_count(writer.get_durable_lsn().0);
+        Ok(Some(Self { database, writer, page_count }))
     }
 
     fn check_error(&self, lsn: u64, error: &ApiError) -> Result<(), Violation> {

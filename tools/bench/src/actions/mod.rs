@@ -12,10 +12,11 @@ use std::{
     cmp::Reverse,
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
+    time::Instant,
 };
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use pagestore_client::{Client, ErrorCode};
+use pagestore_client::{Client, DeletionMode, ErrorCode};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::sync::Mutex;
 
@@ -23,7 +24,7 @@ use crate::{
     BenchError,
     cluster::Cluster,
     context::{RunContext, ViolationKind},
-    generator::{DatabaseActivity, GeneratorPool},
+    generator::{DatabaseActivity, GeneratorPool, Origin},
     measurements::{ActionOutcome, ActionSample, AffectedDatabases},
     plan::GroupPlan,
     random::{Generator, Purpose},
@@ -45,6 +46,7 @@ enum SlotState {
     Present {
         database: Arc<DatabaseActivity>,
         is_moving: bool,
+        creation_time: Instant,
     },
 }
 
@@ -89,7 +91,7 @@ impl<'a> ActionRunner<'a> {
         );
         indexes.sort_by_key(|&index| Reverse(slots[index].initial_page_count));
         stream::iter(indexes)
-            .map(|index| self.fill_slot(index))
+            .map(|index| self.fill_slot(index, self.plan_load(index)))
             .buffer_unordered(MAX_CONCURRENT_DATABASE_CALLS)
             .try_for_each(async |_| Ok(()))
             .await
@@ -101,7 +103,7 @@ impl<'a> ActionRunner<'a> {
         let databases = self.client.list_all_databases(false).await.unwrap_or_default();
         stream::iter(databases.into_iter().filter(|info| info.name.as_str().starts_with(&prefix)))
             .for_each_concurrent(MAX_CONCURRENT_DATABASE_CALLS, async |info| {
-                if let Err(error) = self.client.delete_database(info.id).await {
+                if let Err(error) = self.client.purge_database(info.id).await {
                     eprintln!("cannot delete database {}: {error}", info.name);
                 }
             })
@@ -158,12 +160,14 @@ impl<'a> ActionRunner<'a> {
             affected: AffectedDatabases::Listed(BTreeSet::new()),
         };
         let result = match event.action {
-            Action::Create => self.create_database(event, generator, &mut sample).await,
+            Action::Create | Action::Branch => {
+                self.create_database(event, generator, &mut sample).await
+            }
             Action::Delete | Action::Move => {
                 match self.select_database(event, generator, &mut sample) {
                     None => Ok(ActionOutcome::Skipped),
                     Some(target) if event.action == Action::Delete => {
-                        self.delete_database(target).await
+                        self.delete_database(target, event).await
                     }
                     Some(target) => self.move_database(target, event, generator, &mut sample).await,
                 }
@@ -202,33 +206,74 @@ impl<'a> ActionRunner<'a> {
         let Some(slot_index) = self.list_slots(event).filter(is_absent).choose(generator) else {
             return Ok(ActionOutcome::Skipped);
         };
+        let (origin, parent) = match event.action {
+            Action::Branch => {
+                let Some((index, parent)) = self.select_database(event, generator, sample) else {
+                    return Ok(ActionOutcome::Skipped);
+                };
+                self.slots.borrow_mut()[slot_index] = SlotState::Unavailable;
+                (self.generator.prepare_branch(index, parent.id).await?, Some(parent))
+            }
+            _ => (self.plan_load(slot_index), None),
+        };
         sample.target = self.context.plan.format_slot(slot_index);
-        sample.affected = AffectedDatabases::Listed([self.fill_slot(slot_index).await?.id].into());
+        let id = match self.fill_slot(slot_index, origin).await {
+            Err(BenchError::Request { cause, .. })
+                if cause.code == ErrorCode::DatabaseNotFound
+                    && parent
+                        .as_ref()
+                        .is_some_and(|it| it.is_delete_started.load(Ordering::SeqCst)) =>
+            {
+                self.slots.borrow_mut()[slot_index] = SlotState::Absent;
+                return Ok(ActionOutcome::Cancelled);
+            }
+            result => result?.id,
+        };
+        let parent_id = parent.map(|parent| parent.id);
+        self.context.parent_ids.lock().extend(Some(id).zip(parent_id));
+        sample.affected = AffectedDatabases::Listed(parent_id.into_iter().chain([id]).collect());
         Ok(ActionOutcome::Completed)
     }
 
-    async fn fill_slot(&self, slot_index: usize) -> Result<Arc<DatabaseActivity>, BenchError> {
+    fn plan_load(&self, slot_index: usize) -> Origin {
         let plan = &self.context.plan;
         let slot = &plan.slots[slot_index];
         // Round robin leaves the choice to the controller when its server is down.
         let is_required = plan.workload.groups[slot.group_index].server_index.is_some();
         let server = (is_required || self.is_server_running[slot.server_index].get())
             .then(|| self.cluster.get_server_id(slot.server_index).clone());
+        Origin::Load { server }
+    }
+
+    async fn fill_slot(
+        &self,
+        slot_index: usize,
+        origin: Origin,
+    ) -> Result<Arc<DatabaseActivity>, BenchError> {
         self.slots.borrow_mut()[slot_index] = SlotState::Unavailable;
-        let database = self.generator.create_database(slot_index, server).await?;
-        self.slots.borrow_mut()[slot_index] =
-            SlotState::Present { database: database.clone(), is_moving: false };
+        let database = self.generator.create_database(slot_index, origin).await?;
+        self.slots.borrow_mut()[slot_index] = SlotState::Present {
+            database: database.clone(),
+            is_moving: false,
+            creation_time: Instant::now(),
+        };
         Ok(database)
     }
 
     async fn delete_database(
         &self,
         (slot_index, database): SelectedDatabase,
+        event: &Event,
     ) -> Result<ActionOutcome, BenchError> {
         self.slots.borrow_mut()[slot_index] = SlotState::Unavailable;
         database.is_delete_started.store(true, Ordering::SeqCst);
+        let mode = if event.is_recoverable == Some(true) {
+            DeletionMode::Recoverable
+        } else {
+            DeletionMode::Purge
+        };
         self.client
-            .delete_database(database.id)
+            .delete_database_with_mode(database.id, mode)
             .await
             .map_err(BenchError::for_request("delete"))?;
         database.is_deleted.store(true, Ordering::SeqCst);
@@ -245,7 +290,7 @@ impl<'a> ActionRunner<'a> {
     ) -> Result<ActionOutcome, BenchError> {
         let set_moving = |value| {
             // A delete and a create may have put another database in the slot.
-            if let SlotState::Present { database: current, is_moving } =
+            if let SlotState::Present { database: current, is_moving, .. } =
                 &mut self.slots.borrow_mut()[slot_index]
                 && current.id == database.id
             {
@@ -284,7 +329,7 @@ impl<'a> ActionRunner<'a> {
         }
     }
 
-    /// Selects the target of a delete or a move, and enters it in `sample`.
+    /// Selects the target of a delete or a move, or the parent of a branch, and enters it in `sample`.
     fn select_database(
         &self,
         event: &Event,
@@ -294,13 +339,17 @@ impl<'a> ActionRunner<'a> {
         let slots = self.slots.borrow();
         let eligible = self.list_slots(event).filter_map(|index| match &slots[index] {
             SlotState::Present { is_moving: true, .. } if event.action == Action::Move => None,
-            SlotState::Present { database, .. } => Some((index, database)),
+            SlotState::Present { database, creation_time, .. } => {
+                Some((index, database, creation_time))
+            }
             SlotState::Absent | SlotState::Unavailable => None,
         });
-        let (slot_index, database) = match event.selection.unwrap_or_default() {
+        let (slot_index, database, _) = match event.selection.unwrap_or_default() {
             Selection::Uniform => eligible.choose(generator),
-            Selection::Traffic => eligible
-                .max_by_key(|(_, database)| database.latest_arrival_bits.load(Ordering::Relaxed)),
+            Selection::Newest => eligible.max_by_key(|(_, _, creation_time)| **creation_time),
+            Selection::Traffic => eligible.max_by_key(|(_, database, _)| {
+                database.latest_arrival_bits.load(Ordering::Relaxed)
+            }),
         }?;
         sample.target = self.context.plan.format_slot(slot_index);
         sample.affected = AffectedDatabases::Listed([database.id].into());

@@ -11,7 +11,8 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_client::{
-    ApiError, Client, CreateOptions, Database, DatabaseId, DatabaseName, Lsn, ServerId, Writer,
+    ApiError, Client, CreateOptions, Database, DatabaseId, DatabaseName, Lsn, ServerId,
+    VersionQuery, Writer,
 };
 use rand::Rng;
 use tokio::sync::Semaphore;
@@ -43,6 +44,18 @@ pub(crate) struct DatabaseActivity {
     pub is_deleted: AtomicBool,
 }
 
+/// Where the initial pages of a database come from.
+pub(crate) enum Origin {
+    Load {
+        server: Option<ServerId>,
+    },
+    /// `log` is that of the parent, through the LSN of the branch.
+    Branch {
+        parent_id: DatabaseId,
+        log: Box<SenderLog>,
+    },
+}
+
 /// An open database. Dropping it closes its connection; its history stays with the thread.
 pub(crate) struct LiveDatabase {
     pub handle: Database,
@@ -53,7 +66,7 @@ pub(crate) struct LiveDatabase {
 
 /// What was sent to one database and what came back.
 pub(crate) struct DatabaseHistory {
-    id: DatabaseId,
+    pub id: DatabaseId,
     pub slot_index: usize,
     pub log: SenderLog,
     /// One entry per stream of the group.
@@ -75,14 +88,24 @@ impl LiveDatabase {
         context: &RunContext,
         client: &Client,
         (slot_index, creation_count): (usize, u32),
-        server: Option<ServerId>,
+        origin: Origin,
         load_permits: &Semaphore,
     ) -> Result<Self, ApiError> {
         let name: DatabaseName = format!("{}-{slot_index}", context.name_prefix).parse()?;
         let retention_s = Some(context.plan.workload.cluster.history_retention_s.ceil() as u64);
         let page_size = Some(context.plan.workload.page_size);
-        let options = CreateOptions { page_size, retention_s, server, ..CreateOptions::default() };
-        let handle = client.open_database_from_info(client.create_database(name, options).await?);
+        let (info, parent_log) = match origin {
+            Origin::Load { server } => {
+                let options =
+                    CreateOptions { page_size, retention_s, server, ..CreateOptions::default() };
+                (client.create_database(name, options).await?, None)
+            }
+            Origin::Branch { parent_id, log } => {
+                let version = Some(VersionQuery::Lsn(log.get_last_version().lsn));
+                (client.create_branch(parent_id, name, version).await?, Some(*log))
+            }
+        };
+        let handle = client.open_database_from_info(info);
         let history = DatabaseHistory::new(context, handle.get_id(), slot_index, creation_count);
         let database = Self {
             writer: handle.open_writer().await?,
@@ -95,9 +118,11 @@ impl LiveDatabase {
             handle,
             history: Rc::new(RefCell::new(history)),
         };
-        database
-            .load_pages(context.plan.slots[slot_index].initial_page_count, load_permits)
-            .await?;
+        let page_count = context.plan.slots[slot_index].initial_page_count;
+        match parent_log {
+            Some(log) => database.history.borrow_mut().log = log,
+            None => database.load_pages(page_count, load_permits).await?,
+        }
         Ok(database)
     }
 

@@ -12,12 +12,16 @@ use std::{sync::Arc, thread};
 
 use futures::future::try_join_all;
 use hdrhistogram::Histogram;
-use pagestore_client::{Client, ServerId};
+use pagestore_client::{Client, DatabaseId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use self::worker::{Command, WorkerConfig, run_worker};
-pub(crate) use self::{assignment::assign_slots, database::DatabaseActivity, traffic::Schedule};
+pub(crate) use self::{
+    assignment::assign_slots,
+    database::{DatabaseActivity, Origin},
+    traffic::Schedule,
+};
 use crate::{
     BenchError,
     cluster::cpu_layout::CpuLayout,
@@ -104,13 +108,24 @@ impl GeneratorPool {
     pub async fn create_database(
         &self,
         slot_index: usize,
-        server: Option<ServerId>,
+        origin: Origin,
     ) -> Result<Arc<DatabaseActivity>, BenchError> {
         let worker_index = self.worker_index_by_slot[slot_index];
         let result =
-            self.call(worker_index, |reply| Command::Create { slot_index, server, reply }).await?;
+            self.call(worker_index, |reply| Command::Create { slot_index, origin, reply }).await?;
         let name = self.context.plan.format_slot(slot_index);
         result.map_err(BenchError::for_request(format!("create and load {name}")))
+    }
+
+    /// Returns the origin of a branch at the durable LSN that the parent's sender knows.
+    pub async fn prepare_branch(
+        &self,
+        parent_slot_index: usize,
+        parent_id: DatabaseId,
+    ) -> Result<Origin, BenchError> {
+        let worker_index = self.worker_index_by_slot[parent_slot_index];
+        let log = self.call(worker_index, |reply| Command::BranchLog { parent_id, reply }).await?;
+        Ok(Origin::Branch { parent_id, log: Box::new(log) })
     }
 
     /// Runs all streams and waits for their operations. The clock must have started.

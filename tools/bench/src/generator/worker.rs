@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::HashMap, io, rc::Rc, sync::Arc};
 
 use futures::{StreamExt, stream};
-use pagestore_client::{ApiError, Client, ServerId};
+use pagestore_client::{ApiError, Client, DatabaseId};
 use parking_lot::Mutex;
 use tokio::{
     runtime,
@@ -13,7 +13,7 @@ use tokio::{
 
 use super::{
     LiveStatistics,
-    database::{DatabaseActivity, DatabaseHistory, LiveDatabase},
+    database::{DatabaseActivity, DatabaseHistory, LiveDatabase, Origin},
     pacer::Pacer,
     traffic::{Schedule, Traffic},
 };
@@ -21,6 +21,7 @@ use crate::{
     cluster::cpu_layout::pin_current_thread,
     context::{RunContext, ViolationKind},
     measurements::Measurements,
+    sender_log::SenderLog,
 };
 
 const MAX_LOAD_COMMITS_IN_FLIGHT: usize = 48;
@@ -30,9 +31,11 @@ pub(crate) enum Command {
     /// Creates and loads a database. Arrivals for its slot are sent from then on.
     Create {
         slot_index: usize,
-        server: Option<ServerId>,
+        origin: Origin,
         reply: oneshot::Sender<Result<Arc<DatabaseActivity>, ApiError>>,
     },
+    /// Replies with the log for a branch of one of this thread's databases.
+    BranchLog { parent_id: DatabaseId, reply: oneshot::Sender<SenderLog> },
     /// Runs the streams, and replies when the last operation has ended.
     Run { reply: oneshot::Sender<()> },
     /// Checks each database, verifies the sampled pages and ends the thread.
@@ -82,10 +85,18 @@ pub(crate) fn run_worker(
         while let Some(command) = commands.recv().await {
             let worker = worker.clone();
             match command {
-                Command::Create { slot_index, server, reply } => {
+                Command::Create { slot_index, origin, reply } => {
                     spawn_local(async move {
-                        reply.send(worker.create_database(slot_index, server).await).ok()
+                        reply.send(worker.create_database(slot_index, origin).await).ok()
                     });
+                }
+                Command::BranchLog { parent_id, reply } => {
+                    let histories = worker.histories.borrow();
+                    let history =
+                        histories.iter().rfind(|history| history.borrow().id == parent_id);
+                    _ = reply.send(
+                        history.expect("this thread has the parent").borrow().log.create_branch(),
+                    );
                 }
                 Command::Run { reply } => {
                     let (schedule, pacer) = run_state.take().expect("a worker runs once");
@@ -124,7 +135,7 @@ impl Worker {
     async fn create_database(
         &self,
         slot_index: usize,
-        server: Option<ServerId>,
+        origin: Origin,
     ) -> Result<Arc<DatabaseActivity>, ApiError> {
         let creation_count = *self
             .creation_counts
@@ -134,7 +145,7 @@ impl Worker {
             .or_insert(0);
         let (context, key) = (&self.traffic.context, (slot_index, creation_count));
         let database =
-            LiveDatabase::create(context, &self.client, key, server, &self.load_permits).await?;
+            LiveDatabase::create(context, &self.client, key, origin, &self.load_permits).await?;
         let activity = database.activity.clone();
         self.histories.borrow_mut().push(database.history.clone());
         self.traffic.databases.borrow_mut().insert(slot_index, Rc::new(database));

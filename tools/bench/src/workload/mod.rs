@@ -234,7 +234,11 @@ pub struct Event {
     #[serde(default)]
     pub interval_s: f64,
     pub group: Option<String>,
+    /// The group of the parents of branches. The default is `group`.
+    pub parent_group: Option<String>,
     pub selection: Option<Selection>,
+    /// Makes a delete keep the grace period.
+    pub is_recoverable: Option<bool>,
     pub server_index: Option<usize>,
     /// Directs a server action at a log server.
     pub log_server_index: Option<usize>,
@@ -257,6 +261,7 @@ impl Event {
 #[serde(rename_all = "snake_case")]
 pub enum Action {
     Create,
+    Branch,
     Delete,
     Move,
     Restart,
@@ -268,7 +273,7 @@ pub enum Action {
 
 impl Action {
     pub(crate) fn is_database_action(self) -> bool {
-        matches!(self, Self::Create | Self::Delete | Self::Move)
+        matches!(self, Self::Create | Self::Branch | Self::Delete | Self::Move)
     }
 
     pub(crate) fn is_server_action(self) -> bool {
@@ -282,6 +287,7 @@ pub enum Selection {
     #[default]
     Uniform,
     Traffic,
+    Newest,
 }
 
 /// A pass condition.

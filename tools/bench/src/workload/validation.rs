@@ -138,6 +138,8 @@ fn check_event(workload: &Workload, event: &Event) -> Check {
     let is_database_action = action.is_database_action();
     for (key, is_present, is_required, is_optional) in [
         ("group", event.group.is_some(), is_database_action, false),
+        ("parent_group", event.parent_group.is_some(), false, action == Action::Branch),
+        ("is_recoverable", event.is_recoverable.is_some(), false, action == Action::Delete),
         ("downtime_s", event.downtime_s.is_some(), !is_database_action, false),
         (
             "server_index",
@@ -151,7 +153,7 @@ fn check_event(workload: &Workload, event: &Event) -> Check {
             "selection",
             event.selection.is_some(),
             false,
-            matches!(action, Action::Delete | Action::Move),
+            matches!(action, Action::Branch | Action::Delete | Action::Move),
         ),
     ] {
         check_required(key, is_present, is_required, &context)?;
@@ -160,7 +162,18 @@ fn check_event(workload: &Workload, event: &Event) -> Check {
     if action == Action::Move {
         check_value("server_index", event.server_index, 0..=workload.cluster.server_count - 1)?;
     }
-    event.group.as_ref().map_or(Ok(()), |name| check_group_name(workload, name))
+    let names = [event.group.as_ref(), event.parent_group.as_ref().or(event.group.as_ref())];
+    names.iter().flatten().try_for_each(|name| check_group_name(workload, name))?;
+    match names.map(|name| Some(workload.groups[workload.find_group(name?)?].page_count)) {
+        [Some([_, max_count]), Some([min_count, _])] if action == Action::Branch => {
+            check_condition(max_count <= min_count, || {
+                format!(
+                    "page_count of a branch is up to {max_count}, but its parent may have only {min_count}"
+                )
+            })
+        }
+        _ => Ok(()),
+    }
 }
 
 fn check_source(workload: &Workload, metric: Metric, key: &str, source: &str) -> Check {

@@ -262,7 +262,7 @@ fn a_database_without_any_object_is_not_rebuilt_as_empty_but_can_be_deleted() {
         let mut cluster = snapshot.create_cluster();
         snapshot.start_nodes(&mut cluster).await.unwrap();
         for name in DATABASE_NAMES {
-            cluster.client.delete_database(crate::harness::parse_name(name)).await.unwrap();
+            cluster.client.purge_database(crate::harness::parse_name(name)).await.unwrap();
         }
     });
 }
@@ -351,7 +351,7 @@ async fn recovery_does_not_list_a_deleted_database_whose_tombstone_is_overwritte
     cluster.call_server(0, id, pagestore_protocol::control::ServerRequest::Flush).await.unwrap();
     let key = pagestore_manifest::get_manifest_key(id);
     let older_content = cluster.store.get_object(&key).unwrap();
-    cluster.client.delete_database(id).await.unwrap();
+    cluster.client.purge_database(id).await.unwrap();
     cluster.wait_until_settled().await;
     let mut snapshot = Snapshot::default();
     snapshot.capture_state(&cluster);

@@ -65,7 +65,7 @@ pub fn needs_retry<T>(result: Result<T, ApiError>) -> bool {
 
 /// Deletes a database, whether or not an earlier attempt has done so.
 pub async fn delete_database(client: &Client, name: &DatabaseName) {
-    while let Err(error) = client.delete_database(name.clone()).await
+    while let Err(error) = client.purge_database(name.clone()).await
         && error.code != ErrorCode::DatabaseNotFound
     {
         assert!(error.is_retryable(), "{error}");

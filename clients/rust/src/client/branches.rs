@@ -1,0 +1,33 @@
+//! Creates copy-on-write branches.
+
+use pagestore_protocol::control::{ControllerRequest, DatabaseInfo, DatabaseSelector};
+use pagestore_types::{ApiError, DatabaseName, ErrorCode, VersionQuery};
+
+use super::Client;
+
+impl Client {
+    /// Creates the database `name` from the last commit of `parent` at or before `version`, or else from
+    /// its latest commit. No page is copied. An LSN that is not durable yet is refused at once.
+    pub async fn create_branch(
+        &self,
+        parent: impl Into<DatabaseSelector>,
+        name: DatabaseName,
+        version: Option<VersionQuery>,
+    ) -> Result<DatabaseInfo, ApiError> {
+        let (parent, request_id) = (parent.into(), self.0.config.environment.generate_u64());
+        let request =
+            ControllerRequest::CreateBranch { parent: parent.clone(), name, version, request_id };
+        let should_retry =
+            |error: &ApiError| error.is_retryable() && error.code != ErrorCode::LsnNotDurable;
+        let mut retry = self.create_retry(self.0.config.request_timeout);
+        match retry.call_controller(&self.0.controller, request, should_retry).await {
+            Err(error) if error.code == ErrorCode::LsnExpired => {
+                // Its error names the earliest version.
+                let selection =
+                    async { self.open_database(parent).await?.select_version(version).await };
+                Err(selection.await.err().filter(|other| other.code == error.code).unwrap_or(error))
+            }
+            result => result,
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Deletes, purges and undeletes databases.
+
+use pagestore_protocol::{
+    Request,
+    control::{
+        ControllerRequest, DatabaseInfo, DatabaseSelector, DeletedDatabase, DeletedDatabaseList,
+        DeletionMode, DeletionResult,
+    },
+};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode};
+
+use super::Client;
+
+impl Client {
+    /// Returns once the deletion is durable. The database can be undeleted until the result's `purge_time`.
+    pub async fn delete_database(
+        &self,
+        database: impl Into<DatabaseSelector>,
+    ) -> Result<DeletionResult, ApiError> {
+        self.delete_database_with_mode(database, DeletionMode::Recoverable).await
+    }
+
+    /// Deletes a database without a grace period. If none matches, it ends the grace period of the
+    /// most recently deleted one that does.
+    pub async fn purge_database(
+        &self,
+        database: impl Into<DatabaseSelector>,
+    ) -> Result<DeletionResult, ApiError> {
+        self.delete_database_with_mode(database, DeletionMode::Purge).await
+    }
+
+    /// A name is resolved to an id first, so that a retry cannot delete a recreated database.
+    pub async fn delete_database_with_mode(
+        &self,
+        database: impl Into<DatabaseSelector>,
+        mode: DeletionMode,
+    ) -> Result<DeletionResult, ApiError> {
+        let (mut database, controller) = (database.into(), &self.0.controller);
+        let mut retry = self.create_retry(self.0.config.request_timeout);
+        match self.get_database(database.clone()).await {
+            Ok(info) => database.id = Some(info.id),
+            // A lookup finds neither a deleted database nor, by name, an unfinished import.
+            Err(error)
+                if error.code == ErrorCode::DatabaseNotFound
+                    && (database.id.is_none() || mode == DeletionMode::Purge) => {}
+            Err(error) => return Err(error),
+        }
+        let has_id = database.id.is_some();
+        let request = ControllerRequest::DeleteDatabase { database, mode: Some(mode) };
+        let result = match has_id {
+            true => retry.call_controller(controller, request, ApiError::is_retryable).await,
+            false => retry
+                .try_each_controller(controller, &Request::Controller(request.into()))
+                .await?
+                .decode_json(),
+        };
+        match result {
+            // An attempt whose response was lost may have purged it.
+            Err(error) if error.code == ErrorCode::DatabaseNotFound && retry.failure_count > 0 => {
+                Ok(DeletionResult::default())
+            }
+            // A controller of release 0.1.0 always purges, and has no result.
+            result => result.map(Option::unwrap_or_default),
+        }
+    }
+
+    /// Restores the most recently deleted database of `name`, or the one with `id`, with all its history.
+    /// It gets a new id, so earlier tokens and handles stay invalid.
+    pub async fn undelete_database(
+        &self,
+        name: DatabaseName,
+        id: Option<DatabaseId>,
+        new_name: Option<DatabaseName>,
+    ) -> Result<DatabaseInfo, ApiError> {
+        let request_id = self.0.config.environment.generate_u64();
+        self.call_controller(ControllerRequest::UndeleteDatabase { name, id, new_name, request_id })
+            .await
+    }
+
+    /// Returns one page of the databases that can be undeleted. `cursor` is the previous `next_cursor`.
+    pub async fn list_deleted_databases(
+        &self,
+        cursor: Option<DatabaseId>,
+    ) -> Result<DeletedDatabaseList, ApiError> {
+        self.call_controller(ControllerRequest::ListDeletedDatabases { cursor }).await
+    }
+
+    /// Returns the databases that can be undeleted, ordered by name and then by deletion time.
+    pub async fn list_all_deleted_databases(&self) -> Result<Vec<DeletedDatabase>, ApiError> {
+        let (mut databases, mut cursor) = (Vec::new(), None);
+        loop {
+            let list = self.list_deleted_databases(cursor).await?;
+            databases.extend(list.databases);
+            cursor = list.next_cursor;
+            if cursor.is_none() {
+                databases.sort_by_key(|database| (database.name.clone(), database.deletion_time));
+                return Ok(databases);
+            }
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Restores an earlier version in place, as one streamed commit of the pages that differ.
+//!
+//! Until that commit, a rewind has only fenced the earlier writers, so it can be interrupted anywhere.
+
+use std::{collections::BTreeSet, convert::Infallible, ops::Range, time::Duration};
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use pagestore_protocol::{
+    MAX_PAGES_PER_READ, WriterState,
+    control::{ReservationRequest, TransactionStart},
+};
+use pagestore_types::{
+    ApiError, ChangeSet, CommitHeader, CommitInfo, ErrorCode, Lsn, Operation, RecordBatch,
+    RecordBatchBuilder, VersionQuery, WriterToken,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::Database;
+
+/// For this long, an interrupted rewind keeps its version from expiring.
+const HOLD_DURATION: Duration = Duration::from_secs(120);
+/// For this long, an interrupted rewind keeps writers that use reservations waiting.
+const RESERVATION_DURATION: Duration = Duration::from_secs(6);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each writer that opens an epoch during a rewind costs one attempt.
+const MAX_ATTEMPT_COUNT: usize = 4;
+const MAX_READ_BYTES: usize = 1 << 20;
+const MAX_READS_IN_FLIGHT: usize = 8;
+
+struct Rewind {
+    database: Database,
+    target: CommitInfo,
+    /// Identifies the version hold and the reservation.
+    holder_id: u64,
+}
+
+impl Database {
+    /// Appends a commit after which the database equals its last commit at or before `version`, and
+    /// returns its LSN. It fences every earlier writer. All history stays readable, so a second rewind
+    /// undoes it.
+    pub async fn rewind_to_version(&self, version: VersionQuery) -> Result<Lsn, ApiError> {
+        let target = match version {
+            VersionQuery::Lsn(Lsn::ZERO) => self.find_version(version).await?,
+            _ => self.select_version(Some(version)).await?,
+        };
+        let holder_id = self.get_config().environment.generate_u64();
+        let rewind = Rewind { database: self.with_retry_budget(false), target, holder_id };
+        self.hold_version(holder_id, target.lsn, HOLD_DURATION).await?;
+        let outcome = tokio::select! {
+            biased;
+            outcome = rewind.run_attempts() => outcome,
+            never = rewind.renew_hold() => match never {},
+            never = rewind.renew_reservation() => match never {},
+        };
+        let release = futures::future::join(
+            self.hold_version(holder_id, target.lsn, Duration::ZERO),
+            self.reserve_commit(holder_id, target.lsn, Duration::ZERO),
+        );
+        // Both expire if they are not released.
+        _ = timeout(RELEASE_TIMEOUT, release).await;
+        outcome
+    }
+}
+
+impl Rewind {
+    async fn renew_hold(&self) -> Infallible {
+        loop {
+            sleep(HOLD_DURATION / 4).await;
+            // If the hold ends, the reads fail with `lsn_expired`.
+            _ = self.database.hold_version(self.holder_id, self.target.lsn, HOLD_DURATION).await;
+        }
+    }
+
+    async fn renew_reservation(&self) -> Infallible {
+        loop {
+            sleep(RESERVATION_DURATION / 3).await;
+            _ = self
+                .database
+                .reserve_commit(
+                    self.holder_id,
+                    self.database.get_known_durable_lsn(),
+                    RESERVATION_DURATION,
+                )
+                .await;
+        }
+    }
+
+    /// Makes writers that use reservations, as SQLite does, wait instead of fencing the rewind. The
+    /// rewind is correct without it, so it proceeds after a refusal.
+    async fn reserve_commit(&self) {
+        let duration_ms = RESERVATION_DURATION.as_millis() as u32;
+        let transaction = Some(TransactionStart {
+            previous_epoch: None,
+            accepts_later_lsn: true,
+            wait_ms: duration_ms / 4,
+            owned_epoch: None,
+            writer_token: self.generate_writer_token(),
+        });
+        let (holder_id, previous_lsn) = (self.holder_id, self.database.get_known_durable_lsn());
+        _ = self
+            .database
+            .request_reservation(ReservationRequest {
+                holder_id,
+                previous_lsn,
+                duration_ms,
+                transaction,
+            })
+            .await;
+    }
+
+    fn generate_writer_token(&self) -> WriterToken {
+        WriterToken(self.database.get_config().environment.generate_u128())
+    }
+
+    async fn run_attempts(&self) -> Result<Lsn, ApiError> {
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            match self.run_attempt().await {
+                // Without `final_lsn`, the commit may be durable, and later ones must not be undone.
+                Err(ApiError { code: ErrorCode::WriterFenced, final_lsn: Some(_), .. }) => {}
+                outcome => return outcome,
+            }
+        }
+        self.run_attempt().await
+    }
+
+    async fn run_attempt(&self) -> Result<Lsn, ApiError> {
+        let Self { database, target, .. } = self;
+        self.reserve_commit().await;
+        let WriterState { epoch, durable_lsn } =
+            database.open_epoch(self.generate_writer_token()).await?;
+        // If it ends above `durable_lsn`, the epoch has been fenced, and the commit is refused.
+        let changes = database.read_changes(target.lsn, Duration::ZERO).await?;
+        let lsn = durable_lsn.next();
+        let header = CommitHeader { previous_lsn: durable_lsn, lsn, page_count: target.page_count };
+        match database.commit_stream(epoch, header, || self.read_records(&changes).boxed()).await {
+            Err(error) if error.final_lsn < Some(lsn) => Err(error),
+            _ => Ok(lsn),
+        }
+    }
+
+    fn read_records<'a>(
+        &'a self,
+        changes: &'a ChangeSet,
+    ) -> impl Stream<Item = Result<Vec<RecordBatch>, ApiError>> + Send + 'a {
+        let page_count = self.target.page_count;
+        let (mut listed_pages, first_unlisted_page) = match &changes.pages {
+            Some(pages) => (pages.clone(), changes.min_page_count.min(page_count)),
+            None => (Vec::new(), 0),
+        };
+        listed_pages.retain(|&page| page < first_unlisted_page);
+        let written_pages = stream::try_unfold(first_unlisted_page, move |first_page| async move {
+            if first_page >= page_count {
+                return Ok::<_, ApiError>(None);
+            }
+            let (ranges, end_page) = self.list_written_ranges(first_page, changes.lsn).await?;
+            Ok(Some((stream::iter(ranges).flat_map(stream::iter).map(Ok), end_page)))
+        });
+        let pages_per_read =
+            (MAX_READ_BYTES / self.database.get_page_size().as_usize()).min(MAX_PAGES_PER_READ);
+        (stream::iter(listed_pages).map(Ok).chain(written_pages.try_flatten()))
+            .try_chunks(pages_per_read)
+            .map_err(|stream::TryChunksError(_, error)| error)
+            .map_ok(move |pages| self.compare_pages(pages, changes))
+            .try_buffered(MAX_READS_IN_FLIGHT)
+    }
+
+    /// Returns disjoint ranges of the next pages that may have content in either version, and where they end.
+    async fn list_written_ranges(
+        &self,
+        first_page: u64,
+        current_lsn: Lsn,
+    ) -> Result<(Vec<Range<u64>>, u64), ApiError> {
+        let list_pages = |lsn| self.database.list_written_pages(first_page, lsn);
+        let (target, current) =
+            futures::try_join!(list_pages(self.target.lsn), list_pages(current_lsn))?;
+        let end_page = target.end_page.min(current.end_page).min(self.target.page_count);
+        let bounds: BTreeSet<_> = target
+            .ranges
+            .iter()
+            .chain(&current.ranges)
+            .map(|range| (range.start, range.end))
+            .collect();
+        let mut next_page = first_page;
+        let ranges = bounds.into_iter().map(|(start, end)| {
+            let range = start.max(next_page)..end.min(end_page);
+            next_page = next_page.max(range.end);
+            range
+        });
+        Ok((ranges.collect(), end_page))
+    }
+
+    /// Returns an image from the target version for each of the ascending `pages` that has changed.
+    async fn compare_pages(
+        &self,
+        pages: Vec<u64>,
+        current: &ChangeSet,
+    ) -> Result<Vec<RecordBatch>, ApiError> {
+        let existing_pages = &pages[..pages.partition_point(|&page| page < current.page_count)];
+        let read_current = async {
+            match existing_pages {
+                [] => Ok(None),
+                _ => self.database.read_pages(existing_pages, current.lsn).await.map(Some),
+            }
+        };
+        let (target, current) =
+            futures::try_join!(self.database.read_pages(&pages, self.target.lsn), read_current)?;
+        let mut current_pages = current.iter().flat_map(|pages| pages.iter());
+        let mut records = RecordBatchBuilder::default();
+        for (&page, data) in pages.iter().zip(target.iter()) {
+            let has_changed = match current_pages.next() {
+                Some(current_data) => current_data != data,
+                None => data.iter().any(|&byte| byte != 0),
+            };
+            if has_changed {
+                records.push(page, Operation::Image { data });
+            }
+        }
+        Ok(records.finish())
+    }
+}

@@ -1,0 +1,51 @@
+//! `pagestore db branch` and `pagestore db rewind`.
+
+use anyhow::{Context, Result};
+use pagestore_client::{Client, DatabaseName};
+use pagestore_http_api::models::{DatabaseDetails, DatabaseSummary};
+
+use super::arguments::{DatabaseArgument, VersionArguments};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct BranchArguments {
+    #[command(flatten)]
+    parent: DatabaseArgument,
+    /// The name of the branch
+    new_name: DatabaseName,
+    #[command(flatten)]
+    version: VersionArguments,
+}
+
+impl BranchArguments {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let Self { parent, new_name, version } = self;
+        let info = client.create_branch(parent.to_selector(), new_name, version.to_query()).await?;
+        output.print(&DatabaseDetails::fetch(client, info).await?, |details| {
+            let (DatabaseSummary { name, id, .. }, lsn) =
+                (&details.summary, details.branch_lsn.unwrap_or_default());
+            format!("{name} (id {id}) is a branch of {} at LSN {lsn}.", parent.name)
+        })
+    }
+}
+
+#[derive(clap::Args)]
+#[command(mut_arg("lsn", |lsn| lsn.required_unless_present("time").help("The version at this LSN")))]
+pub struct RewindArguments {
+    #[command(flatten)]
+    database: DatabaseArgument,
+    #[command(flatten)]
+    version: VersionArguments,
+}
+
+impl RewindArguments {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let version = self.version.to_query().context("--lsn or --time is required")?;
+        let info = client.get_database(self.database.to_selector()).await?;
+        let lsn = client.open_database_from_info(info.clone()).rewind_to_version(version).await?;
+        output.print(&DatabaseDetails::fetch(client, info).await?, |details| {
+            let (name, previous_lsn) = (&details.summary.name, lsn.0 - 1);
+            format!("Rewound {name} with a commit at LSN {lsn}. A rewind to LSN {previous_lsn} undoes this.")
+        })
+    }
+}

@@ -1,0 +1,79 @@
+//! The calls that continue from an earlier version of a database: branch and rewind.
+
+use axum::Json;
+use pagestore_types::{ApiError, DatabaseName, Lsn, VersionQuery};
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+use crate::{
+    body::JsonBody,
+    caller::Caller,
+    error::HttpResult,
+    models::{DatabaseDetails, parse_time},
+    parameters::{DatabaseParameters, Parameters},
+};
+
+fn parse_version(lsn: Option<u64>, time: Option<&str>) -> Result<Option<VersionQuery>, ApiError> {
+    match (lsn, time) {
+        (Some(_), Some(_)) => Err(ApiError::invalid_argument("the body has both lsn and time")),
+        (None, Some(time)) => Ok(Some(VersionQuery::Time(parse_time(time)?))),
+        (lsn, None) => Ok(lsn.map(Lsn).map(VersionQuery::Lsn)),
+    }
+}
+
+/// Without `lsn` and `time`, the branch starts at the latest commit.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BranchRequest {
+    /// The name of the branch.
+    #[schema(value_type = String)]
+    name: DatabaseName,
+    lsn: Option<u64>,
+    #[schema(format = DateTime)]
+    time: Option<String>,
+}
+
+/// Creates a copy-on-write branch from the last commit at or before an LSN or a time.
+#[utoipa::path(
+    post, path = "/v1/databases/{name}/branches", params(DatabaseParameters),
+    request_body = BranchRequest,
+    responses((status = OK, description = "The branch", body = DatabaseDetails))
+)]
+pub(super) async fn create_branch(
+    Caller { client, .. }: Caller,
+    parameters: Parameters,
+    JsonBody { value: request, .. }: JsonBody<BranchRequest>,
+) -> HttpResult<Json<DatabaseDetails>> {
+    let version = parse_version(request.lsn, request.time.as_deref())?;
+    let info = client.create_branch(parameters.into_database()?, request.name, version).await?;
+    Ok(Json(DatabaseDetails::fetch(&client, info).await?))
+}
+
+/// Exactly one field is required.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RewindRequest {
+    lsn: Option<u64>,
+    #[schema(format = DateTime)]
+    time: Option<String>,
+}
+
+/// Restores the last commit at or before an LSN or a time, as a new commit. It fences earlier writers.
+#[utoipa::path(
+    post, path = "/v1/databases/{name}/rewind", params(DatabaseParameters),
+    request_body = RewindRequest,
+    responses((status = OK, description = "The database", body = DatabaseDetails))
+)]
+pub(super) async fn rewind_database(
+    caller: Caller,
+    parameters: Parameters,
+    JsonBody { value: request, .. }: JsonBody<RewindRequest>,
+) -> HttpResult<Json<DatabaseDetails>> {
+    caller.ensure_admin()?;
+    let version = parse_version(request.lsn, request.time.as_deref())?;
+    let version =
+        version.ok_or_else(|| ApiError::invalid_argument("the body has neither lsn nor time"))?;
+    let info = caller.client.get_database(parameters.into_database()?).await?;
+    caller.client.open_database_from_info(info.clone()).rewind_to_version(version).await?;
+    Ok(Json(DatabaseDetails::fetch(&caller.client, info).await?))
+}
