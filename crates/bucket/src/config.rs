@@ -67,6 +67,14 @@ pub struct BucketConfig {
 }
 
 impl BucketConfig {
+    /// Returns the options that distinguish the store from a copy of it.
+    pub fn describe_location(&self) -> String {
+        let Self { s3_endpoints, s3_bucket, s3_log_endpoints, s3_log_bucket, .. } = self;
+        let values =
+            s3_endpoints.iter().chain([s3_bucket]).chain(s3_log_endpoints).chain(s3_log_bucket);
+        values.cloned().collect::<Vec<_>>().join(" ")
+    }
+
     /// Returns the default options for one endpoint with static credentials.
     pub fn new(endpoint: impl Into<String>, access_key_id: &str, secret_access_key: &str) -> Self {
         Self {

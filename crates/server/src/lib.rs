@@ -19,6 +19,8 @@ mod resources;
 mod server;
 mod settings;
 mod state;
+mod store_location;
+mod suspension;
 mod token_lifetime;
 
 pub use error::ServerError;

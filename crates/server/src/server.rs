@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::TryFutureExt;
 use pagestore_bucket::wait_for_cluster;
 use pagestore_commit_log::{
     CommitLog, IoRuntime, LogError, LogRecovery, LogRuntimes, ReplicationServices,
@@ -32,6 +33,8 @@ use crate::{
     resources::FrontEndResources,
     settings::MAX_DRAIN_TIMEOUT,
     state::ServerState,
+    store_location::LocationCheck,
+    suspension::SuspensionMonitor,
 };
 
 /// The engine bounds its own shutdown at 20 s. This applies if its threads are stuck.
@@ -69,6 +72,7 @@ impl Server {
             ..storage
         };
         let executors = [storage.foreground.clone(), storage.background.clone()];
+        let location = Arc::new(LocationCheck::new(&settings, storage.bucket.clone()));
         let disk_time = storage.disk.get_resource();
         let primary_reactor_count = reactors.len() - settings.reserve_reactor_count;
         let advertised = settings.advertise_address.clone();
@@ -121,6 +125,7 @@ impl Server {
                 ..ConnectionLimits::default()
             },
             resources: FrontEndResources::new(&scheduler, &settings, disk_time.clone()),
+            suspension_monitor: SuspensionMonitor::new(),
             failpoint_control: FailpointControl::new(failpoints),
             reservations: Reservations::new(
                 environment.clone(),
@@ -144,12 +149,19 @@ impl Server {
 
         tasks.spawn_on(sample_load(state.clone(), report_sender), state.foreground.get_runtime());
         tasks.spawn_on(lend_unused_descriptors(state.clone()), state.foreground.get_runtime());
+        tasks.spawn(state.suspension_monitor.clone().watch_clock(log.clone()));
         if membership.has_controllers() {
+            let (location, task_location) = (location.clone(), location.clone());
+            let update_record = async move { task_location.update_record().await };
+            tasks.spawn_on(update_record, state.foreground.get_runtime());
             let monitor_store = membership.clone().monitor_store(marker, reports.clone());
             tasks.spawn_on(monitor_store, state.foreground.get_runtime());
             let engine = state.engine.clone();
             engine.set_exclusive_id(false);
-            let handle_acceptance = move || engine.set_exclusive_id(true);
+            let handle_acceptance = move || {
+                engine.set_exclusive_id(true);
+                location.record_acceptance();
+            };
             tasks.spawn(membership.clone().send_heartbeats(
                 state.environment.clone(),
                 reports,
@@ -174,7 +186,9 @@ impl Server {
         let (server, admission) = (state.clone(), membership.clone());
         let admit_connection = |connection: AuthenticatedConnection| async move {
             // The boxes keep the state of these steps out of the task of an established connection.
-            match Box::pin(admission.admit_connection()).await {
+            match Box::pin(admission.admit_connection().and_then(|()| location.admit_connection()))
+                .await
+            {
                 Ok(()) => serve_connection(server, connection).await,
                 Err(error) => {
                     Box::pin(close_with_error(connection.stream, FrameWriter::new(), &error)).await

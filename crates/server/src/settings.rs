@@ -31,6 +31,9 @@ pub struct ServerSettings {
     pub advertise_address: Option<String>,
     /// The `host:port` of each controller. Without any, the server does not register.
     pub controller_addresses: Vec<String>,
+    /// The configured endpoints and buckets. Until a controller accepts the server, it serves only if
+    /// they are those of its last acceptance. `None`, for a store without an address, omits that check.
+    pub store_location: Option<String>,
     pub max_connections: usize,
     /// A connection without requests is closed after this time.
     pub idle_timeout: Duration,
@@ -67,6 +70,7 @@ impl ServerSettings {
             zone: None,
             advertise_address: None,
             controller_addresses: Vec::new(),
+            store_location: None,
             max_connections: DEFAULT_MAX_CONNECTIONS,
             idle_timeout: DEFAULT_IDLE_TIMEOUT,
             backpressure_timeout: Duration::from_secs(2),

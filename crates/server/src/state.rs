@@ -11,7 +11,7 @@ use tokio::{sync::watch, time::timeout};
 use crate::{
     ServerSettings, failpoint_control::FailpointControl, membership::LoadReport,
     metrics::RequestMetrics, reactor::Reactor, reservations::Reservations,
-    resources::FrontEndResources,
+    resources::FrontEndResources, suspension::SuspensionMonitor,
 };
 
 /// How long a request without a timeout of its own waits for its database to attach.
@@ -36,6 +36,7 @@ pub(crate) struct ServerState {
     pub reservations: Reservations,
     pub reactors: Vec<Reactor>,
     pub request_metrics: RequestMetrics,
+    pub suspension_monitor: Arc<SuspensionMonitor>,
 }
 
 impl ServerState {

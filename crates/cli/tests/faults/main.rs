@@ -9,3 +9,4 @@ mod outage;
 mod random_faults;
 mod stuck_tasks;
 mod support;
+mod suspension;

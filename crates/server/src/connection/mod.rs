@@ -65,7 +65,9 @@ use self::{
     turn::{INPUT_QUANTUM_BYTES, MIN_TURN_COST, Turn},
     writes::{WriteEvent, WriteState},
 };
-use crate::{balancer::ConnectionLoad, metrics::ReactorMetrics, state::ServerState};
+use crate::{
+    balancer::ConnectionLoad, metrics::ReactorMetrics, state::ServerState, suspension::OutputGate,
+};
 
 /// A larger frame needs buffer memory beyond the free allowance of its connection.
 const MAX_READ_BYTES: usize = 64 << 10;
@@ -103,6 +105,7 @@ struct Connection {
     input: FrameReader,
     is_refusing_large_frames: bool,
     output: FrameWriter,
+    output_gate: OutputGate,
     /// The requests that are waiting for storage, an attach, an LSN or another runtime.
     pending: FuturesUnordered<BoxFuture<'static, Event>>,
     attachments: AttachmentCache,
@@ -163,6 +166,7 @@ impl Connection {
             input: FrameReader::new(MAX_REQUEST_FRAME_BYTES).with_max_read_bytes(MAX_READ_BYTES),
             is_refusing_large_frames: false,
             output: FrameWriter::new(),
+            output_gate: OutputGate::default(),
             pending: FuturesUnordered::new(),
             attachments: AttachmentCache::default(),
             reads: ReadState::default(),
@@ -337,6 +341,9 @@ impl Connection {
 
     fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ApiError>> {
         let queued_bytes = self.output.get_queued_bytes();
+        if queued_bytes > 0 {
+            ready!(self.output_gate.poll_open(&self.server.suspension_monitor, context));
+        }
         let state = self.output.poll_flush(context, &mut self.stream);
         if self.output.get_queued_bytes() < queued_bytes {
             self.activity.record_progress(self.turn.start_time);

@@ -105,6 +105,7 @@ async fn start_server(
         .map_err(wrap_directory_error)?;
     tracing::info!(options = ?disk.get_options(), "opened the local cache");
     let mut settings = config.resolve_settings(&*environment.network, descriptor_limit)?;
+    settings.store_location = Some(config.bucket.describe_location());
     if settings.balance_threshold.is_some() {
         settings.reserve_reactor_count = runtimes.get_reserve_reactor_count();
     }
