@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use pagestore_scheduler::WorkClass;
+
 /// Reads and writes are issued in pieces of at least this size.
 pub(super) const PIECE_BYTES: usize = 128 << 10;
 /// Each piece costs about 70 µs of CPU time, mostly for its thread's wake-up. At equal bandwidth,
@@ -21,6 +23,9 @@ const MIN_TRANSFERS_IN_FLIGHT: f64 = 8.0;
 const MIN_LATENCY_GOAL: Duration = Duration::from_millis(1);
 /// By Little's law, a device reaches its throughput only if the goal is above its unloaded latency.
 const GOAL_TO_UNLOADED_LATENCY_RATIO: u32 = 4;
+/// While clients read, large transfers start this many times their own duration apart. The device then
+/// holds one at a time, and a burst of them leaves the reads half of its time.
+const LARGE_TRANSFER_SPACING: f64 = 2.0;
 /// 4 GB/s.
 const MIN_NS_PER_BYTE: f64 = 0.25;
 /// An estimate needs this much time, which is the period of the kernel's I/O throttle, and this many
@@ -55,6 +60,10 @@ pub(super) struct CostModel {
     unloaded_latency: Duration,
     latency_goal: Duration,
     interval: Interval,
+    /// The lowest latency per byte of a large transfer.
+    unloaded_ns_per_byte: Option<f64>,
+    last_read_time: Option<Duration>,
+    next_start_time: Duration,
 }
 
 impl CostModel {
@@ -65,6 +74,9 @@ impl CostModel {
             unloaded_latency: Duration::MAX,
             latency_goal: MIN_LATENCY_GOAL,
             interval: Interval::default(),
+            unloaded_ns_per_byte: None,
+            last_read_time: None,
+            next_start_time: Duration::ZERO,
         };
         model.scale_costs(1.0, 1.0);
         model
@@ -88,10 +100,33 @@ impl CostModel {
         (cost_ns.ceil() as u64).min(self.get_capacity_ns() / 2)
     }
 
+    pub fn record_client_read(&mut self, now: Duration) {
+        self.last_read_time = Some(now);
+    }
+
+    /// Returns how long a background transfer must wait, so that it does not queue behind another.
+    pub fn reserve_start_time(&mut self, now: Duration, class: WorkClass, byte_count: usize) -> Duration {
+        // A prefetch may share the device with the server whose reads it prepares to take over.
+        let is_prefetch = class == WorkClass::Prefetch;
+        let has_reads = self.last_read_time.is_some_and(|time| now < time + MIN_INTERVAL);
+        if class <= WorkClass::Commit || !(has_reads || is_prefetch) {
+            return Duration::ZERO;
+        }
+        let start_time = self.next_start_time.max(now);
+        let duration_ns = self.unloaded_ns_per_byte.unwrap_or(0.0) * byte_count as f64;
+        let spacing = Duration::from_nanos((duration_ns * LARGE_TRANSFER_SPACING) as u64);
+        self.next_start_time = start_time + if is_prefetch { 2 * spacing } else { spacing };
+        start_time - now
+    }
+
     /// Adds a transfer that finished at `now`, measured from any fixed time. Returns whether
     /// [`Self::update_estimate`] is due.
     pub fn record_transfer(&mut self, now: Duration, transfer: Transfer) -> bool {
         self.unloaded_latency = self.unloaded_latency.min(transfer.max_latency);
+        if transfer.byte_count >= PIECE_BYTES {
+            let ns_per_byte = transfer.max_latency.as_nanos() as f64 / transfer.byte_count as f64;
+            self.unloaded_ns_per_byte = Some(ns_per_byte.min(self.unloaded_ns_per_byte.unwrap_or(f64::MAX)));
+        }
         let interval = &mut self.interval;
         if interval.transfer_count == 0 {
             interval.start_time = now;

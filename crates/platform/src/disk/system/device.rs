@@ -94,6 +94,9 @@ impl Device {
     /// A piece spends one latency goal in a saturated device. It first yields to the reads of rings
     /// for so long that its part of the time is the ratio of its class's share to theirs.
     pub fn acquire_time_blocking(&self, job: &JobContext<'_>, byte_count: usize) -> Permit {
+        let (now, class) = (self.creation_time.elapsed(), job.get_consumer().class);
+        let delay = self.model.lock().reserve_start_time(now, class, byte_count);
+        thread::sleep(delay);
         let cost = match self.try_acquire_time(job.get_consumer(), byte_count) {
             Ok(permit) => return permit,
             Err(cost) => cost,
@@ -133,13 +136,17 @@ impl Device {
         let start_time = Instant::now();
         let result = job.make_call(call)?;
         let latency = start_time.elapsed();
-        self.record_transfer(Transfer { byte_count, min_latency: latency, max_latency: latency });
+        let transfer = Transfer { byte_count, min_latency: latency, max_latency: latency };
+ self.record_transfer(job.get_consumer().class, transfer, start_time + latency);
         Ok(result)
     }
 
-    pub fn record_transfer(&self, transfer: Transfer) {
-        let now = self.creation_time.elapsed();
+    pub fn record_transfer(&self, class: WorkClass, transfer: Transfer, end_time: Instant) {
+        let now = end_time - self.creation_time;
         let mut model = self.model.lock();
+        if class == WorkClass::Read {
+            model.record_client_read(now);
+        }
         if model.record_transfer(now, transfer) {
             model.update_estimate(now, self.was_limiting.swap(false, Relaxed));
             self.disk_time.set_capacity(model.get_capacity_ns());
