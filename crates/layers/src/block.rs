@@ -195,6 +195,15 @@ fn decode_array<T: FromBytes + Immutable + Clone>(stored: &[u8]) -> Result<Arc<[
     }
 }
 
+/// Returns the stored form of a chunk, in `buffer`, if compression saves an eighth of it.
+pub(crate) fn compress_chunk<'a>(content: &[u8], buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    let max_length = 4 + lz4_flex::block::get_maximum_output_size(content.len());
+    buffer.resize(buffer.len().max(max_length), 0);
+    buffer[..4].copy_from_slice(&(content.len() as u32).to_le_bytes());
+    let length = lz4_flex::block::compress_into(content, &mut buffer[4..]).ok()?;
+    (length <= content.len() - content.len() / 8).then(|| &buffer[..4 + length])
+}
+
 /// Returns the content of a compressed chunk, without verifying or validating it.
 pub fn decompress_chunk(stored: &[u8]) -> Result<Vec<u8>, FormatError> {
     let (length, compressed) = stored.split_first_chunk().ok_or(FormatError::Truncated)?;

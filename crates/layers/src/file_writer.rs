@@ -13,7 +13,10 @@ use zerocopy::IntoBytes;
 
 use crate::{
     ChecksumKind, Chunk, FileContent, IndexEntry, PageReplay, RunPosition, Shrink, Summary,
-    block::{CommitBlockReference, CommitEntry, IndexBlockReference, MAX_CHUNK_BYTES, SummaryV1},
+    block::{
+        CommitBlockReference, CommitEntry, IndexBlockReference, MAX_CHUNK_BYTES, SummaryV1,
+        compress_chunk,
+    },
     page_filter::PageFilter,
     page_replay::ZEROS,
 };
@@ -255,22 +258,17 @@ impl LayerFileWriter {
 
     /// Compresses the content after `offset` in place if that saves an eighth of it.
     fn compress_from(&mut self, offset: usize) -> bool {
-        let raw = &self.content[offset..];
-        let raw_length = raw.len();
-        let Some(buffer) = &mut self.compression_buffer else { return false };
-        if raw_length < MIN_COMPRESSED_CHUNK_BYTES {
+        let content = &self.content[offset..];
+        let buffer = self.compression_buffer.as_mut();
+        let Some(stored) = buffer
+            .filter(|_| content.len() >= MIN_COMPRESSED_CHUNK_BYTES)
+            .and_then(|buffer| compress_chunk(content, buffer))
+        else {
             return false;
-        }
-        buffer.resize(buffer.len().max(lz4_flex::block::get_maximum_output_size(raw_length)), 0);
-        match lz4_flex::block::compress_into(raw, buffer) {
-            Ok(length) if length <= raw_length - raw_length / 8 => {
-                self.content.truncate(offset);
-                self.content.extend_from_slice(&(raw_length as u32).to_le_bytes());
-                self.content.extend_from_slice(&buffer[..length]);
-                true
-            }
-            _ => false,
-        }
+        };
+        self.content.truncate(offset);
+        self.content.extend_from_slice(stored);
+        true
     }
 
     fn get_extent_from(&self, offset: usize, checksum_kind: ChecksumKind) -> Extent {

@@ -56,6 +56,8 @@ pub struct LayerMap<L> {
     pub branch_lsn: Lsn,
     /// Garbage collection has examined the files that end at or below this LSN.
     pub collected_lsn: Lsn,
+    /// No file that had a shrink above this LSN has been removed.
+    pub(crate) removed_shrink_lsn: Lsn,
     /// The last commit that the files hold.
     pub flushed: CommitInfo,
     /// In LSN order. All but the last are frozen.
@@ -100,6 +102,7 @@ impl<L: LayerHandle> LayerMap<L> {
             oldest_lsn,
             branch_lsn: Lsn::ZERO,
             collected_lsn: Lsn::ZERO,
+            removed_shrink_lsn: oldest_lsn,
             flushed,
             memory_layers: Vec::new(),
             recent_deltas: Vec::new(),
@@ -197,7 +200,9 @@ impl<L: LayerHandle> LayerMap<L> {
         }
         if descriptor.commits.is_some() {
             self.commit_layers.remove(&descriptor.start_lsn);
-            self.shrink_layers.remove(&descriptor.start_lsn);
+            if self.shrink_layers.remove(&descriptor.start_lsn).is_some() {
+                self.removed_shrink_lsn = self.removed_shrink_lsn.max(descriptor.end_lsn);
+            }
             self.provisional_layers.retain(|other| !Arc::ptr_eq(other, &layer));
         }
         self.stored_bytes -= descriptor.byte_count;

@@ -18,6 +18,7 @@ mod layer_map;
 mod memory_layer;
 mod page_filter;
 mod page_replay;
+mod page_version;
 mod partition;
 mod reconstruct;
 mod record_index;
@@ -42,5 +43,7 @@ pub use layer_file::{
 pub use layer_map::{LayerHandle, LayerMap};
 pub use memory_layer::{AppendOutcome, MemoryContent, MemoryLayer};
 pub use page_replay::PageReplay;
+pub use page_version::{BaseOrigin, PageImage, PageVersion, Reconstruction};
+pub use reconstruct::{CHUNK_WORK, MIN_WORK_FOR_BASE};
 pub use source::{BaseKey, BlockSource};
 pub use validation::validate_descriptors;

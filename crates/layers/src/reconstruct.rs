@@ -3,6 +3,8 @@
 //! The search goes from the newest layer to the oldest. It continues past a missing block, so that
 //! one attempt requests the blocks of all layers and they can be fetched concurrently.
 //!
+//! A version of the page that the caller has cached counts as an image, so the search ends at it.
+//!
 //! The work of one attempt on a memory layer is bounded. If a page has too many records above its
 //! last replayed image, the attempt only makes the next image, and the caller repeats it. A long
 //! replay of chunks is handed to the source, which runs it in slices before the next attempt.
@@ -14,7 +16,8 @@ use pagestore_types::Lsn;
 use smallvec::SmallVec;
 
 use crate::{
-    BaseKey, BlockSource, Chunk, LayerHandle, LayerMap, MemoryLayer, PageReplay,
+    BaseKey, BaseOrigin, BlockSource, Chunk, LayerHandle, LayerMap, MemoryLayer, PageReplay,
+    PageVersion, Reconstruction,
     page_replay::{ChunkRecords, PageBuffer, SLICE_WORK, ZEROS},
 };
 
@@ -25,9 +28,9 @@ const MEMORY_BASE_INTERVAL: usize = 8;
 const MEMORY_HISTORY_INTERVAL: usize = 64;
 /// A read that has done this much work on files leaves the result as a base. A base occupies as
 /// much memory as a page that needs a disk read, so it is not worth making for less.
-const MIN_WORK_FOR_BASE: usize = 24;
+pub const MIN_WORK_FOR_BASE: usize = 24;
 /// The work of finding a chunk, where that of applying a record is 1.
-const CHUNK_WORK: usize = 10;
+pub const CHUNK_WORK: usize = 10;
 
 struct MemoryStep<'a> {
     layer: &'a MemoryLayer,
@@ -48,6 +51,9 @@ struct Search<'a> {
     memory_steps: SmallVec<[MemoryStep<'a>; 2]>,
     chunk_steps: SmallVec<[ChunkStep; 4]>,
     base: Option<Bytes>,
+    base_origin: BaseOrigin,
+    /// An upper bound on the LSN of the newest change that was found.
+    change_lsn: Option<Lsn>,
     /// Set once older layers cannot affect the page, even if the base itself is still missing.
     has_ended: bool,
     is_incomplete: bool,
@@ -65,11 +71,31 @@ impl<L: LayerHandle> LayerMap<L> {
         page: u64,
         lsn: Lsn,
     ) -> Option<Bytes> {
-        let partition = self.get_partition(page);
-        let image = partition.find_image(lsn);
+        Some(self.reconstruct_from_version(source, page, lsn, None)?.content)
+    }
+
+    /// Like [`Self::reconstruct_page`], but starts from `version` if that is the newest usable base.
+    pub fn reconstruct_from_version(
+        &self,
+        source: &mut impl BlockSource<L>,
+        page: u64,
+        lsn: Lsn,
+        version: Option<PageVersion>,
+    ) -> Option<Reconstruction> {
+        // Garbage collection may have removed a shrink that dropped the page after an older version.
+        let min_version_lsn = self.oldest_lsn.min(self.removed_shrink_lsn);
+        let version = version.filter(|it| it.start_lsn <= lsn && it.end_lsn >= min_version_lsn);
+        let version_lsn = version.as_ref().map(|version| version.end_lsn.min(lsn));
+        let needs_files = version_lsn < Some(lsn.min(self.flushed.lsn));
+        let partition = needs_files.then(|| self.get_partition(page));
+        let image = partition.and_then(|partition| partition.find_image(lsn));
         let image_lsn = image.map_or(Lsn::ZERO, |image| image.get_descriptor().end_lsn);
-        let shrink_lsn = self.find_last_shrink(source, page, image_lsn, lsn);
-        let floor_lsn = shrink_lsn.unwrap_or(image_lsn);
+        let base_lsn = image_lsn.max(version_lsn.unwrap_or_default());
+        let shrink_lsn = match base_lsn < lsn {
+            true => self.find_last_shrink(source, page, base_lsn, lsn),
+            false => Some(base_lsn),
+        };
+        let floor_lsn = shrink_lsn.unwrap_or(base_lsn);
         let mut search = Search {
             page,
             floor_lsn,
@@ -77,27 +103,38 @@ impl<L: LayerHandle> LayerMap<L> {
             memory_steps: SmallVec::new(),
             chunk_steps: SmallVec::new(),
             base: None,
+            base_origin: BaseOrigin::Zeros,
+            change_lsn: None,
             has_ended: false,
             is_intermediate: false,
             is_incomplete: shrink_lsn.is_none(),
         };
 
-        for layer in self.memory_layers.iter().rev() {
+        for layer in self.memory_layers.iter().rev().take_while(|_| floor_lsn < lsn) {
             if !search.has_ended && layer.start_lsn < lsn {
                 search.search_memory_layer(self, layer, source);
             }
         }
-        for layer in self.recent_deltas.iter().rev().chain(partition.iter_deltas(floor_lsn, lsn)) {
-            if search.has_ended {
-                break;
-            }
-            let descriptor = layer.get_descriptor();
-            if descriptor.start_lsn < lsn && descriptor.end_lsn > floor_lsn {
-                search.search_file(layer, floor_lsn, source);
+        if let Some(partition) = partition {
+            let deltas = partition.iter_deltas(floor_lsn, lsn);
+            for layer in self.recent_deltas.iter().rev().chain(deltas) {
+                if search.has_ended {
+                    break;
+                }
+                let descriptor = layer.get_descriptor();
+                if descriptor.start_lsn < lsn && descriptor.end_lsn > floor_lsn {
+                    search.search_file(layer, floor_lsn, source);
+                }
             }
         }
-        if let Some(image) = image.filter(|_| !search.has_ended && floor_lsn == image_lsn) {
-            search.search_file(image, Lsn::ZERO, source);
+        if !search.has_ended {
+            if let Some(version) = version.filter(|_| version_lsn == Some(floor_lsn)) {
+                search.change_lsn.get_or_insert(version.start_lsn);
+                search.base = (!search.is_incomplete).then(|| version.image.into_page());
+                search.base_origin = BaseOrigin::Version;
+            } else if let Some(image) = image.filter(|_| floor_lsn == image_lsn) {
+                search.search_file(image, Lsn::ZERO, source);
+            }
         }
         let is_final = !search.is_intermediate;
         (!search.is_incomplete)
@@ -121,6 +158,7 @@ impl<'a> Search<'a> {
             if record.lsn <= self.floor_lsn {
                 break;
             }
+            self.change_lsn.get_or_insert(record.lsn);
             if record.is_image() {
                 self.base = content.get_image(record, map.page_size);
             } else if layer.is_image_position(start) {
@@ -130,7 +168,7 @@ impl<'a> Search<'a> {
                 self.base = source.get_base(None, key);
             }
             if self.base.is_some() {
-                self.has_ended = true;
+                (self.has_ended, self.base_origin) = (true, BaseOrigin::MemoryLayer);
                 break;
             }
             start -= 1;
@@ -177,13 +215,18 @@ impl<'a> Search<'a> {
             false => BaseKey::for_file(layer_id, page),
         });
         self.base = base_key.and_then(|key| source.get_base(Some(layer), key));
-        if self.base.is_some() {
-            self.has_ended = true;
+        let create_origin =
+            |key| BaseOrigin::File { key, is_inherited: descriptor.origin.is_some() };
+        if let Some(key) = base_key.filter(|_| self.base.is_some()) {
+            self.change_lsn.get_or_insert(lsn);
+            (self.has_ended, self.base_origin) = (true, create_origin(key));
             return;
         }
         let outcome = source.visit_chunks(layer, &summary, page, lsn, |source, entry| {
             let (first_lsn, chunk) = (entry.get_first_lsn(), source.get_chunk(layer, entry));
+            self.change_lsn.get_or_insert(lsn);
             if entry.has_image() && first_lsn > floor_lsn {
+                self.base_origin = create_origin(BaseKey::for_block(layer_id, entry.get_address()));
                 self.base = chunk.as_ref().and_then(Chunk::get_image).cloned();
                 self.has_ended = true;
             }
@@ -204,11 +247,12 @@ impl<'a> Search<'a> {
         mut self,
         page_size: usize,
         source: &mut impl BlockSource<L>,
-    ) -> Option<Bytes> {
+    ) -> Option<Reconstruction> {
         let mut page =
             PageBuffer::new(self.base.unwrap_or(Bytes::from_static(&ZEROS[..page_size])));
         let newest_base_index = self.chunk_steps.iter().position(|step| step.base_key.is_some());
         let (mut work, mut remaining_slice_work) = (0, SLICE_WORK);
+        let mut is_replayed = !self.memory_steps.is_empty();
         for index in (0..self.chunk_steps.len()).rev() {
             let step = &mut self.chunk_steps[index];
             if !step.records.apply_records(&mut page, &mut remaining_slice_work) {
@@ -218,8 +262,10 @@ impl<'a> Search<'a> {
                 if let Some(key) = self.chunk_steps[0].base_key {
                     source.put_base(key, page.as_slice(), SLICE_WORK);
                 }
+                (work, is_replayed) = (SLICE_WORK, true);
                 break;
             }
+            is_replayed |= step.records.applied_count > 0;
             work += step.records.applied_count + CHUNK_WORK;
             if let Some(key) = step.base_key.filter(|_| Some(index) == newest_base_index)
                 && work >= MIN_WORK_FOR_BASE
@@ -251,6 +297,12 @@ impl<'a> Search<'a> {
                 }
             }
         }
-        Some(page.into_bytes())
+        Some(Reconstruction {
+            content: page.into_bytes(),
+            start_lsn: self.change_lsn.unwrap_or(self.floor_lsn),
+            base: self.base_origin,
+            is_replayed,
+            work,
+        })
     }
 }

@@ -7,7 +7,8 @@ use pagestore_manifest::LayerId;
 use pagestore_types::{CommitInfo, Lsn};
 
 use crate::{
-    Block, BlockAddress, Chunk, IndexEntry, LayerHandle, PageReplay, Summary, block::CommitEntry,
+    Block, BlockAddress, BlockKind, Chunk, IndexEntry, LayerHandle, PageReplay, Summary,
+    block::CommitEntry,
 };
 
 /// Identifies the state of a page at one position in one layer. Since layers only grow, that
@@ -22,11 +23,22 @@ pub struct BaseKey {
 }
 
 impl BaseKey {
+    /// The `page` of a key that names a block. No page has this number, since it is below a count.
+    pub const BLOCK_MARKER: u64 = u64::MAX;
+
     /// Identifies a page after its last change in a file. A chunk with a `final_page` is that
     /// state, so a cache should keep it under this key.
     #[inline]
     pub fn for_file(layer_id: LayerId, page: u64) -> Self {
         Self { layer_id, page, position: u64::MAX }
+    }
+
+    #[inline]
+    pub fn for_block(layer_id: LayerId, address: BlockAddress) -> Self {
+        match address.kind {
+            BlockKind::Chunk { final_page: Some(page), .. } => Self::for_file(layer_id, page),
+            _ => Self { layer_id, page: Self::BLOCK_MARKER, position: address.get_cache_key() },
+        }
     }
 }
 

@@ -37,7 +37,7 @@ pub struct StorageConfig {
     /// turns it on. It is off by default because addresses differ between two runs of a simulation.
     /// See `journal/heap.md`.
     pub shrinks_cache_by_address: bool,
-    /// Keeps reconstructed pages in the cache, as bases for later reads.
+    /// Keeps the pages that reads return in the cache, as bases for later reads.
     pub is_page_cache_enabled: bool,
     /// The number of layers in one layer list object.
     pub layer_list_length: usize,

@@ -81,12 +81,15 @@ impl Attachment {
         }
         let map = self.load_map()?;
         let min_access_s = self.store.disk_cache.get_clock_s().saturating_sub(HOT_PERIOD_S);
-        let is_hot = |layer: &&Arc<Layer>| {
-            (layer.is_local() || self.store.block_cache.has_file(layer.get_cache_id()))
-                && layer.get_last_access_s() >= min_access_s
+        let is_cached = |layer: &&Arc<Layer>| {
+            layer.is_local() || self.store.block_cache.has_file(layer.get_cache_id())
         };
-        let (current_layers, history_layers) =
-            map.iter_files().filter(is_hot).partition(|layer| !is_below_image(&map, layer));
+        let (mut current_layers, mut history_layers): (Vec<_>, _) =
+            map.iter_files().filter(is_cached).partition(|layer| !is_below_image(&map, layer));
+        // A read that finds its page in the cache accesses no layer.
+        let is_being_read = self.store.get_page_reads_per_s() > 0.0;
+        current_layers.retain(|layer| is_being_read || layer.get_last_access_s() >= min_access_s);
+        history_layers.retain(|layer| layer.get_last_access_s() >= min_access_s);
         let layers = select_recent_layers(current_layers, MAX_HOT_SET_BYTES)
             .chain(select_recent_layers(history_layers, MAX_HOT_HISTORY_BYTES));
         let layers = layers.take(MAX_HOT_LAYER_COUNT).collect();

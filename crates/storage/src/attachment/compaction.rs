@@ -212,9 +212,14 @@ impl Attachment {
             let (total_count, mut page_count, mut byte_count) =
                 (remaining_pages.len() as u64, 0, 0);
             while let Some(&page) = remaining_pages.split_off_first() {
-                let data =
-                    provider.resolve(|source| map.reconstruct_page(source, page, lsn)).await?;
-                byte_count += file.push_page(page, lsn, &data) as u64;
+                let (entry, version) = store.find_version(page, false);
+                let result = provider
+                    .resolve(|source| {
+                        map.reconstruct_from_version(source, page, lsn, version.clone())
+                    })
+                    .await?;
+                entry.advance_version(&result, lsn);
+                byte_count += file.push_page(page, lsn, &result.content) as u64;
                 page_count += 1;
                 tokio::task::coop::consume_budget().await;
                 // The remaining pages are expected to be as large as those of this file.

@@ -121,12 +121,14 @@ impl Attachment {
     pub async fn evict(self: &Arc<Self>) -> Result<()> {
         self.ensure_active()?;
         let layers: Vec<_> = self.load_map()?.iter_files().cloned().collect();
+        let store = self.store.clone();
         let eviction = async move {
             let evict = |layer: Arc<Layer>| async move {
                 layer.evict().await;
                 layer.discard_cached_blocks();
             };
             stream::iter(layers).for_each_concurrent(EVICTION_CONCURRENCY, evict).await;
+            store.discard_versions();
             Ok(())
         };
         self.run_task(&self.scopes.maintenance, Priority::Compaction, "eviction", eviction).await

@@ -6,14 +6,15 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use pagestore_layers::BlockSource;
+use pagestore_layers::{BaseOrigin, PageVersion};
 use pagestore_types::{ApiError, Lsn, WrittenPages};
 use tokio::time::timeout;
 
 use super::Attachment;
 use crate::{
     Result,
-    files::{BlockProvider, CacheProvider, FileMap, Layer, ScanProvider},
+    cache::VersionEntry,
+    files::{Attempt, BlockProvider, CacheProvider, FileMap, LayerStore, ScanProvider},
     process::Priority,
 };
 
@@ -24,23 +25,29 @@ pub(super) fn create_expired_error(lsn: Lsn, oldest_lsn: Lsn) -> ApiError {
 /// Returns `None` if `source` lacks a block. `lsn` must be durable.
 #[inline]
 fn search_page(
+    store: &LayerStore,
     map: &FileMap,
-    source: &mut impl BlockSource<Layer>,
+    source: &mut Attempt<CacheProvider>,
+    (entry, version): (&VersionEntry, Option<PageVersion>),
     page: u64,
     lsn: Lsn,
 ) -> Option<Result<Bytes>> {
     if lsn < map.oldest_lsn {
         return Some(Err(create_expired_error(lsn, map.oldest_lsn)));
     }
-    let content = map.reconstruct_page(source, page, lsn);
-    if page >= map.get_min_page_count(lsn) {
+    source.keeps_bases = entry.is_newer_than(lsn);
+    let result = map.reconstruct_from_version(source, page, lsn, version);
+    let is_known_to_exist = result.as_ref().is_some_and(|it| it.base == BaseOrigin::Version);
+    if !is_known_to_exist && page >= map.get_min_page_count(lsn) {
         let page_count = map.find_commit(source, |commit_lsn, _| commit_lsn <= lsn)?.page_count;
         if page >= page_count {
             let message = format!("page {page} is not below page_count {page_count} at lsn {lsn}");
             return Some(Err(ApiError::page_out_of_range(message)));
         }
     }
-    content.map(Ok)
+    let result = result?;
+    entry.record_read(&result, lsn, map.flushed.lsn, store.get_page_reads_per_s());
+    Some(Ok(result.content))
 }
 
 impl Attachment {
@@ -59,7 +66,10 @@ impl Attachment {
         let map = self.map.load();
         let map = map.as_ref().ok_or_else(|| self.store.create_refusal())?;
         let provider = CacheProvider::for_client(&self.store);
-        let content = provider.try_resolve(|source| search_page(map, source, page, lsn));
+        let (entry, version) = self.store.find_version(page, true);
+        let content = provider.try_resolve(|source| {
+            search_page(&self.store, map, source, (&entry, version), page, lsn)
+        });
         if content.is_some() {
             self.read_count.add(1);
         }
@@ -77,8 +87,11 @@ impl Attachment {
         self.raise_read_rate();
         self.store.counters.uncached_page_reads.add(1);
         self.store.reach_failpoint("read.after_map_load").await?;
+        let (entry, version) = self.store.find_version(page, true);
         CacheProvider::for_client(&self.store)
-            .resolve(|source| search_page(&map, source, page, lsn))
+            .resolve(|source| {
+                search_page(&self.store, &map, source, (&entry, version.clone()), page, lsn)
+            })
             .await?
     }
 

@@ -224,6 +224,7 @@ impl Attachment {
         let _writer = self.map_lock.lock();
         if let Some(map) = self.map.swap(None) {
             map.iter_files().for_each(|layer| layer.retire_cached_blocks());
+            self.store.discard_versions();
         }
     }
 

@@ -1,7 +1,7 @@
 //! The memory cache of decoded blocks and reconstructed pages.
 //!
-//! Keys name immutable content and are never reused, so entries are never invalidated: those of a
-//! dropped layer or database just stop being hit.
+//! Every entry states a fact that never changes, and keys are never reused. So entries are never
+//! invalidated: those of a dropped layer or database just stop being hit.
 //!
 //! A `page_reads_per_s` is the mean read rate of one page of the block's database.
 
@@ -10,7 +10,7 @@ use std::{hash::BuildHasher, sync::Arc, time::Duration};
 use bytes::Bytes;
 use pagestore_layers::{
     BaseKey, Block, BlockAddress, BlockKind, Chunk, FileContent, IndexEntry, LayerHandle,
-    LayerIdentity, decompress_chunk, visit_blocks,
+    LayerIdentity, PageImage, PageVersion, visit_blocks,
 };
 use pagestore_manifest::LayerId;
 use pagestore_types::envelope::FormatError;
@@ -28,7 +28,7 @@ use crate::{
 /// The slot in a hash table that is two thirds full, and the reference count of the content.
 const ENTRY_OVERHEAD_BYTES: u32 = 192;
 /// A block that was just read is expected to be read again within a minute, even in an idle database.
-const MIN_FETCHED_READS_PER_S: f32 = 1.0 / 60.0;
+pub(super) const MIN_FETCHED_READS_PER_S: f32 = 1.0 / 60.0;
 /// One that was only written is expected to be read within an hour.
 const MIN_WRITTEN_READS_PER_S: f32 = 1.0 / 3600.0;
 /// With skewed reads, a page that no read has selected is read less often than the mean.
@@ -37,17 +37,18 @@ const WRITTEN_RATE_FACTOR: f32 = 0.25;
 const GROUP_RATE_FACTOR: f32 = 0.5;
 /// A read of history needs a given overwritten chunk only if its LSN is within that chunk.
 const HISTORY_RATE_FACTOR: f32 = WRITTEN_RATE_FACTOR / 16.0;
-/// The `page` of a key that names a block. No page has this number, since it is below a count.
-const BLOCK_MARKER: u64 = u64::MAX;
+/// A disk read takes about 20 µs of CPU time, as long as applying this many records.
+const DISK_READ_WORK: f32 = 200.0;
 /// Is set in the `position` of a key that names a chunk group. No file has 2^61 bytes.
 const GROUP_FLAG: u64 = 1 << 63;
 
 #[derive(Clone)]
-enum Entry {
+pub(super) enum Entry {
     Decoded(Block),
     /// A verified chunk that is one page, as it is stored.
     CompressedPage(Arc<[u8]>),
     Group(ChunkGroup),
+    Version(PageVersion),
 }
 
 impl Entry {
@@ -56,6 +57,7 @@ impl Entry {
             Self::Decoded(block) => block.get_byte_count(),
             Self::CompressedPage(stored) => stored.len(),
             Self::Group(group) => group.get_byte_count(),
+            Self::Version(version) => version.image.get_stored_bytes().len(),
         }
     }
 
@@ -64,9 +66,9 @@ impl Entry {
         match self {
             Self::Decoded(block) => Some(block),
             Self::CompressedPage(stored) => {
-                Some(Block::Chunk(Chunk::from_image(decompress_chunk(&stored).ok()?.into())))
+                Some(Block::Chunk(Chunk::from_image(PageImage::Compressed(stored).into_page())))
             }
-            Self::Group(_) => None,
+            Self::Group(_) | Self::Version(_) => None,
         }
     }
 }
@@ -77,6 +79,7 @@ impl CacheValue for Entry {
             Self::Decoded(block) => block.get_heap_address(),
             Self::CompressedPage(stored) => stored.as_ptr().addr(),
             Self::Group(group) => group.get_heap_address(),
+            Self::Version(version) => version.image.get_stored_bytes().as_ptr().addr(),
         }
     }
 }
@@ -87,29 +90,26 @@ impl CacheKey for BaseKey {
     }
 }
 
-#[inline]
-pub(crate) fn get_block_key(layer_id: LayerId, address: BlockAddress) -> BaseKey {
-    match address.kind {
-        BlockKind::Chunk { final_page: Some(page), .. } => BaseKey::for_file(layer_id, page),
-        _ => BaseKey { layer_id, page: BLOCK_MARKER, position: address.get_cache_key() },
-    }
-}
-
 /// Names the empty entry which records that a whole file has been offered to the cache.
 fn get_file_key(layer_id: LayerId) -> BaseKey {
-    BaseKey::for_file(layer_id, BLOCK_MARKER)
+    BaseKey::for_file(layer_id, BaseKey::BLOCK_MARKER)
 }
 
 fn get_group_key(layer_id: LayerId, group_index: u64) -> BaseKey {
-    BaseKey { layer_id, page: BLOCK_MARKER, position: GROUP_FLAG | group_index }
+    BaseKey { layer_id, page: BaseKey::BLOCK_MARKER, position: GROUP_FLAG | group_index }
 }
 
-fn create_estimate(byte_count: usize, reads_per_s: f32) -> Estimate {
+pub(super) fn create_estimate(byte_count: usize, reads_per_s: f32) -> Estimate {
     // Allocators have four size classes between two powers of two.
     let allocated_bytes = byte_count.next_multiple_of((byte_count.next_power_of_two() / 8).max(1));
     let byte_count =
         u32::try_from(allocated_bytes).unwrap_or(u32::MAX).saturating_add(ENTRY_OVERHEAD_BYTES);
     Estimate { byte_count, reads_per_s, is_irreplaceable: false }
+}
+
+/// Returns what a reconstructed page saves each of its reads, as a part of one disk read.
+pub(super) fn convert_work_to_disk_reads(work: usize) -> f32 {
+    (work as f32 / DISK_READ_WORK).min(1.0)
 }
 
 /// Returns about how many pages need a block in order to be read.
@@ -126,12 +126,12 @@ pub(crate) trait CachedLayer: LayerHandle {
 }
 
 pub(crate) struct BlockCache {
-    entries: SampledCache<BaseKey, Entry>,
+    pub(super) entries: SampledCache<BaseKey, Entry>,
     /// The summaries that layer handles hold.
     pinned_memory: Arc<ByteBudget>,
     max_pinned_bytes: u64,
-    is_page_cache_enabled: bool,
-    keeps_pages_compressed: bool,
+    pub(super) is_page_cache_enabled: bool,
+    pub(super) keeps_pages_compressed: bool,
     shrinks_by_address: bool,
 }
 
@@ -173,7 +173,7 @@ impl BlockCache {
         {
             return Some(block);
         }
-        self.entries.get(&get_block_key(layer_id, address), counts_as_read)?.into_block()
+        self.entries.get(&BaseKey::for_block(layer_id, address), counts_as_read)?.into_block()
     }
 
     #[inline]
@@ -198,23 +198,18 @@ impl BlockCache {
         let reads_per_s =
             (page_reads_per_s * count_dependent_pages(address)).max(MIN_FETCHED_READS_PER_S);
         self.insert_entry(
-            get_block_key(layer_id, address),
+            BaseKey::for_block(layer_id, address),
             self.create_entry(address, block, stored),
             reads_per_s,
         );
     }
 
-    /// Adds a reconstructed page that saves each of its reads the time of `saved_read_count` disk
-    /// reads, unless the entries that it would displace save more.
-    pub fn insert_base(
-        &self,
-        key: BaseKey,
-        page: &[u8],
-        page_reads_per_s: f32,
-        saved_read_count: f32,
-    ) {
+    /// Adds a reconstructed page that saves each of its reads `work`, unless the entries that it
+    /// would displace save more.
+    pub fn insert_base(&self, key: BaseKey, page: &[u8], page_reads_per_s: f32, work: usize) {
+        let saved_read_count = convert_work_to_disk_reads(work);
         let reads_per_s = page_reads_per_s.max(MIN_FETCHED_READS_PER_S);
-        let estimate = create_estimate(page.len(), reads_per_s * saved_read_count.min(1.0));
+        let estimate = create_estimate(page.len(), reads_per_s * saved_read_count);
         if self.is_page_cache_enabled
             && (saved_read_count >= 1.0 || self.entries.is_worth_inserting(estimate))
         {
@@ -239,7 +234,11 @@ impl BlockCache {
                 index_blocks.push(entries.clone());
             }
             let reads_per_s = page_reads_per_s * count_dependent_pages(address);
-            self.insert_entry(get_block_key(layer_id, address), Entry::Decoded(block), reads_per_s);
+            self.insert_entry(
+                BaseKey::for_block(layer_id, address),
+                Entry::Decoded(block),
+                reads_per_s,
+            );
         };
         let marker = Entry::Decoded(Block::Index(Arc::default()));
         self.insert_entry(get_file_key(layer_id), marker, page_reads_per_s * WRITTEN_RATE_FACTOR);
@@ -268,7 +267,7 @@ impl BlockCache {
                 } else if is_selected {
                     let block = Block::decode(address, stored, &identity)?;
                     let entry = self.create_entry(address, block, Some(stored));
-                    self.insert_entry(get_block_key(layer_id, address), entry, reads_per_s);
+                    self.insert_entry(BaseKey::for_block(layer_id, address), entry, reads_per_s);
                 }
             }
         }
@@ -312,7 +311,7 @@ impl BlockCache {
 
     /// Returns whether `byte_count` more bytes leave a margin for expansion and for other borrowers.
     pub fn has_free_space(&self, byte_count: u64) -> bool {
-        self.entries.get_used_bytes() + byte_count <= self.entries.get_capacity_bytes() / 4 * 3
+        self.entries.get_needed_bytes() + byte_count <= self.entries.get_capacity_bytes() / 4 * 3
     }
 
     fn create_entry(&self, address: BlockAddress, block: Block, stored: Option<&[u8]>) -> Entry {
@@ -355,7 +354,8 @@ impl BlockCache {
         }
     }
 
+    /// Redundant entries do not count, since most share their content with another.
     pub fn get_used_bytes(&self) -> u64 {
-        self.entries.get_used_bytes() + self.pinned_memory.get_used_bytes()
+        self.entries.get_needed_bytes() + self.pinned_memory.get_used_bytes()
     }
 }

@@ -2,6 +2,8 @@
 
 mod block_cache;
 mod chunk_group;
+mod page_versions;
 mod sampled_cache;
 
-pub(crate) use block_cache::{BlockCache, CachedLayer, get_block_key};
+pub(crate) use block_cache::{BlockCache, CachedLayer};
+pub(crate) use page_versions::VersionEntry;

@@ -30,6 +30,8 @@ const MAX_SKIPPED_READ_COUNT: f32 = 3.0;
 /// An estimate from a few hits can be too low by about this factor.
 const IRREPLACEABLE_WEIGHT: f32 = 3.0;
 const TICK_S: f32 = 0.1;
+/// The expected read rate of a redundant entry, which is below that of any other.
+const REDUNDANT_READS_PER_S: f32 = 1e-7;
 const MAX_EVICTIONS_PER_INSERTION: usize = 8;
 const RETIRED_GROUP_SLOT_COUNT: usize = 1 << 14;
 /// The share of its reads that an entry of a retired group is expected to keep.
@@ -62,13 +64,17 @@ pub(super) struct Estimate {
     pub is_irreplaceable: bool,
 }
 
+/// All that eviction examines is in the first CPU cache line.
+#[repr(C, align(64))]
 struct Slot<K, V> {
     key: K,
-    value: V,
     estimate: Estimate,
     insertion_tick: u32,
     last_read_tick: AtomicU32,
     hit_count: AtomicU32,
+    /// Another entry has taken over its reads.
+    is_redundant: bool,
+    value: V,
 }
 
 impl<K, V> Slot<K, V> {
@@ -110,6 +116,8 @@ pub(super) struct SampledCache<K, V> {
 struct Usage {
     capacity_bytes: AtomicU64,
     used_bytes: AtomicU64,
+    /// The part of `used_bytes` that redundant entries have.
+    redundant_bytes: AtomicU64,
     /// The estimated size of the heap range over which the entries are scattered.
     span_bytes: AtomicU64,
     /// The bits of the moving average of the victims' reads per second and byte.
@@ -151,14 +159,61 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
 
     /// Returns whether an entry fits easily, or is worth more than the entries that are being evicted.
     pub fn is_worth_inserting(&self, Estimate { byte_count, reads_per_s, .. }: Estimate) -> bool {
-        // The capacity of a full cache fluctuates, and misses fill a small gap within milliseconds.
-        let capacity_bytes = self.usage.capacity_bytes.load(Relaxed);
-        self.get_used_bytes() + u64::from(byte_count) <= capacity_bytes - capacity_bytes / 16
+        self.has_room_for(byte_count)
             || reads_per_s / byte_count as f32
                 > f32::from_bits(self.usage.victim_score.load(Relaxed))
     }
 
-    /// Does nothing if `key` is present, since a key always has the same content.
+    fn has_room_for(&self, byte_count: u32) -> bool {
+        // The capacity of a full cache fluctuates, and misses fill a small gap within milliseconds.
+        let capacity_bytes = self.get_capacity_bytes();
+        self.get_needed_bytes() + u64::from(byte_count) <= capacity_bytes - capacity_bytes / 16
+    }
+
+    /// Changes an entry, which keeps its read rate. `update` returns the new size, if it differs.
+    pub fn update_entry(&self, key: &K, update: impl FnOnce(&mut V) -> Option<u32>) {
+        let (shard, hash) = self.find_shard(key);
+        if let Some(mut table) = shard.try_write()
+            && let Some(slot) = table.slots.find_mut(hash, |slot| slot.key == *key)
+            && let Some(byte_count) = update(&mut slot.value)
+        {
+            self.usage.used_bytes.fetch_add(byte_count.into(), Relaxed);
+            self.release_bytes(slot);
+            (slot.estimate.byte_count, slot.is_redundant) = (byte_count, false);
+        }
+    }
+
+    pub fn remove_entry(&self, key: &K) -> Option<V> {
+        let (shard, hash) = self.find_shard(key);
+        let mut table = shard.try_write()?;
+        let (slot, _) = table.slots.find_entry(hash, |slot| slot.key == *key).ok()?.remove();
+        self.release_bytes(&slot);
+        Some(slot.value)
+    }
+
+    /// Returns an entry whose reads another one takes over. It stays only while there is room.
+    pub fn supersede_entry(&self, key: &K) -> Option<V> {
+        if !self.has_room_for(0) {
+            return self.remove_entry(key);
+        }
+        let (shard, hash) = self.find_shard(key);
+        let mut table = shard.try_write()?;
+        let slot = table.slots.find_mut(hash, |slot| slot.key == *key)?;
+        if !std::mem::replace(&mut slot.is_redundant, true) {
+            (slot.estimate.reads_per_s, slot.hit_count) = (REDUNDANT_READS_PER_S, 0.into());
+            self.usage.redundant_bytes.fetch_add(slot.estimate.byte_count.into(), Relaxed);
+        }
+        Some(slot.value.clone())
+    }
+
+    fn release_bytes(&self, slot: &Slot<K, V>) {
+        self.usage.used_bytes.fetch_sub(slot.estimate.byte_count.into(), Relaxed);
+        if slot.is_redundant {
+            self.usage.redundant_bytes.fetch_sub(slot.estimate.byte_count.into(), Relaxed);
+        }
+    }
+
+    /// Does nothing if `key` is present.
     pub fn insert(&self, key: K, value: V, estimate: Estimate) {
         if u64::from(estimate.byte_count) > self.usage.capacity_bytes.load(Relaxed) / 4 {
             return;
@@ -182,6 +237,7 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
             insertion_tick: tick,
             last_read_tick: tick.into(),
             hit_count: 0.into(),
+            is_redundant: false,
         };
         table.slots.insert_unique(hash, slot, |slot| FxBuildHasher.hash_one(slot.key));
         self.usage.used_bytes.fetch_add(estimate.byte_count.into(), Relaxed);
@@ -208,7 +264,7 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
             .inspect(|(index, _)| table.next_bucket_index = index + 1)
             .min_by(|(_, a), (_, b)| a.total_cmp(b))?;
         let (victim, _) = table.slots.get_bucket_entry(victim_index).ok()?.remove();
-        self.usage.used_bytes.fetch_sub(victim.estimate.byte_count.into(), Relaxed);
+        self.release_bytes(&victim);
         self.record_victim_score(score);
         Some(victim.value)
     }
@@ -265,6 +321,11 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         self.usage.capacity_bytes.load(Relaxed)
     }
 
+    /// Returns the size of the entries that are not redundant.
+    pub fn get_needed_bytes(&self) -> u64 {
+        self.get_used_bytes().saturating_sub(self.usage.redundant_bytes.load(Relaxed))
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         self.usage.used_bytes.load(Relaxed)
     }
@@ -291,9 +352,7 @@ impl<K: CacheKey, V: CacheValue> SampledCache<K, V> {
             let Some(shard) = shards.pop_front() else { return };
             if let Some(mut table) = shard.0.try_write() {
                 let victims = Vec::from_iter(table.slots.extract_if(is_victim));
-                let byte_count =
-                    victims.iter().map(|slot| u64::from(slot.estimate.byte_count)).sum();
-                self.usage.used_bytes.fetch_sub(byte_count, Relaxed);
+                victims.iter().for_each(|slot| self.release_bytes(slot));
                 capacity.fetch_min(self.get_used_bytes().max(capacity_bytes), Relaxed);
                 drop(table);
             } else {

@@ -20,7 +20,7 @@ pub(crate) use chunk_merger::{ChunkMerger, PageChunk};
 pub(crate) use disk_cache::DiskCache;
 pub(crate) use large_commit::LargeCommit;
 pub(crate) use layer::Layer;
-pub(crate) use provider::{BlockProvider, CacheProvider, ScanProvider};
+pub(crate) use provider::{Attempt, BlockProvider, CacheProvider, ScanProvider};
 pub(crate) use remote_storage::RemoteStorage;
 pub(crate) use run_writer::{OutputOptions, RunWriter, Uploader};
 pub(crate) use store::{COMPACTION_TASK, FLUSH_TASK, FileServices, LayerStore};

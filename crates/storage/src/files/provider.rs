@@ -15,13 +15,11 @@ use pagestore_types::Lsn;
 use rustc_hash::FxHashMap;
 
 use super::{Layer, LayerStore};
-use crate::{Result, cache::get_block_key, process::Priority};
+use crate::{Result, process::Priority};
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
 const MIN_SCAN_WINDOW_BYTES: u64 = 32 * 1024;
 const MAX_SCAN_WINDOW_BYTES: u64 = 512 * 1024;
-/// A disk read takes about 20 µs of CPU time, as long as applying this many records.
-const DISK_READ_WORK: f32 = 200.0;
 
 type BlockRequest = (Arc<Layer>, BlockAddress);
 
@@ -126,12 +124,21 @@ pub(crate) struct Attempt<'a, P> {
     replay: Option<ReplayRequest>,
     /// A block is missing and no fetch will follow, so further lookups are useless.
     has_failed: bool,
+    /// False if the caller caches the result itself.
+    pub keeps_bases: bool,
 }
 
 impl<'a, P> Attempt<'a, P> {
     #[inline]
     fn new(provider: &'a P, pinned: Option<&'a PinnedBlocks>) -> Self {
-        Self { provider, pinned, missing: Vec::new(), replay: None, has_failed: false }
+        Self {
+            provider,
+            pinned,
+            missing: Vec::new(),
+            replay: None,
+            has_failed: false,
+            keeps_bases: true,
+        }
     }
 }
 
@@ -143,7 +150,7 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
             self.has_failed = block.is_none();
             return block;
         };
-        let block = pinned.blocks.get(&get_block_key(layer.get_cache_id(), address)).cloned();
+        let block = pinned.blocks.get(&BaseKey::for_block(layer.get_cache_id(), address)).cloned();
         let block = block.or_else(|| self.provider.get_cached(layer, address));
         if block.is_none() {
             self.missing.push((layer.clone(), address));
@@ -159,7 +166,9 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
     }
 
     fn put_base(&mut self, key: BaseKey, page: &[u8], work: usize) {
-        self.provider.put_base(key, page, work);
+        if self.keeps_bases {
+            self.provider.put_base(key, page, work);
+        }
     }
 
     #[cold]
@@ -228,12 +237,7 @@ impl BlockProvider for CacheProvider<'_> {
     }
 
     fn put_base(&self, key: BaseKey, page: &[u8], work: usize) {
-        self.store.block_cache.insert_base(
-            key,
-            page,
-            self.store.get_page_reads_per_s(),
-            work as f32 / DISK_READ_WORK,
-        );
+        self.store.block_cache.insert_base(key, page, self.store.get_page_reads_per_s(), work);
     }
 }
 
@@ -241,7 +245,10 @@ async fn fetch_block(
     priority: Priority,
     (layer, address): BlockRequest,
 ) -> Result<(BaseKey, Block)> {
-    Ok((get_block_key(layer.get_cache_id(), address), layer.fetch_block(priority, address).await?))
+    Ok((
+        BaseKey::for_block(layer.get_cache_id(), address),
+        layer.fetch_block(priority, address).await?,
+    ))
 }
 
 /// Serves a job that reads layers in page order. It reads ahead, and leaves the pages in the
@@ -321,7 +328,7 @@ impl BlockProvider for ScanProvider<'_> {
                 Some(block) => block,
                 None => self.read_window(&layer, address).await?,
             };
-            pinned.blocks.insert(get_block_key(layer.get_cache_id(), address), block);
+            pinned.blocks.insert(BaseKey::for_block(layer.get_cache_id(), address), block);
         }
         Ok(())
     }

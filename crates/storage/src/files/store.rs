@@ -12,12 +12,13 @@ use std::{
     path::PathBuf,
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, AtomicU32, Ordering},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering},
     },
     time::Duration,
 };
 
 use pagestore_bucket::{Bucket, Payload};
+use pagestore_layers::PageVersion;
 use pagestore_lifecycle::{Gate, GateGuard, RevocableHandle, TaskHandle, TaskScope};
 use pagestore_manifest::{LayerId, ObjectName};
 use pagestore_platform::{Disk, DiskCaller, OperationGuard};
@@ -29,7 +30,7 @@ use tokio::time::timeout;
 use super::{DiskCache, FileMap, Layer, RemoteStorage, sweep_schedule::SweepSchedule};
 use crate::{
     Result, StorageConfig,
-    cache::BlockCache,
+    cache::{BlockCache, VersionEntry},
     memory_pool::MemoryPool,
     process::{Priority, Process},
     statistics::Counters,
@@ -114,6 +115,8 @@ pub(crate) struct LayerStore {
     /// Held by disk operations alone, each until its last system call has returned.
     directory_gate: Gate,
     pub objects: Mutex<ObjectTracker>,
+    /// The sequence of the id under which the versions of pages are cached.
+    version_cache_sequence: AtomicU64,
     /// The bits of the mean number of reads per second of one page.
     page_reads_per_s: AtomicU32,
     /// Until this clock value, new layers are expected to be superseded soon.
@@ -156,6 +159,7 @@ impl LayerStore {
                 sweeps: SweepSchedule::new(Duration::MAX, &services.process.environment),
                 has_unfinished_update: false,
             }),
+            version_cache_sequence: services.process.allocate_id().sequence.into(),
             page_reads_per_s: AtomicU32::new(0),
             short_lifetime_end_s: AtomicU32::new(0),
             superseded_layers: Mutex::default(),
@@ -170,6 +174,24 @@ impl LayerStore {
 
     pub fn get_consumer(&self, priority: Priority) -> Consumer {
         Consumer::new(priority.get_class(), self.database_id)
+    }
+
+    #[inline]
+    pub fn find_version(
+        &self,
+        page: u64,
+        counts_as_read: bool,
+    ) -> (VersionEntry<'_>, Option<PageVersion>) {
+        let sequence = self.version_cache_sequence.load(Ordering::Relaxed);
+        let cache_id = LayerId { log_id: self.process.log_id, sequence };
+        self.block_cache.find_version(cache_id, page, counts_as_read)
+    }
+
+    /// Makes the cached versions of pages unreachable, and preferred victims.
+    pub fn discard_versions(&self) {
+        let LayerId { log_id, sequence } = self.process.allocate_id();
+        let sequence = self.version_cache_sequence.swap(sequence, Ordering::Relaxed);
+        self.block_cache.set_layer_retired(LayerId { log_id, sequence }, true);
     }
 
     pub fn get_page_reads_per_s(&self) -> f32 {

@@ -105,7 +105,12 @@ impl CostModel {
     }
 
     /// Returns how long a background transfer must wait, so that it does not queue behind another.
-    pub fn reserve_start_time(&mut self, now: Duration, class: WorkClass, byte_count: usize) -> Duration {
+    pub fn reserve_start_time(
+        &mut self,
+        now: Duration,
+        class: WorkClass,
+        byte_count: usize,
+    ) -> Duration {
         // A prefetch may share the device with the server whose reads it prepares to take over.
         let is_prefetch = class == WorkClass::Prefetch;
         let has_reads = self.last_read_time.is_some_and(|time| now < time + MIN_INTERVAL);
@@ -125,7 +130,8 @@ impl CostModel {
         self.unloaded_latency = self.unloaded_latency.min(transfer.max_latency);
         if transfer.byte_count >= PIECE_BYTES {
             let ns_per_byte = transfer.max_latency.as_nanos() as f64 / transfer.byte_count as f64;
-            self.unloaded_ns_per_byte = Some(ns_per_byte.min(self.unloaded_ns_per_byte.unwrap_or(f64::MAX)));
+            self.unloaded_ns_per_byte =
+                Some(ns_per_byte.min(self.unloaded_ns_per_byte.unwrap_or(f64::MAX)));
         }
         let interval = &mut self.interval;
         if interval.transfer_count == 0 {

@@ -137,7 +137,7 @@ impl Device {
         let result = job.make_call(call)?;
         let latency = start_time.elapsed();
         let transfer = Transfer { byte_count, min_latency: latency, max_latency: latency };
- self.record_transfer(job.get_consumer().class, transfer, start_time + latency);
+        self.record_transfer(job.get_consumer().class, transfer, start_time + latency);
         Ok(result)
     }
 

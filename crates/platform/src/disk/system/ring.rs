@@ -335,7 +335,11 @@ impl Driver {
             }
             let (min_latency, max_latency) = (previous_reap_time - start_time, now - start_time);
             let transfer = Transfer { byte_count, min_latency, max_latency };
-            read.operation.get_device().record_transfer(read.permit.get_consumer().class, transfer, now);
+            read.operation.get_device().record_transfer(
+                read.permit.get_consumer().class,
+                transfer,
+                now,
+            );
             read.send_content();
         }
         self.admit_queued_reads();

@@ -1,0 +1,157 @@
+//! The newest known version of each page that is being read, in the shared cache.
+//!
+//! A version lets a read skip every layer below it, so most reads take one cache lookup and touch no
+//! file. It takes the place of the cached image that it was made from, and it outlives the flushes,
+//! merges and images of its database. Ingest never touches it: a read finds the newer changes in the
+//! layers. See `journal/read-cache.md`.
+//!
+//! Invariant: a version describes only LSNs that are durable in the attachment that `cache_id` names.
+
+use bytes::Bytes;
+use pagestore_layers::{
+    BaseKey, BaseOrigin, CHUNK_WORK, MIN_WORK_FOR_BASE, PageImage, PageVersion, Reconstruction,
+};
+use pagestore_manifest::LayerId;
+use pagestore_types::Lsn;
+
+use super::{
+    BlockCache,
+    block_cache::{Entry, MIN_FETCHED_READS_PER_S, convert_work_to_disk_reads, create_estimate},
+};
+
+/// Replacing a version costs about as much as applying this many records of a memory layer does.
+const MIN_WORK_FOR_REPLACEMENT: usize = CHUNK_WORK / 2;
+/// A page that was overwritten between two reads will probably be overwritten before the next.
+const OVERWRITTEN_RATE_FACTOR: f32 = 0.25;
+
+/// The cache entry of one page, as one read found it.
+pub(crate) struct VersionEntry<'a> {
+    cache: &'a BlockCache,
+    key: BaseKey,
+    /// The start and end of the cached version.
+    lsns: Option<(Lsn, Lsn)>,
+}
+
+impl BlockCache {
+    #[inline]
+    pub fn find_version(
+        &self,
+        cache_id: LayerId,
+        page: u64,
+        counts_as_read: bool,
+    ) -> (VersionEntry<'_>, Option<PageVersion>) {
+        let key = BaseKey::for_file(cache_id, page);
+        let version = match self.entries.get(&key, counts_as_read) {
+            Some(Entry::Version(version)) => Some(version),
+            _ => None,
+        };
+        let lsns = version.as_ref().map(|version| (version.start_lsn, version.end_lsn));
+        (VersionEntry { cache: self, key, lsns }, version)
+    }
+}
+
+impl VersionEntry<'_> {
+    /// Returns whether a read at `lsn` needs an older version than the cached one.
+    #[inline]
+    pub fn is_newer_than(&self, lsn: Lsn) -> bool {
+        self.lsns.is_some_and(|(start_lsn, _)| start_lsn > lsn)
+    }
+
+    /// Records the result of a client's read at `lsn`.
+    #[inline]
+    pub fn record_read(
+        &self,
+        page: &Reconstruction,
+        lsn: Lsn,
+        flushed_lsn: Lsn,
+        page_reads_per_s: f32,
+    ) {
+        let reads_per_s = page_reads_per_s.max(MIN_FETCHED_READS_PER_S);
+        let Some((_, end_lsn)) = self.lsns else {
+            return self.insert_version(page, lsn, reads_per_s);
+        };
+        if page.base == BaseOrigin::Version && page.work < MIN_WORK_FOR_REPLACEMENT {
+            // No file has changed the page. Only that is worth recording.
+            if end_lsn < lsn.min(flushed_lsn) {
+                self.extend_version(lsn.min(flushed_lsn));
+            }
+        } else if self.advance_version(page, lsn) {
+            self.insert_version(page, lsn, reads_per_s * OVERWRITTEN_RATE_FACTOR);
+        }
+    }
+
+    /// Brings a cached version up to `lsn`, so that it stays usable above an image at that LSN.
+    /// Returns whether it was removed instead, because `page` did not need it.
+    pub fn advance_version(&self, page: &Reconstruction, lsn: Lsn) -> bool {
+        if self.lsns.is_none_or(|(_, end_lsn)| end_lsn >= lsn) {
+            return false;
+        }
+        if page.base != BaseOrigin::Version {
+            return self.cache.entries.remove_entry(&self.key).is_some();
+        }
+        if !page.is_replayed {
+            self.extend_version(lsn);
+            return false;
+        }
+        let image = self.create_image(page);
+        let byte_count = create_estimate(image.get_stored_bytes().len(), 0.0).byte_count;
+        // The swap leaves the former version to be freed outside the lock.
+        let mut version = PageVersion { image, start_lsn: page.start_lsn, end_lsn: lsn };
+        self.cache.entries.update_entry(&self.key, |entry| match entry {
+            Entry::Version(cached) if cached.end_lsn < lsn => {
+                std::mem::swap(cached, &mut version);
+                Some(byte_count)
+            }
+            _ => None,
+        });
+        false
+    }
+
+    fn extend_version(&self, end_lsn: Lsn) {
+        self.cache.entries.update_entry(&self.key, |entry| {
+            // Another read may have replaced the version, even by an older one after an eviction.
+            if let Entry::Version(cached) = entry
+                && self.lsns.is_some_and(|(start_lsn, _)| start_lsn == cached.start_lsn)
+            {
+                cached.end_lsn = cached.end_lsn.max(end_lsn);
+            }
+            None
+        });
+    }
+
+    fn insert_version(&self, page: &Reconstruction, lsn: Lsn, mut reads_per_s: f32) {
+        let entries = &self.cache.entries;
+        let base = match page.base {
+            _ if !self.cache.is_page_cache_enabled => return,
+            // Branches share the entries of an inherited file.
+            BaseOrigin::File { key, is_inherited: false } => entries.supersede_entry(&key),
+            _ => {
+                reads_per_s *= convert_work_to_disk_reads(page.work);
+                let is_worthwhile = page.is_replayed
+                    && page.work >= MIN_WORK_FOR_BASE
+                    && entries.is_worth_inserting(create_estimate(page.content.len(), reads_per_s));
+                if !is_worthwhile {
+                    return;
+                }
+                None
+            }
+        };
+        let image = match base {
+            Some(Entry::CompressedPage(stored)) if !page.is_replayed => {
+                PageImage::Compressed(stored)
+            }
+            _ => self.create_image(page),
+        };
+        let estimate = create_estimate(image.get_stored_bytes().len(), reads_per_s);
+        let version = PageVersion { image, start_lsn: page.start_lsn, end_lsn: lsn };
+        entries.insert(self.key, Entry::Version(version), estimate);
+    }
+
+    /// `page` must be replayed or come from a file, so that it retains no larger buffer.
+    fn create_image(&self, page: &Reconstruction) -> PageImage {
+        match self.cache.keeps_pages_compressed && page.is_replayed {
+            true => PageImage::compress_page(&page.content),
+            false => PageImage::Plain(Bytes::clone(&page.content)),
+        }
+    }
+}
