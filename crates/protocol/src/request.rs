@@ -10,13 +10,17 @@ use pagestore_types::{
 use smallvec::SmallVec;
 
 use crate::{
-    Access, FrameWriter, Permission,
+    Access, FrameWriter, Permission, Principal,
     control::{ControllerRequest, ServerRequest},
     frame::{FieldReader, Frame, RequestId, encode_json, kind},
 };
 
 /// The most pages that one `ReadPages` request may name.
 pub const MAX_PAGES_PER_READ: usize = 128;
+
+/// The messages that a database token may send have under 1 KiB. Decoding a frame of JSON of the largest
+/// size would take tens of milliseconds, and sixteen times its size in memory.
+const MAX_TENANT_MESSAGE_BYTES: usize = 16 << 10;
 
 const ABSENT_LSN: u64 = u64::MAX;
 const PIPELINED_FLAG: u32 = 1;
@@ -158,6 +162,22 @@ impl Request {
             Self::Commit(request) => request.commit.get_byte_count(),
             _ => 0,
         }
+    }
+
+    /// Like [`Self::decode`], but refuses a control message that is too large for `principal`.
+    #[inline]
+    pub fn decode_from(principal: Principal, frame: &Frame) -> Result<Self, ApiError> {
+        if frame.payload.len() > MAX_TENANT_MESSAGE_BYTES
+            && matches!(frame.kind, kind::SERVER_CONTROL | kind::CONTROLLER_CONTROL)
+            && principal != Principal::Admin
+        {
+            return Err(ApiError::too_large(format!(
+                "the control message has {} bytes; the limit for a database token is \
+                 {MAX_TENANT_MESSAGE_BYTES}",
+                frame.payload.len()
+            )));
+        }
+        Self::decode(frame)
     }
 
     /// Decodes a frame. After an error the connection remains usable.

@@ -59,7 +59,7 @@ pub async fn serve_requests<F: Future<Output = Result<Response, ApiError>>>(
             };
             last_activity = Instant::now();
             let request_id = frame.request_id;
-            let request = Request::decode(&frame).and_then(|request| {
+            let request = Request::decode_from(principal, &frame).and_then(|request| {
                 principal.authorize(request.get_required_permission(), environment)?;
                 Ok(request)
             });

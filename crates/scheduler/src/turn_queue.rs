@@ -9,11 +9,12 @@
 //! as the event loop has more work than time.
 //!
 //! Invariants:
-//! - `is_contended` is set exactly while `holder` is, and `waiters` is empty without a holder.
+//! - `is_contended` is set exactly while `holder` is, and nobody waits without a holder.
+//! - A database with tickets is either that of the holder, or once in `order`.
 //! - Wakers are called outside the lock.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     future::poll_fn,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     task::{Poll, Waker},
@@ -34,8 +35,8 @@ const MAX_CREDIT: Duration = Duration::from_millis(2);
 const EVENT_POLL_INTERVAL: Duration = Duration::from_micros(50);
 const MIN_PRUNED_ACCOUNT_COUNT: usize = 1024;
 
-/// The virtual start time of a turn, and a sequence number.
-type Position = (Duration, u64);
+/// Identifies a request for a turn.
+type Ticket = u64;
 
 /// Only the thread of its event loop uses it, so its lock is uncontended.
 #[repr(align(128))]
@@ -52,28 +53,62 @@ pub struct TurnQueue {
 struct State {
     /// The start time of the latest turn that left the queue.
     virtual_time: Duration,
-    /// A database without an entry has its full credit.
-    finish_times: FxHashMap<DatabaseId, Duration>,
-    /// The size of `finish_times` after it was last pruned.
+    /// A database without an account has its full credit.
+    accounts: FxHashMap<DatabaseId, Account>,
+    /// The size of `accounts` after it was last pruned.
     pruned_count: usize,
-    holder: Option<Position>,
-    waiters: BTreeMap<Position, Waker>,
-    next_sequence: u64,
+    /// The waiting databases, by virtual start time and first ticket.
+    order: BTreeMap<(Duration, Ticket), DatabaseId>,
+    wakers: FxHashMap<Ticket, Waker>,
+    holder: Option<Ticket>,
+    next_ticket: Ticket,
     /// The cost of queued turns that may still run before the next poll of the sockets.
     time_until_event_poll: Duration,
 }
 
+#[derive(Default)]
+struct Account {
+    finish_time: Duration,
+    /// Oldest first. One that is neither the holder nor in `wakers` has been cancelled.
+    tickets: VecDeque<Ticket>,
+}
+
 impl State {
     fn get_start_time(&self, database_id: DatabaseId) -> Duration {
-        let finish_time = self.finish_times.get(&database_id).copied().unwrap_or_default();
+        let finish_time =
+            self.accounts.get(&database_id).map_or(Duration::ZERO, |it| it.finish_time);
         finish_time.max(self.virtual_time.saturating_sub(MAX_CREDIT))
     }
 
-    fn set_finish_time(&mut self, database_id: DatabaseId, finish_time: Duration) {
-        self.finish_times.insert(database_id, finish_time);
-        if self.finish_times.len() > MIN_PRUNED_ACCOUNT_COUNT.max(2 * self.pruned_count) {
-            self.finish_times.retain(|_, time| *time + MAX_CREDIT > self.virtual_time);
-            self.pruned_count = self.finish_times.len();
+    fn charge_turn(&mut self, database_id: DatabaseId, cost: Duration) {
+        let finish_time = self.get_start_time(database_id) + cost;
+        self.accounts.entry(database_id).or_default().finish_time = finish_time;
+        if self.accounts.len() > MIN_PRUNED_ACCOUNT_COUNT.max(2 * self.pruned_count) {
+            self.accounts.retain(|_, account| {
+                !account.tickets.is_empty() || account.finish_time + MAX_CREDIT > self.virtual_time
+            });
+            self.pruned_count = self.accounts.len();
+        }
+    }
+
+    fn schedule_first_ticket(&mut self, database_id: DatabaseId) {
+        if let Some(&ticket) = self.accounts[&database_id].tickets.front() {
+            self.order.insert((self.get_start_time(database_id), ticket), database_id);
+        }
+    }
+
+    /// Ends the turn of `database_id`, and returns the waker of the next holder.
+    fn pass_turn(&mut self, mut database_id: DatabaseId) -> Option<Waker> {
+        loop {
+            self.accounts.get_mut(&database_id)?.tickets.pop_front();
+            self.schedule_first_ticket(database_id);
+            let ((start_time, ticket), next_id) = self.order.pop_first()?;
+            if let Some(waker) = self.wakers.remove(&ticket) {
+                (self.holder, self.virtual_time) =
+                    (Some(ticket), self.virtual_time.max(start_time));
+                return Some(waker);
+            }
+            database_id = next_id;
         }
     }
 }
@@ -99,58 +134,41 @@ impl TurnQueue {
     #[inline]
     pub fn record_turn(&self, database_id: DatabaseId, cost: Duration) {
         if self.is_contended.load(Relaxed) {
-            self.charge_turn(database_id, cost, Duration::ZERO);
+            self.state.lock().charge_turn(database_id, cost);
         } else {
             let unprobed_ns = self.unprobed_ns.load(Relaxed) + cost.as_nanos() as u64;
             self.unprobed_ns.store(unprobed_ns, Relaxed);
         }
     }
 
-    fn charge_turn(&self, database_id: DatabaseId, cost: Duration, prepaid_cost: Duration) {
-        let mut state = self.state.lock();
-        let finish_time = (state.get_start_time(database_id) + cost).saturating_sub(prepaid_cost);
-        state.set_finish_time(database_id, finish_time);
+    /// Cancel-safe.
+    pub async fn wait_for_turn(&self, database_id: DatabaseId) -> TurnPermit<'_> {
+        self.request_turn(database_id).wait_for_grant().await
     }
 
-    /// Waits for a turn. `estimated_cost` is charged at once, which spaces out the turns of a database
-    /// that has many tasks. Cancel-safe.
-    pub async fn wait_for_turn(
-        &self,
-        database_id: DatabaseId,
-        estimated_cost: Duration,
-    ) -> TurnPermit<'_> {
-        let position = {
-            let mut state = self.state.lock();
-            let position = (state.get_start_time(database_id), state.next_sequence);
-            state.next_sequence += 1;
-            state.set_finish_time(database_id, position.0 + estimated_cost);
-            if self.is_contended.swap(true, Relaxed) {
-                state.waiters.insert(position, Waker::noop().clone());
-            } else {
-                state.holder = Some(position);
-                self.resource.set_private_queue_active(true);
+    fn request_turn(&self, database_id: DatabaseId) -> TurnPermit<'_> {
+        let state = &mut *self.state.lock();
+        let ticket = state.next_ticket;
+        state.next_ticket += 1;
+        let tickets = &mut state.accounts.entry(database_id).or_default().tickets;
+        tickets.push_back(ticket);
+        if self.is_contended.swap(true, Relaxed) {
+            state.wakers.insert(ticket, Waker::noop().clone());
+            if tickets.len() == 1 {
+                state.schedule_first_ticket(database_id);
             }
-            position
-        };
-        let permit = TurnPermit { queue: self, database_id, estimated_cost, position };
-        poll_fn(|context| match self.state.lock().waiters.get_mut(&position) {
-            Some(waker) => {
-                waker.clone_from(context.waker());
-                Poll::Pending
-            }
-            None => Poll::Ready(()),
-        })
-        .await;
-        permit
+        } else {
+            state.holder = Some(ticket);
+            self.resource.set_private_queue_active(true);
+        }
+        TurnPermit { queue: self, database_id, ticket }
     }
 
-    fn remove_position(&self, position: Position) {
+    fn return_ticket(&self, database_id: DatabaseId, ticket: Ticket) {
         let mut state = self.state.lock();
-        if state.holder != Some(position) {
-            state.waiters.remove(&position);
-        } else if let Some((next_position, waker)) = state.waiters.pop_first() {
-            state.holder = Some(next_position);
-            state.virtual_time = state.virtual_time.max(next_position.0);
+        if state.holder != Some(ticket) {
+            state.wakers.remove(&ticket);
+        } else if let Some(waker) = state.pass_turn(database_id) {
             drop(state);
             waker.wake();
         } else {
@@ -166,13 +184,24 @@ impl TurnQueue {
 pub struct TurnPermit<'a> {
     queue: &'a TurnQueue,
     database_id: DatabaseId,
-    estimated_cost: Duration,
-    position: Position,
+    ticket: Ticket,
 }
 
 impl<'a> TurnPermit<'a> {
+    async fn wait_for_grant(self) -> Self {
+        poll_fn(|context| match self.queue.state.lock().wakers.get_mut(&self.ticket) {
+            Some(waker) => {
+                waker.clone_from(context.waker());
+                Poll::Pending
+            }
+            None => Poll::Ready(()),
+        })
+        .await;
+        self
+    }
+
     pub fn count_waiters(&self) -> usize {
-        self.queue.state.lock().waiters.len()
+        self.queue.state.lock().wakers.len()
     }
 
     /// Returns whether the holder must let the event loop poll its sockets before the turn.
@@ -185,34 +214,24 @@ impl<'a> TurnPermit<'a> {
         is_due
     }
 
-    /// Replaces the estimated cost of the turn by its actual `cost`. Call it once.
     pub fn record_turn(&self, cost: Duration) {
-        self.queue.charge_turn(self.database_id, cost, self.estimated_cost);
         self.queue.resource.record_use(self.database_id, cost.as_nanos() as u64);
-        let remaining_time = &mut self.queue.state.lock().time_until_event_poll;
-        *remaining_time = remaining_time.saturating_sub(cost);
+        let mut state = self.queue.state.lock();
+        state.charge_turn(self.database_id, cost);
+        state.time_until_event_poll = state.time_until_event_poll.saturating_sub(cost);
     }
 
     /// Waits for another turn without ending the contention, even if nobody else waits.
-    pub async fn wait_for_next_turn(
-        self,
-        database_id: DatabaseId,
-        estimated_cost: Duration,
-    ) -> TurnPermit<'a> {
-        let mut next_turn = std::pin::pin!(self.queue.wait_for_turn(database_id, estimated_cost));
-        let mut current_turn = Some(self);
-        poll_fn(|context| {
-            let poll = next_turn.as_mut().poll(context);
-            current_turn.take();
-            poll
-        })
-        .await
+    pub async fn wait_for_next_turn(self, database_id: DatabaseId) -> TurnPermit<'a> {
+        let next_turn = self.queue.request_turn(database_id);
+        drop(self);
+        next_turn.wait_for_grant().await
     }
 }
 
 impl Drop for TurnPermit<'_> {
     fn drop(&mut self) {
-        self.queue.remove_position(self.position);
+        self.queue.return_ticket(self.database_id, self.ticket);
     }
 }
 
@@ -232,11 +251,11 @@ mod tests {
         let used_times = RefCell::new([Duration::ZERO; 3]);
         let run_turns = async |(index, cost): (usize, Duration)| {
             let database_id = DatabaseId(1 + index as u128);
-            let mut permit = queue.wait_for_turn(database_id, cost).await;
+            let mut permit = queue.wait_for_turn(database_id).await;
             while used_times.borrow().iter().sum::<Duration>() < 3000 * COST {
                 used_times.borrow_mut()[index] += cost;
                 permit.record_turn(cost);
-                permit = permit.wait_for_next_turn(database_id, cost).await;
+                permit = permit.wait_for_next_turn(database_id).await;
             }
         };
         let tasks = [(0, COST), (1, 5 * COST)].into_iter().chain([(2, COST); 20]);
@@ -256,10 +275,10 @@ mod tests {
             skips.inspect(|_| queue.record_turn(database_id, COST)).count() as u32
         };
         assert_eq!(count_skips(heavy_id) * COST, PROBE_INTERVAL);
-        let mut permit = queue.wait_for_turn(heavy_id, COST).await;
+        let mut permit = queue.wait_for_turn(heavy_id).await;
         for _ in 0..100 {
             permit.record_turn(COST);
-            permit = permit.wait_for_next_turn(heavy_id, COST).await;
+            permit = permit.wait_for_next_turn(heavy_id).await;
         }
         assert_eq!(
             [heavy_id, light_id].map(|id| count_skips(id) * COST),

@@ -41,8 +41,14 @@ impl CommitShape {
     }
 
     /// Returns records of about `commit_bytes`, and at least one.
-    fn generate_records(self, lsn: Lsn, page_bytes: usize, commit_bytes: usize) -> Vec<RecordBatch> {
-        let (mut random, mut records) = (StdRng::seed_from_u64(lsn.0), RecordBatchBuilder::default());
+    fn generate_records(
+        self,
+        lsn: Lsn,
+        page_bytes: usize,
+        commit_bytes: usize,
+    ) -> Vec<RecordBatch> {
+        let (mut random, mut records) =
+            (StdRng::seed_from_u64(lsn.0), RecordBatchBuilder::default());
         let copy = Operation::Copy { source: 0, destination: 1, length: page_bytes as u32 - 1 };
         let write = Operation::Write { offset: 0, data: &[1] };
         let mut image = vec![0; page_bytes];
@@ -64,10 +70,12 @@ impl CommitShape {
 
     /// Commits as fast as the server allows, until the future is dropped.
     pub async fn send_commits(self, database: &Database, commit_bytes: usize) -> Result<()> {
-        let (mut writer, page_bytes) = (database.open_writer().await?, database.get_page_size().as_usize());
+        let (mut writer, page_bytes) =
+            (database.open_writer().await?, database.get_page_size().as_usize());
         loop {
             let lsn = writer.get_submitted_lsn().next();
-            let (page_count, records) = (self.get_page_count(lsn), self.generate_records(lsn, page_bytes, commit_bytes));
+            let (page_count, records) =
+                (self.get_page_count(lsn), self.generate_records(lsn, page_bytes, commit_bytes));
             writer.wait_for_capacity().await?;
             let acknowledgement = writer.submit(lsn, page_count, records.clone())?;
             tokio::task::coop::consume_budget().await;
@@ -75,7 +83,9 @@ impl CommitShape {
                 match acknowledgement.await {
                     Err(error) if error.code == ErrorCode::TooLarge => {
                         writer = database.open_writer().await?;
-                        writer.commit_stream(lsn, page_count, || stream::iter([Ok(records.clone())])).await?;
+                        writer
+                            .commit_stream(lsn, page_count, || stream::iter([Ok(records.clone())]))
+                            .await?;
                     }
                     result => drop(result?),
                 }

@@ -25,6 +25,7 @@ const SERVER_CONTROL_KIND: u32 = 8;
 
 /// Each connection repeats a sequence of this many different requests.
 const REQUEST_COUNT: u64 = 4096;
+const PADDED_MESSAGE_COUNT: u64 = 12;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum RequestKind {
@@ -39,7 +40,7 @@ pub(crate) enum RequestKind {
     NewWriters,
     Statuses,
     EmptyCommitParts,
-    /// Control messages that an unknown field pads to the largest frame.
+    /// Control messages that an unknown field pads to the largest frame, half of that, and so on.
     LargestMessages,
 }
 
@@ -87,9 +88,15 @@ impl RequestKind {
                     timeout_ms: 0,
                     may_lag: true,
                 }),
-                Self::Versions => create_control(ServerRequest::FindVersion { query: VersionQuery::Lsn(lsn) }),
-                Self::WrittenPages => create_control(ServerRequest::ListWrittenPages { first_page: 0, lsn }),
-                Self::NewWriters => Request::OpenWriter { database_id, token: WriterToken(index.into()) },
+                Self::Versions => {
+                    create_control(ServerRequest::FindVersion { query: VersionQuery::Lsn(lsn) })
+                }
+                Self::WrittenPages => {
+                    create_control(ServerRequest::ListWrittenPages { first_page: 0, lsn })
+                }
+                Self::NewWriters => {
+                    Request::OpenWriter { database_id, token: WriterToken(index.into()) }
+                }
                 Self::Statuses => Request::GetStatus { database_id },
                 Self::EmptyCommitParts => {
                     let part = Request::CommitPart { database_id, batch: RecordBatch::default() };
@@ -97,11 +104,21 @@ impl RequestKind {
                     continue;
                 }
                 Self::LargestMessages => {
-                    let padding = "0,".repeat(MAX_REQUEST_FRAME_BYTES / 2 - 100);
-                    let message = format!(r#"{{"type":"find_version","query":{{"lsn":0}},"padding":[{padding}0]}}"#);
+                    let padding = "0,".repeat((MAX_REQUEST_FRAME_BYTES >> index) - 100);
+                    let message = format!(
+                        r#"{{"type":"find_version","query":{{"lsn":0}},"padding":[{padding}0]}}"#
+                    );
                     let fields: &[&[u8]] = &[&database_id.0.to_le_bytes()];
-                    output.push_frame(SERVER_CONTROL_KIND, RequestId(index), fields, &[message.into()]);
-                    break;
+                    output.push_frame(
+                        SERVER_CONTROL_KIND,
+                        RequestId(index),
+                        fields,
+                        &[message.into()],
+                    );
+                    if index == PADDED_MESSAGE_COUNT {
+                        break;
+                    }
+                    continue;
                 }
             };
             output.push_request(RequestId(index), &request);
@@ -137,7 +154,12 @@ async fn collect_bytes(prefix: &[u8], mut frames: FrameWriter) -> Result<Bytes> 
 
 impl Flood {
     /// Runs until the future is dropped, or the server has closed every connection.
-    pub async fn send_requests(self, address: &str, token: &Secret, status: &DatabaseStatus) -> Result<()> {
+    pub async fn send_requests(
+        self,
+        address: &str,
+        token: &Secret,
+        status: &DatabaseStatus,
+    ) -> Result<()> {
         let (mut hello, mut connections) = (FrameWriter::new(), JoinSet::new());
         let message = json!({"version": 1, "token": token.expose()}).to_string();
         hello.push_frame(HELLO_KIND, RequestId::CONNECTION, &[], &[message.into()]);

@@ -11,10 +11,10 @@ mod observer;
 use std::{fmt, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
-use pagestore_client::{Access, Client, ClientConfig, CreateOptions, PageSize};
+use pagestore_client::{Access, Client, ClientConfig, CreateOptions, Lsn, PageSize};
 use pagestore_local_cluster::{ClusterConfig, LocalCluster, Node};
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     commits::CommitShape,
@@ -23,6 +23,7 @@ use crate::{
 };
 
 const MEMORY_LIMIT_BYTES: u64 = 512 << 20;
+const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub struct Input {
@@ -86,9 +87,17 @@ impl fmt::Display for Report {
 }
 
 /// Sends `input` to a new cluster. Fails if the server ends, or refuses or misanswers the observer.
-pub async fn run_input(executable: &Path, input: &Input, phase_duration: Duration) -> Result<Report> {
+pub async fn run_input(
+    executable: &Path,
+    store_parent: &Path,
+    input: &Input,
+    phase_duration: Duration,
+) -> Result<Report> {
     let directory = tempfile::tempdir()?;
     let mut config = ClusterConfig::new(executable, directory.path(), 1);
+    // A real object store shares no disk with the server.
+    let store_directory = tempfile::tempdir_in(store_parent)?;
+    config.object_store_directory = Some(store_directory.path().to_owned());
     config.servers[0].memory_bytes = Some(MEMORY_LIMIT_BYTES);
     // With one reactor, the two databases cannot avoid each other.
     config.servers[0].extra_arguments = vec!["--reactor-count=1".into()];
@@ -101,7 +110,11 @@ pub async fn run_input(executable: &Path, input: &Input, phase_duration: Duratio
     result
 }
 
-async fn measure_input(cluster: &LocalCluster, input: &Input, phase_duration: Duration) -> Result<Report> {
+async fn measure_input(
+    cluster: &LocalCluster,
+    input: &Input,
+    phase_duration: Duration,
+) -> Result<Report> {
     let config = ClientConfig::new(&cluster.get_controller_url(), cluster.get_admin_token());
     let client = Client::connect(config.clone()).await?;
     let options = CreateOptions { page_size: Some(input.page_size), ..CreateOptions::default() };
@@ -109,9 +122,20 @@ async fn measure_input(cluster: &LocalCluster, input: &Input, phase_duration: Du
     let token = client.issue_token(id, Access::Write, Duration::from_secs(3600)).await?.token;
     let tenant = Client::connect(ClientConfig { token: token.clone(), ..config.clone() }).await?;
     let database = tenant.open_database(id).await?;
-    let observer = Observer::create(config).await?;
+    let observer =
+        Observer::create(config, cluster.get_server(0).get_pid().context("the server has ended")?)
+            .await?;
 
-    let commits = timeout(phase_duration, input.shape.send_commits(&database, input.commit_bytes));
+    let commits = async {
+        let wait_for_end = async {
+            sleep(phase_duration).await;
+            database.read_changes(Lsn::ZERO, FIRST_COMMIT_TIMEOUT).await
+        };
+        tokio::select! {
+            result = input.shape.send_commits(&database, input.commit_bytes) => result,
+            result = wait_for_end => Ok(result.map(drop)?),
+        }
+    };
     let delays_during_commits = observer.measure_delays(commits).await?;
     // The fence ends the commits that are still queued.
     drop(client.open_database(id).await?.open_writer().await?);
@@ -120,7 +144,9 @@ async fn measure_input(cluster: &LocalCluster, input: &Input, phase_duration: Du
     let flood = timeout(phase_duration, input.flood.send_requests(&address, &token, &status));
     Ok(Report {
         delays_during_commits,
-        delays_during_flood: observer.measure_delays(flood).await?,
+        delays_during_flood: observer
+            .measure_delays(async { flood.await.unwrap_or(Ok(())) })
+            .await?,
         commit_count: status.durable_lsn.0,
         peak_resident_bytes: read_peak_resident_bytes(cluster.get_server(0))?,
     })

@@ -12,11 +12,14 @@ struct Arguments {
     /// A release build of `pagestore`
     #[arg(long, default_value = "target/release/pagestore")]
     executable: PathBuf,
+    /// Where to create the temporary directory of the object server
+    #[arg(long, default_value = "/dev/shm")]
+    object_store_dir: PathBuf,
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
     #[arg(long, default_value_t = 60)]
     seed_count: u64,
-    /// How long the commits of an input last at most, and then its requests
+    /// How long the commits of an input last, and then its requests
     #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
     phase_duration: Duration,
     /// The most by which the other database's reads and commits may exceed their idle median
@@ -31,7 +34,14 @@ async fn main() -> ExitCode {
     for seed in (arguments.first_seed..).take(arguments.seed_count as usize) {
         let input = Input::generate(seed);
         println!("seed {seed}: {input:?}");
-        let has_passed = match run_input(&arguments.executable, &input, arguments.phase_duration).await {
+        let has_passed = match run_input(
+            &arguments.executable,
+            &arguments.object_store_dir,
+            &input,
+            arguments.phase_duration,
+        )
+        .await
+        {
             Ok(report) => {
                 println!("  {report}");
                 report.is_within_memory_limit() && report.get_max_delay() <= arguments.max_delay

@@ -1,10 +1,12 @@
 //! Reads from and commits to a small database, on a thread of its own, and checks every answer.
 
-use std::{fmt, time::Duration};
+use std::{cell::RefCell, fmt, fs, path::PathBuf, time::Duration};
 
-use anyhow::{Result, ensure};
-use pagestore_client::{Client, ClientConfig, CreateOptions, DatabaseId, Operation, RecordBatchBuilder};
-use tokio::time::{Instant, error::Elapsed, sleep};
+use anyhow::{Context, Result, ensure};
+use pagestore_client::{
+    Client, ClientConfig, CreateOptions, DatabaseId, Operation, RecordBatchBuilder,
+};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(1);
@@ -15,8 +17,8 @@ const IDLE_MEASUREMENT_DURATION: Duration = Duration::from_millis(200);
 pub(crate) struct Delays {
     read: Duration,
     commit: Duration,
-    /// Of a timer of the observer, which shows the noise of the machine.
-    timer: Duration,
+    /// The CPU time of the reactor during one read. Other processes do not lengthen it.
+    reactor: Duration,
 }
 
 impl Delays {
@@ -27,8 +29,9 @@ impl Delays {
 
 impl fmt::Display for Delays {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [read, commit, timer] = [self.read, self.commit, self.timer].map(|it| it.as_millis());
-        write!(formatter, "read +{read} ms, commit +{commit} ms, timer +{timer} ms")
+        let [read, commit, reactor] =
+            [self.read, self.commit, self.reactor].map(|it| it.as_millis());
+        write!(formatter, "read +{read} ms ({reactor} ms of CPU time), commit +{commit} ms")
     }
 }
 
@@ -36,30 +39,43 @@ impl fmt::Display for Delays {
 pub(crate) struct Observer {
     config: ClientConfig,
     database_id: DatabaseId,
+    /// The `schedstat` file of the reactor thread.
+    reactor_statistics: PathBuf,
     idle_medians: [Duration; 3],
 }
 
 impl Observer {
-    pub async fn create(config: ClientConfig) -> Result<Self> {
+    pub async fn create(config: ClientConfig, server_pid: u32) -> Result<Self> {
         let client = Client::connect(config.clone()).await?;
-        let database_id = client.create_database("observed".parse()?, CreateOptions::default()).await?.id;
-        let observer = Self { config, database_id, idle_medians: Default::default() };
+        let database_id =
+            client.create_database("observed".parse()?, CreateOptions::default()).await?.id;
+        let mut threads =
+            fs::read_dir(format!("/proc/{server_pid}/task"))?.flatten().map(|it| it.path());
+        let reactor = threads
+            .find(|path| fs::read(path.join("comm")).is_ok_and(|name| name == b"reactor-0\n"));
+        let reactor_statistics =
+            reactor.context("the server has no reactor thread")?.join("schedstat");
+        let observer =
+            Self { config, database_id, reactor_statistics, idle_medians: Default::default() };
         let ((), latencies) = observer.observe_during(sleep(IDLE_MEASUREMENT_DURATION)).await?;
         Ok(Self { idle_medians: latencies.map(|sorted| sorted[sorted.len() / 2]), ..observer })
     }
 
     /// Observes until `load` ends or times out.
-    pub async fn measure_delays(&self, load: impl Future<Output = Result<Result<()>, Elapsed>>) -> Result<Delays> {
+    pub async fn measure_delays(&self, load: impl Future<Output = Result<()>>) -> Result<Delays> {
         let (outcome, latencies) = self.observe_during(load).await?;
-        outcome.unwrap_or(Ok(()))?;
-        let [read, commit, timer] = std::array::from_fn(|index| {
+        outcome?;
+        let [read, commit, reactor] = std::array::from_fn(|index| {
             latencies[index][latencies[index].len() - 1].saturating_sub(self.idle_medians[index])
         });
-        Ok(Delays { read, commit, timer })
+        Ok(Delays { read, commit, reactor })
     }
 
-    /// Returns the result of `load`, and the sorted latencies of reads, commits and timers.
-    async fn observe_during<T>(&self, load: impl Future<Output = T>) -> Result<(T, [Vec<Duration>; 3])> {
+    /// Returns the result of `load`, and the sorted samples for the fields of [`Delays`].
+    async fn observe_during<T>(
+        &self,
+        load: impl Future<Output = T>,
+    ) -> Result<(T, [Vec<Duration>; 3])> {
         let (observer, stop) = (self.clone(), CancellationToken::new());
         let stop_guard = stop.clone().drop_guard();
         let thread = tokio::task::spawn_blocking(move || {
@@ -71,8 +87,14 @@ impl Observer {
         Ok((outcome, thread.await??))
     }
 
+    fn read_reactor_time(&self) -> Result<Duration> {
+        let fields = fs::read_to_string(&self.reactor_statistics)?;
+        Ok(Duration::from_nanos(fields.split(' ').next().unwrap_or_default().parse()?))
+    }
+
     async fn send_requests(self, stop: &CancellationToken) -> Result<[Vec<Duration>; 3]> {
-        let database = Client::connect(self.config).await?.open_database(self.database_id).await?;
+        let database =
+            Client::connect(self.config.clone()).await?.open_database(self.database_id).await?;
         let writer = database.open_writer().await?;
         let increment_counter = async || {
             let mut records = RecordBatchBuilder::default();
@@ -80,28 +102,30 @@ impl Observer {
             writer.submit(writer.get_submitted_lsn().next(), 1, records.finish())?.await?;
             Ok(())
         };
+        let reactor_times = RefCell::new(Vec::new());
         let check_counter = async || {
-            let lsn = writer.get_durable_lsn();
+            let (lsn, earlier_time) = (writer.get_durable_lsn(), self.read_reactor_time()?);
             let page = database.read_page(0, lsn).await?;
+            reactor_times.borrow_mut().push(self.read_reactor_time()? - earlier_time);
             ensure!(page[..8] == lsn.0.to_le_bytes(), "the observed page is wrong at lsn {lsn}");
             Ok(())
         };
-        let wait_for_timer = async || {
-            sleep(REQUEST_INTERVAL).await;
-            Ok(())
-        };
         increment_counter().await?;
-        let latencies = tokio::try_join!(
+        let (reads, commits) = tokio::try_join!(
             measure_latencies(check_counter, stop),
-            measure_latencies(increment_counter, stop),
-            measure_latencies(wait_for_timer, stop)
+            measure_latencies(increment_counter, stop)
         )?;
-        Ok(latencies.into())
+        let mut reactor_times = reactor_times.into_inner();
+        reactor_times.sort_unstable();
+        Ok([reads, commits, reactor_times])
     }
 }
 
 /// Returns at least one latency.
-async fn measure_latencies(operation: impl AsyncFn() -> Result<()>, stop: &CancellationToken) -> Result<Vec<Duration>> {
+async fn measure_latencies(
+    operation: impl AsyncFn() -> Result<()>,
+    stop: &CancellationToken,
+) -> Result<Vec<Duration>> {
     let mut latencies = Vec::new();
     while latencies.is_empty() || !stop.is_cancelled() {
         let start_time = Instant::now();

@@ -13,11 +13,19 @@ use crate::{
     state::{ATTACH_TIMEOUT, ServerState},
 };
 
+/// A control message starts a task on another thread.
+const CONTROL_REQUEST_COST_BYTES: usize = 8 << 10;
+/// Decoding a byte of JSON takes up to this many times as long as sending one of a page.
+const JSON_COST_FACTOR: usize = 32;
+
 impl Connection {
     pub(super) fn handle_frame(&mut self, frame: &Frame) {
-        let request = Request::decode(frame);
+        let request = Request::decode_from(self.principal, frame);
         self.turn.input_cost_bytes += match request {
             Ok(Request::ReadPages(_)) => READ_REQUEST_COST_BYTES,
+            Ok(Request::Server { .. }) => {
+                CONTROL_REQUEST_COST_BYTES + JSON_COST_FACTOR * frame.payload.len()
+            }
             // Records are received, copied and validated.
             _ => OTHER_REQUEST_COST_BYTES + 2 * frame.payload.len(),
         };

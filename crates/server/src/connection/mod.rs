@@ -194,8 +194,8 @@ impl Connection {
             let database_id = self.consumer.database_id;
             if has_backlog || !turns.may_skip_queue(database_id) {
                 let next_permit = match permit.take() {
-                    Some(permit) => permit.wait_for_next_turn(database_id, self.turn_cost).await,
-                    None => turns.wait_for_turn(database_id, self.turn_cost).await,
+                    Some(permit) => permit.wait_for_next_turn(database_id).await,
+                    None => turns.wait_for_turn(database_id).await,
                 };
                 if permit.insert(next_permit).claim_event_poll() || has_backlog {
                     // If `pending` has woken this task, one yield returns before any socket is polled.

@@ -2,10 +2,16 @@
 
 use std::{
     future::poll_fn,
-    pin::pin,
+    pin::{Pin, pin},
     sync::atomic::{AtomicIsize, Ordering::Relaxed},
-    task::Poll,
+    task::{Context, Poll},
+    time::Duration,
 };
+
+use tokio::time::Instant;
+
+/// A longer poll has replayed a slice of a long history, and uses up the quota.
+const MAX_ORDINARY_POLL_DURATION: Duration = Duration::from_micros(100);
 
 /// The polls that remain in this turn. It is negative once a poll has been deferred.
 #[derive(Default)]
@@ -23,14 +29,24 @@ impl PollQuota {
     /// Runs `future`. Without quota, it wakes itself instead of being polled.
     pub async fn run_metered<T>(&self, future: impl Future<Output = T>) -> T {
         let mut future = pin!(future);
-        poll_fn(|context| {
-            if self.0.fetch_sub(1, Relaxed) > 0 {
-                return future.as_mut().poll(context);
-            }
+        poll_fn(|context| self.poll_metered(future.as_mut(), context)).await
+    }
+
+    pub fn poll_metered<T>(
+        &self,
+        future: Pin<&mut impl Future<Output = T>>,
+        context: &mut Context<'_>,
+    ) -> Poll<T> {
+        if self.0.fetch_sub(1, Relaxed) <= 0 {
             context.waker().wake_by_ref();
-            Poll::Pending
-        })
-        .await
+            return Poll::Pending;
+        }
+        let start_time = Instant::now();
+        let poll = future.poll(context);
+        if start_time.elapsed() > MAX_ORDINARY_POLL_DURATION {
+            self.0.store(0, Relaxed);
+        }
+        poll
     }
 }
 

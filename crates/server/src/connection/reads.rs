@@ -4,7 +4,7 @@
 //! steps: it waits for its attachment and LSN, it waits for its lookup in memory, and it fetches its
 //! missing pages. Only the last two hold page memory, so waiting reads do not limit the others.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, TryStreamExt, future::BoxFuture, stream::FuturesOrdered};
@@ -374,7 +374,9 @@ async fn fetch_pages(
     quota: &PollQuota,
 ) -> Result<PageList, ApiError> {
     if let [page] = request.pages[..] {
-        return Ok(smallvec![attachment.read_page(page, request.lsn).await?]);
+        // `run_metered` would double the size of the future.
+        let mut read = pin!(attachment.read_page(page, request.lsn));
+        return Ok(smallvec![poll_fn(|context| quota.poll_metered(read.as_mut(), context)).await?]);
     }
     let read_page = |&page: &u64| quota.run_metered(attachment.read_page(page, request.lsn));
     FuturesOrdered::from_iter(request.pages.iter().map(read_page)).try_collect().await
