@@ -6,7 +6,7 @@
 //! - A resend is safe because the server recognizes a stored commit by epoch, `previous_lsn` and
 //!   `lsn`, and the queue never changes the content behind those.
 
-use std::{collections::VecDeque, future::poll_fn, sync::Arc};
+use std::{collections::VecDeque, future::poll_fn, sync::Arc, time::Duration};
 
 use pagestore_protocol::{CommitRequest, Connection, PendingResponse, Request, WriterState};
 use pagestore_types::{ApiError, Commit, ErrorCode, Lsn, Secret, WriterEpoch};
@@ -25,6 +25,11 @@ use crate::{
 
 /// After a failure, no more than this is resent until a commit has been acknowledged.
 const PROBE_WINDOW_BYTES: usize = 256 << 10;
+/// After `throttled` the window is half of what was in flight. It then grows by one part in this many
+/// of the acknowledged bytes, so that about one window in twenty is refused and sent again.
+const WINDOW_GROWTH_DIVISOR: usize = 32;
+/// About the p99 of a write to Amazon S3.
+const MAX_UNQUEUED_LATENCY: Duration = Duration::from_millis(150);
 
 struct SentCommit {
     lsn: Lsn,
@@ -34,10 +39,21 @@ struct SentCommit {
     response: PendingResponse,
 }
 
-#[derive(Default)]
 struct Pipeline {
     commits: VecDeque<SentCommit>,
     record_bytes: usize,
+    /// What the server is estimated to have room for.
+    window_bytes: usize,
+}
+
+impl Pipeline {
+    fn abandon_commits(&mut self, cause: &ApiError) {
+        if cause.code == ErrorCode::Throttled {
+            self.window_bytes = (self.record_bytes / 2).max(PROBE_WINDOW_BYTES);
+        }
+        self.commits.clear();
+        self.record_bytes = 0;
+    }
 }
 
 pub(crate) struct CommitSender {
@@ -92,14 +108,19 @@ impl CommitSender {
         let route = self.database.get_route();
         while self.wait_for_commit().await {
             let mut retry = Retry::new(MAX_TIMEOUT, MAX_TIMEOUT);
+            let mut pipeline =
+                Pipeline { commits: VecDeque::new(), record_bytes: 0, window_bytes: usize::MAX };
             loop {
                 let token = route.controller.connector.get_token();
                 let (round, connection) = route.get_connection(&retry).await;
                 let result = match connection {
-                    Ok(connection) => self.drain_queue(&connection, &mut retry).await,
+                    Ok(connection) => {
+                        self.drain_queue(&connection, &mut pipeline, &mut retry).await
+                    }
                     Err(error) => Err(error),
                 };
                 let Err(error) = result else { break };
+                pipeline.abandon_commits(&error);
                 // A server that redirects or throttles has answered the commits that it stored.
                 let is_outcome_unknown =
                     error.code == ErrorCode::Unavailable && error.owner.is_none();
@@ -174,12 +195,12 @@ impl CommitSender {
     async fn drain_queue(
         &self,
         connection: &Connection,
+        pipeline: &mut Pipeline,
         retry: &mut Retry,
     ) -> Result<(), ApiError> {
         let route = self.database.get_route();
-        let mut pipeline = Pipeline::default();
         loop {
-            self.fill_pipeline(connection, &mut pipeline, retry.failure_count > 0);
+            self.fill_pipeline(connection, pipeline, retry.failure_count > 0);
             let Some(oldest) = pipeline.commits.front_mut() else {
                 return Ok(());
             };
@@ -202,6 +223,11 @@ impl CommitSender {
             }
             self.update_queue(|queue| queue.acknowledge_through(oldest.lsn));
             pipeline.record_bytes -= oldest.record_bytes;
+            // A prompt acknowledgement shows that the server has no queue, and doubles the window.
+            let is_prompt = oldest.send_time.elapsed() < MAX_UNQUEUED_LATENCY;
+            let growth_bytes =
+                oldest.record_bytes / if is_prompt { 1 } else { WINDOW_GROWTH_DIVISOR };
+            pipeline.window_bytes = pipeline.window_bytes.saturating_add(growth_bytes);
             pipeline.commits.pop_front();
             route.record_success();
             if retry.failure_count > 0 {
@@ -215,8 +241,11 @@ impl CommitSender {
     fn fill_pipeline(&self, connection: &Connection, pipeline: &mut Pipeline, is_probing: bool) {
         let limits = connection.get_limits();
         let max_commit_count = limits.get_class_credit() / 2;
-        let max_bytes =
-            if is_probing { PROBE_WINDOW_BYTES } else { limits.max_bytes_in_flight / 4 * 3 };
+        let max_bytes = if is_probing {
+            PROBE_WINDOW_BYTES
+        } else {
+            pipeline.window_bytes.min(limits.max_bytes_in_flight / 4 * 3)
+        };
         loop {
             let index = pipeline.commits.len();
             let has_credit = |commit: &&Commit| {

@@ -25,6 +25,10 @@ pub struct ObjectName {
     pub id: LayerId,
 }
 
+/// The generation of the layers that a restore from a backup uploads, and of the manifest that first
+/// lists them. The owners of the still empty database have lower ones, and leave those layers alone.
+pub const RESTORED_GENERATION: Generation = Generation(1_000_000);
+
 /// Part of the sequence number. No process allocates 2^39 names.
 const PROVISIONAL_FLAG: u64 = 1 << 39;
 

@@ -16,7 +16,7 @@ mod store;
 pub use branch::{MAX_BRANCH_COUNT, NewDatabase, generate_first_epoch};
 pub use copy::{get_copy_key, parse_copy_version, read_manifest_copy};
 pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, LayerOrigin};
-pub use keys::{ObjectName, get_layer_prefix, get_manifest_key};
+pub use keys::{ObjectName, RESTORED_GENERATION, get_layer_prefix, get_manifest_key};
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
 pub use manifest::{Manifest, Ownership, RecoverableDeletion, VersionHold};
 pub use references::{BranchReferences, list_inherited_layers};

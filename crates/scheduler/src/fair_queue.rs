@@ -227,6 +227,11 @@ impl FairQueue {
         has_room.then_some((consumer, rank))
     }
 
+    pub fn compute_share_fraction(&self, held: u64) -> f64 {
+        let free = self.capacity.saturating_sub(self.usage).max(1);
+        held as f64 / (free as f64 * MAX_HELD_TO_FREE_RATIO as f64)
+    }
+
     /// A cost above the capacity fits while nothing else is held.
     fn has_room(&self, held: u64, cost: u64) -> bool {
         match self.capacity.checked_sub(self.usage.saturating_add(cost)) {

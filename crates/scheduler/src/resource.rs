@@ -341,6 +341,11 @@ impl Permit {
         self.consumer
     }
 
+    /// Returns the cost as a fraction of the most that one consumer may hold at present.
+    pub fn compute_share_fraction(&self) -> f64 {
+        self.resource.state.lock().queue.compute_share_fraction(self.cost)
+    }
+
     /// Charges the cost to `consumer` from now on.
     #[inline]
     pub fn set_consumer(&mut self, consumer: Consumer) {

@@ -25,7 +25,10 @@ pub use names::{DatabaseName, ServerId, Zone};
 pub use record::{Operation, Record, RecordError};
 pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};
 pub use secret::Secret;
-pub use settings::{DatabaseDefaults, DatabaseLimits, DatabaseSettings, UsageCounters};
+pub use settings::{
+    DatabaseDefaults, DatabaseLimits, DatabaseSettings, DatabaseUsage, LimitsUpdate, UsageCounters,
+    deserialize_present,
+};
 pub use status::{
     BranchPoint, ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LayerDiagnostics,
     ReservationOutcome, ResourceShortage, VersionQuery, WrittenPages,

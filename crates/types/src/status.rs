@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseId, Generation, Lsn, PageSize, RecordBatch, Timestamp, WriterEpoch};
+use crate::{
+    DatabaseId, DatabaseLimits, Generation, Lsn, PageSize, RecordBatch, Timestamp, WriterEpoch,
+};
 
 /// The state of a database, confirmed to be current after the request arrived.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +17,9 @@ pub struct DatabaseStatus {
     pub durable_lsn: Lsn,
     pub oldest_lsn: Lsn,
     pub retention_s: Option<u64>,
+    /// The limits in force: those of the database, or else the cluster defaults.
+    #[serde(default)]
+    pub limits: DatabaseLimits,
     pub writer_epoch: WriterEpoch,
     #[serde(default)]
     pub branch_point: Option<BranchPoint>,

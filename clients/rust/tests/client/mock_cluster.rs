@@ -114,6 +114,7 @@ impl Model {
                 durable_lsn: self.get_durable_lsn(),
                 oldest_lsn: Lsn::ZERO,
                 retention_s: None,
+                limits: Default::default(),
                 writer_epoch: self.get_epoch(),
             })),
             request => panic!("unexpected request {request:?}"),

@@ -108,6 +108,7 @@ impl Connection {
             && self.has_quantum_left();
         let source = match self.attachments.get_readable(&self.server.engine, request.database_id) {
             Some(attachment) if request.lsn <= attachment.get_durable_lsn() => {
+                attachment.charge_reads(request.pages.len())?;
                 if !is_immediate {
                     let read = DurableRead {
                         request_id,
@@ -124,6 +125,7 @@ impl Connection {
                     let page_size = attachment.get_page_size();
                     self.output.push_pages(request_id, request.lsn, page_size, &pages);
                     self.turn.response_cost_bytes += pages.len() * page_size.as_usize();
+                    attachment.count_served_pages(pages.len());
                     self.reads.cached_read_count += 1;
                 } else {
                     let read = DurableRead {
@@ -198,6 +200,7 @@ impl Connection {
     }
 
     pub(super) fn send_pages(&mut self, read: &DurableRead, pages: &[Bytes]) {
+        read.attachment.count_served_pages(pages.len());
         let page_size = read.attachment.get_page_size();
         self.output.push_pages(read.request_id, read.request.lsn, page_size, pages);
     }
@@ -359,6 +362,7 @@ async fn wait_until_durable(
     request.lsn = attachment
         .wait_for_lsn(&request.pages, request.lsn, request.not_modified_since, timeout)
         .await?;
+    attachment.charge_reads(request.pages.len())?;
     Ok(DurableRead {
         request_id,
         arrival_time,

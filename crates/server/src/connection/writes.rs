@@ -23,6 +23,9 @@ use crate::state::{ATTACH_TIMEOUT, ServerState};
 
 /// A larger commit is validated on the foreground runtime, so that it does not stall a reactor.
 const MAX_INLINE_COMMIT_BYTES: usize = 256 << 10;
+/// A commit in a queue that advances waits for up to this many backpressure timeouts. A refusal would
+/// make its sender resend all that follow it.
+const MAX_BACKPRESSURE_TIMEOUT_COUNT: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct WriteState {
@@ -159,6 +162,7 @@ impl Connection {
         match (attachment.filter(|it| it.is_active()), operation) {
             (Some(attachment), WriteOperation::Commit { epoch, commit, .. })
                 if header.record_bytes <= MAX_INLINE_COMMIT_BYTES
+                    && attachment.compute_ingest_delay().is_none()
                     && attachment.has_ingest_capacity(commit.get_byte_count() as u64) =>
             {
                 let result = attachment.submit_commit(epoch, commit);
@@ -251,10 +255,18 @@ async fn wait_for_admission(
             )
         }
         WriteOperation::Commit { epoch, commit, reservations } => {
-            // After the deadline the engine refuses the commit and gives the reason.
-            let deadline = header.arrival_time + server.settings.backpressure_timeout;
-            let capacity = attachment.wait_for_ingest_capacity(commit.get_byte_count() as u64);
-            let _ = timeout_at(deadline, capacity).await;
+            // Any other commit is a resend or a conflict, which adds nothing to the log.
+            if commit.previous_lsn == attachment.get_admitted_lsn() {
+                let timeout = server.settings.backpressure_timeout;
+                let deadline = (Instant::now() + timeout)
+                    .min(header.arrival_time + MAX_BACKPRESSURE_TIMEOUT_COUNT * timeout);
+                // After the deadline the engine refuses the commit and gives the reason.
+                let _ = timeout_at(deadline, async {
+                    attachment.wait_for_ingest_rate().await;
+                    attachment.wait_for_ingest_capacity(commit.get_byte_count() as u64).await;
+                })
+                .await;
+            }
             let submit = move || {
                 // The engine charges the commit from here on.
                 drop(reservations);

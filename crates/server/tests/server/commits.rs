@@ -134,3 +134,33 @@ async fn a_reservation_lasts_for_its_duration_of_at_most_60_seconds() {
         assert_eq!(reserve_commit(2, 1000).await, Ok(expected));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn sender_is_slowed_down_gradually_before_it_is_stopped() {
+    let node = TestServer::start_simulated(|settings| {
+        settings.storage.compaction.target_layer_bytes = 128 << 10;
+    })
+    .await;
+    let (id, other_id) = (node.create_database(1).await, node.create_database(1).await);
+    let (mut client, mut latencies) = (node.connect().await, Vec::new());
+    let failpoint = node.pause_at("flush.before_upload", id);
+    let mut measure_commit = async |id, lsn| {
+        let start_time = tokio::time::Instant::now();
+        client.call(create_commit(id, lsn, 1)).await.map(|_| start_time.elapsed())
+    };
+    while let Ok(latency) = measure_commit(id, latencies.len() as u64 + 2).await {
+        latencies.push(latency);
+    }
+    let normal_latency = latencies[..50].iter().max().unwrap();
+    let paced_latencies = Vec::from_iter(latencies.iter().filter(|it| *it > normal_latency));
+    assert!(paced_latencies.len() >= 10, "{latencies:?}");
+    assert!(
+        *paced_latencies[paced_latencies.len() - 1] > 10 * *paced_latencies[0],
+        "{latencies:?}"
+    );
+    assert!(measure_commit(other_id, 2).await.unwrap() <= *normal_latency);
+
+    failpoint.release();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert!(measure_commit(id, latencies.len() as u64 + 2).await.unwrap() <= *normal_latency);
+}

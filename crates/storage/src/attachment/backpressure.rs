@@ -1,9 +1,14 @@
 //! Decides whether a commit is admitted now, and accounts for its memory until it is flushed.
+//!
+//! A database has three backlogs, each with a limit at which its commits stop: its unflushed bytes, its
+//! share of the server's unflushed bytes, and its read depth. Before that, its sender is *paced*: the
+//! allowed rate falls continuously from infinity at [`PACING_START`] of a limit to zero at the limit. The
+//! backlog thus settles where that rate equals the rate of flushes or compactions, whatever that is.
 
 use std::time::Duration;
 
-use pagestore_scheduler::{Consumer, Overloaded, Permit, Resource, WorkClass};
-use tokio::time::timeout;
+use pagestore_scheduler::{Consumer, Overloaded, Permit, Resource, TokenBucket, WorkClass};
+use tokio::time::{sleep, timeout};
 
 use super::{Attachment, ingest::AdmissionState};
 use crate::{files::LayerStore, memory_pool::MemoryPool};
@@ -11,6 +16,10 @@ use crate::{files::LayerStore, memory_pool::MemoryPool};
 const MAX_QUEUED_ENTRY_COUNT: usize = 65_536;
 /// The longest that a waiting sender goes without checking for capacity.
 const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A sender whose flushes keep up has one open and one frozen layer, which is below this.
+const PACING_START: f64 = 2.0 / 3.0;
+/// A paced sender may use this much of its rate at once, because timers are no more precise.
+const PACING_BURST_DURATION: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(super) enum ThrottlingCause {
@@ -110,6 +119,37 @@ impl Attachment {
         }
     }
 
+    /// Returns how long the next commit must wait for the pacing and the database's ingest limit.
+    pub fn compute_ingest_delay(&self) -> Option<Duration> {
+        let limit_delay = self.limits.check_ingest_rate().err().map(|excess| excess.delay);
+        let mut admission = self.admission.lock();
+        let Some(bytes_per_s) = self.compute_pacing_rate(&admission.memory) else {
+            admission.pacer = TokenBucket::default();
+            return limit_delay;
+        };
+        limit_delay.max(admission.pacer.compute_delay(bytes_per_s, PACING_BURST_DURATION))
+    }
+
+    /// Waits until [`Self::compute_ingest_delay`] is `None`. The caller bounds the wait.
+    pub async fn wait_for_ingest_rate(&self) {
+        while let Some(delay) = self.compute_ingest_delay().filter(|_| self.is_active()) {
+            sleep(delay.clamp(Duration::from_millis(1), CAPACITY_POLL_INTERVAL)).await;
+        }
+    }
+
+    /// Returns the allowed bytes per second, or `None` if the sender is not paced.
+    fn compute_pacing_rate(&self, memory: &UnflushedMemory) -> Option<f64> {
+        let config = &self.store.config;
+        let max_bytes = config.get_max_unflushed_bytes_per_database() as f64;
+        let read_depth = self.maintenance.get_reducible_read_depth();
+        let backlog = (memory.get_byte_count() as f64 / max_bytes)
+            .max(memory.ordinary.compute_share_fraction())
+            .max(read_depth as f64 / config.compaction.get_max_read_depth() as f64);
+        let excess = ((backlog - PACING_START) / (1.0 - PACING_START)).min(0.99);
+        // Halfway to the limit, the sender may fill its whole memory once per second.
+        (excess > 0.0).then(|| max_bytes * (1.0 - excess) / excess)
+    }
+
     pub(super) fn find_throttling_cause(
         &self,
         admission: &AdmissionState,
@@ -119,6 +159,7 @@ impl Attachment {
         let max_database_bytes = self.store.config.get_max_unflushed_bytes_per_database();
         let resource =
             if is_large(pool, byte_count) { &pool.large_commits } else { &pool.unflushed };
+        let read_depth = self.maintenance.get_reducible_read_depth();
         if admission.is_paused {
             Some(ThrottlingCause::StreamedCommit)
         } else if memory.get_byte_count() >= max_database_bytes {
@@ -130,8 +171,8 @@ impl Attachment {
             is_large(pool, byte_count) || pool.unflushed.get_usage() >= reserve_bytes
         }) {
             Some(ThrottlingCause::LargeCommits(pool.unflushed.get_capacity()))
-        } else if self.maintenance.is_in_debt() {
-            Some(ThrottlingCause::Compaction(self.map.load().as_ref()?.get_read_depth()))
+        } else if read_depth >= self.store.config.compaction.get_max_read_depth() {
+            Some(ThrottlingCause::Compaction(read_depth))
         } else {
             (admission.count_queued_entries() >= MAX_QUEUED_ENTRY_COUNT)
                 .then_some(ThrottlingCause::Queue)

@@ -157,7 +157,7 @@ impl Attachment {
     }
 
     /// Makes an attach notice a manifest that has lost a branch id or a name version by going back.
-    async fn store_current_copy(&self, priority: Priority) -> Result<()> {
+    pub(super) async fn store_current_copy(&self, priority: Priority) -> Result<()> {
         self.store.store_manifest_copy(priority, &self.manifest.load_full().stored.manifest).await
     }
 

@@ -135,6 +135,8 @@ impl Attachment {
                 {
                     return stream.get_state();
                 }
+                self.check_size_limit(header.page_count)?;
+                self.limits.check_ingest_rate()?;
                 admission.end_stream();
                 admission.stream = Some(self.start_stream(id, epoch, header));
                 return Ok(StreamState::Open);
@@ -303,6 +305,7 @@ impl Attachment {
                     "the commit has at least {byte_count} record bytes; max_streamed_commit_bytes is {max_bytes}"
                 )));
             }
+            self.limits.charge_ingest(batch.0.len() as u64);
             let part = header.with_batches(vec![batch]);
             let record_count = part.validate_records(store.page_size).map_err(|error| {
                 ApiError::invalid_argument(format!("part {part_index}: {}", error.message))

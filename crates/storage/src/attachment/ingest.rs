@@ -20,6 +20,7 @@ use std::{
 
 use pagestore_commit_log::{DurabilityTicket, LogEntry, LogPayload};
 use pagestore_layers::{AppendOutcome, MemoryLayer};
+use pagestore_scheduler::TokenBucket;
 use pagestore_types::{ApiError, CommitInfo, Lsn, Timestamp, WriterEpochStart};
 use tokio::{sync::oneshot, task::yield_now, time::Instant};
 
@@ -87,6 +88,8 @@ pub(super) struct AdmissionState {
     pub writer_epochs: Arc<Vec<WriterEpochStart>>,
     /// Covers the queue and the memory layers.
     pub memory: UnflushedMemory,
+    /// Slows the sender down while flushes or compactions are behind.
+    pub pacer: TokenBucket,
     /// Nonempty exactly while the ingest task runs.
     queue: VecDeque<QueuedEntry>,
 }
@@ -103,6 +106,7 @@ impl AdmissionState {
             last_time: durable.commit.time,
             writer_epochs: durable.writer_epochs.clone(),
             memory: UnflushedMemory::new(store),
+            pacer: TokenBucket::default(),
             queue: VecDeque::new(),
         }
     }

@@ -9,7 +9,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -55,7 +55,8 @@ struct JobState {
 pub(super) struct MaintenanceState {
     /// Indexed by [`Job`].
     jobs: [JobState; 2],
-    is_in_debt: AtomicBool,
+    /// The read depth, or 0 if compaction cannot reduce it.
+    reducible_read_depth: AtomicUsize,
     /// The last compaction failed on a damaged object, so throttling commits cannot help it.
     is_blocked_by_damage: AtomicBool,
     /// The erasure period at the last check, or 0.
@@ -73,8 +74,8 @@ impl MaintenanceState {
         state
     }
 
-    pub fn is_in_debt(&self) -> bool {
-        self.is_in_debt.load(Ordering::Relaxed)
+    pub fn get_reducible_read_depth(&self) -> usize {
+        self.reducible_read_depth.load(Ordering::Relaxed)
     }
 
     fn get_job(&self, job: Job) -> &JobState {
@@ -136,10 +137,14 @@ impl Attachment {
 
     pub(super) fn update_read_depth(&self) {
         let config = &self.store.config;
-        let is_in_debt = config.max_concurrent_compactions > 0
+        let Some(map) = self.map.load_full() else { return };
+        let read_depth = map.get_read_depth();
+        let is_reducible = config.max_concurrent_compactions > 0
             && !self.maintenance.is_blocked_by_damage.load(Ordering::Relaxed)
-            && self.map.load().as_ref().is_some_and(|map| config.compaction.is_in_debt(map));
-        self.maintenance.is_in_debt.store(is_in_debt, Ordering::Relaxed);
+            && (read_depth < config.compaction.get_max_read_depth()
+                || config.compaction.is_in_debt(&map));
+        let read_depth = if is_reducible { read_depth } else { 0 };
+        self.maintenance.reducible_read_depth.store(read_depth, Ordering::Relaxed);
     }
 
     /// Starts the jobs that have anything to do.

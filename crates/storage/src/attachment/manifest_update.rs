@@ -62,6 +62,7 @@ impl Attachment {
         if manifest == current.stored.manifest {
             return Ok(());
         }
+        self.record_usage(&mut manifest);
         store.objects.lock().has_unfinished_update = true;
         self.store_layer_lists(priority, &new_lists).await?;
 

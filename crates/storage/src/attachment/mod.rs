@@ -18,6 +18,7 @@ mod diagnostics;
 mod flush;
 mod garbage_collection;
 mod ingest;
+mod limits;
 mod lsn_waiters;
 mod maintenance;
 mod manifest_update;
@@ -27,6 +28,7 @@ mod services;
 mod shutdown;
 mod stream_memory;
 mod tasks;
+mod usage;
 mod versions;
 mod writer;
 
@@ -40,7 +42,9 @@ pub(crate) use garbage_collection::expire_whole_files;
 pub use ingest::CommitTicket;
 pub(crate) use manifest_update::{CommittedManifest, get_coverage};
 use pagestore_lifecycle::TaskScope;
-use pagestore_types::{ApiError, CommitInfo, DatabaseId, Lsn, PageSize, WriterEpochStart};
+use pagestore_types::{
+    ApiError, CommitInfo, DatabaseId, Lsn, PageSize, UsageCounters, WriterEpochStart,
+};
 use parking_lot::Mutex;
 pub(crate) use services::AttachmentServices;
 pub(crate) use shutdown::ShutdownMode;
@@ -101,7 +105,14 @@ pub struct Attachment {
     read_count: Counter,
     /// The value of `read_count` at the last sample of the read rate.
     sampled_read_count: AtomicU64,
+    /// Unlike `read_count`, it excludes the lookups of reads that were repeated or refused.
+    served_page_count: Counter,
     ingested_bytes: Counter,
+    /// The usage of earlier attachments.
+    initial_usage: UsageCounters,
+    /// For how long the usage that no manifest has is known to have been large.
+    unsaved_usage_age_ms: AtomicU64,
+    limits: limits::LimitState,
 }
 
 impl Attachment {
@@ -124,7 +135,10 @@ impl Attachment {
             flush: store.scope.create_child(),
         };
         services.active_count.fetch_add(1, Ordering::Relaxed);
-        Arc::new(Self {
+        let attachment = Arc::new(Self {
+            initial_usage: manifest.usage,
+            unsaved_usage_age_ms: AtomicU64::new(0),
+            limits: Default::default(),
             services,
             scopes,
             lsn_waiters: Default::default(),
@@ -144,9 +158,12 @@ impl Attachment {
             shutdown: OnceLock::new(),
             last_error: Mutex::new(None),
             read_count: Counter::default(),
+            served_page_count: Counter::default(),
             ingested_bytes: Counter::default(),
             store,
-        })
+        });
+        attachment.refresh_limits();
+        attachment
     }
 
     pub fn get_id(&self) -> DatabaseId {

@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeMap, sync::atomic::AtomicU64};
 
+use arc_swap::ArcSwap;
 use pagestore_commit_log::CommitLog;
 use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
-use pagestore_types::DatabaseId;
+use pagestore_types::{DatabaseId, DatabaseLimits};
 use parking_lot::Mutex;
 
 use super::panic_backoff::PanicBackoffs;
@@ -19,6 +20,7 @@ pub(crate) struct AttachmentServices {
     pub log: CommitLog,
     pub active_count: AtomicU64,
     pub failures: Failures,
+    pub default_limits: ArcSwap<DatabaseLimits>,
     pub(super) compactions: Resource,
     pub(super) releases: Resource,
     foreground_handovers: Resource,
@@ -40,6 +42,7 @@ impl AttachmentServices {
             log,
             active_count: AtomicU64::new(0),
             failures: Failures::default(),
+            default_limits: ArcSwap::default(),
             compactions: scheduler
                 .create_resource("compactions", config.max_concurrent_compactions.max(1) as u64),
             releases: scheduler.create_resource("releases", MAX_CONCURRENT_RELEASES),

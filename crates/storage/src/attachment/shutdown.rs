@@ -319,6 +319,7 @@ impl Attachment {
             };
             let mut manifest = current.manifest.clone();
             manifest.ownership = Ownership::Released { successor: successor.clone() };
+            self.record_usage(&mut manifest);
             // The CAS of a streamed commit may have landed without having been published here.
             if frozen.commit.lsn > start_lsn {
                 manifest.flushed = frozen.commit;

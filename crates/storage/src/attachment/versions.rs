@@ -76,6 +76,7 @@ impl Attachment {
             durable_lsn: durable.commit.lsn,
             oldest_lsn: manifest.oldest_lsn.min(durable.commit.lsn),
             retention_s: manifest.retention_s,
+            limits: self.get_limits(),
             branch_point: manifest.branch_point,
             name_version: manifest.name_version,
             writer_epoch: durable.get_writer_epoch(),

@@ -273,6 +273,8 @@ impl Attachment {
                 Commit { batches: Vec::new(), ..commit },
             );
         }
+        self.check_size_limit(commit.page_count)?;
+        self.limits.check_ingest_rate()?;
         let charge = match self.find_throttling_cause(&admission, byte_count) {
             Some(cause) => Err(cause.to_string()),
             None => admission
@@ -285,6 +287,8 @@ impl Attachment {
             store.memory.pressure.notify_one();
             return Err(ApiError::throttled(cause).with_retry_after_ms(THROTTLED_RETRY_AFTER_MS));
         }
+        admission.pacer.charge_cost(byte_count);
+        self.limits.charge_ingest(byte_count);
         let time = admission.last_time.max(wall_time);
         admission.last_lsn = commit.lsn;
         admission.last_time = time;

@@ -90,6 +90,8 @@ async fn check_attachments(engine: &StorageEngine) {
     let (mut layer_count, mut read_depth) = (0, 0);
     let check = |attachment: &Arc<Attachment>| {
         attachment.check_maintenance();
+        attachment.refresh_limits();
+        attachment.check_unsaved_usage(SCAN_INTERVAL);
         attachment.sample_read_rate(SCAN_INTERVAL);
         if let Ok(map) = attachment.load_map() {
             layer_count += map.iter_files().len() as u64;

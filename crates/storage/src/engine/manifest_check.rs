@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, BucketError, ListedObject};
 use pagestore_layers::{LayerIdentity, find_last_commit_lsn};
-use pagestore_manifest::{Manifest, ObjectName, get_manifest_key, parse_copy_version};
+use pagestore_manifest::{
+    Manifest, ObjectName, RESTORED_GENERATION, get_manifest_key, parse_copy_version,
+};
 use pagestore_types::ApiError;
 
 use super::takeover::AttemptError;
@@ -40,7 +42,7 @@ pub(super) async fn check_manifest_is_current(
     let mut candidates: Vec<_> = (objects.into_iter())
         .filter(|object| object.key.ends_with(".delta") || object.key.ends_with(".image"))
         .filter_map(|object| Some((ObjectName::parse(&object.key)?, object)))
-        .filter(|(name, _)| !name.is_provisional())
+        .filter(|(name, _)| !name.is_provisional() && name.generation != RESTORED_GENERATION)
         .filter(|(name, _)| name.generation >= manifest.generation && !listed_names.contains(name))
         .collect();
     if !manifest.branch_ids.is_empty() {

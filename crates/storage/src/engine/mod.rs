@@ -29,7 +29,7 @@ use pagestore_commit_log::{CommitLog, LogRecovery};
 use pagestore_lifecycle::{Gate, TaskScope};
 use pagestore_platform::{Disk, Environment, Executor};
 use pagestore_scheduler::{Consumer, Resource, Scheduler, WorkClass};
-use pagestore_types::{ApiError, DatabaseId, ServerAddress};
+use pagestore_types::{ApiError, DatabaseId, DatabaseLimits, ServerAddress};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -184,6 +184,13 @@ impl StorageEngine {
 
     pub fn get_scheduler(&self) -> &Scheduler {
         &self.scheduler
+    }
+
+    /// Sets the limits of the databases that have none of their own. They apply within a second.
+    pub fn set_default_limits(&self, limits: DatabaseLimits) {
+        if **self.attachments.default_limits.load() != limits {
+            self.attachments.default_limits.store(Arc::new(limits));
+        }
     }
 
     /// Sets whether this is known to be the only process with its server id, which is the default.

@@ -1,0 +1,147 @@
+//! Enforces the limits that an operator has set for a database, or else for the cluster.
+//!
+//! The limits in force are a copy, which [`Attachment::refresh_limits`] replaces after either source
+//! has changed. A read of a database without a read limit costs one load of a flag.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use pagestore_scheduler::TokenBucket;
+use pagestore_types::{ApiError, DatabaseLimits, DatabaseSettings, envelope::FormatLevel};
+use parking_lot::Mutex;
+
+use super::Attachment;
+use crate::{Result, files::FLUSH_TASK, process::Priority};
+
+/// A database that was idle may use this much of its rate at once.
+const BURST_DURATION: Duration = Duration::from_secs(1);
+/// A client that is told to wait no longer than this notices a raised limit soon.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct LimitState {
+    has_read_limit: AtomicBool,
+    enforced: Mutex<EnforcedLimits>,
+}
+
+#[derive(Default)]
+struct EnforcedLimits {
+    limits: DatabaseLimits,
+    reads: TokenBucket,
+    ingest: TokenBucket,
+}
+
+/// A rate limit that has been used up.
+pub(super) struct RateExcess {
+    limit_name: &'static str,
+    limit: u64,
+    pub delay: Duration,
+}
+
+impl From<RateExcess> for ApiError {
+    fn from(RateExcess { limit_name, limit, delay }: RateExcess) -> Self {
+        Self::throttled(format!("the database has reached its limit {limit_name} {limit}"))
+            .with_retry_after_ms(delay.min(MAX_RETRY_DELAY).as_millis() as u32 + 1)
+    }
+}
+
+fn check_rate(
+    bucket: &mut TokenBucket,
+    limit_name: &'static str,
+    limit: Option<u64>,
+) -> Result<(), RateExcess> {
+    let Some(limit) = limit else { return Ok(()) };
+    let delay = bucket.compute_delay(limit as f64, BURST_DURATION);
+    delay.map_or(Ok(()), |delay| Err(RateExcess { limit_name, limit, delay }))
+}
+
+impl LimitState {
+    pub fn check_ingest_rate(&self) -> Result<(), RateExcess> {
+        let EnforcedLimits { limits, ingest, .. } = &mut *self.enforced.lock();
+        check_rate(ingest, "max_ingest_bytes_per_s", limits.max_ingest_bytes_per_s)
+    }
+
+    /// A commit is never split, so a large one is admitted whole and delays those after it.
+    pub fn charge_ingest(&self, byte_count: u64) {
+        let mut enforced = self.enforced.lock();
+        if enforced.limits.max_ingest_bytes_per_s.is_some() {
+            enforced.ingest.charge_cost(byte_count);
+        }
+    }
+}
+
+impl Attachment {
+    pub fn get_settings(&self) -> DatabaseSettings {
+        self.manifest.load().stored.manifest.settings
+    }
+
+    /// Stores new settings in the manifest.
+    pub async fn change_settings(
+        self: &Arc<Self>,
+        change: impl FnOnce(&mut DatabaseSettings) + Send + 'static,
+    ) -> Result<()> {
+        self.ensure_active()?;
+        if self.store.get_format_level() < FormatLevel::V2 {
+            return Err(ApiError::invalid_argument(
+                "the setting needs format level 2; run `pagestore cluster finalize` first",
+            ));
+        }
+        self.update_settings(move |manifest| {
+            change(&mut manifest.settings);
+            Ok(())
+        })
+        .await?;
+        self.refresh_limits();
+        let attachment = self.clone();
+        let copy = async move { attachment.store_current_copy(Priority::Foreground).await };
+        self.run_task(&self.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy).await
+    }
+
+    /// Returns the limits in force.
+    pub fn get_limits(&self) -> DatabaseLimits {
+        self.limits.enforced.lock().limits
+    }
+
+    pub(crate) fn refresh_limits(&self) {
+        let mut enforced = self.limits.enforced.lock();
+        let limits =
+            self.get_settings().limits.with_defaults(**self.services.default_limits.load());
+        if std::mem::replace(&mut enforced.limits, limits) != limits {
+            self.limits.has_read_limit.store(limits.max_reads_per_s.is_some(), Relaxed);
+        }
+    }
+
+    /// Charges a client's request for `page_count` pages against `max_reads_per_s`, or refuses it.
+    #[inline]
+    pub fn charge_reads(&self, page_count: usize) -> Result<()> {
+        if !self.limits.has_read_limit.load(Relaxed) {
+            return Ok(());
+        }
+        let EnforcedLimits { limits, reads, .. } = &mut *self.limits.enforced.lock();
+        check_rate(reads, "max_reads_per_s", limits.max_reads_per_s)?;
+        reads.charge_cost(page_count as u64);
+        Ok(())
+    }
+
+    /// Refuses a commit that grows the database to `page_count` pages, if those exceed `max_size_bytes`.
+    pub(super) fn check_size_limit(&self, page_count: u64) -> Result<()> {
+        let page_size = u64::from(self.get_page_size());
+        match self.get_limits().max_size_bytes {
+            Some(max_size_bytes)
+                if page_count
+                    > (max_size_bytes / page_size).max(self.durable.borrow().commit.page_count) =>
+            {
+                Err(ApiError::too_large(format!(
+                    "page_count {page_count} at page_size {page_size} exceeds the database's limit \
+                     max_size_bytes {max_size_bytes}"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+}

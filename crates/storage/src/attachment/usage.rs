@@ -1,0 +1,86 @@
+//! Counts what a database has used since its creation.
+//!
+//! The totals are those of the manifest at the attach plus the counters of this attachment. Every
+//! manifest write stores them, so a move loses nothing that was counted before its release, and a crash
+//! loses what followed the last write. Nothing is ever counted twice.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use pagestore_manifest::Manifest;
+use pagestore_types::{DatabaseUsage, UsageCounters, envelope::FormatLevel};
+
+use super::Attachment;
+use crate::process::Priority;
+
+/// Usage gets a manifest write of its own once it has exceeded one of these for [`SAVE_DELAY`]. Less
+/// usage costs less than that write.
+const MAX_UNSAVED_USAGE: UsageCounters =
+    UsageCounters { read_count: 10_000, ingested_bytes: 1 << 20 };
+const SAVE_DELAY: Duration = Duration::from_secs(300);
+
+impl Attachment {
+    /// Counts pages that are sent to a client.
+    #[inline]
+    pub fn count_served_pages(&self, page_count: usize) {
+        self.served_page_count.add(page_count as u64);
+    }
+
+    fn get_usage_counters(&self) -> UsageCounters {
+        UsageCounters {
+            read_count: self.initial_usage.read_count + self.served_page_count.get(),
+            ingested_bytes: self.initial_usage.ingested_bytes + self.ingested_bytes.get(),
+        }
+    }
+
+    /// Returns `None` after the shutdown.
+    pub fn get_usage(&self) -> Option<DatabaseUsage> {
+        let map = self.map.load_full()?;
+        let own_layers = map.iter_files().filter(|layer| layer.descriptor.origin.is_none());
+        let file_bytes: u64 = own_layers.map(|layer| layer.descriptor.byte_count).sum();
+        let log_bytes: u64 =
+            map.memory_layers.iter().map(|layer| layer.lock_content().get_byte_count()).sum();
+        Some(DatabaseUsage::new(file_bytes + log_bytes, self.get_usage_counters()))
+    }
+
+    /// Adds the usage to a manifest that is about to be stored.
+    pub(super) fn record_usage(&self, manifest: &mut Manifest) {
+        if self.store.get_format_level() >= FormatLevel::V2 {
+            manifest.usage = self.get_usage_counters();
+        }
+        self.unsaved_usage_age_ms.store(0, Relaxed);
+    }
+
+    /// Stores the usage if that is due. `interval` is the time since the last call.
+    pub(crate) fn check_unsaved_usage(self: &Arc<Self>, interval: Duration) {
+        let (saved, current) =
+            (self.manifest.load().stored.manifest.usage, self.get_usage_counters());
+        if current.read_count < saved.read_count + MAX_UNSAVED_USAGE.read_count
+            && current.ingested_bytes < saved.ingested_bytes + MAX_UNSAVED_USAGE.ingested_bytes
+        {
+            return;
+        }
+        let age_ms = self.unsaved_usage_age_ms.fetch_add(interval.as_millis() as u64, Relaxed);
+        if Duration::from_millis(age_ms) + interval >= SAVE_DELAY {
+            self.unsaved_usage_age_ms.store(0, Relaxed);
+            let attachment = self.clone();
+            self.spawn_task(&self.scopes.flush, Priority::Compaction, "usage", async move {
+                let record_usage = |manifest: &mut Manifest| {
+                    attachment.record_usage(manifest);
+                    Ok(())
+                };
+                let update = attachment.update_manifest(
+                    Priority::Compaction,
+                    Vec::new(),
+                    Vec::new(),
+                    record_usage,
+                );
+                if let Err(error) = update.await {
+                    attachment.record_background_error("usage update", &error);
+                }
+            });
+        }
+    }
+}
