@@ -183,10 +183,7 @@ impl Reservations {
             queue.waiters.push_back((request.holder_id, signal.clone()));
             Ok(())
         })??;
-        let _waiter = self.update_on_drop(database_id, |queue| {
-            queue.waiters.retain(|(_, other)| !Arc::ptr_eq(other, &signal));
-            queue.wake_first_waiter();
-        });
+        let _waiter = self.update_on_drop(database_id, |queue| queue.remove_waiter(&signal));
         let mut pending_epoch = None;
         loop {
             let (is_holder, position, holder) = self.update_open_queue(database_id, |queue| {

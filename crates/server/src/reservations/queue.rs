@@ -90,6 +90,14 @@ impl Queue {
         self.waiters.iter().position(|(_, other)| Arc::ptr_eq(other, signal))
     }
 
+    pub fn remove_waiter(&mut self, signal: &Arc<Notify>) {
+        let Some(index) = self.find_waiter(signal) else { return };
+        self.waiters.remove(index);
+        if index == 0 {
+            self.wake_first_waiter();
+        }
+    }
+
     pub fn wake_first_waiter(&self) {
         if let Some((_, signal)) = self.waiters.front() {
             signal.notify_one();
