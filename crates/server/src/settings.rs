@@ -83,7 +83,8 @@ impl ServerSettings {
             reserve_reactor_count: 0,
             enable_failpoints: false,
             log: LogConfig {
-                max_tail_bytes: memory_bytes / 16,
+                // A commit takes slightly more memory in the tail than in its layer.
+                max_tail_bytes: storage.get_max_outage_bytes() / 5 * 3,
                 checkpoint_tail_bytes: log
                     .checkpoint_tail_bytes
                     .min(memory_bytes / CHECKPOINT_MEMORY_DIVISOR),

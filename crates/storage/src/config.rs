@@ -95,6 +95,11 @@ impl StorageConfig {
         self.max_commit_bytes / 3 * 4
     }
 
+    /// Returns the memory for the commits of a store outage. Each is in the log's tail and in a layer.
+    pub fn get_max_outage_bytes(&self) -> u64 {
+        self.shared_memory_bytes / 3 * 2
+    }
+
     /// Returns the size at which an open layer is frozen. It is below the throttling limit, so a
     /// throttled database always has a flush to wait for.
     pub(crate) fn get_max_open_bytes_per_database(&self) -> u64 {

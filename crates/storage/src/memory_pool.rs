@@ -2,7 +2,7 @@
 //!
 //! Each use is a resource of its own, so that a flush never waits for the memory that it will free.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler};
 use tokio::sync::Notify;
@@ -18,6 +18,8 @@ pub(crate) struct MemoryPool {
     pub unflushed: Resource,
     /// Commits that are arriving in parts, or are too large for `unflushed`.
     pub large_commits: Resource,
+    /// The commit log's untrimmed segments, and the small commits of a store outage.
+    pub log_tail: Resource,
     /// Layer files that are being built and uploaded.
     pub file_buffers: Resource,
     /// Layer files that have not been written to the local disk yet.
@@ -32,6 +34,7 @@ pub(crate) struct MemoryPool {
     pub admitted_large_commits: Resource,
     /// How often a streamed commit has been refused memory.
     pub stream_refusal_count: AtomicU64,
+    has_store_outage: AtomicBool,
     withheld_bytes: AtomicU64,
     peak_borrowed_bytes: AtomicU64,
 }
@@ -56,6 +59,8 @@ impl MemoryPool {
                 "replay_bytes",
                 (shared_memory_bytes / 6).max(file_buffer_bytes),
             ),
+            log_tail: create_resource("log_tail_bytes", config.get_max_outage_bytes()),
+            has_store_outage: AtomicBool::new(false),
             pressure: Notify::new(),
             flushed: Notify::new(),
             admitted_large_commits: Resource::new(
@@ -83,10 +88,38 @@ impl MemoryPool {
         (self.admitted_large_commits.get_usage() > budget_bytes).then_some(budget_bytes / 8)
     }
 
+    /// Returns whether log servers make commits durable while object storage accepts no writes.
+    pub fn has_store_outage(&self) -> bool {
+        self.has_store_outage.load(Relaxed)
+    }
+
+    pub fn set_store_outage(&self, has_outage: bool) {
+        if self.has_store_outage.swap(has_outage, Relaxed) != has_outage {
+            tracing::info!(has_outage, "the availability of object storage has changed");
+        }
+    }
+
+    /// Large commits and an outage may each take most of the pool, so each gets only what the other leaves.
+    pub fn divide_commit_memory(&self, config: &StorageConfig) {
+        let large_commit_bytes = config.get_large_commit_bytes();
+        let total_bytes = config.get_max_outage_bytes().max(large_commit_bytes);
+        let get_rest = |other: &Resource| total_bytes.saturating_sub(other.get_usage());
+        self.log_tail.set_capacity(get_rest(&self.large_commits));
+        self.large_commits.set_capacity(get_rest(&self.log_tail).min(large_commit_bytes));
+    }
+
     pub fn get_borrowed_bytes(&self) -> u64 {
-        let Self { unflushed, large_commits, file_buffers, new_files, downloads, replays, .. } =
-            self;
-        [unflushed, large_commits, file_buffers, new_files, downloads, replays]
+        let Self {
+            unflushed,
+            large_commits,
+            log_tail,
+            file_buffers,
+            new_files,
+            downloads,
+            replays,
+            ..
+        } = self;
+        [unflushed, large_commits, log_tail, file_buffers, new_files, downloads, replays]
             .into_iter()
             .map(Resource::get_usage)
             .sum()

@@ -8,7 +8,7 @@ use std::{
 };
 
 use pagestore_bucket::{Bucket, BucketConfig};
-use pagestore_client::{Database, LogServerState, Lsn, Operation, RecordBatchBuilder};
+use pagestore_client::{Database, LogServerState, Lsn, Operation, RecordBatchBuilder, Writer};
 use pagestore_fault_runner::{
     kill_simultaneously,
     observation::{connect_to_object_server, list_paths, list_unsealed_headers},
@@ -184,6 +184,43 @@ async fn small_commits_and_statuses_continue_through_a_store_outage_beside_a_bul
     timeout(HANG_TIMEOUT, bulk_commits).await.unwrap().unwrap();
     assert_recovered(&database, lsn).await;
     assert_eq!(cluster.client.list_servers().await.unwrap()[0].log_id, log_id);
+}
+
+#[tokio::test]
+async fn small_commits_exceed_the_flush_budget_in_an_outage_although_bulk_senders_fill_it() {
+    // The server has 9 MiB for unflushed commits, and the small ones below have 12 MiB.
+    let (cluster, _) =
+        start_cluster(3, |config| config.servers[0].memory_bytes = Some(128 << 20)).await;
+    let mut writers = Vec::new();
+    for index in 0..40 {
+        let database = cluster.create_database(&format!("database-{index}")).await;
+        writers.push(database.open_writer().await.unwrap());
+    }
+    let submit_commit = |writer: &Writer, lsn, byte_count: usize| {
+        let mut builder = RecordBatchBuilder::default();
+        for page in 0..(byte_count / PAGE_SIZE) as u64 {
+            builder.push(page, Operation::Image { data: &[1; PAGE_SIZE] });
+        }
+        drop(writer.submit(Lsn(lsn), 4096, builder.finish()).unwrap());
+    };
+    let wait_until_durable = async |writers: &[Writer], lsn| {
+        for writer in writers {
+            timeout(HANG_TIMEOUT, writer.wait_until_durable(Lsn(lsn))).await.unwrap().unwrap();
+        }
+    };
+    let object_server = connect_to_object_server(&cluster.processes);
+    object_server.set_outage(true).await.unwrap();
+    let (bulk_writers, small_writers) = writers.split_at(8);
+    for lsn in 1..=4 {
+        bulk_writers.iter().for_each(|writer| submit_commit(writer, lsn, 600 << 10));
+    }
+    for lsn in 1..=48 {
+        small_writers.iter().for_each(|writer| submit_commit(writer, lsn, 8 << 10));
+        wait_until_durable(small_writers, lsn).await;
+    }
+    assert!(bulk_writers.iter().all(|writer| writer.get_durable_lsn() == Lsn(0)));
+    object_server.set_outage(false).await.unwrap();
+    wait_until_durable(bulk_writers, 4).await;
 }
 
 #[tokio::test]

@@ -14,10 +14,16 @@ use super::{Attachment, ingest::AdmissionState};
 use crate::{files::LayerStore, memory_pool::MemoryPool};
 
 const MAX_QUEUED_ENTRY_COUNT: usize = 65_536;
+/// A database is charged a quarter more than it uses, up to this. Most small commits then need no
+/// lock that other databases share.
+const MAX_PREPAID_BYTES: u64 = 32 << 10;
+/// During a store outage, a database with more than this waiting to become durable is a bulk sender.
+const MAX_OUTAGE_BACKLOG_BYTES: u64 = 512 << 10;
 /// The longest that a waiting sender goes without checking for capacity.
 const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A sender whose flushes keep up has one open and one frozen layer, which is below this.
 const PACING_START: f64 = 2.0 / 3.0;
+const PACING_MIN_BYTES: u64 = 256 << 10;
 /// A paced sender may use this much of its rate at once, because timers are no more precise.
 const PACING_BURST_DURATION: Duration = Duration::from_millis(5);
 
@@ -44,6 +50,12 @@ pub(super) struct UnflushedMemory {
     large: Permit,
     /// Has the cost of `large`.
     admitted_large: Permit,
+    /// The small commits of a store outage, which no flush can free.
+    outage: Permit,
+    /// The part of `ordinary` that no commit uses yet.
+    prepaid_bytes: u64,
+    /// The charges of the commits that have not been applied.
+    queued_bytes: u64,
 }
 
 fn is_large(pool: &MemoryPool, byte_count: u64) -> bool {
@@ -61,43 +73,118 @@ fn acquire_memory(
 impl UnflushedMemory {
     pub fn new(store: &LayerStore) -> Self {
         let consumer = Consumer::new(WorkClass::Commit, store.database_id);
-        let MemoryPool { unflushed, large_commits, admitted_large_commits, .. } = &store.memory;
+        let MemoryPool { unflushed, large_commits, admitted_large_commits, log_tail, .. } =
+            &store.memory;
         Self {
             ordinary: unflushed.force_acquire(consumer, 0),
             large: large_commits.force_acquire(consumer, 0),
+            outage: log_tail.force_acquire(consumer, 0),
+            prepaid_bytes: 0,
+            queued_bytes: 0,
             admitted_large: admitted_large_commits.force_acquire(consumer, 0),
         }
     }
 
     pub fn get_byte_count(&self) -> u64 {
-        self.ordinary.get_cost() + self.large.get_cost()
+        self.get_budgeted_bytes() + self.outage.get_cost()
     }
 
-    /// Charges a commit that needs at most `byte_count` bytes.
-    pub fn charge_commit(&mut self, pool: &MemoryPool, byte_count: u64) -> Result<(), Overloaded> {
-        if is_large(pool, byte_count) {
+    /// Returns what counts against the limit for one database.
+    fn get_budgeted_bytes(&self) -> u64 {
+        self.ordinary.get_cost() - self.prepaid_bytes + self.large.get_cost()
+    }
+
+    fn uses_outage_memory(&self, pool: &MemoryPool, byte_count: u64) -> bool {
+        pool.has_store_outage() && self.queued_bytes + byte_count <= MAX_OUTAGE_BACKLOG_BYTES
+    }
+
+    /// Returns why there is no memory for a commit of `byte_count` bytes.
+    fn find_shortage(&self, store: &LayerStore, byte_count: u64) -> Option<ThrottlingCause> {
+        let (pool, max_database_bytes) =
+            (&store.memory, store.config.get_max_unflushed_bytes_per_database());
+        let uses_outage_memory = self.uses_outage_memory(pool, byte_count);
+        let resource = if uses_outage_memory {
+            &pool.log_tail
+        } else if self.get_budgeted_bytes() >= max_database_bytes {
+            return Some(ThrottlingCause::Flushes(max_database_bytes));
+        } else if byte_count < self.prepaid_bytes {
+            return None;
+        } else if is_large(pool, byte_count) {
+            &pool.large_commits
+        } else {
+            &pool.unflushed
+        };
+        if resource.try_acquire(self.ordinary.get_consumer(), byte_count.max(1)).is_none() {
+            return Some(ThrottlingCause::Memory(resource.get_capacity()));
+        }
+        let reserve_bytes = pool.get_small_commit_reserve().filter(|_| !uses_outage_memory)?;
+        (is_large(pool, byte_count) || pool.unflushed.get_usage() >= reserve_bytes)
+            .then(|| ThrottlingCause::LargeCommits(pool.unflushed.get_capacity()))
+    }
+
+    /// Charges a commit of `byte_count` bytes that needs at most `peak_bytes` of memory.
+    pub fn charge_commit(
+        &mut self,
+        pool: &MemoryPool,
+        byte_count: u64,
+        peak_bytes: u64,
+    ) -> Result<(), Overloaded> {
+        if peak_bytes <= self.prepaid_bytes {
+            self.prepaid_bytes -= peak_bytes;
+        } else if self.uses_outage_memory(pool, byte_count) {
+            self.outage.set_cost(self.outage.get_cost() + peak_bytes);
+        } else if is_large(pool, peak_bytes) {
             self.large.merge(acquire_memory(
                 &pool.large_commits,
                 self.large.get_consumer(),
-                byte_count,
+                peak_bytes,
             )?);
             self.admitted_large.set_cost(self.large.get_cost());
             pool.pressure.notify_one();
         } else {
-            self.ordinary.set_cost(self.ordinary.get_cost() + byte_count);
+            let missing_bytes = peak_bytes - std::mem::take(&mut self.prepaid_bytes);
+            let prepaid_bytes = (self.ordinary.get_cost() / 4).min(MAX_PREPAID_BYTES / 2);
+            match pool
+                .unflushed
+                .try_acquire(self.ordinary.get_consumer(), missing_bytes + prepaid_bytes)
+            {
+                Some(permit) => {
+                    self.ordinary.merge(permit);
+                    self.prepaid_bytes = prepaid_bytes;
+                }
+                None => self.ordinary.set_cost(self.ordinary.get_cost() + missing_bytes),
+            }
         }
+        self.queued_bytes += peak_bytes;
         Ok(())
     }
 
-    /// Replaces a charge of `old_bytes` by one of `new_bytes`.
-    pub fn replace_charge(&mut self, old_bytes: u64, new_bytes: u64) {
-        let large_bytes = self.large.split_off(old_bytes.saturating_sub(new_bytes)).get_cost();
-        if large_bytes > 0 {
-            self.admitted_large.set_cost(self.large.get_cost());
+    /// Replaces the charge of a commit that has been applied by what it really uses.
+    pub fn settle_commit(&mut self, charged_bytes: u64, used_bytes: u64) {
+        self.queued_bytes -= charged_bytes;
+        let max_prepaid_bytes = (self.ordinary.get_cost() / 4).min(MAX_PREPAID_BYTES);
+        let is_ordinary = self.large.get_cost() + self.outage.get_cost() == 0;
+        match charged_bytes.checked_sub(used_bytes) {
+            Some(excess_bytes)
+                if is_ordinary && self.prepaid_bytes + excess_bytes <= max_prepaid_bytes =>
+            {
+                self.prepaid_bytes += excess_bytes;
+            }
+            Some(excess_bytes) => self.release_bytes(excess_bytes),
+            None => self.ordinary.set_cost(self.ordinary.get_cost() + used_bytes - charged_bytes),
         }
-        self.ordinary.set_cost(
-            (self.ordinary.get_cost() + large_bytes + new_bytes).saturating_sub(old_bytes),
-        );
+    }
+
+    /// Releases `byte_count` bytes, and what is prepaid.
+    pub fn release_bytes(&mut self, mut byte_count: u64) {
+        for permit in [&mut self.large, &mut self.outage] {
+            let released_bytes = byte_count.min(permit.get_cost());
+            permit.set_cost(permit.get_cost() - released_bytes);
+            byte_count -= released_bytes;
+        }
+        self.admitted_large.set_cost(self.large.get_cost());
+        let used_bytes = self.ordinary.get_cost() - std::mem::take(&mut self.prepaid_bytes);
+        self.ordinary.set_cost(used_bytes.saturating_sub(byte_count));
     }
 }
 
@@ -142,8 +229,15 @@ impl Attachment {
         let config = &self.store.config;
         let max_bytes = config.get_max_unflushed_bytes_per_database() as f64;
         let read_depth = self.maintenance.get_reducible_read_depth();
-        let backlog = (memory.get_byte_count() as f64 / max_bytes)
-            .max(memory.ordinary.compute_share_fraction())
+        if memory.uses_outage_memory(&self.store.memory, 0) {
+            return None;
+        }
+        let byte_count = memory.get_budgeted_bytes();
+        // Pacing a database with so little would free nothing, and its share takes a lock to compute.
+        let is_light =
+            byte_count < PACING_MIN_BYTES.min(config.get_max_unflushed_bytes_per_database() / 64);
+        let backlog = (byte_count as f64 / max_bytes)
+            .max(if is_light { 0.0 } else { memory.ordinary.compute_share_fraction() })
             .max(read_depth as f64 / config.compaction.get_max_read_depth() as f64);
         let excess = ((backlog - PACING_START) / (1.0 - PACING_START)).min(0.99);
         // Halfway to the limit, the sender may fill its whole memory once per second.
@@ -155,22 +249,11 @@ impl Attachment {
         admission: &AdmissionState,
         byte_count: u64,
     ) -> Option<ThrottlingCause> {
-        let (pool, memory) = (&self.store.memory, &admission.memory);
-        let max_database_bytes = self.store.config.get_max_unflushed_bytes_per_database();
-        let resource =
-            if is_large(pool, byte_count) { &pool.large_commits } else { &pool.unflushed };
         let read_depth = self.maintenance.get_reducible_read_depth();
         if admission.is_paused {
             Some(ThrottlingCause::StreamedCommit)
-        } else if memory.get_byte_count() >= max_database_bytes {
-            Some(ThrottlingCause::Flushes(max_database_bytes))
-        } else if resource.try_acquire(memory.ordinary.get_consumer(), byte_count.max(1)).is_none()
-        {
-            Some(ThrottlingCause::Memory(resource.get_capacity()))
-        } else if pool.get_small_commit_reserve().is_some_and(|reserve_bytes| {
-            is_large(pool, byte_count) || pool.unflushed.get_usage() >= reserve_bytes
-        }) {
-            Some(ThrottlingCause::LargeCommits(pool.unflushed.get_capacity()))
+        } else if let Some(cause) = admission.memory.find_shortage(&self.store, byte_count) {
+            Some(cause)
         } else if read_depth >= self.store.config.compaction.get_max_read_depth() {
             Some(ThrottlingCause::Compaction(read_depth))
         } else {

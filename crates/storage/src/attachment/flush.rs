@@ -15,7 +15,6 @@ use pagestore_layers::MemoryContent;
 use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
 use pagestore_types::Lsn;
-use tokio::time::Instant;
 
 use super::{Attachment, DurableState, writer::MIN_REMEMBERED_EPOCH_COUNT};
 use crate::{
@@ -70,17 +69,15 @@ impl Attachment {
         Ok(())
     }
 
-    /// Returns the size and age of the open layer, and whether it is due to be flushed. It never
-    /// blocks, and returns `None` while a commit is being applied.
-    pub(crate) fn inspect_open_layer(&self, now: Instant) -> Option<(u64, Duration, bool)> {
-        let applied = self.applied.try_lock()?;
-        let (start_time, flush_time) = applied.open_period?;
-        Some((applied.open_bytes, now - start_time, now >= flush_time))
-    }
-
     /// Freezes the open layer and flushes it in the background.
     pub(crate) fn start_flush(self: &Arc<Self>) {
-        if let Some(mut applied) = self.applied.try_lock() {
+        // During an outage, further frozen layers would only lengthen reads.
+        let is_blocked =
+            self.store.memory.has_store_outage() && self.is_flush_scheduled.load(Ordering::SeqCst);
+        if !is_blocked
+            && self.is_active()
+            && let Some(mut applied) = self.applied.try_lock()
+        {
             self.freeze(&mut applied);
             self.schedule_flush();
         }
@@ -148,7 +145,7 @@ impl Attachment {
         })
         .await?;
 
-        self.admission.lock().memory.replace_charge(memory_bytes, 0);
+        self.admission.lock().memory.release_bytes(memory_bytes);
         store.memory.flushed.notify_waiters();
         if byte_count > 0 {
             store.counters.flushes.add(1);

@@ -3,7 +3,8 @@
 //!
 //! Invariants:
 //! - Entries are appended to the log and to `queue` under the `admission` lock, so both have the
-//!   same order. At most one ingest task runs, and it takes entries from the front.
+//!   same order. At most one ingest task runs. It takes entries from the front, and while there is
+//!   none, [tickets](super::commit_ticket) do. Both hold the `applied` lock to take one.
 //! - An entry is applied only after it is durable (I1), and acknowledged only after the durable
 //!   LSN has been published.
 //! - Nothing is admitted once `is_closed` is set. Nothing is published or acknowledged once the
@@ -13,19 +14,18 @@
 
 use std::{
     collections::VecDeque,
-    pin::Pin,
     sync::{Arc, atomic::Ordering},
-    task::{Context, Poll},
 };
 
 use pagestore_commit_log::{DurabilityTicket, LogEntry, LogPayload};
 use pagestore_layers::{AppendOutcome, MemoryLayer};
 use pagestore_scheduler::TokenBucket;
-use pagestore_types::{ApiError, CommitInfo, Lsn, Timestamp, WriterEpochStart};
+use pagestore_types::{CommitInfo, Lsn, Timestamp, WriterEpochStart};
 use tokio::{sync::oneshot, task::yield_now, time::Instant};
 
 use super::{
-    Attachment, DurableState, ShutdownMode, backpressure::UnflushedMemory, record_writer_epoch,
+    Attachment, CommitTicket, DurableState, ShutdownMode, backpressure::UnflushedMemory,
+    open_layers::OpenPeriod, record_writer_epoch,
 };
 use crate::{Result, files::LayerStore, process::Priority};
 
@@ -35,36 +35,18 @@ const MAX_UNSLICED_COMMIT_BYTES: u64 = 16 << 20;
 /// The ingest task yields after applying this much. When a slow pack is finally stored, thousands of
 /// bulk commits become durable at once, and small commits must not wait for them.
 const INGEST_SLICE_BYTES: u64 = 64 << 10;
+/// A ticket applies a commit that needs at most this much memory and has fewer than so many entries
+/// before it, which takes about as long as a read.
+const MAX_TICKET_COMMIT_BYTES: u64 = 32 << 10;
+const MAX_TICKET_ENTRY_COUNT: usize = 16;
 
-/// Resolves to the durable LSN that acknowledges a commit.
-#[derive(Debug)]
-pub struct CommitTicket(oneshot::Receiver<Result<Lsn>>);
+const APPLY_FAILPOINT: &str = "ingest.before_apply";
 
-impl CommitTicket {
-    pub(super) fn create() -> (oneshot::Sender<Result<Lsn>>, Self) {
-        let (sender, receiver) = oneshot::channel();
-        (sender, Self(receiver))
-    }
-}
-
-impl Future for CommitTicket {
-    type Output = Result<Lsn>;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<Lsn>> {
-        Pin::new(&mut self.0).poll(context).map(|reply| {
-            reply.unwrap_or_else(|_| {
-                let message = "the database shut down before the request was acknowledged";
-                Err(ApiError::unavailable(message))
-            })
-        })
-    }
-}
-
-struct LoggedEntry {
-    payload: LogPayload,
+pub(super) struct LoggedEntry {
+    pub payload: LogPayload,
     /// The memory that was charged at its admission.
-    charged_bytes: u64,
-    durability: DurabilityTicket,
+    pub charged_bytes: u64,
+    pub durability: DurabilityTicket,
 }
 
 struct QueuedEntry {
@@ -90,8 +72,10 @@ pub(super) struct AdmissionState {
     pub memory: UnflushedMemory,
     /// Slows the sender down while flushes or compactions are behind.
     pub pacer: TokenBucket,
-    /// Nonempty exactly while the ingest task runs.
     queue: VecDeque<QueuedEntry>,
+    /// The number of the entry at the front of `queue`, among all that were ever queued.
+    front_number: u64,
+    has_ingest_task: bool,
 }
 
 impl AdmissionState {
@@ -108,11 +92,25 @@ impl AdmissionState {
             memory: UnflushedMemory::new(store),
             pacer: TokenBucket::default(),
             queue: VecDeque::new(),
+            front_number: 0,
+            has_ingest_task: false,
         }
     }
 
     pub fn count_queued_entries(&self) -> usize {
         self.queue.len()
+    }
+
+    /// Returns the entry `number`, unless it has left the queue or the ingest task is responsible for it.
+    pub fn get_unattended_entry(&mut self, number: u64) -> Option<&mut LoggedEntry> {
+        let index = number.checked_sub(self.front_number).filter(|_| !self.has_ingest_task)?;
+        self.queue.get_mut(index as usize)?.logged.as_mut()
+    }
+
+    /// Takes the front entry, while [`Self::get_unattended_entry`] has the entry `last_number`.
+    pub fn take_unattended_entry(&mut self, last_number: u64) -> Option<LoggedEntry> {
+        self.get_unattended_entry(last_number)?;
+        self.queue.front_mut()?.logged.take()
     }
 
     /// Refuses every queued entry. They may still become durable, which their senders find out
@@ -125,17 +123,15 @@ impl AdmissionState {
 pub(super) struct AppliedState {
     pub is_closed: bool,
     pub open_layer: Option<Arc<MemoryLayer>>,
-    pub open_bytes: u64,
     /// The durable state at the last freeze, which is what a flush stores.
     pub frozen: DurableState,
-    /// When the first entry after the last freeze was applied, and when it must be flushed.
-    pub open_period: Option<(Instant, Instant)>,
+    open_period: Option<OpenPeriod>,
 }
 
 impl AppliedState {
     pub fn new(durable: &DurableState) -> Self {
         let frozen = durable.clone();
-        Self { is_closed: false, open_layer: None, open_bytes: 0, frozen, open_period: None }
+        Self { is_closed: false, open_layer: None, frozen, open_period: None }
     }
 }
 
@@ -147,36 +143,60 @@ impl Attachment {
         admission: &mut AdmissionState,
         payload: Option<(LogPayload, u64)>,
     ) -> CommitTicket {
-        let (reply, ticket) = CommitTicket::create();
+        let (reply, mut ticket) = CommitTicket::create();
         if payload.is_none() && admission.queue.is_empty() {
             let _ = reply.send(Ok(admission.last_lsn));
             return ticket;
         }
+        let is_small =
+            matches!(payload, Some((LogPayload::Commit { .. }, ..=MAX_TICKET_COMMIT_BYTES)));
         let (database_id, generation) = (self.get_id(), self.store.generation);
         let logged = payload.map(|(payload, charged_bytes)| {
             let entry = LogEntry { database_id, generation, payload: payload.clone() };
             LoggedEntry { payload, charged_bytes, durability: self.services.log.append(entry) }
         });
+        let index = admission.queue.len();
         admission.queue.push_back(QueuedEntry { logged, reply });
-        if admission.queue.len() == 1 {
-            // If the gate is closed, shutdown is about to refuse the queue.
-            let task = self.clone().run_ingest();
-            self.spawn_task(&self.scopes.ingest, Priority::Foreground, "ingest", task);
+        if is_small
+            && index < MAX_TICKET_ENTRY_COUNT
+            && !admission.has_ingest_task
+            && !self.has_apply_failpoint()
+        {
+            ticket.entry = Some((self.clone(), admission.front_number + index as u64));
+        } else {
+            self.start_ingest_task(admission);
         }
         ticket
     }
 
+    /// Only the ingest task performs the failpoint, which may block its thread.
+    pub(super) fn has_apply_failpoint(&self) -> bool {
+        self.store.process.environment.failpoints.is_armed(APPLY_FAILPOINT, Some(self.get_id()))
+    }
+
+    /// Makes the ingest task responsible for the queue, until that is empty.
+    pub(super) fn start_ingest_task(self: &Arc<Self>, admission: &mut AdmissionState) {
+        if !admission.queue.is_empty() && !std::mem::replace(&mut admission.has_ingest_task, true) {
+            // If the gate is closed, shutdown is about to refuse the queue.
+            let task = self.clone().run_ingest();
+            self.spawn_task(&self.scopes.ingest, Priority::Foreground, "ingest", task);
+        }
+    }
+
     async fn run_ingest(self: Arc<Self>) {
+        let take_front_entry = || {
+            let _applied = self.applied.lock();
+            let mut admission = self.admission.lock();
+            admission.has_ingest_task = !admission.queue.is_empty();
+            admission.queue.front_mut().map(|entry| entry.logged.take())
+        };
         let mut slice_bytes = 0;
         loop {
-            let Some(logged) = self.admission.lock().queue.front_mut().map(|e| e.logged.take())
-            else {
-                return;
-            };
+            let Some(logged) = take_front_entry() else { return };
             let (mut payload, mut charged_bytes, mut own_layer) = (None, 0, None);
             if let Some(logged) = logged {
                 let is_durable = logged.durability.await.is_ok();
-                if !is_durable || self.store.reach_failpoint("ingest.before_apply").await.is_err() {
+                if !is_durable || self.store.reach_failpoint(APPLY_FAILPOINT).await.is_err() {
                     self.start_shutdown(ShutdownMode::Abandon);
                     return;
                 }
@@ -196,7 +216,12 @@ impl Attachment {
                     .await;
                 own_layer = Some((layer, outcome));
             }
-            if !self.apply_and_acknowledge(payload, charged_bytes, own_layer) {
+            if !self.apply_and_acknowledge(
+                &mut self.applied.lock(),
+                payload,
+                charged_bytes,
+                own_layer,
+            ) {
                 return;
             }
             slice_bytes += charged_bytes;
@@ -208,25 +233,25 @@ impl Attachment {
         }
     }
 
-    /// Completes the entry at the front of the queue. Returns whether another follows.
-    fn apply_and_acknowledge(
+    /// Completes the entry at the front of the queue. Returns `false` if ingest is closed.
+    pub(super) fn apply_and_acknowledge(
         self: &Arc<Self>,
+        applied: &mut AppliedState,
         payload: Option<LogPayload>,
         charged_bytes: u64,
         own_layer: Option<(Arc<MemoryLayer>, AppendOutcome)>,
     ) -> bool {
         let store = &self.store;
-        let mut applied = self.applied.lock();
         if applied.is_closed {
             return false;
         }
         let (mut durable, mut long_pages) = (self.durable.borrow().clone(), Vec::new());
-        let mut used_bytes = 0;
+        let (mut used_bytes, mut open_bytes) = (0, None);
         match &payload {
             Some(LogPayload::Commit { commit, time }) => {
                 let outcome = match own_layer {
                     Some((layer, outcome)) => {
-                        self.freeze(&mut applied);
+                        self.freeze(applied);
                         applied.open_layer = Some(self.publish_layer(layer));
                         outcome
                     }
@@ -242,7 +267,7 @@ impl Attachment {
                     }
                 };
                 used_bytes = outcome.added_memory_bytes;
-                (applied.open_bytes, long_pages) = (outcome.byte_count, outcome.long_pages);
+                (open_bytes, long_pages) = (Some(outcome.byte_count), outcome.long_pages);
                 durable.commit =
                     CommitInfo { lsn: commit.lsn, time: *time, page_count: commit.page_count };
                 self.ingested_bytes.add(commit.get_byte_count() as u64);
@@ -253,16 +278,25 @@ impl Attachment {
             }
             None => {}
         }
-        if payload.is_some() && applied.open_period.is_none() {
-            let max_age = store.process.environment.apply_jitter(store.config.max_unflushed_age);
-            applied.open_period = Some((Instant::now(), Instant::now() + max_age));
+        if payload.is_some() {
+            let period = applied.open_period.get_or_insert_with(|| {
+                let max_age =
+                    store.process.environment.apply_jitter(store.config.max_unflushed_age);
+                OpenPeriod::start(
+                    &self.services.open_layers,
+                    self.get_id(),
+                    Instant::now() + max_age,
+                )
+            });
+            open_bytes.inspect(|&byte_count| period.set_byte_count(byte_count));
         }
 
         let durable_lsn = durable.commit.lsn;
-        let (entry, has_next) = {
+        let entry = {
             let mut admission = self.admission.lock();
             let Some(entry) = admission.queue.pop_front() else { return false };
-            admission.memory.replace_charge(charged_bytes, used_bytes);
+            admission.front_number += 1;
+            admission.memory.settle_commit(charged_bytes, used_bytes);
             self.durable.send_modify(|state| {
                 self.durable_lsn.store(durable_lsn.0, Ordering::Release);
                 *state = durable;
@@ -270,22 +304,22 @@ impl Attachment {
             if admission.queue.is_empty() {
                 admission.queue.shrink_to(16);
             }
-            (entry, !admission.queue.is_empty())
+            entry
         };
         let _ = entry.reply.send(Ok(durable_lsn));
         self.lsn_waiters.wake_through(durable_lsn);
 
         if charged_bytes > MAX_UNSLICED_COMMIT_BYTES
-            || applied.open_bytes >= store.config.get_max_open_bytes_per_database()
+            || open_bytes >= Some(store.config.get_max_open_bytes_per_database())
         {
-            self.freeze(&mut applied);
+            self.freeze(applied);
             self.schedule_flush();
         } else if !long_pages.is_empty() {
             // In the foreground, because a preempted replay would hold the layer's lock against ingest.
             let task = self.clone().replay_long_pages(long_pages);
             self.spawn_task(&self.scopes.requests, Priority::Foreground, "replay", task);
         }
-        has_next
+        true
     }
 
     fn create_layer(&self) -> Arc<MemoryLayer> {
@@ -305,7 +339,6 @@ impl Attachment {
     /// Ends the open layer. It stays in the map, and the next commit opens a new one above it.
     pub(super) fn freeze(&self, applied: &mut AppliedState) {
         applied.open_layer = None;
-        applied.open_bytes = 0;
         applied.open_period = None;
         applied.frozen = self.durable.borrow().clone();
     }

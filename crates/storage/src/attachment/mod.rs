@@ -13,6 +13,7 @@
 mod backpressure;
 mod branch;
 mod commit_stream;
+mod commit_ticket;
 mod compaction;
 mod diagnostics;
 mod flush;
@@ -22,6 +23,7 @@ mod limits;
 mod lsn_waiters;
 mod maintenance;
 mod manifest_update;
+mod open_layers;
 mod panic_backoff;
 mod read;
 mod services;
@@ -38,8 +40,8 @@ use std::sync::{
 };
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+pub use commit_ticket::CommitTicket;
 pub(crate) use garbage_collection::expire_whole_files;
-pub use ingest::CommitTicket;
 pub(crate) use manifest_update::{CommittedManifest, get_coverage};
 use pagestore_lifecycle::TaskScope;
 use pagestore_types::{

@@ -1,6 +1,9 @@
 //! What the attachments of a server share, apart from their files.
 
-use std::{collections::BTreeMap, sync::atomic::AtomicU64};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use arc_swap::ArcSwap;
 use pagestore_commit_log::CommitLog;
@@ -8,7 +11,7 @@ use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
 use pagestore_types::{DatabaseId, DatabaseLimits};
 use parking_lot::Mutex;
 
-use super::panic_backoff::PanicBackoffs;
+use super::{open_layers::OpenLayers, panic_backoff::PanicBackoffs};
 use crate::{StorageConfig, process::Priority};
 
 /// More would fill the foreground run queue, in which the commit log and ingest wait too.
@@ -18,6 +21,7 @@ const MAX_CONCURRENT_RELEASES: u64 = 256;
 
 pub(crate) struct AttachmentServices {
     pub log: CommitLog,
+    pub open_layers: Arc<OpenLayers>,
     pub active_count: AtomicU64,
     pub failures: Failures,
     pub default_limits: ArcSwap<DatabaseLimits>,
@@ -40,6 +44,7 @@ impl AttachmentServices {
     pub fn new(config: &StorageConfig, scheduler: &Scheduler, log: CommitLog) -> Self {
         Self {
             log,
+            open_layers: Default::default(),
             active_count: AtomicU64::new(0),
             failures: Failures::default(),
             default_limits: ArcSwap::default(),

@@ -215,7 +215,7 @@ impl Attachment {
             store.counters.stuck_shutdowns.add(1);
         }
         self.drop_map();
-        self.admission.lock().memory.replace_charge(u64::MAX, 0);
+        self.admission.lock().memory.release_bytes(u64::MAX);
         store.dispose_of_directory(keeps_local_files).await;
         store.counters.shutdowns.add(1);
     }

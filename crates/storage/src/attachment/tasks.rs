@@ -45,17 +45,18 @@ impl Attachment {
     ) -> impl Future<Output = T> {
         AssertUnwindSafe(task).catch_unwind().map(move |outcome| {
             outcome.unwrap_or_else(|panic| {
-                let (store, database_id) = (&self.store, self.get_id());
-                tracing::error!(%database_id, task = name, "attaching again after a panic");
-                store.counters.background_errors.add(1);
-                self.services
-                    .failures
-                    .panic_backoffs
-                    .record_panic(&store.process.environment, database_id);
-                self.start_shutdown(ShutdownMode::Abandon);
-                self.services.failures.database_ids.lock().push(database_id);
+                self.abandon_after_panic(name);
                 resume_unwind(panic)
             })
         })
+    }
+
+    pub(super) fn abandon_after_panic(self: &Arc<Self>, name: &'static str) {
+        let (store, database_id) = (&self.store, self.get_id());
+        tracing::error!(%database_id, task = name, "attaching again after a panic");
+        store.counters.background_errors.add(1);
+        self.services.failures.panic_backoffs.record_panic(&store.process.environment, database_id);
+        self.start_shutdown(ShutdownMode::Abandon);
+        self.services.failures.database_ids.lock().push(database_id);
     }
 }

@@ -279,7 +279,7 @@ impl Attachment {
             Some(cause) => Err(cause.to_string()),
             None => admission
                 .memory
-                .charge_commit(&store.memory, peak_bytes)
+                .charge_commit(&store.memory, byte_count, peak_bytes)
                 .map_err(|error| error.to_string()),
         };
         if let Err(cause) = charge {

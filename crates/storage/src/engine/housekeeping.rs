@@ -3,12 +3,11 @@
 //! database, so a stuck one cannot stall it.
 
 use std::{
-    collections::BinaryHeap,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
-use pagestore_scheduler::WorkClass;
+use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_types::ErrorCode;
 use tokio::{
     task::coop::consume_budget,
@@ -21,12 +20,14 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
 /// How often every attachment is examined while memory is not short.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// Object storage has an outage once the log's writes have been pending for this long without a success.
+const OUTAGE_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the requests for spare directories, of which a restart leaves one per database.
 const MAX_SPARE_CHECKS_PER_SCAN: usize = 32;
 
 pub(crate) async fn run_housekeeping(engine: Arc<StorageEngine>) {
     let files = &engine.files;
-    tokio::join!(biased; manage_memory(&engine), manage_databases(&engine), manage_disk(files), remove_deleted_spares(&engine));
+    tokio::join!(biased; manage_memory(&engine), monitor_log(&engine), manage_databases(&engine), manage_disk(files), remove_deleted_spares(&engine));
 }
 
 async fn manage_disk(files: &FileServices) {
@@ -75,6 +76,25 @@ async fn manage_memory(engine: &StorageEngine) {
     }
 }
 
+/// Charges the log's tail to the memory pool, and detects an outage that log servers bridge.
+async fn monitor_log(engine: &StorageEngine) {
+    let FileServices { config, memory, .. } = &*engine.files;
+    let mut tail = memory.log_tail.force_acquire(Consumer::for_server(WorkClass::Commit), 0);
+    let (mut stored_object_count, mut progress_time) = (0, Instant::now());
+    loop {
+        let log = engine.attachments.log.get_statistics();
+        if log.pending_write_count == 0 || log.stored_object_count != stored_object_count {
+            (stored_object_count, progress_time) = (log.stored_object_count, Instant::now());
+        }
+        memory.set_store_outage(
+            log.responding_member_count > 0 && progress_time.elapsed() >= OUTAGE_DELAY,
+        );
+        tail.set_cost(log.tail_bytes);
+        memory.divide_commit_memory(config);
+        sleep(TICK_INTERVAL).await;
+    }
+}
+
 async fn manage_databases(engine: &Arc<StorageEngine>) {
     loop {
         start_flushes(engine).await;
@@ -105,33 +125,23 @@ async fn check_attachments(engine: &StorageEngine) {
 }
 
 /// Flushes the open layers that are too old, and then more until the rest fit their budget.
-///
-/// The product of size and age decides: flushing a large layer frees much memory for one file,
-/// and an old one is unlikely to grow into a large one soon.
 async fn start_flushes(engine: &StorageEngine) {
-    let now = Instant::now();
-    let (mut candidates, mut open_bytes) = (Vec::new(), 0);
-    let inspect = |attachment: &Arc<Attachment>| match attachment.inspect_open_layer(now) {
-        Some((_, _, true)) => attachment.start_flush(),
-        Some((byte_count, age, false)) => {
-            let priority = byte_count.saturating_mul(age.as_micros() as u64);
-            candidates.push((priority, attachment.get_id(), byte_count));
-            open_bytes += byte_count;
-        }
-        None => {}
-    };
-    engine.visit_attachments(inspect).await;
-    let reserve_bytes = engine.files.memory.get_small_commit_reserve().unwrap_or(u64::MAX);
-    let limit_bytes = engine.files.config.max_open_layer_bytes.min(reserve_bytes / 2);
+    let (layers, now) = (&engine.attachments.open_layers, Instant::now());
+    for database_id in layers.list_overdue_databases(now) {
+        engine.get_attachment(database_id).inspect(Attachment::start_flush);
+        consume_budget().await;
+    }
+    let (open_bytes, limit_bytes) =
+        (layers.get_byte_count(), engine.files.config.max_open_layer_bytes);
     if open_bytes <= limit_bytes {
         return;
     }
-    let mut candidates = BinaryHeap::from(candidates);
-    while open_bytes > limit_bytes - limit_bytes / 16
-        && let Some((_, database_id, byte_count)) = candidates.pop()
-    {
-        engine.get_attachment(database_id).inspect(|attachment| attachment.start_flush());
-        open_bytes -= byte_count;
+    let target_bytes = limit_bytes - limit_bytes / 16;
+    for database_id in layers.select_databases(open_bytes - target_bytes, now) {
+        if layers.get_byte_count() <= target_bytes {
+            return;
+        }
+        engine.get_attachment(database_id).inspect(Attachment::start_flush);
         consume_budget().await;
     }
 }

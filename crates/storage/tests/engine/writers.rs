@@ -180,3 +180,29 @@ async fn a_commit_starts_the_epoch_of_the_next_writer_unless_it_has_stopped_wait
     assert_eq!((error.code, error.final_lsn), (ErrorCode::WriterFenced, Some(Lsn(2))));
     assert_eq!(submit(&database, pending.epoch, 2, 3).await, Ok(Lsn(3)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn commits_are_applied_in_order_whichever_tickets_are_polled_or_dropped() {
+    let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
+    // The longest pipeline exceeds what tickets apply.
+    for (commit_count, drops_tickets) in [(1, true), (3, false), (3, true), (40, false)] {
+        let mut tickets = Vec::new();
+        for _ in 0..commit_count {
+            let previous_lsn = database.history.get_last_lsn();
+            let commit = create_additions(previous_lsn + 1, 1, [0]);
+            let encoded = encode_commit(previous_lsn, &commit);
+            tickets.push(database.attachment.submit_commit(database.epoch, encoded).unwrap());
+            database.history.append_commit(commit);
+        }
+        let last_lsn = database.history.get_last_lsn();
+        if drops_tickets {
+            tickets.clear();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        for (ticket, lsn) in tickets.into_iter().rev().zip((0..=last_lsn).rev()) {
+            assert_eq!(ticket.await, Ok(Lsn(lsn)));
+        }
+        assert_eq!(database.attachment.get_durable_lsn(), Lsn(last_lsn));
+    }
+    database.verify(&[0]).await;
+}

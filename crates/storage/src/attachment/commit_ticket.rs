@@ -1,0 +1,105 @@
+//! The acknowledgement of a commit, and the path on which a small commit needs no task.
+//!
+//! Whoever polls the ticket of a small commit also applies it. That is the reactor that admitted it,
+//! so the work scales with the reactors, stays in one CPU's cache and never waits behind bulk data.
+//!
+//! Invariant: while the queue is not empty, either the ingest task runs, or each entry has a ticket
+//! that applies it. A ticket that cannot do so at once, or is dropped, starts the task.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use pagestore_types::{ApiError, Lsn};
+use tokio::sync::oneshot;
+
+use super::Attachment;
+use crate::Result;
+
+/// Resolves to the durable LSN that acknowledges a commit. It must be polled or dropped, or the
+/// commit may not be applied until a later one is.
+pub struct CommitTicket {
+    reply: oneshot::Receiver<Result<Lsn>>,
+    /// The attachment and the number of the entry, while this ticket is responsible for applying it.
+    pub(super) entry: Option<(Arc<Attachment>, u64)>,
+}
+
+impl CommitTicket {
+    pub(super) fn create() -> (oneshot::Sender<Result<Lsn>>, Self) {
+        let (sender, reply) = oneshot::channel();
+        (sender, Self { reply, entry: None })
+    }
+}
+
+impl Future for CommitTicket {
+    type Output = Result<Lsn>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<Lsn>> {
+        let reply = Pin::new(&mut self.reply).poll(context);
+        let reply = match (reply, &self.entry) {
+            (Poll::Ready(reply), _) => reply,
+            (Poll::Pending, None) => return Poll::Pending,
+            (Poll::Pending, Some((attachment, number))) => {
+                ready!(attachment.poll_entry(*number, context));
+                self.entry = None;
+                ready!(Pin::new(&mut self.reply).poll(context))
+            }
+        };
+        self.entry = None;
+        Poll::Ready(reply.unwrap_or_else(|_| {
+            Err(ApiError::unavailable("the database shut down before the request was acknowledged"))
+        }))
+    }
+}
+
+impl Drop for CommitTicket {
+    fn drop(&mut self) {
+        if let Some((attachment, _)) = &self.entry {
+            attachment.start_ingest_task(&mut attachment.admission.lock());
+        }
+    }
+}
+
+impl std::fmt::Debug for CommitTicket {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("CommitTicket").finish_non_exhaustive()
+    }
+}
+
+impl Attachment {
+    /// Applies the entries through `number` once they are durable. It is also ready if the ingest
+    /// task or a shutdown has taken them over.
+    fn poll_entry(self: &Arc<Self>, number: u64, context: &mut Context<'_>) -> Poll<()> {
+        let durability = match self.admission.lock().get_unattended_entry(number) {
+            Some(entry) => ready!(Pin::new(&mut entry.durability).poll(context)),
+            None => return Poll::Ready(()),
+        };
+        let is_immediate = durability.is_ok() && !self.has_apply_failpoint();
+        // A reactor must not wait for a background thread.
+        let Some(mut applied) = self.applied.try_lock().filter(|_| is_immediate) else {
+            self.start_ingest_task(&mut self.admission.lock());
+            return Poll::Ready(());
+        };
+        let take_entry = || self.admission.lock().take_unattended_entry(number);
+        let apply_entries = || {
+            while let Some(entry) = take_entry()
+                && self.apply_and_acknowledge(
+                    &mut applied,
+                    Some(entry.payload),
+                    entry.charged_bytes,
+                    None,
+                )
+            {}
+        };
+        if catch_unwind(AssertUnwindSafe(apply_entries)).is_err() {
+            // The entry at the front is half applied, and would now pass as a barrier.
+            applied.is_closed = true;
+            drop(applied);
+            self.abandon_after_panic("ingest");
+        }
+        Poll::Ready(())
+    }
+}
