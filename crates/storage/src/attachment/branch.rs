@@ -167,7 +167,7 @@ impl Attachment {
         let objects = self.store.objects.lock();
         let has_work = searches.has_new_branch.load(Ordering::Relaxed)
             || !objects.deletable_keys.is_empty()
-            || objects.needs_copy
+            || objects.copy_request_count > 0
             || objects.copy_versions.len() > 1;
         has_work
             && (searches.is_allowed() || self.manifest.load().stored.manifest.branch_ids.is_empty())

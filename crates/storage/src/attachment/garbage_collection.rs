@@ -208,16 +208,14 @@ impl Attachment {
             return Ok(());
         }
         // The keys stay queued until they are deleted, so that shutdown knows about them.
-        let (queued_keys, needs_copy) = {
+        let (queued_keys, copy_request_count) = {
             let mut objects = self.store.objects.lock();
-            (objects.deletable_keys.clone(), std::mem::take(&mut objects.needs_copy))
+            (objects.deletable_keys.clone(), objects.copy_request_count)
         };
         let queued_count = queued_keys.len();
-        if queued_count > 0 || needs_copy {
+        if queued_count > 0 || copy_request_count > 0 {
             let current = self.manifest.load_full();
-            let copy =
-                self.store.store_manifest_copy(Priority::Compaction, &current.stored.manifest);
-            copy.await.inspect_err(|_| self.store.objects.lock().needs_copy = true)?;
+            self.store.store_manifest_copy(Priority::Compaction, &current.stored.manifest).await?; self.store.objects.lock().copy_request_count -= copy_request_count;
         }
         let references = self.find_branch_references().await?;
         let (shared_keys, mut keys): (Vec<_>, Vec<_>) = BTreeSet::from_iter(queued_keys)

@@ -89,7 +89,8 @@ fn plan_jobs(
     forced_lsn: Option<Lsn>,
     erasure_lsn: Lsn,
 ) -> Jobs<'_> {
-    if map.flushed.lsn == map.branch_lsn {
+    // A branch without a flush rewrites none of its inherited files, unless their depth throttles it.
+    if map.flushed.lsn == map.branch_lsn && !policy.is_in_debt(map) {
         return Box::new(std::iter::empty());
     }
     let mut jobs = policy.plan_jobs(map, forced_lsn).peekable();

@@ -248,7 +248,7 @@ impl Drop for Layer {
         objects.live_ids.remove(&self.get_id());
         if !self.is_listed.load(Ordering::Acquire) {
             match self.descriptor.origin {
-                Some(_) => objects.needs_copy = true,
+                Some(_) => objects.copy_request_count += 1,
                 None => objects.deletable_keys.push(self.get_key()),
             }
         }

@@ -51,8 +51,8 @@ pub(crate) struct ObjectTracker {
     pub deletable_keys: Vec<String>,
     /// The versions of the manifest that are known to have a copy.
     pub copy_versions: BTreeSet<u64>,
-    /// The newest copy has other inherited layers than the manifest, and no own object shows them.
-    pub needs_copy: bool,
+    /// Above zero until a copy is stored that has the same inherited layers as the manifest.
+    pub copy_request_count: usize,
     /// When to search the store for objects that this tracker does not know.
     pub sweeps: SweepSchedule,
     /// A manifest update has begun and not succeeded. If it was cancelled, its new objects have
@@ -155,7 +155,7 @@ impl LayerStore {
                 live_ids: BTreeSet::new(),
                 deletable_keys: Vec::new(),
                 copy_versions: BTreeSet::new(),
-                needs_copy: false,
+                copy_request_count: 0,
                 sweeps: SweepSchedule::new(Duration::MAX, &services.process.environment),
                 has_unfinished_update: false,
             }),
@@ -319,7 +319,7 @@ impl LayerStore {
         let objects = self.objects.lock();
         !objects.deletable_keys.is_empty()
             || objects.copy_versions.len() > 1
-            || objects.needs_copy
+            || objects.copy_request_count > 0
             || objects.sweeps.has_early_sweep()
             || objects.has_unfinished_update
             || objects.live_ids.len() != map.iter_files().len()
