@@ -16,6 +16,8 @@ use crate::{
 
 /// A file below this part of the target size costs more as a request than as bytes.
 const SMALL_FILE_DIVISOR: u64 = 32;
+/// Images add at most one part in this many to what a busy database writes.
+pub const DELTA_BYTES_PER_IMAGE_BYTE: u64 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct CompactionPolicy {
@@ -94,7 +96,8 @@ impl CompactionPolicy {
                     let image_bytes = image_bytes.min(2 * self.target_layer_bytes);
                     let is_due = run_count >= 3 * self.image_run_count
                         || (run_count >= self.image_run_count
-                            && sum_bytes(deltas.iter().copied()) >= 3 * image_bytes)
+                            && sum_bytes(deltas.iter().copied())
+                                >= DELTA_BYTES_PER_IMAGE_BYTE * image_bytes)
                         || is_forced;
                     let is_new =
                         image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn);

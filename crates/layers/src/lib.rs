@@ -33,7 +33,9 @@ pub use block::{
     decompress_chunk,
 };
 pub use checksum::ChecksumKind;
-pub use compaction_policy::{CompactionJob, CompactionPolicy, PartitionPlanner};
+pub use compaction_policy::{
+    CompactionJob, CompactionPolicy, DELTA_BYTES_PER_IMAGE_BYTE, PartitionPlanner,
+};
 pub use file_content::FileContent;
 pub use file_writer::{CommitTable, LayerFileWriter};
 pub use layer_file::{

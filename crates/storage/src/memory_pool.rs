@@ -134,10 +134,13 @@ impl MemoryPool {
 
     /// Returns what is left for the cache. It leaves room for the recent peak of the borrowers,
     /// because it loses useful entries whenever it shrinks.
+    ///
+    /// File buffers do not count. A job reserves several times what it uses on average, its finished
+    /// files count as new files, and the unfinished ones grow slowly enough to be withheld in time.
     pub fn update_cache_capacity(&self) -> u64 {
         let peak_bytes = self.peak_borrowed_bytes.load(Relaxed);
-        let peak_bytes =
-            (peak_bytes - peak_bytes.div_ceil(PEAK_DECAY_DIVISOR)).max(self.get_borrowed_bytes());
+        let peak_bytes = (peak_bytes - peak_bytes.div_ceil(PEAK_DECAY_DIVISOR))
+            .max(self.get_borrowed_bytes().saturating_sub(self.file_buffers.get_usage()));
         self.peak_borrowed_bytes.store(peak_bytes, Relaxed);
         self.total_bytes.saturating_sub(peak_bytes + self.withheld_bytes.load(Relaxed))
     }

@@ -7,13 +7,15 @@
 //! The caller holds the maintenance lock. The jobs of a step concern different partitions, except
 //! for a merge of recent deltas, which like a flush only adds newer files to them.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use pagestore_layers::{BlockSource, CommitTable, CompactionJob, PartitionPlanner};
+use pagestore_layers::{BlockSource, CommitTable, CompactionJob, PageVersion, PartitionPlanner};
 use pagestore_manifest::LayerKind;
 use pagestore_scheduler::Permit;
 use pagestore_types::{ErrorCode, Lsn};
+use rustc_hash::FxHashMap;
+use tokio::time::timeout;
 
 use super::Attachment;
 use crate::{
@@ -28,11 +30,17 @@ use crate::{
 /// A batch is full at this many times the target layer size, which bounds the time of a step.
 const BATCH_LAYER_COUNT: u64 = 4;
 const MAX_JOBS_PER_BATCH: usize = 256;
+/// How long a step waits for a flush, after which its images read their pages from the files.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) type Jobs<'a> = Box<dyn Iterator<Item = CompactionJob<Layer>> + 'a>;
 
+type Versions = FxHashMap<u64, PageVersion>;
+
 struct Batch {
     jobs: Vec<CompactionJob<Layer>>,
+    /// The maintained versions that the images need. Later flushes replace those in the cache.
+    versions: Versions,
     byte_count: u64,
     _permit: Permit,
 }
@@ -49,6 +57,11 @@ impl Attachment {
         // The jobs are planned again because the wait may be long, and a job pins its input.
         let consumer = self.store.get_consumer(Priority::Compaction);
         let permit = self.services.compactions.acquire(consumer, 1).await;
+        // Between two flushes, the maintained versions are those of the flushed LSN.
+        let flush_guard = match self.store.get_maintained_page_reads_per_s() {
+            Some(_) => timeout(FLUSH_TIMEOUT, self.flush_lock.lock()).await.ok(),
+            None => None,
+        };
         let mut map = self.load_map()?;
         // A job reads only files, and would keep these allocated after their flush.
         Arc::make_mut(&mut map).memory_layers.clear();
@@ -56,10 +69,14 @@ impl Attachment {
             let task = self.clone().run_batch(map.clone(), batch);
             self.run_task(&self.scopes.maintenance, Priority::Compaction, COMPACTION_TASK, task)
         };
-        let tasks = Vec::from_iter(
-            self.create_batches(&map, plan(&map), permit).into_iter().map(run_batch),
-        );
-        drop(map);
+        let mut batches = self.create_batches(&map, plan(&map), permit);
+        if flush_guard.is_some() {
+            for batch in &mut batches {
+                self.pin_versions(&map, batch).await;
+            }
+        }
+        let tasks = Vec::from_iter(batches.into_iter().map(run_batch));
+        drop((map, flush_guard));
         let outcomes: Result<Vec<()>> = join_all(tasks).await.into_iter().collect();
         Ok(!outcomes?.is_empty())
     }
@@ -97,7 +114,8 @@ impl Attachment {
             && let Some(_permit) =
                 first_permit.take().or_else(|| self.services.compactions.try_acquire(consumer, 1))
         {
-            let mut batch = Batch { jobs: Vec::new(), byte_count: 0, _permit };
+            let mut batch =
+                Batch { jobs: Vec::new(), versions: Versions::default(), byte_count: 0, _permit };
             for job in jobs.by_ref().take(MAX_JOBS_PER_BATCH) {
                 batch.byte_count += job.estimate_bytes(map);
                 batch.jobs.push(job);
@@ -110,7 +128,24 @@ impl Attachment {
         batches
     }
 
-    async fn run_batch(self: Arc<Self>, map: Arc<FileMap>, batch: Batch) -> Result<()> {
+    /// Examines no more pages than a full batch has.
+    async fn pin_versions(&self, map: &FileMap, batch: &mut Batch) {
+        let max_bytes = BATCH_LAYER_COUNT * self.store.config.compaction.target_layer_bytes;
+        let mut budget = 0..max_bytes / u64::from(map.page_size);
+        for job in &batch.jobs {
+            let CompactionJob::Image { pages, lsn } = job else { continue };
+            let pages = pages.clone().take_while(|&page| page < map.flushed.page_count);
+            for (page, _) in pages.zip(&mut budget) {
+                let version = self.store.find_version(page, true).1;
+                batch
+                    .versions
+                    .extend(version.filter(|it| it.start_lsn <= *lsn).map(|it| (page, it)));
+                tokio::task::coop::consume_budget().await;
+            }
+        }
+    }
+
+    async fn run_batch(self: Arc<Self>, map: Arc<FileMap>, mut batch: Batch) -> Result<()> {
         let store = &self.store;
         store.reach_failpoint("compaction.before_upload").await?;
         let consumer = store.get_consumer(Priority::Compaction);
@@ -133,7 +168,8 @@ impl Attachment {
                                 && pages.contains(&layer.descriptor.last_page)
                         },
                     ));
-                    self.create_images(&map, pages, lsn, &mut uploader).await?;
+                    self.create_images(&map, pages, lsn, &mut batch.versions, &mut uploader)
+                        .await?;
                     image_count += 1;
                 }
             }
@@ -200,11 +236,16 @@ impl Attachment {
         map: &FileMap,
         range: RangeInclusive<u64>,
         lsn: Lsn,
+        versions: &mut Versions,
         uploader: &mut Uploader<'_>,
     ) -> Result<()> {
         let store = &self.store;
         let mut provider = ScanProvider::new(store, Priority::Compaction);
         let pages = list_stored_pages(map, &mut provider, &range, lsn).await?;
+        // Reading ahead would fetch all files for a few missing pages.
+        if pages.iter().filter(|page| !versions.contains_key(page)).count() < pages.len() / 16 {
+            provider.disable_read_ahead();
+        }
         let max_file_bytes = store.config.compaction.target_layer_bytes * 5 / 4;
         let (mut first_page, mut remaining_pages) = (*range.start(), &pages[..]);
         loop {
@@ -213,13 +254,22 @@ impl Attachment {
                 (remaining_pages.len() as u64, 0, 0);
             while let Some(&page) = remaining_pages.split_off_first() {
                 let (entry, version) = store.find_version(page, false);
+                let pinned_version = versions.remove(&page);
+                let (is_pinned, version) = (pinned_version.is_some(), pinned_version.or(version));
                 let result = provider
                     .resolve(|source| {
                         map.reconstruct_from_version(source, page, lsn, version.clone())
                     })
                     .await?;
-                entry.advance_version(&result, lsn);
+                if !is_pinned {
+                    entry.advance_version(&result, lsn);
+                }
                 byte_count += file.push_page(page, lsn, &result.content) as u64;
+                if let Some(rate) =
+                    store.get_maintained_page_reads_per_s().filter(|_| entry.is_vacant())
+                {
+                    entry.start_maintenance(result, lsn, rate);
+                }
                 page_count += 1;
                 tokio::task::coop::consume_budget().await;
                 // The remaining pages are expected to be as large as those of this file.

@@ -50,12 +50,22 @@ impl Attachment {
     }
 
     /// Updates the read rate by which the cache values new blocks. `interval` is the time since the last call.
-    pub(crate) fn sample_read_rate(&self, interval: Duration) {
+    pub(crate) fn sample_rates(&self, interval: Duration) {
         let total_count = self.read_count.get();
         let read_count = total_count - self.sampled_read_count.swap(total_count, Ordering::Relaxed);
         let page_count = self.durable.borrow().commit.page_count.max(1);
         let rate = read_count as f32 / interval.as_secs_f32() / page_count as f32;
         self.store.set_page_reads_per_s(rate.max(self.store.get_page_reads_per_s() / 2.0));
+
+        let (total_bytes, page_bytes) =
+            (self.ingested_bytes.get(), self.get_page_size().as_usize());
+        let (earlier_bytes, earlier_page_count) =
+            std::mem::replace(&mut *self.sampled_ingest.lock(), (total_bytes, page_count));
+        // Appended pages overwrite nothing.
+        let overwritten_count = (total_bytes - earlier_bytes) as f32 / page_bytes as f32
+            - page_count.saturating_sub(earlier_page_count) as f32;
+        self.store
+            .record_overwrite_rate(overwritten_count / interval.as_secs_f32() / page_count as f32);
     }
 
     /// Raises the read rate before the next sample, which is at most a second away.

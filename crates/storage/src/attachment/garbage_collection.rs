@@ -209,13 +209,14 @@ impl Attachment {
         }
         // The keys stay queued until they are deleted, so that shutdown knows about them.
         let (queued_keys, copy_request_count) = {
-            let mut objects = self.store.objects.lock();
+            let objects = self.store.objects.lock();
             (objects.deletable_keys.clone(), objects.copy_request_count)
         };
         let queued_count = queued_keys.len();
         if queued_count > 0 || copy_request_count > 0 {
             let current = self.manifest.load_full();
-            self.store.store_manifest_copy(Priority::Compaction, &current.stored.manifest).await?; self.store.objects.lock().copy_request_count -= copy_request_count;
+            self.store.store_manifest_copy(Priority::Compaction, &current.stored.manifest).await?;
+            self.store.objects.lock().copy_request_count -= copy_request_count;
         }
         let references = self.find_branch_references().await?;
         let (shared_keys, mut keys): (Vec<_>, Vec<_>) = BTreeSet::from_iter(queued_keys)

@@ -107,6 +107,8 @@ pub struct Attachment {
     read_count: Counter,
     /// The value of `read_count` at the last sample of the read rate.
     sampled_read_count: AtomicU64,
+    /// `ingested_bytes` and the page count at that sample.
+    sampled_ingest: Mutex<(u64, u64)>,
     /// Unlike `read_count`, it excludes the lookups of reads that were repeated or refused.
     served_page_count: Counter,
     ingested_bytes: Counter,
@@ -145,6 +147,7 @@ impl Attachment {
             scopes,
             lsn_waiters: Default::default(),
             sampled_read_count: AtomicU64::new(0),
+            sampled_ingest: Mutex::new((0, durable.commit.page_count)),
             map: ArcSwapOption::from_pointee(map),
             map_lock: Mutex::new(()),
             durable_lsn: AtomicU64::new(durable.commit.lsn.0),

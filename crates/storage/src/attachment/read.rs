@@ -35,7 +35,9 @@ fn search_page(
     if lsn < map.oldest_lsn {
         return Some(Err(create_expired_error(lsn, map.oldest_lsn)));
     }
-    source.keeps_bases = entry.is_newer_than(lsn);
+    let advances_version =
+        !entry.is_newer_than(lsn) && store.get_maintained_page_reads_per_s().is_none();
+    source.keeps_bases = !advances_version;
     let result = map.reconstruct_from_version(source, page, lsn, version);
     let is_known_to_exist = result.as_ref().is_some_and(|it| it.base == BaseOrigin::Version);
     if !is_known_to_exist && page >= map.get_min_page_count(lsn) {
@@ -46,7 +48,9 @@ fn search_page(
         }
     }
     let result = result?;
-    entry.record_read(&result, lsn, map.flushed.lsn, store.get_page_reads_per_s());
+    if advances_version {
+        entry.record_read(&result, lsn, map.flushed.lsn, store.get_page_reads_per_s());
+    }
     Some(Ok(result.content))
 }
 

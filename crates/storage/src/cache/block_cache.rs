@@ -219,12 +219,13 @@ impl BlockCache {
     }
 
     /// Adds the indexes of a file in memory, and those chunks that are worth more than what they
-    /// would displace.
+    /// would displace. `has_version` tells whether a page has a cached version above the file.
     pub fn insert_file(
         &self,
         layer: &impl CachedLayer,
         content: &FileContent,
         page_reads_per_s: f32,
+        has_version: impl Fn(u64) -> bool,
     ) -> Result<(), FormatError> {
         let (layer_id, identity) = (layer.get_cache_id(), layer.get_identity());
         let page_reads_per_s = page_reads_per_s.max(MIN_WRITTEN_READS_PER_S);
@@ -250,9 +251,10 @@ impl BlockCache {
         let mut members = Vec::new();
         for entries in index.chunk_by(|a, b| a.get_page() == b.get_page()) {
             let last_image_index = entries.iter().rposition(IndexEntry::has_image).unwrap_or(0);
+            let has_version = has_version(entries[0].get_page());
             for (entry_index, entry) in entries.iter().enumerate() {
-                // Only reads of history need the chunks below an image.
-                let is_current = entry_index >= last_image_index;
+                // Only reads of history need the chunks below an image or a version.
+                let is_current = entry_index >= last_image_index && !has_version;
                 let (address, factor) = (
                     entry.get_address(),
                     if is_current { WRITTEN_RATE_FACTOR } else { HISTORY_RATE_FACTOR },

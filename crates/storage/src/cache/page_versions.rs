@@ -3,7 +3,11 @@
 //! A version lets a read skip every layer below it, so most reads take one cache lookup and touch no
 //! file. It takes the place of the cached image that it was made from, and it outlives the flushes,
 //! merges and images of its database. Ingest never touches it: a read finds the newer changes in the
-//! layers. See `journal/read-cache.md`.
+//! layers.
+//!
+//! Reads normally advance the versions. In a database that overwrites its pages more often than every
+//! few seconds, a version would be obsolete by its next read. There the flushes *maintain* the versions,
+//! so that neither a read of the latest pages nor an image needs the disk. See `journal/read-cache.md`.
 //!
 //! Invariant: a version describes only LSNs that are durable in the attachment that `cache_id` names.
 
@@ -17,6 +21,7 @@ use pagestore_types::Lsn;
 use super::{
     BlockCache,
     block_cache::{Entry, MIN_FETCHED_READS_PER_S, convert_work_to_disk_reads, create_estimate},
+    sampled_cache::Estimate,
 };
 
 /// Replacing a version costs about as much as applying this many records of a memory layer does.
@@ -30,6 +35,22 @@ pub(crate) struct VersionEntry<'a> {
     key: BaseKey,
     /// The start and end of the cached version.
     lsns: Option<(Lsn, Lsn)>,
+}
+
+/// A page that is only zeros may be above the page count, so it gets no version.
+fn is_written(page: &Reconstruction) -> bool {
+    page.is_replayed || page.base != BaseOrigin::Zeros
+}
+
+fn create_uncompressed_entry(page: Reconstruction, end_lsn: Lsn) -> Entry {
+    // An image in a memory layer is a slice of its commit.
+    let is_slice = page.base == BaseOrigin::MemoryLayer && !page.is_replayed;
+    let content = if is_slice { Bytes::copy_from_slice(&page.content) } else { page.content };
+    Entry::Version(PageVersion {
+        image: PageImage::Plain(content),
+        start_lsn: page.start_lsn,
+        end_lsn,
+    })
 }
 
 impl BlockCache {
@@ -51,6 +72,37 @@ impl BlockCache {
 }
 
 impl VersionEntry<'_> {
+    /// Replaces a cached version below `lsn` by the result of `advance`, or removes it if there is
+    /// none. `advance` gets the only reference to the content, so that a replay need not copy it.
+    pub fn maintain_version(
+        &self,
+        lsn: Lsn,
+        advance: impl FnOnce(PageVersion) -> Option<Reconstruction>,
+    ) {
+        if self.lsns.is_some_and(|(_, end_lsn)| end_lsn < lsn)
+            && let Some(mut slot) = self.cache.entries.remove_entry(&self.key)
+            && let Entry::Version(version) = slot.value
+            && let Some(page) = advance(version).filter(is_written)
+        {
+            slot.estimate.byte_count = create_estimate(page.content.len(), 0.0).byte_count;
+            slot.value = create_uncompressed_entry(page, lsn);
+            self.cache.entries.insert_slot(slot);
+        }
+    }
+
+    /// Starts to maintain a page that has no version, unless it would displace more useful entries.
+    pub fn start_maintenance(&self, page: Reconstruction, lsn: Lsn, reads_per_s: f32) {
+        let estimate = create_estimate(page.content.len(), reads_per_s);
+        if is_written(&page) && self.cache.entries.is_worth_inserting(estimate) {
+            let estimate = Estimate { is_irreplaceable: true, ..estimate };
+            self.cache.entries.insert(self.key, create_uncompressed_entry(page, lsn), estimate);
+        }
+    }
+
+    pub fn is_vacant(&self) -> bool {
+        self.lsns.is_none()
+    }
+
     /// Returns whether a read at `lsn` needs an older version than the cached one.
     #[inline]
     pub fn is_newer_than(&self, lsn: Lsn) -> bool {

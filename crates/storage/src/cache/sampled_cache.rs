@@ -66,15 +66,15 @@ pub(super) struct Estimate {
 
 /// All that eviction examines is in the first CPU cache line.
 #[repr(C, align(64))]
-struct Slot<K, V> {
+pub(super) struct Slot<K, V> {
     key: K,
-    estimate: Estimate,
+    pub estimate: Estimate,
     insertion_tick: u32,
     last_read_tick: AtomicU32,
     hit_count: AtomicU32,
     /// Another entry has taken over its reads.
     is_redundant: bool,
-    value: V,
+    pub value: V,
 }
 
 impl<K, V> Slot<K, V> {
@@ -106,7 +106,8 @@ struct Table<K, V> {
 pub(super) struct SampledCache<K, V> {
     shards: Box<[Shard<K, V>]>,
     tick: AtomicU32,
-    /// The hashes of recently retired groups. A collision only forgets a retirement.
+    /// For recently retired groups, the upper half of the hash and the tick. A collision only forgets
+    /// a retirement.
     retired_groups: Box<[AtomicU64]>,
     /// Boxed, since lookups read the other fields and insertions write these.
     usage: Box<Usage>,
@@ -183,18 +184,18 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         }
     }
 
-    pub fn remove_entry(&self, key: &K) -> Option<V> {
+    pub fn remove_entry(&self, key: &K) -> Option<Slot<K, V>> {
         let (shard, hash) = self.find_shard(key);
         let mut table = shard.try_write()?;
         let (slot, _) = table.slots.find_entry(hash, |slot| slot.key == *key).ok()?.remove();
         self.release_bytes(&slot);
-        Some(slot.value)
+        Some(slot)
     }
 
     /// Returns an entry whose reads another one takes over. It stays only while there is room.
     pub fn supersede_entry(&self, key: &K) -> Option<V> {
         if !self.has_room_for(0) {
-            return self.remove_entry(key);
+            return Some(self.remove_entry(key)?.value);
         }
         let (shard, hash) = self.find_shard(key);
         let mut table = shard.try_write()?;
@@ -215,6 +216,21 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
 
     /// Does nothing if `key` is present.
     pub fn insert(&self, key: K, value: V, estimate: Estimate) {
+        let tick = self.tick.load(Relaxed);
+        self.insert_slot(Slot {
+            key,
+            value,
+            estimate,
+            insertion_tick: tick,
+            last_read_tick: tick.into(),
+            hit_count: 0.into(),
+            is_redundant: false,
+        });
+    }
+
+    /// Like [`Self::insert`], for a removed entry that keeps its read rate.
+    pub fn insert_slot(&self, slot: Slot<K, V>) {
+        let (key, estimate, slot) = (slot.key, slot.estimate, Slot { is_redundant: false, ..slot });
         if u64::from(estimate.byte_count) > self.usage.capacity_bytes.load(Relaxed) / 4 {
             return;
         }
@@ -229,16 +245,6 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         {
             *victim = self.evict_entry(&mut table);
         }
-        let tick = self.tick.load(Relaxed);
-        let slot = Slot {
-            key,
-            value,
-            estimate,
-            insertion_tick: tick,
-            last_read_tick: tick.into(),
-            hit_count: 0.into(),
-            is_redundant: false,
-        };
         table.slots.insert_unique(hash, slot, |slot| FxBuildHasher.hash_one(slot.key));
         self.usage.used_bytes.fetch_add(estimate.byte_count.into(), Relaxed);
     }
@@ -276,7 +282,10 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
 
     fn compute_score(&self, slot: &Slot<K, V>, tick: u32) -> f32 {
         let group_hash = slot.key.get_group_hash();
-        let is_retired = self.find_group_slot(group_hash).load(Relaxed) == group_hash;
+        let retirement = self.find_group_slot(group_hash).load(Relaxed);
+        let is_retired = retirement >> 32 == group_hash >> 32
+            && (slot.hit_count.load(Relaxed) == 0
+                || slot.last_read_tick.load(Relaxed) <= retirement as u32);
         let factor = if is_retired { RETIRED_RATE_FACTOR } else { 1.0 };
         let weight = if slot.estimate.is_irreplaceable { IRREPLACEABLE_WEIGHT } else { 1.0 };
         weight * factor * slot.estimate_reads_per_s(tick) / slot.estimate.byte_count as f32
@@ -286,12 +295,13 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         &self.retired_groups[group_hash as usize % RETIRED_GROUP_SLOT_COUNT]
     }
 
-    /// Makes the entries of a group preferred victims, or reverts that.
+    /// Makes the entries of a group preferred victims until their next hit, or reverts that.
     pub fn set_group_retired(&self, group_hash: u64, is_retired: bool) {
         let slot = self.find_group_slot(group_hash);
-        match is_retired {
-            true => slot.store(group_hash, Relaxed),
-            false => _ = slot.compare_exchange(group_hash, 0, Relaxed, Relaxed),
+        if is_retired {
+            slot.store(group_hash >> 32 << 32 | u64::from(self.tick.load(Relaxed)), Relaxed);
+        } else if slot.load(Relaxed) >> 32 == group_hash >> 32 {
+            slot.store(0, Relaxed);
         }
     }
 

@@ -280,7 +280,8 @@ impl Takeover {
         store.record_manifest_copies(&objects);
         if previous.origin_id.is_some() {
             let mut tracker = store.objects.lock();
-            tracker.copy_request_count = usize::from(tracker.copy_versions.is_empty() || manifest.may_have_orphans);
+            tracker.copy_request_count =
+                usize::from(tracker.copy_versions.is_empty() || manifest.may_have_orphans);
         }
         check_manifest_is_current(bucket, previous, &map, objects).await?;
         // The last owner may have stopped between the CAS of a streamed commit and its copy.

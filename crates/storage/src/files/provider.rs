@@ -273,6 +273,11 @@ impl<'a> ScanProvider<'a> {
         Self { store, priority, window_bytes, windows: FxHashMap::default() }
     }
 
+    /// Makes the scan read only the blocks that it needs.
+    pub fn disable_read_ahead(&mut self) {
+        self.window_bytes = 0;
+    }
+
     pub fn drop_window(&mut self, layer: &Layer) {
         self.windows.remove(&layer.get_cache_id());
     }

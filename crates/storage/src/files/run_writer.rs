@@ -183,6 +183,8 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         map: &FileMap,
         contents: &[Arc<MemoryContent>],
     ) -> Result<Uploader<'store>> {
+        let maintained_reads_per_s =
+            store.get_maintained_page_reads_per_s().filter(|_| !options.is_urgent);
         let uploader = Uploader::new(store, options);
         let mut commit_table = CommitTable::default();
         for table in contents.iter().map(|content| content.get_commit_table()) {
@@ -200,16 +202,40 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         let lsn_range = (first_commit.lsn, last_commit.lsn);
         let mut writer = RunWriter::new(map, planner, uploader, lsn_range, commit_table);
         for (index, &page) in pages.iter().enumerate() {
+            let mut has_image = false;
             for content in contents {
                 if index % PAGE_GROUP_LENGTH == 0 {
                     content.load_pages(&pages[index..pages.len().min(index + PAGE_GROUP_LENGTH)]);
                 }
                 for (lsn, operation) in content.iter_records(page) {
+                    has_image |= operation.as_image(map.page_size).is_some();
                     writer.push(page, lsn, operation).await?;
                 }
             }
+            if let Some(reads_per_s) = maintained_reads_per_s {
+                writer.maintain_version(page, has_image.then_some(reads_per_s));
+            }
         }
         writer.end_flush().await
+    }
+
+    /// Advances the cached version of `page` to the end of the run, while its records are in the CPU
+    /// cache. With `new_reads_per_s`, the run has an image from which a version can start.
+    fn maintain_version(&self, page: u64, new_reads_per_s: Option<f32>) {
+        let (store, lsn) = (self.uploader.store, self.lsn_range.1);
+        let reconstruct = |version| {
+            CacheProvider { store, priority: Priority::Flush }.try_resolve(|source| {
+                source.keeps_bases = false;
+                self.map.reconstruct_from_version(source, page, lsn, version)
+            })
+        };
+        let entry = store.find_version(page, false).0;
+        entry.maintain_version(lsn, |version| reconstruct(Some(version)));
+        if let Some(reads_per_s) = new_reads_per_s.filter(|_| entry.is_vacant())
+            && let Some(result) = reconstruct(None)
+        {
+            entry.start_maintenance(result, lsn, reads_per_s);
+        }
     }
 
     #[inline]

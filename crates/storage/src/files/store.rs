@@ -18,7 +18,7 @@ use std::{
 };
 
 use pagestore_bucket::{Bucket, Payload};
-use pagestore_layers::PageVersion;
+use pagestore_layers::{DELTA_BYTES_PER_IMAGE_BYTE, PageVersion};
 use pagestore_lifecycle::{Gate, GateGuard, RevocableHandle, TaskHandle, TaskScope};
 use pagestore_manifest::{LayerId, ObjectName};
 use pagestore_platform::{Disk, DiskCaller, OperationGuard};
@@ -27,7 +27,10 @@ use pagestore_types::{ApiError, DatabaseId, Generation, PageSize, envelope::Form
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{DiskCache, FileMap, Layer, RemoteStorage, sweep_schedule::SweepSchedule};
+use super::{
+    DiskCache, FileMap, Layer, RemoteStorage, sweep_schedule::SweepSchedule,
+    write_behind::MAX_DELAY_S,
+};
 use crate::{
     Result, StorageConfig,
     cache::{BlockCache, VersionEntry},
@@ -119,6 +122,8 @@ pub(crate) struct LayerStore {
     version_cache_sequence: AtomicU64,
     /// The bits of the mean number of reads per second of one page.
     page_reads_per_s: AtomicU32,
+    /// The bits of the rate at which compaction is expected to read each page for an image.
+    images_per_s: AtomicU32,
     /// Until this clock value, new layers are expected to be superseded soon.
     pub(super) short_lifetime_end_s: AtomicU32,
     /// The layers that were superseded last, whose local files new layers may overwrite.
@@ -161,6 +166,7 @@ impl LayerStore {
             }),
             version_cache_sequence: services.process.allocate_id().sequence.into(),
             page_reads_per_s: AtomicU32::new(0),
+            images_per_s: AtomicU32::new(0),
             short_lifetime_end_s: AtomicU32::new(0),
             superseded_layers: Mutex::default(),
             handle: RevocableHandle::new(gate, services.clone()),
@@ -200,6 +206,21 @@ impl LayerStore {
 
     pub fn set_page_reads_per_s(&self, rate: f32) {
         self.page_reads_per_s.store(rate.to_bits(), Ordering::Relaxed);
+    }
+
+    /// Records that the records of one second are `fraction` of the size of all pages.
+    pub fn record_overwrite_rate(&self, fraction: f32) {
+        let previous_rate = f32::from_bits(self.images_per_s.load(Ordering::Relaxed));
+        let rate = (fraction / DELTA_BYTES_PER_IMAGE_BYTE as f32).max(previous_rate * 0.75);
+        self.images_per_s.store(rate.to_bits(), Ordering::Relaxed);
+    }
+
+    /// If flushes maintain the cached versions of this database, returns the read rate of each.
+    #[inline]
+    pub fn get_maintained_page_reads_per_s(&self) -> Option<f32> {
+        let images_per_s = f32::from_bits(self.images_per_s.load(Ordering::Relaxed));
+        (images_per_s * MAX_DELAY_S as f32 > 1.0 && self.config.is_page_cache_enabled)
+            .then(|| images_per_s + self.get_page_reads_per_s())
     }
 
     pub(super) fn has_short_lived_layers(&self) -> bool {

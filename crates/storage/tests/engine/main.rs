@@ -16,6 +16,7 @@ mod local_files;
 mod long_pages;
 mod memory;
 mod ownership_races;
+mod page_versions;
 mod panics;
 mod random_histories;
 mod read_period;

@@ -1,0 +1,78 @@
+//! The cached versions of pages: they save disk reads, and never outlast a change.
+
+use std::time::Duration;
+
+use pagestore_reference::{Commit, Operation, Record};
+use pagestore_storage::StorageConfig;
+use pagestore_types::Lsn;
+use tokio::time::sleep;
+
+use crate::support::*;
+
+const PAGE_COUNT: u64 = 64;
+
+fn create_config() -> StorageConfig {
+    StorageConfig { shared_memory_bytes: 8 << 20, ..create_manual_config() }
+}
+
+async fn commit_images(database: &mut Database) {
+    let lsn = database.history.get_last_lsn() + 1;
+    let create_record = |page| {
+        let data = (0..PAGE_BYTES as u64).map(|index| (((index * index + page) * lsn) >> 2) as u8);
+        Record { page, operation: Operation::Image { data: data.collect() } }
+    };
+    let records = (0..PAGE_COUNT).map(create_record).collect();
+    database.commit(Commit { lsn, page_count: PAGE_COUNT, records }).await;
+}
+
+async fn read_latest_pages(database: &Database) {
+    let lsn = database.history.get_last_lsn();
+    for page in 0..PAGE_COUNT {
+        database.check_read(page, lsn, database.attachment.read_page(page, Lsn(lsn)).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_version_does_not_survive_a_shrink_that_has_been_collected() {
+    let (_cluster, _, _, mut database) = start_cluster(create_config()).await;
+    commit_images(&mut database).await;
+    database.attachment.flush().await.unwrap();
+    wait_for_background_work().await;
+    read_latest_pages(&database).await;
+
+    database.commit(create_additions(2, 1, [0])).await;
+    database.attachment.flush().await.unwrap();
+    database.commit(create_additions(3, PAGE_COUNT, [0])).await;
+    database.attachment.flush().await.unwrap();
+    database.attachment.expire_versions(Lsn(3)).await.unwrap();
+    database.attachment.compact().await.unwrap();
+    read_latest_pages(&database).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_overwrites_itself_keeps_its_latest_pages_cached() {
+    let (_cluster, a, _, mut database) = start_cluster(create_config()).await;
+    for _ in 0..2 {
+        commit_images(&mut database).await;
+        for _ in 0..36 {
+            for _ in 0..20 {
+                database.commit_additions(PAGE_COUNT).await;
+            }
+            database.attachment.flush().await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+    // The deltas above the last images are several times as large as what remains of the cache.
+    let mut withheld_bytes = 0;
+    while a.engine.get_statistics().cache_bytes > 160 << 10 {
+        withheld_bytes += 32 << 10;
+        a.engine.withhold_cache_memory(withheld_bytes);
+        sleep(Duration::from_millis(20)).await;
+    }
+    let lsn = database.history.get_last_lsn();
+    for page in 0..PAGE_COUNT {
+        let content = database.attachment.try_read_page(page, Lsn(lsn)).transpose();
+        database.check_read(page, lsn, content.expect("the page is cached"));
+    }
+    database.verify(&[0, PAGE_COUNT - 1]).await;
+}
