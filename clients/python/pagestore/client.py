@@ -2,20 +2,27 @@
 
 import json
 import os
+from datetime import datetime
 
 from . import _native
 from .database import Database
 from .errors import InvalidArgumentError
 from .models import (
     DatabaseInfo,
+    Defaults,
     DeletedDatabase,
     DeletionResult,
     ServerInfo,
+    SettingUpdate,
+    Usage,
+    create_update,
     encode_version_limit,
     parse_database_info,
+    parse_defaults,
     parse_deleted_database,
     parse_deletion_result,
     parse_model,
+    parse_usage,
 )
 
 
@@ -119,7 +126,7 @@ class Client:
     ) -> DeletionResult:
         """Return once the deletion is durable.
 
-        `purge` skips the cluster's grace period, or ends that of a database that is deleted already.
+        `purge` skips the cluster's grace period, or ends that of an already deleted database.
         """
         reply = self._client.delete_database(_create_selector(database), purge)
         return parse_deletion_result(json.loads(reply))
@@ -164,6 +171,31 @@ class Client:
     def finalize_cluster(self) -> int:
         """End a rolling upgrade, which rules out a rollback. Return the new format level."""
         return self._client.finalize_cluster()
+
+    def list_usage(self) -> list[Usage]:
+        """Return the usage of all databases in name order."""
+        return [parse_usage(value) for value in json.loads(self._client.list_usage())]
+
+    def get_defaults(self) -> Defaults:
+        """Return the cluster's defaults for the retention and the limits of databases."""
+        return parse_defaults(json.loads(self._client.get_defaults()))
+
+    def update_defaults(
+        self,
+        *,
+        retention_s: SettingUpdate = ...,
+        max_size_bytes: SettingUpdate = ...,
+        max_reads_per_s: SettingUpdate = ...,
+        max_ingest_bytes_per_s: SettingUpdate = ...,
+    ) -> Defaults:
+        """Change the given defaults, and return all. `None` is unlimited."""
+        limits = create_update(
+            max_size_bytes=max_size_bytes,
+            max_reads_per_s=max_reads_per_s,
+            max_ingest_bytes_per_s=max_ingest_bytes_per_s,
+        )
+        update = {**create_update(retention_s=retention_s), "limits": limits}
+        return parse_defaults(json.loads(self._client.update_defaults(json.dumps(update))))
 
     def set_rebalance_paused(self, is_paused: bool) -> None:
         """Pause or resume automatic rebalancing."""

@@ -9,7 +9,10 @@ from . import _native
 from .models import (
     ChangeSet,
     DatabaseStatus,
+    Limits,
+    SettingUpdate,
     Version,
+    create_update,
     encode_version_limit,
     parse_model,
     parse_version,
@@ -76,6 +79,25 @@ class Database:
     def set_retention(self, retention_s: int | None) -> None:
         """Set how long past versions stay readable. `None` keeps all of them."""
         self._database.set_retention(retention_s)
+
+    def update_limits(
+        self,
+        *,
+        max_size_bytes: SettingUpdate = ...,
+        max_reads_per_s: SettingUpdate = ...,
+        max_ingest_bytes_per_s: SettingUpdate = ...,
+    ) -> Limits:
+        """Change the given limits, and return all in force. `None` selects the cluster default."""
+        update = create_update(
+            max_size_bytes=max_size_bytes,
+            max_reads_per_s=max_reads_per_s,
+            max_ingest_bytes_per_s=max_ingest_bytes_per_s,
+        )
+        return parse_model(Limits, json.loads(self._database.update_limits(json.dumps(update))))
+
+    def get_limits(self) -> Limits:
+        """Return the limits in force: those of the database, or else the cluster defaults."""
+        return parse_model(Limits, json.loads(self._database.get_status())["limits"])
 
     def flush_layers(self) -> None:
         """Write the in-memory layers to layer files. Commits are durable without this call."""

@@ -2,7 +2,8 @@
 
 from dataclasses import dataclass, fields
 from datetime import datetime, timedelta, timezone
-from typing import Any, Literal, TypeVar
+from types import EllipsisType
+from typing import Any, Literal, TypeAlias, TypeVar
 
 from .errors import InvalidArgumentError
 
@@ -86,7 +87,40 @@ class ServerInfo:
     database_count: int
 
 
-_Model = TypeVar("_Model", DatabaseInfo, DatabaseStatus, ChangeSet, ServerInfo)
+@dataclass(frozen=True, slots=True)
+class Limits:
+    """What a database may use. `None` is no limit."""
+
+    max_size_bytes: int | None
+    max_reads_per_s: int | None
+    max_ingest_bytes_per_s: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class Defaults:
+    """The retention of new databases, and the limits of those that have none of their own."""
+
+    retention_s: int | None
+    limits: Limits
+
+
+@dataclass(frozen=True, slots=True)
+class Usage:
+    """What a database occupies, and what it has read and committed since its creation."""
+
+    id: str
+    name: str
+    stored_bytes: int | None
+    read_count: int | None
+    ingested_bytes: int | None
+    error: str | None
+    """Why the figures are `None`, or may be out of date."""
+
+
+SettingUpdate: TypeAlias = int | EllipsisType | None
+"""A new value, `None` to clear the setting, or `...` to keep it."""
+
+_Model = TypeVar("_Model", Limits, Usage, DatabaseInfo, DatabaseStatus, ChangeSet, ServerInfo)
 
 
 def parse_model(model: type[_Model], value: dict[str, Any]) -> _Model:
@@ -96,6 +130,18 @@ def parse_model(model: type[_Model], value: dict[str, Any]) -> _Model:
 
 def parse_database_info(value: dict[str, Any]) -> DatabaseInfo:
     return parse_model(DatabaseInfo, value | {"server": value["server"]["id"]})
+
+
+def parse_defaults(value: dict[str, Any]) -> Defaults:
+    return Defaults(value["retention_s"], parse_model(Limits, value["limits"]))
+
+
+def parse_usage(value: dict[str, Any]) -> Usage:
+    return parse_model(Usage, dict.fromkeys(field.name for field in fields(Usage)) | value)
+
+
+def create_update(**settings: SettingUpdate) -> dict[str, SettingUpdate]:
+    return {name: value for name, value in settings.items() if value is not ...}
 
 
 def parse_version(value: dict[str, Any]) -> Version:

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::{
     database::Database,
-    error::{Result, encode_json},
+    error::{Result, decode_json, encode_json},
     executor::Executor,
 };
 
@@ -202,6 +202,18 @@ impl Client {
 
     fn finalize_cluster(&self, python: Python<'_>) -> Result<u32> {
         Ok(self.executor.run_future(python, self.client.finalize_cluster())?.format_level.0)
+    }
+
+    fn get_defaults(&self, python: Python<'_>) -> Result<String> {
+        Ok(encode_json(self.executor.run_future(python, self.client.get_cluster())?.defaults))
+    }
+
+    fn update_defaults(&self, python: Python<'_>, update: &str) -> Result<String> {
+        self.fetch_json(python, self.client.update_defaults(decode_json(update)?))
+    }
+
+    fn list_usage(&self, python: Python<'_>) -> Result<String> {
+        self.fetch_json(python, self.client.list_all_usage())
     }
 
     fn set_rebalance_paused(&self, python: Python<'_>, is_paused: bool) -> Result<()> {

@@ -10,7 +10,7 @@ use pyo3::{prelude::*, types::PyBytes};
 
 use crate::{
     client::{Client, Version, parse_duration, parse_version},
-    error::{Result, encode_json},
+    error::{Result, decode_json, encode_json},
     executor::Executor,
     writer::Writer,
 };
@@ -135,6 +135,11 @@ impl Database {
             self.executor.run_future(python, self.database.open_writer_if(condition))?
         };
         Ok(Writer::new(writer, self.executor.clone(), self.request_timeout))
+    }
+
+    fn update_limits(&self, python: Python<'_>, update: &str) -> Result<String> {
+        let update = decode_json(update)?;
+        self.executor.run_future(python, self.database.update_limits(update)).map(encode_json)
     }
 
     fn set_retention(&self, python: Python<'_>, retention_s: Option<u64>) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use pagestore_client::ApiError;
 use pyo3::prelude::*;
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -41,4 +41,9 @@ fn create_exception(python: Python<'_>, error: ApiError) -> PyResult<Bound<'_, P
 
 pub fn encode_json(value: impl Serialize) -> String {
     serde_json::json!(value).to_string()
+}
+
+pub fn decode_json<T: DeserializeOwned>(text: &str) -> Result<T> {
+    serde_json::from_str(text)
+        .map_err(|error| ApiError::invalid_argument(format!("{text} is invalid: {error}")).into())
 }

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from pagestore import Client, Records, errors
+from pagestore import Client, Limits, Records, errors
 
 
 def test_database_lifecycle(client, database):
@@ -98,3 +98,21 @@ def test_every_error_code_of_the_api_has_a_class():
     codes = {subclass.code for subclass in errors.PagestoreError.__subclasses__()}
     source = (Path(__file__).parents[3] / "crates/types/src/error.rs").read_text()
     assert codes == set(re.findall(r"^    \w+, (\w+), \d{3};$", source, re.MULTILINE))
+
+
+def test_limits_defaults_and_usage(client, database):
+    database.update_limits(max_size_bytes=1024, max_reads_per_s=1000)
+    assert database.update_limits(max_reads_per_s=None) == Limits(1024, None, None)
+    with pytest.raises(errors.InvalidArgumentError, match="max_reads_per_s"):
+        database.update_limits(max_reads_per_s=-1)
+    writer = database.open_writer()
+    writer.commit(Records().add_integer(0, 0, 1), page_count=2)
+    with pytest.raises(errors.TooLargeError, match="max_size_bytes 1024"):
+        writer.commit(Records(), page_count=3)
+    database.read_pages([0, 1])
+    (usage,) = (usage for usage in client.list_usage() if usage.id == database.id)
+    assert (usage.read_count, usage.error) == (2, None)
+
+    assert client.update_defaults(retention_s=3600) == client.get_defaults()
+    assert client.get_defaults().retention_s == 3600
+    assert client.update_defaults(retention_s=None).retention_s is None

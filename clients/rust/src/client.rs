@@ -307,7 +307,7 @@ impl Client {
             .await
     }
 
-    async fn call_controller<T: DeserializeOwned>(
+    pub(crate) async fn call_controller<T: DeserializeOwned>(
         &self,
         request: ControllerRequest,
     ) -> Result<T, ApiError> {

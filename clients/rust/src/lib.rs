@@ -18,6 +18,7 @@ mod controller_call;
 mod database;
 mod endpoint_pool;
 mod known_databases;
+mod limits;
 mod read;
 mod read_window;
 mod retry;
@@ -34,14 +35,16 @@ pub use pagestore_protocol::{
     Access, DatabaseGrant, MAX_PAGES_PER_READ, Pages, WriterState,
     control::{
         ClusterInfo, CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState,
-        DatabaseUpdate, DeletedDatabase, DeletedDatabaseList, DeletionMode, DeletionResult,
-        IssuedToken, LogServerInfo, LogServerState, ReplicationInfo, ReservationReply,
-        ReservationRequest, ServerInfo, ServerState, TransactionStart,
+        DatabaseUpdate, DefaultsUpdate, DeletedDatabase, DeletedDatabaseList, DeletionMode,
+        DeletionResult, IssuedToken, LogServerInfo, LogServerState, ReplicationInfo,
+        ReservationReply, ReservationRequest, ServerInfo, ServerState, TransactionStart,
+        UsageEntry, UsageList,
     },
 };
 pub use pagestore_types::{
-    ApiError, BranchPoint, ChangeSet, Commit, CommitHeader, CommitInfo, DatabaseId, DatabaseName,
-    DatabaseStatus, ErrorCode, Lsn, Operation, PageSize, Record, RecordBatch, RecordBatchBuilder,
+    ApiError, BranchPoint, ChangeSet, Commit, CommitHeader, CommitInfo, DatabaseDefaults,
+    DatabaseId, DatabaseLimits, DatabaseName, DatabaseStatus, DatabaseUsage, ErrorCode,
+    LimitsUpdate, Lsn, Operation, PageSize, Record, RecordBatch, RecordBatchBuilder,
     ReservationOutcome, Secret, ServerId, Timestamp, VersionQuery, WriterEpoch, WriterToken,
     WrittenPages,
 };

@@ -27,7 +27,7 @@ pub fn set_value_parsers(command: Command) -> Command {
     command.mut_subcommands(set_value_parsers)
 }
 
-fn parse_size(text: &str) -> Result<ByteSize> {
+pub fn parse_size(text: &str) -> Result<ByteSize> {
     let text = text.trim();
     let size: ByteSize = text.parse().map_err(|error: String| anyhow!(error))?;
     ensure!(

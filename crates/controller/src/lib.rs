@@ -41,6 +41,7 @@ mod requests;
 mod routes;
 mod servers;
 mod term;
+mod usage;
 
 pub use catalog::{
     CatalogError, CatalogRecovery, CatalogRepair, ManifestSummary, describe_catalog_object,

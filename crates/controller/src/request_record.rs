@@ -40,6 +40,8 @@ impl<'a> RequestRecord<'a> {
             RemoveServer { .. } => ("remove_server", true),
             GetCluster => ("get_cluster", false),
             SetRebalancePaused { .. } => ("set_rebalance_paused", true),
+            UpdateDefaults { .. } => ("update_defaults", true),
+            ListUsage { .. } => ("list_usage", false),
             FinalizeCluster => ("finalize_cluster", true),
             Heartbeat(_) => ("heartbeat", false),
             PrepareShutdown { .. } => ("prepare_shutdown", true),

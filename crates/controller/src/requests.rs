@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use crate::{
     finalization::Finalization, leader::Leader, node::Node, request_record::RequestRecord,
-    routes::LookupPermits,
+    routes::LookupPermits, usage::collect_usage,
 };
 
 /// An operation that has been recorded continues after this, and a repeated request joins it.
@@ -138,6 +138,13 @@ impl Node {
             GetCluster => encode_result(Ok(leader.servers.describe_cluster())),
             SetRebalancePaused { is_paused } => {
                 encode_result(leader.servers.set_rebalance_paused(is_paused).await)
+            }
+            UpdateDefaults { update } => {
+                encode_result(leader.servers.update_defaults(update).await)
+            }
+            ListUsage { cursor, limit } => {
+                let databases = leader.list_databases(cursor, limit, true)?;
+                encode_result(Ok(collect_usage(&leader.term, &leader.fleet, databases).await))
             }
             FinalizeCluster => {
                 let finalization = Finalization { term: &leader.term, fleet: &leader.fleet };

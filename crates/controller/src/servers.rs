@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use pagestore_protocol::control::{
-    ClusterInfo, DatabaseRates, RebalanceState, ServerInfo, ServerState,
+    ClusterInfo, DatabaseRates, DefaultsUpdate, RebalanceState, ServerInfo, ServerState,
 };
 use pagestore_types::{ApiError, LogId, ServerId};
 use tokio::time::sleep;
@@ -126,6 +126,19 @@ impl ServerAdministration {
         set_paused.await.map(|()| self.describe_cluster())
     }
 
+    pub async fn update_defaults(&self, update: DefaultsUpdate) -> Result<ClusterInfo, ApiError> {
+        update.limits.validate_values()?;
+        self.term.ensure_finalized("a cluster default")?;
+        let set_defaults = self.term.catalog.transact(|transaction| {
+            let mut defaults = transaction.defaults;
+            defaults.retention_s = update.retention_s.unwrap_or(defaults.retention_s);
+            update.limits.apply_to(&mut defaults.limits);
+            transaction.push(Change::SetDefaults(defaults));
+            Ok(())
+        });
+        set_defaults.await.map(|()| self.describe_cluster())
+    }
+
     pub fn list_servers(&self) -> Vec<ServerInfo> {
         let state = self.term.catalog.get_state();
         state.servers.values().map(|server| self.describe_server(&state, server)).collect()
@@ -146,6 +159,7 @@ impl ServerAdministration {
             pending_purge_count: state.pending_purges.len(),
             format_level: self.term.bucket.get_format_level(),
             retired_log_count: state.retired_logs.len(),
+            defaults: state.defaults,
             replication: self.log_servers.describe_replication(),
             busiest_databases: self.list_busiest_databases(&state),
         }

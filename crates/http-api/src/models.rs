@@ -8,7 +8,8 @@ use pagestore_protocol::control::{
     ServerInfo, ServerLoad, ServerState,
 };
 use pagestore_types::{
-    ApiError, CommitInfo, DatabaseId, DatabaseName, Secret, ServerId, Timestamp, Zone,
+    ApiError, CommitInfo, DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName, Secret,
+    ServerId, Timestamp, Zone,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -61,6 +62,10 @@ pub struct DatabaseDetails {
     pub oldest_lsn: u64,
     /// Null keeps all history.
     pub retention_s: Option<u64>,
+    /// This and the next two are the limits in force. Null is no limit.
+    pub max_size_bytes: Option<u64>,
+    pub max_reads_per_s: Option<u64>,
+    pub max_ingest_bytes_per_s: Option<u64>,
     pub writer_epoch: u64,
     /// In a branch: the id of the database from which it was made.
     #[schema(value_type = Option<String>)]
@@ -82,6 +87,9 @@ impl DatabaseDetails {
             durable_lsn: status.durable_lsn.0,
             oldest_lsn: status.oldest_lsn.0,
             retention_s: status.retention_s,
+            max_size_bytes: status.limits.max_size_bytes,
+            max_reads_per_s: status.limits.max_reads_per_s,
+            max_ingest_bytes_per_s: status.limits.max_ingest_bytes_per_s,
             writer_epoch: status.writer_epoch.0,
             parent_id: status.branch_point.map(|point| point.parent_id),
             branch_lsn: status.branch_point.map(|point| point.lsn.0),
@@ -153,6 +161,22 @@ impl From<DeletedDatabaseList> for DeletedDatabaseListing {
             purge_time: format_time(database.purge_time),
         });
         Self { databases: databases.collect(), next_cursor: list.next_cursor }
+    }
+}
+
+/// The retention of new databases, and the limits of those that have none of their own. Null is unlimited.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Defaults {
+    pub retention_s: Option<u64>,
+    pub max_size_bytes: Option<u64>,
+    pub max_reads_per_s: Option<u64>,
+    pub max_ingest_bytes_per_s: Option<u64>,
+}
+
+impl From<DatabaseDefaults> for Defaults {
+    fn from(DatabaseDefaults { retention_s, limits }: DatabaseDefaults) -> Self {
+        let DatabaseLimits { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s } = limits;
+        Self { retention_s, max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s }
     }
 }
 

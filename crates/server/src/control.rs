@@ -121,6 +121,23 @@ async fn execute_request(
         ServerRequest::SetRetention { retention_s } => {
             encode_result(get_attachment().await?.set_retention(retention_s).await)
         }
+        ServerRequest::UpdateLimits { update } => {
+            update.validate_values()?;
+            let attachment = get_attachment().await?;
+            attachment
+                .change_settings(move |settings| update.apply_to(&mut settings.limits))
+                .await?;
+            Ok(Response::encode_json(&attachment.get_limits()))
+        }
+        ServerRequest::ListUsage { database_ids } => {
+            let mut usages = Vec::with_capacity(database_ids.len());
+            for id in database_ids {
+                usages
+                    .push(engine.get_attachment(id).and_then(|attachment| attachment.get_usage()));
+                tokio::task::coop::consume_budget().await;
+            }
+            Ok(Response::encode_json(&usages))
+        }
         ServerRequest::FindVersion { query } => {
             encode_result(get_attachment().await?.find_version(query).await)
         }

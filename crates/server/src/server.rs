@@ -162,10 +162,12 @@ impl Server {
                 engine.set_exclusive_id(true);
                 location.record_acceptance();
             };
+            let engine = state.engine.clone();
             tasks.spawn(membership.clone().send_heartbeats(
                 state.environment.clone(),
                 reports,
                 handle_acceptance,
+                move |limits| engine.set_default_limits(limits),
             ));
         }
         let (health, sources) = (

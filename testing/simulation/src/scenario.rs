@@ -29,6 +29,8 @@ pub enum Profile {
     Replicated,
     /// Like `small` or `replicated`, and some commits are sent as streams
     Streaming,
+    /// Like `small` or `streaming`, and every database has limits, and its usage is checked
+    Limits,
     /// Like `small`, with branches, recoverable deletions, undeletes, rewinds and renames
     Branching,
 }
@@ -47,6 +49,8 @@ pub(crate) struct Scenario {
     /// The share of commits that are large enough to be sent in parts.
     pub large_commit_probability: f64,
     pub has_streamed_commits: bool,
+    /// The `max_size_bytes` of every database, which then also gets rate limits.
+    pub max_size_bytes: Option<u64>,
     pub has_branches: bool,
     pub deletion_grace_period: Duration,
     /// How long the workload and the faults run.
@@ -108,6 +112,11 @@ impl Scenario {
                 .concat(),
                 ..small
             },
+            Profile::Limits => Self {
+                has_streamed_commits: random.generate_bool(0.3),
+                max_size_bytes: Some(small.max_page_count * u64::from(small.page_size) * 2 / 3),
+                ..small
+            },
             Profile::Damage => {
                 let write_faults = vec![Fault::StoreWriteFaults; small.faults.len() / 2 + 1];
                 Self { faults: [&small.faults[..], &write_faults].concat(), ..small }
@@ -134,6 +143,7 @@ impl Scenario {
             max_record_count: 20,
             large_commit_probability: if random.generate_bool(0.04) { 0.03 } else { 0.0 },
             has_streamed_commits: false,
+            max_size_bytes: None,
             has_branches: false,
             deletion_grace_period: LONG_GRACE_PERIOD,
             duration: random.generate_duration(3000..=30_000),

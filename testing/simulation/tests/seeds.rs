@@ -72,6 +72,15 @@ fn promises_hold_with_branches() {
 }
 
 #[test]
+fn promises_hold_with_limits() {
+    check_seeds(
+        Profile::Limits,
+        16,
+        &["size limit enforced", "limit change", "usage verified", "move"],
+    );
+}
+
+#[test]
 fn damaged_store_gives_the_right_answer_or_an_error_that_names_the_object() {
     check_seeds(Profile::Damage, 48, &["damage reported", "read verified"]);
 }

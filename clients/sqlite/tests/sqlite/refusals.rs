@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestore_client::Access;
+use pagestore_client::{Access, LimitsUpdate};
 use rusqlite::{Connection, ErrorCode, ffi::*};
 
 use crate::support::*;
@@ -134,4 +134,19 @@ fn a_connection_does_not_reach_a_recreated_database() {
     assert_failure(&old_connection, "DELETE FROM items", SQLITE_IOERR_READ);
     assert_last_error(&connection, "database_not_found");
     assert_eq!(query_value::<String>(&connection, "SELECT value FROM items"), "new");
+}
+
+#[test]
+fn a_database_at_its_size_limit_is_full_and_can_be_shrunk() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("limited", "");
+    let insert = "INSERT INTO items VALUES (randomblob(300000))";
+    connection.execute_batch(&format!("CREATE TABLE items(value); {insert}")).unwrap();
+    let update = LimitsUpdate { max_size_bytes: Some(Some(500_000)), ..Default::default() };
+    cluster.runtime.block_on(cluster.open_database("limited").update_limits(update)).unwrap();
+    assert_failure(&connection, insert, SQLITE_FULL);
+    assert_last_error(&connection, "max_size_bytes 500000");
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM items"), 1);
+    connection.execute_batch(&format!("DELETE FROM items; VACUUM; {insert}")).unwrap();
+    assert_integrity(&connection);
 }

@@ -68,6 +68,7 @@ impl SettingsArguments {
     pub fn to_options(&self) -> CreateOptions {
         CreateOptions {
             retention_s: self.retention.retention.and_then(|retention| retention.0),
+            is_retention_unlimited: matches!(self.retention.retention, Some(Retention(None))),
             server: self.server.clone(),
             is_protected: self.protected,
             ..CreateOptions::default()

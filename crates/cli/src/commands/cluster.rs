@@ -7,7 +7,11 @@ use pagestore_bucket::Bucket;
 use pagestore_recovery::{ClusterRecovery, Finding, Outcome};
 use serde::Serialize;
 
-use super::{NodeOptions, controller::ControllerArguments};
+use super::{
+    NodeOptions,
+    controller::ControllerArguments,
+    limits::{DefaultsOptions, update_defaults},
+};
 use crate::{
     connection::ConnectionOptions,
     output::{Confirmation, Output, ask_for_confirmation},
@@ -15,6 +19,8 @@ use crate::{
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
+    /// Show or change the retention of new databases, and the limits of all that have none of their own
+    Defaults(DefaultsOptions),
     /// End a rolling upgrade: new formats are written, and a rollback is no longer possible
     Finalize(FinalizeOptions),
     /// Recover what is left of a stopped cluster whose object storage is damaged, and report what
@@ -54,6 +60,7 @@ struct RecoveryReport {
 impl ClusterCommand {
     pub fn is_json_requested(&self) -> bool {
         match self {
+            Self::Defaults(options) => options.output.json,
             Self::Finalize(options) => options.output.json,
             Self::Recover(options) => options.output.json,
         }
@@ -61,6 +68,7 @@ impl ClusterCommand {
 
     pub async fn run(self) -> Result<ExitCode> {
         match self {
+            Self::Defaults(options) => update_defaults(options).await.map(|()| ExitCode::SUCCESS),
             Self::Finalize(options) => finalize_cluster(options).await.map(|()| ExitCode::SUCCESS),
             Self::Recover(options) => recover_cluster(*options).await,
         }

@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use pagestore_client::{
-    Access, Client, CreateOptions, Database, DatabaseList, DatabaseName, DatabaseUpdate, Lsn,
-    PageSize, ServerId, VersionQuery,
+    Access, Client, CreateOptions, Database, DatabaseList, DatabaseName, DatabaseUpdate,
+    LimitsUpdate, Lsn, PageSize, ServerId, VersionQuery,
 };
 use pagestore_http_api::models::{
     DatabaseDetails, DatabaseListing, DatabaseSummary, Token, Version,
@@ -24,6 +24,7 @@ use super::{
     },
     deletion::{DeleteArguments, UndeleteArguments, list_deleted_databases},
     diagnosis::{format_retention, show_database},
+    limits::{LimitArguments, format_limits, list_usage},
     transfer::TransferCommand,
     versions::{BranchArguments, RewindArguments},
 };
@@ -47,9 +48,11 @@ pub enum DatabaseCommand {
         #[arg(long, conflicts_with = "all")]
         deleted: bool,
     },
+    /// List the stored bytes, the pages read and the ingested bytes of all databases
+    Usage,
     /// Show a database with its lag, layers, last error and gate holders
     Show(DatabaseArgument),
-    /// Change the retention, the deletion protection or the pin of a database
+    /// Change the retention, the limits, the deletion protection or the pin of a database
     Update(UpdateArguments),
     /// Move a database to another server
     Move {
@@ -131,6 +134,8 @@ pub struct UpdateArguments {
     database: DatabaseArgument,
     #[command(flatten)]
     retention: RetentionArgument,
+    #[command(flatten)]
+    limits: LimitArguments,
     /// Whether deletion is refused
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     protected: Option<bool>,
@@ -163,6 +168,7 @@ impl DatabaseCommand {
                 output
                     .print(&DatabaseList { databases, next_cursor: None }.into(), format_databases)
             }
+            Self::Usage => list_usage(client, output).await,
             Self::Show(database) => show_database(client, &database, output).await,
             Self::Update(arguments) => update_database(client, arguments, output).await,
             Self::Move { database, destination, server } => {
@@ -243,11 +249,18 @@ async fn update_database(
         ..DatabaseUpdate::default()
     };
     let retention = arguments.retention.retention;
+    let limits = Some(arguments.limits.to_update()).filter(|it| *it != LimitsUpdate::default());
     ensure!(
-        retention.is_some() || update != DatabaseUpdate::default(),
-        "nothing to update; give --retention, --protected or --pinned"
+        retention.is_some() || limits.is_some() || update != DatabaseUpdate::default(),
+        "nothing to update; give --retention, --protected, --pinned or a limit"
     );
     let database = arguments.database.open_database(client).await?;
+    let limits_text = match limits {
+        Some(limits) => {
+            format!("\nLimits in force: {}.", format_limits(database.update_limits(limits).await?))
+        }
+        None => String::new(),
+    };
     if let Some(Retention(retention_s)) = retention {
         if arguments.confirmation.is_required() {
             confirm_retention(&database, &arguments.database.name, retention_s).await?;
@@ -258,7 +271,7 @@ async fn update_database(
     output.print(&DatabaseDetails::fetch(client, info).await?, |details| {
         let DatabaseSummary { name, is_protected, is_pinned, .. } = &details.summary;
         let retention = format_retention(details.retention_s);
-        format!("{name}: retention {retention}, protected {is_protected}, pinned {is_pinned}.")
+        format!("{name}: retention {retention}, protected {is_protected}, pinned {is_pinned}.{limits_text}")
     })
 }
 

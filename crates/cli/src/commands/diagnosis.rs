@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use pagestore_client::{Client, Database, DatabaseInfo};
+use futures::future::join_all;
+use pagestore_client::{Client, Database, DatabaseId, DatabaseInfo};
 use pagestore_http_api::models::DatabaseDetails;
 use pagestore_types::{
     ApiError, DatabaseDiagnostics, DatabaseName, DatabaseStatus, ResourceShortage,
@@ -11,7 +12,7 @@ use pagestore_types::{
 use serde::Serialize;
 use tokio::time::timeout;
 
-use super::arguments::DatabaseArgument;
+use super::{arguments::DatabaseArgument, limits::format_limits};
 use crate::output::{Output, format_bytes, format_table, format_variant, print_line};
 
 /// A stuck node must not delay the rest of the explanation by the whole request timeout.
@@ -55,8 +56,13 @@ pub async fn show_database(
     });
     let (info, diagnostics) =
         (info.ok().and_then(Result::ok), diagnostics.ok().and_then(Result::ok));
-    let rows = list_entry(&argument.name, &database, info.as_ref());
-    print_line(format_diagnosis(rows, status.as_ref().ok(), diagnostics.as_ref()))?;
+    let mut rows = list_entry(&argument.name, &database, info.as_ref());
+    rows.extend(status.iter().flat_map(list_status));
+    rows.extend(diagnostics.iter().flat_map(list_diagnostics));
+    let shortages = diagnostics.iter().flat_map(|diagnostics| &diagnostics.server_shortages);
+    let explanations = join_all(shortages.map(|shortage| explain_shortage(client, shortage))).await;
+    rows.extend(explanations.into_iter().map(|text| ("server shortage", text)));
+    print_line(format_table(rows.into_iter().map(|(label, value)| [label.to_owned(), value])))?;
     Ok(status.map(drop)?)
 }
 
@@ -78,22 +84,11 @@ fn list_entry(
     ]
 }
 
-fn format_diagnosis(
-    mut rows: Vec<(&'static str, String)>,
-    status: Option<&DatabaseStatus>,
-    diagnostics: Option<&DatabaseDiagnostics>,
-) -> String {
-    rows.extend(status.map(list_status).unwrap_or_default());
-    rows.extend(diagnostics.map(list_diagnostics).unwrap_or_default());
-    let shortages = diagnostics.iter().flat_map(|diagnostics| &diagnostics.server_shortages);
-    rows.extend(shortages.map(|shortage| ("server shortage", explain_shortage(shortage))));
-    format_table(rows.into_iter().map(|(label, value)| [label.to_owned(), value]))
-}
-
 fn list_status(status: &DatabaseStatus) -> Vec<(&'static str, String)> {
     vec![
         ("page count", status.page_count.to_string()),
         ("retention", format_retention(status.retention_s)),
+        ("limits", format_limits(status.limits)),
         ("generation", status.generation.to_string()),
         ("writer epoch", status.writer_epoch.to_string()),
         ("oldest LSN", status.oldest_lsn.to_string()),
@@ -125,12 +120,17 @@ pub fn format_retention(retention_s: Option<u64>) -> String {
     retention_s.map_or("unlimited".to_owned(), |seconds| format!("{seconds} s"))
 }
 
-fn explain_shortage(shortage: &ResourceShortage) -> String {
+async fn explain_shortage(client: &Client, shortage: &ResourceShortage) -> String {
     let ResourceShortage { resource, saturation_percent, refusals_per_s, heaviest_databases } =
         shortage;
+    let find_name =
+        async |&id: &DatabaseId| match timeout(REPLY_TIMEOUT, client.get_database(id)).await {
+            Ok(Ok(info)) => info.name.to_string(),
+            _ => id.to_string(),
+        };
     format!(
         "{resource}: {saturation_percent}% saturated, {refusals_per_s} refusals/s; used most by {}",
-        join_items(heaviest_databases.iter().map(ToString::to_string))
+        join_items(join_all(heaviest_databases.iter().map(find_name)).await)
     )
 }
 

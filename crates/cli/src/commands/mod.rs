@@ -10,6 +10,7 @@ mod dev;
 mod diagnosis;
 mod generate;
 mod inspect;
+mod limits;
 mod node;
 mod transfer;
 mod versions;

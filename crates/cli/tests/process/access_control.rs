@@ -86,6 +86,9 @@ fn list_http_calls(epoch: u64) -> Vec<(&'static str, Value)> {
         ("DELETE /v1/log-servers/server-0?", Value::Null),
         ("POST /v1/cluster/finalize?", Value::Null),
         ("GET /v1/cluster?", Value::Null),
+        ("GET /v1/cluster/defaults?", Value::Null),
+        ("PATCH /v1/cluster/defaults?", json!({"max_reads_per_s": 1})),
+        ("GET /v1/usage?", Value::Null),
         ("PATCH /v1/cluster?", json!({"is_rebalance_paused": true})),
     ]);
     calls

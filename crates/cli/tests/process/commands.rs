@@ -260,3 +260,29 @@ async fn node_of_the_bench_wrapper_dies_with_its_parent() {
     let error = result.expect("the node closes its output within 30 s").unwrap_err();
     assert_eq!(error.kind(), std::io::ErrorKind::UnexpectedEof);
 }
+
+#[tokio::test]
+async fn limit_and_usage_commands_agree_with_the_http_api() {
+    let cluster = TestCluster::start(1).await;
+    let defaults = cluster.run_json_command("cluster defaults --retention 1h").await;
+    assert_eq!(defaults, cluster.get("/v1/cluster/defaults").await);
+    assert!(cluster.run_command("cluster defaults").await.contains("3600 s"));
+    let created = cluster.run_json_command("db create b --retention unlimited").await;
+    assert_eq!(created["retention_s"], Value::Null);
+    cluster.create_database("a", "server-0").await;
+    cluster.increment_counter("a", 1).await;
+    cluster.run_command("db update a --max-size 1MiB --max-reads-per-s 50").await;
+    let updated = cluster.run_json_command("db update a --max-reads-per-s none").await;
+    assert_eq!(
+        [&updated["max_size_bytes"], &updated["max_reads_per_s"]],
+        [&json!(1 << 20), &Value::Null]
+    );
+    assert!(cluster.run_command("db show a").await.contains("size 1.0 MiB"));
+    expect_failure(&mut cluster.create_command("db update a --max-size 800"), "has no unit").await;
+
+    cluster.run_json_command("db read a 0").await;
+    let usage = cluster.run_json_command("db usage").await;
+    assert_eq!(usage, cluster.get("/v1/usage").await);
+    assert_eq!(usage["databases"][0]["read_count"], 1);
+    assert_eq!(cluster.run_command("db usage").await.lines().count(), 3);
+}

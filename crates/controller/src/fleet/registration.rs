@@ -43,6 +43,7 @@ impl Fleet {
             interval_ms: HEARTBEAT_INTERVAL.as_millis() as u64,
             is_fenced,
             takeover_memory_bytes,
+            default_limits: catalog.get_state().defaults.limits,
             time: Some(self.term.environment.get_wall_time()),
             needs_write_probe: self.health.lock().needs_write_probes(),
             format_level: self.term.bucket.get_format_level(),

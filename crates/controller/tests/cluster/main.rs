@@ -13,6 +13,7 @@ mod finalization;
 mod fleet;
 mod gray_failures;
 mod harness;
+mod limits;
 mod overlap;
 mod rebalance;
 mod standby;

@@ -8,8 +8,11 @@ use pagestore_protocol::{
     Access,
     control::{CreateOptions, DatabaseList, DatabaseSelector, DatabaseUpdate},
 };
-use pagestore_types::{ApiError, DatabaseDiagnostics, DatabaseName, PageSize, ServerId};
-use serde::{Deserialize, Deserializer, Serialize};
+use pagestore_types::{
+    ApiError, DatabaseDiagnostics, DatabaseName, LimitsUpdate, PageSize, ServerId,
+    deserialize_present,
+};
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Empty;
@@ -80,8 +83,10 @@ async fn search_databases(
 pub(super) struct CreateRequest {
     /// A power of two from 512 to 65,536. The default is 8,192.
     page_size: Option<u64>,
-    /// How long past versions stay readable. The default is unlimited.
-    retention_s: Option<u64>,
+    /// How long past versions stay readable. Null keeps all history. The default is that of the cluster.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<u64>)]
+    retention_s: Option<Option<u64>>,
     /// The initial owner. By default the controller chooses.
     #[schema(value_type = Option<String>)]
     server: Option<ServerId>,
@@ -102,7 +107,8 @@ pub(super) async fn create_database(
 ) -> HttpResult<Json<DatabaseDetails>> {
     let options = CreateOptions {
         page_size: request.page_size.map(PageSize::try_from).transpose()?,
-        retention_s: request.retention_s,
+        retention_s: request.retention_s.flatten(),
+        is_retention_unlimited: request.retention_s == Some(None),
         server: request.server,
         is_protected: request.is_protected,
         ..CreateOptions::default()
@@ -163,16 +169,21 @@ pub(super) struct UpdateRequest {
     retention_s: Option<Option<u64>>,
     is_protected: Option<bool>,
     is_pinned: Option<bool>,
+    /// The page count times the page size. Null selects the cluster default.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<u64>)]
+    max_size_bytes: Option<Option<u64>>,
+    /// Pages per second. Null selects the cluster default.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<u64>)]
+    max_reads_per_s: Option<Option<u64>>,
+    /// Encoded record bytes per second. Null selects the cluster default.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<u64>)]
+    max_ingest_bytes_per_s: Option<Option<u64>>,
 }
 
-/// Tells an explicit null from an absent field.
-fn deserialize_present<'de, D: Deserializer<'de>>(
-    input: D,
-) -> Result<Option<Option<u64>>, D::Error> {
-    Deserialize::deserialize(input).map(Some)
-}
-
-/// Changes the name, the retention, the deletion protection or the pin of a database.
+/// Changes the name, the retention, the limits, the deletion protection or the pin of a database.
 #[utoipa::path(
     patch, path = "/v1/databases/{name}", params(DatabaseParameters),
     request_body = UpdateRequest,
@@ -183,9 +194,22 @@ pub(super) async fn update_database(
     parameters: Parameters,
     JsonBody { value: request, .. }: JsonBody<UpdateRequest>,
 ) -> HttpResult<Json<DatabaseDetails>> {
-    let UpdateRequest { name, retention_s, is_protected, is_pinned } = request;
+    let UpdateRequest {
+        max_size_bytes,
+        max_reads_per_s,
+        max_ingest_bytes_per_s,
+        name,
+        retention_s,
+        is_protected,
+        is_pinned,
+    } = request;
+    let limits = LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s };
+    limits.validate_values()?;
     let update = DatabaseUpdate { name, is_protected, is_pinned, ..DatabaseUpdate::default() };
     let info = client.update_database(parameters.into_database()?, update).await?;
+    if limits != LimitsUpdate::default() {
+        client.open_database_from_info(info.clone()).update_limits(limits).await?;
+    }
     if let Some(retention_s) = retention_s {
         client.open_database_from_info(info.clone()).set_retention(retention_s).await?;
     }

@@ -5,6 +5,7 @@ mod databases;
 mod deletion;
 mod log_servers;
 mod servers;
+mod usage;
 mod versions;
 
 use axum::{Json, Router, routing::get};
@@ -67,6 +68,8 @@ pub(crate) fn create_router() -> Router<ApiState> {
         .routes(routes!(log_servers::activate_log_server))
         .routes(routes!(servers::get_cluster, servers::update_cluster))
         .routes(routes!(servers::finalize_cluster))
+        .routes(routes!(usage::get_defaults, usage::update_defaults))
+        .routes(routes!(usage::list_usage))
         .split_for_parts();
     add_shared_definitions(&mut document);
     router.route("/openapi.json", get(Json(document)))

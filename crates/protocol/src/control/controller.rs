@@ -1,8 +1,9 @@
 //! The control messages that the controller answers. Each variant names its reply type.
 
 use pagestore_types::{
-    ApiError, DatabaseId, DatabaseName, LogId, PageSize, ResourceShortage, Secret, ServerAddress,
-    ServerId, Timestamp, VersionQuery, Zone, envelope::FormatLevel,
+    ApiError, DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName, DatabaseUsage,
+    LimitsUpdate, LogId, PageSize, ResourceShortage, Secret, ServerAddress, ServerId, Timestamp,
+    VersionQuery, Zone, deserialize_present, envelope::FormatLevel,
 };
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +73,10 @@ pub enum ControllerRequest {
     GetCluster,
     /// -> [`ClusterInfo`].
     SetRebalancePaused { is_paused: bool },
+    /// -> [`ClusterInfo`].
+    UpdateDefaults { update: DefaultsUpdate },
+    /// -> [`UsageList`], in name order.
+    ListUsage { cursor: Option<DatabaseName>, limit: Option<usize> },
     /// -> [`FinalizationResult`], once every server writes the latest formats. Idempotent.
     FinalizeCluster,
     /// -> [`HeartbeatReply`]. The first one registers the server.
@@ -113,7 +118,9 @@ pub struct IssuedToken {
 #[serde(default)]
 pub struct CreateOptions {
     pub page_size: Option<PageSize>,
+    /// `None` selects the cluster default, unless `is_retention_unlimited` is set.
     pub retention_s: Option<u64>,
+    pub is_retention_unlimited: bool,
     pub server: Option<ServerId>,
     pub is_protected: bool,
     /// Hides the database from lookups by name and from lists until it is published. The key
@@ -194,6 +201,34 @@ pub struct DatabaseList {
     pub next_cursor: Option<DatabaseName>,
 }
 
+/// Changes to [`DatabaseDefaults`]. `None` keeps a default, and `Some(None)` clears it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DefaultsUpdate {
+    /// It applies to the databases that are created afterwards, so it never expires existing history.
+    #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
+    pub retention_s: Option<Option<u64>>,
+    /// They apply within about a second to every database that has no limit of its own.
+    pub limits: LimitsUpdate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsageList {
+    pub databases: Vec<UsageEntry>,
+    pub next_cursor: Option<DatabaseName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsageEntry {
+    pub id: DatabaseId,
+    pub name: DatabaseName,
+    /// `None` if neither the owner nor object storage could report it.
+    #[serde(flatten)]
+    pub usage: Option<DatabaseUsage>,
+    /// Why `usage` is absent, or is that of the last manifest although an owner may have counted more.
+    pub error: Option<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ServerInfo {
     pub id: ServerId,
@@ -239,6 +274,8 @@ pub struct ClusterInfo {
     pub format_level: FormatLevel,
     #[serde(default)]
     pub replication: ReplicationInfo,
+    #[serde(default)]
+    pub defaults: DatabaseDefaults,
     /// The 10 databases with the most reads and the 10 with the most ingest, ordered by reads.
     #[serde(default)]
     pub busiest_databases: Vec<DatabaseRates>,
@@ -380,6 +417,8 @@ pub struct HeartbeatReply {
     /// The memory that this server's share of the databases would need if another server failed.
     #[serde(default)]
     pub takeover_memory_bytes: u64,
+    #[serde(default)]
+    pub default_limits: DatabaseLimits,
     /// The controller's wall clock.
     #[serde(default)]
     pub time: Option<Timestamp>,

@@ -2,8 +2,8 @@
 
 use pagestore_platform::FailpointAction;
 use pagestore_types::{
-    ChangeSet, CommitHeader, DatabaseId, Lsn, ReservationOutcome, ServerAddress, StreamId,
-    VersionQuery, WriterEpoch, WriterToken,
+    ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ReservationOutcome, ServerAddress,
+    StreamId, VersionQuery, WriterEpoch, WriterToken,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,15 @@ pub enum ServerRequest {
     Evict,
     SetRetention {
         retention_s: Option<u64>,
+    },
+    /// Result: the `DatabaseLimits` in force.
+    UpdateLimits {
+        update: LimitsUpdate,
+    },
+    /// Attaches nothing, and ignores the database of the frame. Result: for each id a `DatabaseUsage`,
+    /// or null if the database is not attached here.
+    ListUsage {
+        database_ids: Vec<DatabaseId>,
     },
     /// Result: `CommitInfo`.
     FindVersion {
@@ -230,6 +239,8 @@ impl ServerRequest {
             Self::Compact => "compact",
             Self::Evict => "evict",
             Self::SetRetention { .. } => "set_retention",
+            Self::UpdateLimits { .. } => "update_limits",
+            Self::ListUsage { .. } => "list_usage",
             Self::FindVersion { .. } => "find_version",
             Self::Describe { .. } => "describe",
             Self::OpenWriter { .. } => "open_writer",

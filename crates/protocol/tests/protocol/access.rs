@@ -118,14 +118,14 @@ fn list_requests() -> Vec<(Request, Option<Access>)> {
     let create_message = |message_type: &str| {
         json!({
             "type": message_type, "hot_set": null, "query": {"lsn": 1}, "after_lsn": 1,
-            "hold_id": 1, "lsn": 1, "duration_s": 1, "command": "release",
+            "hold_id": 1, "lsn": 1, "duration_s": 1, "command": "release", "database_ids": [],
             "timeout_ms": 1, "name": "a", "options": {}, "database": {"id": ID}, "server": "a",
             "update": {}, "access": "read", "ttl_s": 1, "is_paused": true, "log_id": LogId(1),
         })
     };
     let server_types = "attach prefetch prepare_move release delete purge flush compact evict \
                         set_retention describe find_version read_changes hold_version \
-                        expire_versions failpoint";
+                        expire_versions update_limits list_usage failpoint";
     for message_type in server_types.split(' ') {
         let request = from_value(create_message(message_type)).unwrap();
         let access = read
@@ -135,7 +135,7 @@ fn list_requests() -> Vec<(Request, Option<Access>)> {
     let controller_types = "create_database get_database list_databases move_database \
                             delete_database update_database issue_token list_servers drain_server \
                             activate_server remove_server get_cluster set_rebalance_paused \
-                            prepare_shutdown finalize_cluster";
+                            update_defaults list_usage prepare_shutdown finalize_cluster";
     for message_type in controller_types.split(' ') {
         let request = from_value(create_message(message_type)).unwrap();
         requests

@@ -27,7 +27,7 @@ use pagestore_protocol::{
     CallFailure, ControllerLink,
     control::{ControllerRequest, Heartbeat, HeartbeatReply},
 };
-use pagestore_types::{ApiError, ServerAddress, Zone, envelope::FormatLevel};
+use pagestore_types::{ApiError, DatabaseLimits, ServerAddress, Zone, envelope::FormatLevel};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, sleep_until, timeout},
@@ -166,6 +166,7 @@ impl Membership {
         environment: Environment,
         mut reports: watch::Receiver<LoadReport>,
         handle_acceptance: impl Fn(),
+        set_default_limits: impl Fn(DatabaseLimits),
     ) {
         let mut interval = INITIAL_HEARTBEAT_INTERVAL;
         let (mut was_accepted, mut round_trip) = (None, None);
@@ -185,6 +186,7 @@ impl Membership {
                     interval = Duration::from_millis(reply.interval_ms);
                     self.takeover_memory_bytes.send_replace(reply.takeover_memory_bytes);
                     self.bucket.raise_format_level(reply.format_level);
+                    set_default_limits(reply.default_limits);
                     if let Some(time) = reply.time {
                         let (arrival_time, uncertainty) = (Instant::now(), start_time.elapsed());
                         environment.record_clock_reading(

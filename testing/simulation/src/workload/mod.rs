@@ -1,6 +1,7 @@
 //! The clients: writers, a reader and an operator per database, each with its own connections.
 
 mod branching;
+mod limits;
 mod operator;
 mod reader;
 mod writer;
@@ -115,6 +116,10 @@ impl Workload {
         let (client, mut tasks) = (create_client(&self.context), JoinSet::new());
         loop {
             let database = self.create_database(&client, name).await?;
+            if let Some(max_size_bytes) = self.context.scenario.max_size_bytes {
+                limits::set_size_limit(&database, max_size_bytes).await?;
+                spawn_client(&mut tasks, &database, limits::run_limit_operator);
+            }
             for _ in 0..self.context.scenario.writer_count {
                 spawn_client(&mut tasks, &database, writer::run_writer);
             }

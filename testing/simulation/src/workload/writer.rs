@@ -60,6 +60,7 @@ struct Session<'a> {
     database: &'a TrackedDatabase,
     writer: Writer,
     page_count: u64,
+    has_exceeded_size_limit: bool,
 }
 
 impl<'a> Session<'a> {
@@ -70,11 +71,22 @@ impl<'a> Session<'a> {
         let _shared = database.epoch_lock.read().await;
         let Some(writer) = open_writer(database, handle).await? else { return Ok(None) };
         let page_count = database.get_model().history.get_page_count(writer.get_durable_lsn().0);
-        Ok(Some(Self { database, writer, page_count }))
+        Ok(Some(Self { database, writer, page_count, has_exceeded_size_limit: false }))
+    }
+
+    fn set_page_count(&mut self, page_count: u64) {
+        let scenario = &self.database.context.scenario;
+        let size_bytes = page_count * u64::from(scenario.page_size);
+        self.has_exceeded_size_limit |= scenario.max_size_bytes.is_some_and(|max| size_bytes > max);
+        self.page_count = page_count;
     }
 
     fn check_error(&self, lsn: u64, error: &ApiError) -> Result<(), Violation> {
         if self.database.accept_damage_report(error) {
+            return Ok(());
+        }
+        if error.code == ErrorCode::TooLarge && self.has_exceeded_size_limit {
+            self.database.record_event("size limit enforced", format_args!("{lsn}"));
             return Ok(());
         }
         self.database.get_model().check_commit_error(self.writer.get_epoch(), lsn, error)
@@ -89,7 +101,7 @@ impl<'a> Session<'a> {
             let commit =
                 generate_commit(context, self.writer.get_submitted_lsn().0, self.page_count);
             let batches = encode_records(&commit.records, context.random.choose_one(&[2, 100]));
-            self.page_count = commit.page_count;
+            self.set_page_count(commit.page_count);
             match self.writer.submit(Lsn(commit.lsn), commit.page_count, batches) {
                 Ok(acknowledgement) => acknowledgements.push((commit.lsn, acknowledgement)),
                 Err(error) => return self.check_error(commit.lsn, &error).map(|()| false),
@@ -119,7 +131,7 @@ impl<'a> Session<'a> {
         let commit = generate_commit(context, self.writer.get_submitted_lsn().0, self.page_count);
         let (lsn, batches) =
             (commit.lsn, encode_records(&commit.records, commit.records.len() / 8 + 1));
-        self.page_count = commit.page_count;
+        self.set_page_count(commit.page_count);
         database.get_model().record_submission(epoch, commit);
         let read_records = || futures::stream::iter([Ok(batches.clone())]);
         if let Err(error) = self.writer.commit_stream(Lsn(lsn), self.page_count, read_records).await

@@ -1,0 +1,72 @@
+//! Collects the usage of one page of the catalog, with one request per server. The usage of a database
+//! that is not attached comes from its manifest, so a listing attaches nothing.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream};
+use pagestore_manifest::{LayerCatalog, read_existing_manifest};
+use pagestore_protocol::control::{DatabaseList, ServerRequest, UsageEntry, UsageList};
+use pagestore_types::{ApiError, DatabaseId, DatabaseUsage, ServerId};
+use tokio::time::timeout;
+
+use crate::{fleet::Fleet, term::Term};
+
+/// A server that takes longer than this is reported as unavailable, so that it does not hold up the rest.
+const SERVER_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_MANIFEST_READS: usize = 64;
+
+/// `Ok(None)` means that the server has no attachment of the database.
+type OwnerReport = Result<Option<DatabaseUsage>, ApiError>;
+
+pub(crate) async fn collect_usage(term: &Term, fleet: &Fleet, page: DatabaseList) -> UsageList {
+    let mut ids_by_server = BTreeMap::<ServerId, Vec<DatabaseId>>::new();
+    for database in &page.databases {
+        ids_by_server.entry(database.server.id.clone()).or_default().push(database.id);
+    }
+    let requests =
+        ids_by_server.into_iter().map(|(server, ids)| ask_owner(term, fleet, server, ids));
+    let mut reports: BTreeMap<_, _> = join_all(requests).await.into_iter().flatten().collect();
+    let entries = stream::iter(page.databases).map(move |database| {
+        let (id, name, report) = (database.id, database.name, reports.remove(&database.id));
+        async move {
+            let (usage, error) = match report.unwrap_or(Ok(None)) {
+                Ok(Some(usage)) => (Some(usage), None),
+                report => match read_stored_usage(term, id).await {
+                    Ok(usage) => (Some(usage), report.err()),
+                    Err(error) => (None, Some(error)),
+                },
+            };
+            UsageEntry { id, name, usage, error: error.map(|error| error.to_string()) }
+        }
+    });
+    let databases = entries.buffered(MAX_CONCURRENT_MANIFEST_READS).collect().await;
+    UsageList { databases, next_cursor: page.next_cursor }
+}
+
+async fn ask_owner(
+    term: &Term,
+    fleet: &Fleet,
+    server_id: ServerId,
+    database_ids: Vec<DatabaseId>,
+) -> Vec<(DatabaseId, OwnerReport)> {
+    let call = async {
+        let server = term.catalog.get_state().get_server(&server_id)?.clone();
+        let request = ServerRequest::ListUsage { database_ids: database_ids.clone() };
+        fleet.call_server::<Vec<Option<DatabaseUsage>>>(&server, database_ids[0], request).await
+    };
+    let result = timeout(SERVER_TIMEOUT, call).await.unwrap_or_else(|_| {
+        let message = format!("server {server_id} did not answer within {SERVER_TIMEOUT:?}");
+        Err(ApiError::unavailable(message))
+    });
+    match result {
+        Ok(usages) => database_ids.into_iter().zip(usages.into_iter().map(Ok)).collect(),
+        Err(error) => database_ids.into_iter().map(|id| (id, Err(error.clone()))).collect(),
+    }
+}
+
+async fn read_stored_usage(term: &Term, id: DatabaseId) -> Result<DatabaseUsage, ApiError> {
+    let manifest = read_existing_manifest(&term.bucket, id).await?.manifest;
+    let catalog = LayerCatalog::load(&term.bucket, &manifest).await?;
+    let own_layers = catalog.iter_layers(&manifest).filter(|layer| layer.origin.is_none());
+    Ok(DatabaseUsage::new(own_layers.map(|layer| layer.byte_count).sum(), manifest.usage))
+}

@@ -1,0 +1,177 @@
+//! Limits, their cluster defaults, and usage.
+
+use std::time::Duration;
+
+use pagestore_client::{
+    Database, DatabaseUsage, ErrorCode, LimitsUpdate, Lsn, Operation, RecordBatch,
+    RecordBatchBuilder,
+};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+/// Returns records of just over 512 bytes each.
+fn create_images(record_count: usize) -> Vec<RecordBatch> {
+    let mut records = RecordBatchBuilder::default();
+    (0..record_count).for_each(|_| records.push(0, Operation::Image { data: &[7; 512] }));
+    records.finish()
+}
+
+async fn resize_database(database: &Database, page_count: u64) -> Result<(), String> {
+    let writer = database.open_writer().await.unwrap();
+    let acknowledgement = writer.submit(writer.get_durable_lsn().next(), page_count, vec![]);
+    acknowledgement.unwrap().await.map(drop).map_err(|error| error.to_string())
+}
+
+async fn get_first_usage(cluster: &Cluster) -> DatabaseUsage {
+    cluster.client.list_all_usage().await.unwrap()[0].usage.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn size_limit_refuses_only_growth_and_survives_a_failover() {
+    let mut cluster = Cluster::start(2).await;
+    let database = cluster.create_counter("a", 0).await.database;
+    resize_database(&database, 10).await.unwrap();
+    let update = LimitsUpdate { max_size_bytes: Some(Some(4 * 512)), ..Default::default() };
+    database.update_limits(update).await.unwrap();
+    cluster.kill_server(0).await;
+    for (page_count, is_allowed) in
+        [(11, false), (10, true), (6, true), (2, true), (4, true), (5, false)]
+    {
+        let expected = format!(
+            "too_large: page_count {page_count} at page_size 512 exceeds the database's limit \
+             max_size_bytes 2048"
+        );
+        assert_eq!(
+            resize_database(&database, page_count).await.err(),
+            Some(expected).filter(|_| !is_allowed)
+        );
+    }
+    let writer = database.open_writer().await.unwrap();
+    let stream =
+        writer.commit_stream(Lsn(100), 5, || futures::stream::iter([Ok(create_images(1))]));
+    assert_eq!(get_error_code(stream.await), Some(ErrorCode::TooLarge));
+    database.update_limits(LimitsUpdate { max_size_bytes: Some(None), ..update }).await.unwrap();
+    resize_database(&database, 5).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn rate_limits_hold_a_database_to_its_rates_and_delay_no_other() {
+    let cluster = Cluster::start(1).await;
+    let (database, mut other) =
+        (cluster.create_counter("a", 0).await.database, cluster.create_counter("b", 0).await);
+    let update = LimitsUpdate {
+        max_reads_per_s: Some(Some(100)),
+        max_ingest_bytes_per_s: Some(Some(51_200)),
+        ..Default::default()
+    };
+    database.update_limits(update).await.unwrap();
+    let (start_time, retrying_handle) = (Instant::now(), database.with_retry_budget(false));
+    let read_pages = async {
+        for _ in 0..60 {
+            retrying_handle.read_pages(&[0; 10], Lsn(1)).await.unwrap();
+        }
+        start_time.elapsed()
+    };
+    let commit_images = async {
+        let writer = database.open_writer().await.unwrap();
+        (2..62).for_each(|lsn| drop(writer.submit(Lsn(lsn), 1, create_images(10)).unwrap()));
+        other.verify().await;
+        assert!(start_time.elapsed() < Duration::from_millis(200));
+        writer.wait_until_durable(Lsn(61)).await.unwrap();
+        start_time.elapsed()
+    };
+    // The first of the six seconds of work passes as a burst.
+    for duration in <[_; 2]>::from(tokio::join!(biased; read_pages, commit_images)) {
+        assert!((4800..5200).contains(&duration.as_millis()), "{duration:?}");
+    }
+    let reads = futures::future::join_all((0..200).map(|_| database.read_page(0, Lsn(1)))).await;
+    let refusal = reads.into_iter().find_map(Result::err).unwrap();
+    assert_eq!(
+        refusal.to_string(),
+        "throttled: the database has reached its limit max_reads_per_s 100"
+    );
+    assert!(refusal.retry_after_ms.is_some());
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(database.describe().await.unwrap().server_shortages, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn default_limits_apply_to_all_databases_and_default_retention_to_new_ones() {
+    let cluster = Cluster::start(1).await;
+    let call = async |method, uri, body| cluster.call_http_api(CONTROLLER, method, uri, body).await;
+    let database = cluster.create_counter("old", 0).await.database;
+    call("PATCH", "/v1/cluster/defaults", r#"{"retention_s": 60}"#).await;
+    let defaults = call("PATCH", "/v1/cluster/defaults", r#"{"max_size_bytes": 1024}"#).await;
+    assert_eq!([&defaults["retention_s"], &defaults["max_size_bytes"]], [60, 1024]);
+    sleep(Duration::from_secs(2)).await;
+    assert!(resize_database(&database, 3).await.is_err());
+    for (method, uri, body, expected) in [
+        ("GET", "/v1/databases/old", "", json!([null, 1024])),
+        ("PATCH", "/v1/databases/old", r#"{"max_size_bytes": 4096}"#, json!([null, 4096])),
+        ("PATCH", "/v1/databases/old", r#"{"max_reads_per_s": 5}"#, json!([null, 4096])),
+        ("PATCH", "/v1/databases/old", r#"{"max_size_bytes": null}"#, json!([null, 1024])),
+        ("PUT", "/v1/databases/new", "{}", json!([60, 1024])),
+        ("PUT", "/v1/databases/short", r#"{"retention_s": 5}"#, json!([5, 1024])),
+        ("PUT", "/v1/databases/unlimited", r#"{"retention_s": null}"#, json!([null, 1024])),
+    ] {
+        let details = call(method, uri, body).await;
+        assert_eq!(
+            json!([details["retention_s"], details["max_size_bytes"]]),
+            expected,
+            "{details}"
+        );
+    }
+    for uri in ["/v1/cluster/defaults", "/v1/databases/old"] {
+        let reply = call("PATCH", uri, r#"{"max_reads_per_s": 0}"#).await;
+        assert_eq!(reply["error"]["message"], "max_reads_per_s 0 must be at least 1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn usage_is_exact_across_a_move_and_loses_a_bounded_amount_in_a_crash() {
+    let mut cluster = Cluster::start(2).await;
+    let database = cluster.create_counter("a", 0).await.database;
+    let initial_bytes = get_first_usage(&cluster).await.ingested_bytes;
+    let ingested_bytes = initial_bytes + create_images(10)[0].0.len() as u64;
+    let writer = database.open_writer().await.unwrap();
+    writer.submit(Lsn(2), 1, create_images(10)).unwrap().await.unwrap();
+    database.read_pages(&[0; 7], Lsn(2)).await.unwrap();
+    cluster.client.move_database(database.get_id(), get_server_id(1)).await.unwrap();
+    database.evict().await.unwrap();
+    database.read_pages(&[0; 3], Lsn(2)).await.unwrap();
+    let usage = get_first_usage(&cluster).await;
+    let stored_bytes = database.describe().await.unwrap().stored_bytes;
+    assert_eq!(usage, DatabaseUsage { stored_bytes, read_count: 10, ingested_bytes });
+
+    database.read_pages(&vec![0; 10_000], Lsn(2)).await.unwrap();
+    sleep(Duration::from_secs(302)).await;
+    database.read_pages(&[0; 5], Lsn(2)).await.unwrap();
+    cluster.kill_server(1).await;
+    let expected = DatabaseUsage { read_count: 10_010, ..usage };
+    assert_eq!(get_first_usage(&cluster).await, expected);
+    database.get_status().await.unwrap();
+    assert_eq!(get_first_usage(&cluster).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn usage_listing_is_paged_and_attaches_nothing() {
+    let cluster = Cluster::start(2).await;
+    let mut manifests = Vec::new();
+    for name in ["a", "b", "c"] {
+        let info = cluster.client.create_database(parse_name(name), Default::default()).await;
+        manifests.push(cluster.get_manifest(info.unwrap().id).await);
+    }
+    let first_page = cluster.call_http_api(CONTROLLER, "GET", "/v1/usage?limit=2", "").await;
+    assert_eq!(first_page["next_cursor"], "b");
+    let last_page = cluster.call_http_api(CONTROLLER, "GET", "/v1/usage?cursor=b", "").await;
+    let expected = json!([{
+        "id": manifests[2].database_id, "name": "c", "stored_bytes": 0, "read_count": 0,
+        "ingested_bytes": 0, "error": null,
+    }]);
+    assert_eq!((&last_page["databases"], &last_page["next_cursor"]), (&expected, &Value::Null));
+    for manifest in manifests {
+        assert_eq!(cluster.get_manifest(manifest.database_id).await, manifest);
+    }
+}

@@ -1,0 +1,77 @@
+//! The usage of all databases, and the cluster's defaults for their limits and retention.
+
+use axum::Json;
+use pagestore_protocol::control::{DefaultsUpdate, UsageList};
+use pagestore_types::{LimitsUpdate, deserialize_present};
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+use crate::{
+    body::JsonBody, caller::Caller, error::HttpResult, models::Defaults, parameters::Parameters,
+};
+
+/// Lists the stored bytes, the reads and the ingested bytes of databases, in name order.
+#[utoipa::path(
+    get, path = "/v1/usage",
+    params(
+        ("cursor" = Option<String>, Query, description = "`next_cursor` of the previous page"),
+        ("limit" = Option<usize>, Query, description = "The most databases to return"),
+    ),
+    responses((status = OK, description = "One page of the listing", body = Object))
+)]
+pub(super) async fn list_usage(
+    Caller { client, .. }: Caller,
+    mut parameters: Parameters,
+) -> HttpResult<Json<UsageList>> {
+    let cursor = parameters.take_optional::<String>("cursor")?.filter(|text| !text.is_empty());
+    let cursor = cursor.map(|text| text.parse()).transpose()?;
+    let limit = parameters.take_optional("limit")?;
+    parameters.refuse_remaining()?;
+    Ok(Json(client.list_usage(cursor, limit).await?))
+}
+
+/// Returns the defaults for the limits and the retention of databases.
+#[utoipa::path(
+    get, path = "/v1/cluster/defaults",
+    responses((status = OK, description = "The defaults", body = Defaults))
+)]
+pub(super) async fn get_defaults(Caller { client, .. }: Caller) -> HttpResult<Json<Defaults>> {
+    Ok(Json(client.get_cluster().await?.defaults.into()))
+}
+
+/// An absent field keeps its value, and null is unlimited.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct DefaultsRequest {
+    /// For the databases that are created afterwards.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<u64>)]
+    retention_s: Option<Option<u64>>,
+    /// The page count times the page size.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<u64>)]
+    max_size_bytes: Option<Option<u64>>,
+    /// Pages per second.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<u64>)]
+    max_reads_per_s: Option<Option<u64>>,
+    /// Encoded record bytes per second.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<u64>)]
+    max_ingest_bytes_per_s: Option<Option<u64>>,
+}
+
+/// Changes the defaults. A limit applies to every database that has none of its own.
+#[utoipa::path(
+    patch, path = "/v1/cluster/defaults", request_body = DefaultsRequest,
+    responses((status = OK, description = "The defaults", body = Defaults))
+)]
+pub(super) async fn update_defaults(
+    Caller { client, .. }: Caller,
+    JsonBody { value: request, .. }: JsonBody<DefaultsRequest>,
+) -> HttpResult<Json<Defaults>> {
+    let DefaultsRequest { retention_s, max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s } =
+        request;
+    let limits = LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s };
+    Ok(Json(client.update_defaults(DefaultsUpdate { retention_s, limits }).await?.into()))
+}
