@@ -171,16 +171,20 @@ impl ClusterRecovery {
         let ids: BTreeSet<_> = stored_ids.into_iter().chain(page_sizes.keys().copied()).collect();
         let repair = async |id| {
             let page_size = page_sizes.get(&id).copied();
-            DatabaseRecovery { cluster: self, log_index, id, page_size }.repair_manifest().await
+            let (deletion, is_excluded) = (catalog.get_deletion(id), catalog.excludes_database(id));
+            DatabaseRecovery { cluster: self, log_index, id, page_size, deletion, is_excluded }
+                .repair_manifest()
+                .await
         };
-        let mut results = stream::iter(ids).map(repair).buffered(DATABASE_CONCURRENCY);
-        let mut index = ManifestIndex::default();
+        let mut results = stream::iter(ids.clone()).map(repair).buffered(DATABASE_CONCURRENCY);
+        let (mut index, mut branch_ids) = (ManifestIndex::default(), BTreeSet::new());
         while let Some((manifest, finding)) = results.try_next().await? {
             let is_unusable =
                 finding.as_ref().is_some_and(|finding| finding.outcome == Outcome::NotRecovered);
             findings.extend(finding);
             let Some(manifest) = manifest else { continue };
             let id = manifest.database_id;
+            branch_ids.extend(&manifest.branch_ids);
             // It may have replaced a tombstone, so it is no evidence against the catalog.
             if is_unusable && catalog.excludes_database(id) {
                 continue;
@@ -192,6 +196,10 @@ impl ClusterRecovery {
             index
                 .summaries
                 .insert(id, ManifestSummary { ownership, page_size, deletion: manifest.deletion });
+        }
+        // A purged branch whose tombstone is lost may have no object at all.
+        for &id in branch_ids.difference(&ids).filter(|&&id| catalog.excludes_database(id)) {
+            findings.extend(repair(id).await?.1);
         }
         Ok(index)
     }
@@ -209,7 +217,14 @@ impl ClusterRecovery {
         }
         // This comes first, because a repeated recovery would find the salvaged log intact.
         let move_layers = async |&(id, flushed_lsn)| {
-            let database = DatabaseRecovery { cluster: self, log_index, id, page_size: None };
+            let database = DatabaseRecovery {
+                cluster: self,
+                log_index,
+                id,
+                page_size: None,
+                deletion: None,
+                is_excluded: false,
+            };
             database.move_unfinished_flushes(flushed_lsn).await
         };
         let databases = stream::iter(manifests.flushed_lsns.get(&log_id).into_iter().flatten());

@@ -104,6 +104,8 @@ async fn shared_layers_are_removed_with_their_last_reference() {
         let branch =
             create_branch(&cluster, chain[depth - 1].get_id(), &format!("depth-{depth}"), None)
                 .await;
+        // The owner notices meanwhile if the inherited depth calls for throttling.
+        sleep(Duration::from_millis(1100)).await;
         add_value(&branch, [0], 1, 1).await;
         chain.push(branch);
     }

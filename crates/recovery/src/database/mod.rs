@@ -1,16 +1,21 @@
 //! Checks one database's manifest against its objects and the logs, and rebuilds it if it can.
 
 mod rebuild;
+mod tombstone;
 
-use std::{collections::BTreeMap, ops::RangeInclusive, pin::pin};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    pin::pin,
+};
 
 use futures::TryStreamExt;
 use pagestore_bucket::{ObjectVersion, WriteOutcome};
 use pagestore_commit_log::{LogError, RecoveredEntry};
 use pagestore_layers::{rebuild_descriptor, validate_descriptors};
 use pagestore_manifest::{
-    LayerCatalog, LayerKind, Manifest, ManifestError, ObjectName, get_copy_key, get_layer_prefix,
-    get_manifest_key, parse_copy_version, read_manifest,
+    LayerCatalog, LayerKind, Manifest, ManifestError, ObjectName, RecoverableDeletion,
+    get_copy_key, get_layer_prefix, get_manifest_key, parse_copy_version, read_manifest,
 };
 use pagestore_types::{
     DatabaseId, Generation, LogId, Lsn, PageSize,
@@ -70,6 +75,10 @@ pub(crate) struct DatabaseRecovery<'a> {
     pub id: DatabaseId,
     /// `None` if the catalog does not list the database.
     pub page_size: Option<PageSize>,
+    /// Present if the catalog has the database in its grace period.
+    pub deletion: Option<RecoverableDeletion>,
+    /// The catalog is intact and has no record of the database.
+    pub is_excluded: bool,
 }
 
 impl DatabaseRecovery<'_> {
@@ -84,7 +93,14 @@ impl DatabaseRecovery<'_> {
         };
         let key = get_manifest_key(self.id);
         let object_version = self.cluster.bucket.get(&key).await?.map(|object| object.version);
-        let (manifest, lsn) = match self.rebuild_manifest(current.as_ref()).await {
+        if let Some(tombstone) = self.rebuild_purged_tombstone(current.as_ref()).await? {
+            self.store_manifest(&key, object_version, &tombstone).await?;
+            let detail = "the tombstone is written again, because related branches depend on it";
+            let finding = Finding::new(Outcome::Repaired, key, problem, detail);
+            return Ok((Some(tombstone), Some(finding.with_database(self.id, None))));
+        }
+        let rebuilt = self.rebuild_manifest(current.as_ref()).await;
+        let (manifest, lsn) = match rebuilt.and_then(|rebuilt| self.restore_deletion(rebuilt)) {
             Ok(rebuilt) => rebuilt,
             Err(failure) => {
                 let detail = format!("the manifest cannot be rebuilt: {}", failure.into_damage()?);
@@ -136,6 +152,9 @@ impl DatabaseRecovery<'_> {
         let unlisted = self.list_unlisted_objects(manifest).await?;
         let create_outdated_failure =
             |evidence| Failure::Damage(format!("it is older than {evidence}"));
+        if self.deletion.is_some() && manifest.deletion.is_none() {
+            return Err(create_outdated_failure("the deletion of its database".into()));
+        }
         if let Some(version) = find_copy_version(&unlisted).filter(|&it| it > manifest.version) {
             return Err(create_outdated_failure(get_copy_key(self.id, version)));
         }
@@ -173,9 +192,14 @@ impl DatabaseRecovery<'_> {
         validate_descriptors(manifest, catalog.iter_layers(manifest).map(AsRef::as_ref))
             .map_err(|error| Failure::Damage(error.to_string()))?;
         let mut unlisted = self.list_objects().await?;
+        let origins = catalog.iter_layers(manifest).filter_map(|layer| layer.origin);
+        let mut origin_objects = BTreeMap::new();
+        for id in BTreeSet::from_iter(origins.map(|origin| origin.database_id)) {
+            origin_objects.extend(self.list_objects_of(id).await?);
+        }
         for layer in catalog.iter_layers(manifest) {
             let key = layer.get_key(self.id);
-            if unlisted.remove(&key) != Some(layer.byte_count) {
+            if unlisted.remove(&key).or(origin_objects.remove(&key)) != Some(layer.byte_count) {
                 return Err(Failure::Damage(format!("layer {key} is missing or has another size")));
             }
         }
@@ -220,7 +244,14 @@ impl DatabaseRecovery<'_> {
 
     /// Returns the size of each layer, layer list and manifest copy, by key.
     async fn list_objects(&self) -> Result<BTreeMap<String, u64>, RecoveryError> {
-        let objects = self.cluster.bucket.list(&get_layer_prefix(self.id)).await?;
+        self.list_objects_of(self.id).await
+    }
+
+    async fn list_objects_of(
+        &self,
+        id: DatabaseId,
+    ) -> Result<BTreeMap<String, u64>, RecoveryError> {
+        let objects = self.cluster.bucket.list(&get_layer_prefix(id)).await?;
         Ok(objects.into_iter().map(|object| (object.key, object.byte_count)).collect())
     }
 

@@ -140,7 +140,7 @@ impl<'a> ActionRunner<'a> {
     fn is_own_action(&self, event: &Event, index: usize) -> bool {
         let shard = self.context.plan.shard;
         if event.action.is_database_action() {
-            return shard.performs_action(self.get_group(event).slot_indexes.clone(), index);
+            return shard.performs_action(self.get_group(event.group.as_deref()).slot_indexes.clone(), index);
         }
         shard.is_first()
     }
@@ -203,7 +203,7 @@ impl<'a> ActionRunner<'a> {
         sample: &mut ActionSample,
     ) -> Result<ActionOutcome, BenchError> {
         let is_absent = |&index: &usize| matches!(self.slots.borrow()[index], SlotState::Absent);
-        let Some(slot_index) = self.list_slots(event).filter(is_absent).choose(generator) else {
+        let Some(slot_index) = self.list_slots(event.group.as_deref()).filter(is_absent).choose(generator) else {
             return Ok(ActionOutcome::Skipped);
         };
         let (origin, parent) = match event.action {
@@ -337,7 +337,8 @@ impl<'a> ActionRunner<'a> {
         sample: &mut ActionSample,
     ) -> Option<SelectedDatabase> {
         let slots = self.slots.borrow();
-        let eligible = self.list_slots(event).filter_map(|index| match &slots[index] {
+let group_name = event.parent_group.as_deref().or(event.group.as_deref());
+        let eligible = self.list_slots(group_name).filter_map(|index| match &slots[index] {
             SlotState::Present { is_moving: true, .. } if event.action == Action::Move => None,
             SlotState::Present { database, creation_time, .. } => {
                 Some((index, database, creation_time))
@@ -356,13 +357,13 @@ impl<'a> ActionRunner<'a> {
         Some((slot_index, database.clone()))
     }
 
-    fn list_slots(&self, event: &Event) -> impl Iterator<Item = usize> {
-        self.get_group(event).own_slot_indexes.iter().copied()
+    fn list_slots(&self, group_name: Option<&str>) -> impl Iterator<Item = usize> {
+        self.get_group(group_name).own_slot_indexes.iter().copied()
     }
 
-    fn get_group(&self, event: &Event) -> &GroupPlan {
+    fn get_group(&self, name: Option<&str>) -> &GroupPlan {
         let plan = &self.context.plan;
-        let group_index = event.group.as_ref().and_then(|name| plan.workload.find_group(name));
+        let group_index = name.and_then(|name| plan.workload.find_group(name));
         &plan.groups[group_index.expect("a database action has a group")]
     }
 }

@@ -3,6 +3,7 @@
 //! The restarted cluster must give the right answer or an error that names the damage, and must
 //! delete nothing that it needs once the object is back. A recovery must report every loss.
 
+mod branches;
 mod large_database;
 mod snapshot;
 
