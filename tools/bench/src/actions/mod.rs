@@ -140,7 +140,10 @@ impl<'a> ActionRunner<'a> {
     fn is_own_action(&self, event: &Event, index: usize) -> bool {
         let shard = self.context.plan.shard;
         if event.action.is_database_action() {
-            return shard.performs_action(self.get_group(event.group.as_deref()).slot_indexes.clone(), index);
+            return shard.performs_action(
+                self.get_group(event.group.as_deref()).slot_indexes.clone(),
+                index,
+            );
         }
         shard.is_first()
     }
@@ -203,7 +206,9 @@ impl<'a> ActionRunner<'a> {
         sample: &mut ActionSample,
     ) -> Result<ActionOutcome, BenchError> {
         let is_absent = |&index: &usize| matches!(self.slots.borrow()[index], SlotState::Absent);
-        let Some(slot_index) = self.list_slots(event.group.as_deref()).filter(is_absent).choose(generator) else {
+        let Some(slot_index) =
+            self.list_slots(event.group.as_deref()).filter(is_absent).choose(generator)
+        else {
             return Ok(ActionOutcome::Skipped);
         };
         let (origin, parent) = match event.action {
@@ -337,7 +342,7 @@ impl<'a> ActionRunner<'a> {
         sample: &mut ActionSample,
     ) -> Option<SelectedDatabase> {
         let slots = self.slots.borrow();
-let group_name = event.parent_group.as_deref().or(event.group.as_deref());
+        let group_name = event.parent_group.as_deref().or(event.group.as_deref());
         let eligible = self.list_slots(group_name).filter_map(|index| match &slots[index] {
             SlotState::Present { is_moving: true, .. } if event.action == Action::Move => None,
             SlotState::Present { database, creation_time, .. } => {
