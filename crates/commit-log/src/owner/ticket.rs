@@ -7,8 +7,12 @@ use std::{
 };
 
 use futures::task::AtomicWaker;
+use tokio::runtime::Handle;
 
 use crate::LogClosed;
+
+/// With fewer tickets, a task per runtime saves too few system calls.
+const MIN_DELEGATED_COUNT: usize = 16;
 
 #[derive(Debug, Default)]
 struct TicketState {
@@ -24,7 +28,7 @@ pub struct DurabilityTicket(Arc<TicketState>);
 impl DurabilityTicket {
     pub(super) fn new() -> (Self, TicketCompleter) {
         let state = Arc::new(TicketState::default());
-        (Self(state.clone()), TicketCompleter(state))
+        (Self(state.clone()), TicketCompleter { state, runtime: Handle::try_current().ok() })
     }
 
     pub fn is_durable(&self) -> bool {
@@ -43,19 +47,39 @@ impl Future for DurabilityTicket {
     }
 }
 
-/// Fails the ticket if it is dropped before [`Self::mark_durable`].
+/// Wakes the ticket when it is dropped, and fails it unless [`complete_tickets`] came first.
 #[derive(Debug)]
-pub(super) struct TicketCompleter(Arc<TicketState>);
-
-impl TicketCompleter {
-    pub fn mark_durable(self) {
-        self.0.result.get_or_init(|| Ok(()));
-    }
+pub(super) struct TicketCompleter {
+    state: Arc<TicketState>,
+    /// The runtime that appended the entry, and probably waits for it.
+    runtime: Option<Handle>,
 }
 
 impl Drop for TicketCompleter {
     fn drop(&mut self) {
-        self.0.result.get_or_init(|| Err(LogClosed));
-        self.0.waker.wake();
+        self.state.result.get_or_init(|| Err(LogClosed));
+        self.state.waker.wake();
+    }
+}
+
+/// Marks tickets as durable. Waking a task of another runtime is a system call, so each runtime wakes
+/// its own tickets if there are many.
+pub(super) fn complete_tickets(completers: Vec<TicketCompleter>) {
+    for completer in &completers {
+        completer.state.result.get_or_init(|| Ok(()));
+    }
+    if completers.len() < MIN_DELEGATED_COUNT {
+        return;
+    }
+    let mut groups: Vec<(Handle, Vec<TicketCompleter>)> = Vec::new();
+    for completer in completers {
+        let Some(runtime) = &completer.runtime else { continue };
+        match groups.iter_mut().find(|(other, _)| other.id() == runtime.id()) {
+            Some((_, group)) => group.push(completer),
+            None => groups.push((runtime.clone(), vec![completer])),
+        }
+    }
+    for (runtime, group) in groups {
+        runtime.spawn(async move { drop(group) });
     }
 }

@@ -19,6 +19,7 @@ use super::{
     ledger::{DurableSegment, PackInfo},
     replication::{Replicator, ReplicatorCommand},
     shared::SharedState,
+    ticket::complete_tickets,
 };
 use crate::{
     Coverage, LogClosed,
@@ -143,16 +144,16 @@ impl Writer {
 
     /// Completes the oldest segment in flight.
     fn complete_segment(&mut self) {
-        let SegmentWrite { segment, fragments } =
+        let SegmentWrite { segment, mut fragments } =
             self.segment_writes.pop_front().expect("a durable segment was in flight");
         let durable_position = self.shared.ledger.lock().record_segment(segment);
         let complete = self.shared.update_batcher(|batcher| batcher.complete_segment(&fragments));
         for stream in complete.unwrap_or_default() {
             self.shared.ledger.lock().remove_covered_runs(stream, Coverage::All);
         }
-        for completer in fragments.into_iter().filter_map(|pending| pending.completer) {
-            completer.mark_durable();
-        }
+        complete_tickets(
+            fragments.iter_mut().filter_map(|pending| pending.completer.take()).collect(),
+        );
         self.shared.durable_position.send_replace(durable_position);
     }
 
