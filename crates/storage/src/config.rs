@@ -5,6 +5,8 @@ use std::time::Duration;
 use pagestore_layers::CompactionPolicy;
 
 const MIB: u64 = 1 << 20;
+/// Below this size, the requests of a flush cost more than its content.
+const MIN_MEAN_OPEN_LAYER_BYTES: u64 = 32 << 10;
 
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
@@ -98,6 +100,14 @@ impl StorageConfig {
     /// Returns the memory for the commits of a store outage. Each is in the log's tail and in a layer.
     pub fn get_max_outage_bytes(&self) -> u64 {
         self.shared_memory_bytes / 3 * 2
+    }
+
+    /// Returns the memory for `layer_count` open layers. A flush costs two requests however small it
+    /// is, and so does a recovery, so very many layers get more than `max_open_layer_bytes`.
+    pub(crate) fn compute_open_layer_budget(&self, layer_count: usize) -> u64 {
+        (layer_count as u64 * MIN_MEAN_OPEN_LAYER_BYTES)
+            .min(self.max_unflushed_bytes / 2)
+            .max(self.max_open_layer_bytes)
     }
 
     /// Returns the size at which an open layer is frozen. It is below the throttling limit, so a

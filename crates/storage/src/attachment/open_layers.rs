@@ -43,6 +43,10 @@ impl OpenLayers {
         self.byte_count.load(Relaxed)
     }
 
+    pub fn count_layers(&self) -> usize {
+        self.index.lock().by_deadline.len()
+    }
+
     pub fn list_overdue_databases(&self, now: Instant) -> Vec<DatabaseId> {
         self.index.lock().by_deadline.range(..=(now, u64::MAX)).map(|(_, &id)| id).collect()
     }

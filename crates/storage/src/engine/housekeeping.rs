@@ -131,8 +131,10 @@ async fn start_flushes(engine: &StorageEngine) {
         engine.get_attachment(database_id).inspect(Attachment::start_flush);
         consume_budget().await;
     }
-    let (open_bytes, limit_bytes) =
-        (layers.get_byte_count(), engine.files.config.max_open_layer_bytes);
+    let (open_bytes, limit_bytes) = (
+        layers.get_byte_count(),
+        engine.files.config.compute_open_layer_budget(layers.count_layers()),
+    );
     if open_bytes <= limit_bytes {
         return;
     }
