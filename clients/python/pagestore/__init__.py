@@ -1,6 +1,6 @@
 """Reads, commits and administration for a pagestore cluster."""
 
-from . import errors, sqlite
+from . import backups, errors, sqlite
 from ._native import Records
 from .client import Client
 from .database import Database
@@ -35,6 +35,7 @@ __all__ = [
     "Usage",
     "Version",
     "Writer",
+    "backups",
     "errors",
     "sqlite",
 ]

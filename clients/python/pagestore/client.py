@@ -5,6 +5,7 @@ import os
 from datetime import datetime
 
 from . import _native
+from .backups import Backups
 from .database import Database
 from .errors import InvalidArgumentError
 from .models import (
@@ -46,16 +47,15 @@ class Client:
         The defaults are `PAGESTORE_URL`, `PAGESTORE_TOKEN` and `PAGESTORE_CA_FILE`. `timeout_s`
         limits each call, retries included.
         """
-        self._client = _native.Client(
-            _get_setting("url", url),
-            _get_setting("token", token),
-            ca_file or os.environ.get("PAGESTORE_CA_FILE"),
-            timeout_s,
-        )
+        url, token = _get_setting("url", url), _get_setting("token", token)
+        ca_file = ca_file or os.environ.get("PAGESTORE_CA_FILE")
+        self._client = _native.Client(url, token, ca_file, timeout_s)
+        self.backups = Backups(url, token, ca_file, timeout_s)
 
     def set_token(self, token: str) -> None:
         """Replace the token, also for open databases and writers."""
         self._client.set_token(token)
+        self.backups.set_token(token)
 
     def create_database(
         self,
@@ -147,10 +147,23 @@ class Client:
         return Database(name, self._client.undelete_database(selector, name))
 
     def issue_token(
-        self, database: str | Database | DatabaseInfo, *, can_write: bool = False, ttl_s: int = 3600
+        self,
+        database: str | Database | DatabaseInfo,
+        *,
+        can_write: bool = False,
+        ttl_s: int = 3600,
+        exclude_history: bool = False,
     ) -> str:
-        """Return a token for this database only, which expires after `ttl_s`."""
-        return self._client.issue_token(_create_selector(database), can_write, ttl_s)
+        """Return a token for this database only, which expires after `ttl_s`.
+
+        With `exclude_history`, it gives no access to versions before the current one.
+        """
+        selector = _create_selector(database)
+        return self._client.issue_token(selector, can_write, ttl_s, exclude_history)
+
+    def revoke_tokens(self, database: str | Database | DatabaseInfo) -> None:
+        """Revoke every token that has been issued for the database, also on open connections."""
+        self._client.revoke_tokens(_create_selector(database))
 
     def list_servers(self) -> list[ServerInfo]:
         """Return all page servers."""

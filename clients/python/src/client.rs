@@ -176,12 +176,21 @@ impl Client {
         database: Selector,
         can_write: bool,
         ttl_s: u64,
+        exclude_history: bool,
     ) -> Result<String> {
         let access = if can_write { Access::Write } else { Access::Read };
         let (database, ttl) = (parse_selector(database)?, Duration::from_secs(ttl_s));
-        let issued =
-            self.executor.run_future(python, self.client.issue_token(database, access, ttl))?;
-        Ok(issued.token.expose().to_owned())
+        let issuance = async {
+            match exclude_history {
+                true => self.client.issue_token_without_history(database, access, ttl).await,
+                false => self.client.issue_token(database, access, ttl).await,
+            }
+        };
+        Ok(self.executor.run_future(python, issuance)?.token.expose().to_owned())
+    }
+
+    fn revoke_tokens(&self, python: Python<'_>, database: Selector) -> Result<()> {
+        self.executor.run_future(python, self.client.revoke_tokens(parse_selector(database)?))
     }
 
     fn list_servers(&self, python: Python<'_>) -> Result<String> {

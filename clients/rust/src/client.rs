@@ -6,11 +6,11 @@ mod deletion;
 use std::{fmt, sync::Arc, time::Duration};
 
 use pagestore_protocol::{
-    Access, ControllerLink, Request,
+    ControllerLink, Request,
     control::{
         ClusterInfo, ControllerRequest, CreateOptions, DatabaseInfo, DatabaseList,
-        DatabaseSelector, DatabaseUpdate, FinalizationResult, IssuedToken, LogServerInfo,
-        LogServerRequest, ServerInfo,
+        DatabaseSelector, DatabaseUpdate, FinalizationResult, LogServerInfo, LogServerRequest,
+        ServerInfo,
     },
 };
 use pagestore_types::{
@@ -238,22 +238,6 @@ impl Client {
     ) -> Result<DatabaseInfo, ApiError> {
         let request = ControllerRequest::MoveDatabase { database: database.into(), server };
         self.call_controller_with_timeout(request, self.0.config.operation_timeout).await
-    }
-
-    /// Issues a token for one database that expires after `ttl`.
-    pub async fn issue_token(
-        &self,
-        database: impl Into<DatabaseSelector>,
-        access: Access,
-        ttl: Duration,
-    ) -> Result<IssuedToken, ApiError> {
-        let database = database.into();
-        self.call_controller(ControllerRequest::IssueToken {
-            database,
-            access,
-            ttl_s: ttl.as_secs(),
-        })
-        .await
     }
 
     pub async fn list_servers(&self) -> Result<Vec<ServerInfo>, ApiError> {

@@ -383,6 +383,20 @@ impl Database {
         self.call_server(ServerRequest::Evict, self.shared.config.operation_timeout).await
     }
 
+    /// Makes the owner flush and release the database. It attaches it again for the next request.
+    pub async fn detach(&self) -> Result<(), ApiError> {
+        let create_request = |_: &Retry| {
+            let successor = Some(self.get_server());
+            self.create_server_request(ServerRequest::Release { successor, has_read_period: false })
+        };
+        let timeout = self.shared.config.request_timeout;
+        self.shared
+            .route
+            .call(&mut Retry::new(timeout, timeout), Duration::ZERO, create_request)
+            .await?
+            .decode_json()
+    }
+
     /// Sets how long history stays readable. `None` keeps all of it.
     pub async fn set_retention(&self, retention_s: Option<u64>) -> Result<(), ApiError> {
         let request = ServerRequest::SetRetention { retention_s };

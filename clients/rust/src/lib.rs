@@ -24,6 +24,7 @@ mod read_window;
 mod retry;
 mod rewind;
 mod route;
+mod tokens;
 mod version;
 mod writer;
 

@@ -21,7 +21,7 @@ use pagestore_protocol::{
     Connection, ControllerLink, Endpoint, Request, Response,
     control::{ControllerRequest, DatabaseInfo},
 };
-use pagestore_types::{ApiError, DatabaseId, ErrorCode, ServerAddress};
+use pagestore_types::{ApiError, DatabaseId, ErrorCode, Secret, ServerAddress};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -76,6 +76,8 @@ struct State {
     max_lookup_interval: Duration,
     /// Set when the controller answers `database_not_found`. It ends all retries.
     lookup_refusal: Option<ApiError>,
+    /// The token of the last lookup, if the controller has refused it.
+    token_refusal: Option<Box<(Secret, ApiError)>>,
 }
 
 pub(crate) struct Route {
@@ -114,6 +116,7 @@ impl Route {
             last_lookup_start: None,
             max_lookup_interval: MAX_LOOKUP_INTERVAL,
             lookup_refusal: None,
+            token_refusal: None,
         };
         Self {
             database_id,
@@ -336,6 +339,11 @@ impl Route {
         let are_hints_trusted = failure_start.elapsed() < HINT_TIMEOUT;
         if error.owner.is_none() || !are_hints_trusted {
             self.start_lookup(failure_start);
+            if let Some((token, refusal)) = self.state.lock().token_refusal.as_deref()
+                && *token == self.controller.connector.get_token()
+            {
+                return Err(refusal.clone());
+            }
         }
         if redirect.is_none() || !may_redirect_at_once {
             tokio::select! {
@@ -398,10 +406,14 @@ impl Route {
         };
         let request = Request::Controller(Box::new(request));
         let mut retry = Retry::new(LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
+        let token = self.controller.connector.get_token();
         let response = retry.try_each_controller(&self.controller, &request).await;
 
         let mut state = self.state.lock();
         state.is_lookup_running = false;
+        let refusal =
+            response.as_ref().err().filter(|error| error.code == ErrorCode::Unauthenticated);
+        state.token_refusal = refusal.map(|error| Box::new((token, error.clone())));
         let retry_after_ms = response.as_ref().err().and_then(|error| error.retry_after_ms);
         state.max_lookup_interval = retry_after_ms.map_or(MAX_LOOKUP_INTERVAL, |delay_ms| {
             Duration::from_millis(delay_ms.into()).max(MIN_LOOKUP_INTERVAL)

@@ -3,8 +3,9 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use pagestore_bucket::BucketConfig;
 use pagestore_client::{Client, ClientConfig};
-use pagestore_local_cluster::{ClusterDescription, Role};
+use pagestore_local_cluster::{ClusterDescription, Role, Secrets};
 use pagestore_types::Secret;
 
 pub const DEFAULT_DATA_DIRECTORY: &str = "pagestore-data";
@@ -39,6 +40,23 @@ impl ConnectionOptions {
         Client::connect(config)
             .await
             .with_context(|| format!("cannot use the controller at {urls}"))
+    }
+
+    /// Returns the object storage of the `pagestore dev` cluster that these options select, if any.
+    pub fn find_local_bucket(&self) -> Result<Option<BucketConfig>> {
+        let default_directory = self.token.is_none().then_some(DEFAULT_DATA_DIRECTORY.as_ref());
+        let Some(directory) = self.data_dir.as_deref().or(default_directory) else {
+            return Ok(None);
+        };
+        let Some(cluster) = ClusterDescription::read(directory)? else { return Ok(None) };
+        let Some(secrets) = Secrets::read(directory)? else { return Ok(None) };
+        let object_servers =
+            cluster.nodes.into_iter().filter(|node| node.role == Role::ObjectServer);
+        Ok(Some(BucketConfig {
+            s3_endpoints: object_servers.map(|node| node.url).collect(),
+            s3_ca_file: cluster.ca_file,
+            ..BucketConfig::new("", &secrets.access_key_id, &secrets.secret_access_key)
+        }))
     }
 
     fn resolve_config(&self) -> Result<ClientConfig> {

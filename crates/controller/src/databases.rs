@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use pagestore_manifest::read_manifest;
 use pagestore_protocol::{
-    Access, Authenticator, DatabaseGrant, Principal,
+    Principal,
     control::{
         CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState, DatabaseUpdate,
-        IssuedToken,
     },
 };
-use pagestore_types::{ApiError, DatabaseId, DatabaseName, ServerId, Timestamp};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, ServerId};
 
 use crate::{
     catalog::{CatalogState, Change, DatabaseRecord, MoveReason, Operation, Transaction},
@@ -23,7 +22,6 @@ use crate::{
 const DEFAULT_LIST_LIMIT: usize = 1000;
 const MAX_LIST_LIMIT: usize = 1000;
 const MAX_IMPORT_KEY_BYTES: usize = 256;
-const MAX_TOKEN_TTL_S: u64 = 10 * 366 * 86_400;
 
 impl Leader {
     pub async fn create_database(
@@ -171,6 +169,11 @@ impl Leader {
         selector: &DatabaseSelector,
     ) -> Result<DatabaseId, ApiError> {
         let state = self.catalog.get_state();
+        if let Principal::Database(grant) = principal
+            && let Some(record) = state.databases.get(&grant.database_id)
+        {
+            principal.check_revocation(|| record.counters.token_generation)?;
+        }
         let id = match (state.select_database(selector), principal) {
             (Ok(record), _) => record.id,
             // The same refusal as for another tenant's name, so that it reveals no name.
@@ -225,23 +228,6 @@ impl Leader {
             })
             .await
     }
-
-    pub async fn issue_token(
-        &self,
-        authenticator: &Authenticator,
-        selector: &DatabaseSelector,
-        access: Access,
-        ttl_s: u64,
-    ) -> Result<IssuedToken, ApiError> {
-        if !(1..=MAX_TOKEN_TTL_S).contains(&ttl_s) {
-            let message = format!("ttl_s {ttl_s} must be from 1 to {MAX_TOKEN_TTL_S}");
-            return Err(ApiError::invalid_argument(message));
-        }
-        let database_id = self.resolve_database(selector).await?;
-        let expires_at = Timestamp(self.environment.get_wall_time().0 + ttl_s * 1_000_000);
-        let grant = DatabaseGrant { database_id, access, expires_at };
-        Ok(IssuedToken { token: authenticator.issue_token(grant), grant })
-    }
 }
 
 pub(crate) fn describe_database(state: &CatalogState, record: &DatabaseRecord) -> DatabaseInfo {
@@ -258,6 +244,7 @@ pub(crate) fn describe_database(state: &CatalogState, record: &DatabaseRecord) -
         page_size: record.page_size,
         is_protected: record.is_protected,
         is_pinned: record.is_pinned,
+        token_generation: record.counters.token_generation,
         name_version: record.counters.name_version,
     }
 }

@@ -41,6 +41,7 @@ mod requests;
 mod routes;
 mod servers;
 mod term;
+mod tokens;
 mod usage;
 
 pub use catalog::{

@@ -34,6 +34,7 @@ impl<'a> RequestRecord<'a> {
             UndeleteDatabase { .. } => ("undelete_database", true),
             UpdateDatabase { .. } => ("update_database", true),
             IssueToken { .. } => ("issue_token", true),
+            RevokeTokens { .. } => ("revoke_tokens", true),
             ListServers => ("list_servers", false),
             DrainServer { .. } => ("drain_server", true),
             ActivateServer { .. } => ("activate_server", true),

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use crate::{
     finalization::Finalization, leader::Leader, node::Node, request_record::RequestRecord,
-    routes::LookupPermits, usage::collect_usage,
+    routes::LookupPermits, tokens::TokenAdministration, usage::collect_usage,
 };
 
 /// An operation that has been recorded continues after this, and a repeated request joins it.
@@ -89,6 +89,7 @@ impl Node {
         if matches!(request, GetDatabase { .. } | ListDatabases { .. }) {
             leader.check_cluster_established()?;
         }
+        let tokens = TokenAdministration { term: &leader.term, authenticator: &self.authenticator };
         match request {
             CreateDatabase { name, options } => {
                 encode_result(leader.create_database(&name, &options).await)
@@ -126,9 +127,12 @@ impl Node {
             UpdateDatabase { database, update } => {
                 encode_result(leader.update_database(&database, &update).await)
             }
-            IssueToken { database, access, ttl_s } => encode_result(
-                leader.issue_token(&self.authenticator, &database, access, ttl_s).await,
-            ),
+            IssueToken { database, access, ttl_s, oldest_lsn } => {
+                encode_result(tokens.issue_token(&database, access, ttl_s, oldest_lsn).await)
+            }
+            RevokeTokens { database_id, token_generation } => {
+                encode_result(tokens.revoke_tokens(database_id, token_generation).await)
+            }
             ListServers => encode_result(Ok(leader.servers.list_servers())),
             DrainServer { server } => encode_result(leader.servers.drain_server(&server).await),
             ActivateServer { server } => {

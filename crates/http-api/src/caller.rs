@@ -95,6 +95,7 @@ impl Caller {
     fn find_local_entry(&self, selector: &DatabaseSelector) -> Option<DatabaseInfo> {
         (self.local_lookup)(selector)
             .filter(|info| self.principal.authorize_lookup(info.id).is_ok())
+            .filter(|info| self.principal.check_revocation(|| info.token_generation).is_ok())
     }
 }
 

@@ -3,6 +3,7 @@
 //! Each call is translated into calls of the Rust client, made with the caller's own token. The
 //! controller and the page servers therefore decide authorization, as they do for every client.
 
+mod backup_service;
 mod body;
 mod caller;
 mod error;
@@ -16,6 +17,7 @@ mod status_page;
 use std::sync::Arc;
 
 use axum::{Router, extract::FromRef};
+pub use backup_service::BackupService;
 pub use body::MAX_COMMIT_BODY_BYTES;
 pub use error::HttpError;
 use pagestore_client::{ClientConfig, DatabaseInfo, DatabaseSelector};
@@ -30,6 +32,7 @@ struct ApiState {
     local_lookup: LocalLookup,
     clients: Arc<ClientCache>,
     body_budget: BodyBudget,
+    backups: Option<Arc<BackupService>>,
 }
 
 impl FromRef<ApiState> for BodyBudget {
@@ -44,12 +47,18 @@ impl FromRef<ApiState> for BodyBudget {
 pub fn create_router(
     client_config: ClientConfig,
     authenticator: Authenticator,
+    backups: Option<BackupService>,
     local_lookup: impl Fn(&DatabaseSelector) -> Option<DatabaseInfo> + Send + Sync + 'static,
 ) -> Router {
     let local_lookup = Arc::new(local_lookup);
     let clients = Arc::new(ClientCache::new(client_config, authenticator));
     routes::create_router()
-        .with_state(ApiState { local_lookup, clients, body_budget: BodyBudget::default() })
+        .with_state(ApiState {
+            local_lookup,
+            clients,
+            backups: backups.map(Arc::new),
+            body_budget: BodyBudget::default(),
+        })
         .merge(status_page::create_router())
         .method_not_allowed_fallback(error::refuse_unknown_method)
         .fallback(error::refuse_unknown_route)

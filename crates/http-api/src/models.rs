@@ -207,12 +207,20 @@ pub struct Token {
     pub access: Access,
     #[schema(format = DateTime)]
     pub expires_at: String,
+    /// The token gives no access to versions below this LSN.
+    pub oldest_lsn: u64,
 }
 
 impl From<IssuedToken> for Token {
     fn from(IssuedToken { token, grant }: IssuedToken) -> Self {
         let expires_at = format_time(grant.expires_at);
-        Self { token, database_id: grant.database_id, access: grant.access, expires_at }
+        Self {
+            token,
+            database_id: grant.database_id,
+            access: grant.access,
+            expires_at,
+            oldest_lsn: grant.oldest_lsn.0,
+        }
     }
 }
 

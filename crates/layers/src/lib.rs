@@ -12,6 +12,7 @@ mod checksum;
 mod commit_search;
 mod compaction_policy;
 mod file_content;
+mod file_copy;
 mod file_writer;
 mod layer_file;
 mod layer_map;
@@ -37,6 +38,7 @@ pub use compaction_policy::{
     CompactionJob, CompactionPolicy, DELTA_BYTES_PER_IMAGE_BYTE, PartitionPlanner,
 };
 pub use file_content::FileContent;
+pub use file_copy::{rename_layer_file, verify_layer_file};
 pub use file_writer::{CommitTable, LayerFileWriter};
 pub use layer_file::{
     LayerFileDescription, describe_layer_file, find_last_commit_lsn, rebuild_descriptor,

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, DatabaseId, Timestamp};
+use pagestore_types::{ApiError, DatabaseId, Lsn, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// What a database token allows. `Write` includes `Read`.
@@ -29,6 +29,12 @@ pub struct DatabaseGrant {
     pub database_id: DatabaseId,
     pub access: Access,
     pub expires_at: Timestamp,
+    /// The database's token generation at the issue. A higher one revokes the token.
+    #[serde(default)]
+    pub token_generation: u64,
+    /// The token gives no access to versions below this LSN.
+    #[serde(default)]
+    pub oldest_lsn: Lsn,
 }
 
 /// What a request requires of its sender.
@@ -62,6 +68,41 @@ impl Principal {
         }
     }
 
+    /// Fails if the token is revoked. `get_token_generation` returns that of the token's database.
+    #[inline]
+    pub fn check_revocation(
+        &self,
+        get_token_generation: impl FnOnce() -> u64,
+    ) -> Result<(), ApiError> {
+        match self {
+            Self::Database(grant) if grant.token_generation < get_token_generation() => {
+                Err(ApiError::unauthenticated("the token has been revoked"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the lowest LSN to which the token gives access.
+    #[inline]
+    pub fn get_oldest_lsn(&self) -> Lsn {
+        match self {
+            Self::Admin => Lsn::ZERO,
+            Self::Database(grant) => grant.oldest_lsn,
+        }
+    }
+
+    /// Fails if the token excludes the version at `lsn`. The refusal does not reveal `lsn`.
+    #[inline]
+    pub fn authorize_lsn(&self, lsn: Lsn) -> Result<(), ApiError> {
+        let oldest_lsn = self.get_oldest_lsn();
+        if lsn >= oldest_lsn {
+            return Ok(());
+        }
+        Err(ApiError::permission_denied(format!(
+            "the token excludes the history before lsn {oldest_lsn}"
+        )))
+    }
+
     /// Checks the result of a lookup by name. The refusal does not reveal the id that was found.
     pub fn authorize_lookup(&self, found_id: DatabaseId) -> Result<(), ApiError> {
         match self {
@@ -83,6 +124,11 @@ impl fmt::Display for Principal {
 }
 
 impl DatabaseGrant {
+    /// Returns a grant of the whole history of a database whose tokens have never been revoked.
+    pub fn new(database_id: DatabaseId, access: Access, expires_at: Timestamp) -> Self {
+        Self { database_id, access, expires_at, token_generation: 0, oldest_lsn: Lsn::ZERO }
+    }
+
     fn authorize(&self, permission: Permission, now: Timestamp) -> Result<(), ApiError> {
         if now >= self.expires_at {
             return Err(ApiError::unauthenticated(format!(

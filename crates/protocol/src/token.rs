@@ -8,13 +8,15 @@ use std::{fmt, path::Path, sync::Arc};
 
 use blake3::Hash;
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, ProcessId, Secret, Timestamp};
+use pagestore_types::{ApiError, Lsn, ProcessId, Secret, Timestamp};
 use parking_lot::RwLock;
 use tokio_util::sync::CancellationToken;
 
 use crate::{Access, DatabaseGrant, Permission, Principal, SharedSecret, StoreBinding};
 
-const DATABASE_TOKEN_PREFIX: &str = "psdb1";
+const BASIC_TOKEN_PREFIX: &str = "psdb1";
+/// Adds `token_generation` and `oldest_lsn`. Release 0.1.0 cannot enforce them, and refuses it.
+const EXTENDED_TOKEN_PREFIX: &str = "psdb2";
 const SIGNING_KEY_CONTEXT: &str = "pagestore database token signing key, version 1";
 const MIN_ADMIN_TOKEN_BYTES: usize = 16;
 const MAX_ADMIN_TOKEN_BYTES: usize = 512;
@@ -140,8 +142,7 @@ impl Authenticator {
     }
 
     pub fn issue_token(&self, grant: DatabaseGrant) -> Secret {
-        let DatabaseGrant { database_id, access, expires_at } = grant;
-        let claims = format!("{DATABASE_TOKEN_PREFIX}.{database_id}.{access}.{expires_at}");
+        let claims = format_claims(grant);
         format!("{claims}.{}", self.keys.read()[0].sign_claims(&claims)).into()
     }
 
@@ -180,10 +181,22 @@ fn verify_database_token<'a>(keys: &'a [Key], token: &str) -> Option<(&'a Key, P
     Some((key, Principal::Database(parse_claims(claims)?)))
 }
 
+fn format_claims(grant: DatabaseGrant) -> String {
+    let DatabaseGrant { database_id, access, expires_at, token_generation, oldest_lsn } = grant;
+    let basic_claims = format!("{database_id}.{access}.{expires_at}");
+    match grant == DatabaseGrant::new(database_id, access, expires_at) {
+        true => format!("{BASIC_TOKEN_PREFIX}.{basic_claims}"),
+        false => format!("{EXTENDED_TOKEN_PREFIX}.{basic_claims}.{token_generation}.{oldest_lsn}"),
+    }
+}
+
 fn parse_claims(claims: &str) -> Option<DatabaseGrant> {
     let fields: Vec<&str> = claims.split('.').collect();
-    let [DATABASE_TOKEN_PREFIX, database_id, access, expires_at] = fields[..] else {
-        return None;
+    let (&[prefix, database_id, access, expires_at], extension) = fields.split_first_chunk()?;
+    let [token_generation, oldest_lsn] = match (prefix, extension) {
+        (BASIC_TOKEN_PREFIX, []) => [0, 0],
+        (EXTENDED_TOKEN_PREFIX, [generation, lsn]) => [generation.parse().ok()?, lsn.parse().ok()?],
+        _ => return None,
     };
     Some(DatabaseGrant {
         database_id: database_id.parse().ok()?,
@@ -191,6 +204,8 @@ fn parse_claims(claims: &str) -> Option<DatabaseGrant> {
             .into_iter()
             .find(|level| level.to_string() == access)?,
         expires_at: Timestamp(expires_at.parse().ok()?),
+        token_generation,
+        oldest_lsn: Lsn(oldest_lsn),
     })
 }
 

@@ -11,7 +11,9 @@ use pagestore_protocol::{
 };
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{AttachMode, Attachment, ChangeQuery, WriterCondition};
-use pagestore_types::{ApiError, DatabaseDiagnostics, DatabaseId};
+use pagestore_types::{
+    ApiError, ChangeSet, DatabaseDiagnostics, DatabaseId, DatabaseSettings, Lsn,
+};
 use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -81,7 +83,7 @@ async fn execute_request(
     request: ServerRequest,
 ) -> Result<Response, ApiError> {
     let engine = &server.engine;
-    let get_attachment = || server.wait_for_attachment(database_id, ATTACH_TIMEOUT);
+    let get_attachment = || server.wait_for_attachment(principal, database_id, ATTACH_TIMEOUT);
     match request {
         ServerRequest::Attach => {
             encode_result(engine.attach(database_id, AttachMode::Ordered).await.map(drop))
@@ -138,8 +140,17 @@ async fn execute_request(
             }
             Ok(Response::encode_json(&usages))
         }
+        ServerRequest::RevokeTokens { token_generation } => {
+            let raise_generation = move |settings: &mut DatabaseSettings| {
+                settings.token_generation = settings.token_generation.max(token_generation);
+            };
+            let result = get_attachment().await?.change_settings(raise_generation).await;
+            server.token_revocations.send_replace(());
+            encode_result(result)
+        }
         ServerRequest::FindVersion { query } => {
-            encode_result(get_attachment().await?.find_version(query).await)
+            let version = get_attachment().await?.find_version(query).await?;
+            encode_result(principal.authorize_lsn(version.lsn).map(|()| version))
         }
         ServerRequest::ReadChanges { after_lsn, after_epoch, timeout_ms, may_lag } => {
             let query = ChangeQuery {
@@ -149,7 +160,11 @@ async fn execute_request(
                 may_lag,
             };
             let attachment = get_attachment().await?;
-            encode_with_name_version(&attachment, attachment.read_changes(query).await?)
+            let changes = attachment.read_changes(query).await?;
+            encode_with_name_version(
+                &attachment,
+                hide_excluded_history(principal, after_lsn, changes),
+            )
         }
         ServerRequest::OpenWriter { token, expected_epoch, expected_lsn } => {
             let condition = WriterCondition { expected_epoch, expected_lsn };
@@ -158,6 +173,9 @@ async fn execute_request(
             Ok(Response::encode_json(&WriterState { epoch, durable_lsn }))
         }
         ServerRequest::HoldVersion { hold_id, lsn, duration_s } => {
+            if duration_s > 0 {
+                principal.authorize_lsn(lsn)?;
+            }
             let duration = Duration::from_secs(duration_s);
             let expires_at = match principal {
                 Principal::Admin => None,
@@ -177,6 +195,7 @@ async fn execute_request(
             encode_result(get_attachment().await?.finish_stream(stream_id, part_count).await)
         }
         ServerRequest::ListWrittenPages { first_page, lsn } => {
+            principal.authorize_lsn(lsn)?;
             encode_result(get_attachment().await?.list_written_pages(first_page, lsn).await)
         }
         ServerRequest::ReserveCommit(mut request) => {
@@ -184,10 +203,10 @@ async fn execute_request(
             let duration = limit_to_token_lifetime(duration, principal, &server.environment);
             request.duration_ms = duration.as_millis() as u32;
             let attachment = get_attachment().await?;
-            encode_with_name_version(
-                &attachment,
-                server.reservations.reserve_commit(&attachment, request).await?,
-            )
+            let mut reply = server.reservations.reserve_commit(&attachment, request).await?;
+            reply.changes =
+                reply.changes.map(|it| hide_excluded_history(principal, request.previous_lsn, it));
+            encode_with_name_version(&attachment, reply)
         }
         ServerRequest::AdoptReservation { holder_id, previous_lsn, duration_ms } => {
             encode_result(server.reservations.adopt_reservation(
@@ -213,6 +232,14 @@ async fn execute_request(
         ServerRequest::Failpoint(request) => {
             encode_result(server.failpoint_control.execute_request(database_id, request).await)
         }
+    }
+}
+
+/// A range that starts in history which the token excludes is treated like one that has expired.
+fn hide_excluded_history(principal: Principal, after_lsn: Lsn, changes: ChangeSet) -> ChangeSet {
+    match after_lsn < principal.get_oldest_lsn() {
+        true => ChangeSet { pages: None, min_page_count: 0, ..changes },
+        false => changes,
     }
 }
 

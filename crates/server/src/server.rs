@@ -132,6 +132,7 @@ impl Server {
                 authenticator.clone(),
                 &settings.storage,
             ),
+            token_revocations: watch::Sender::default(),
             request_metrics: RequestMetrics::new(reactors.len()),
             reactors: start_reactors(
                 &reactors,

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_platform::{Environment, Executor};
-use pagestore_protocol::ConnectionLimits;
+use pagestore_protocol::{ConnectionLimits, Principal};
 use pagestore_storage::{AttachMode, Attachment, StorageEngine};
 use pagestore_types::{ApiError, DatabaseId};
 use tokio::{sync::watch, time::timeout};
@@ -24,6 +24,15 @@ pub(crate) fn get_wait_timeout(timeout_ms: u32) -> Duration {
     Duration::from_millis(timeout_ms.into()).min(MAX_WAIT_TIMEOUT)
 }
 
+/// Every request passes this check where it obtains its attachment.
+#[inline]
+pub(crate) fn check_revocation(
+    principal: &Principal,
+    attachment: &Attachment,
+) -> Result<(), ApiError> {
+    principal.check_revocation(|| attachment.get_settings().token_generation)
+}
+
 pub(crate) struct ServerState {
     pub settings: ServerSettings,
     pub limits: ConnectionLimits,
@@ -34,6 +43,8 @@ pub(crate) struct ServerState {
     pub resources: FrontEndResources,
     pub failpoint_control: FailpointControl,
     pub reservations: Reservations,
+    /// Notified after the tokens of any database have been revoked.
+    pub token_revocations: watch::Sender<()>,
     pub reactors: Vec<Reactor>,
     pub request_metrics: RequestMetrics,
     pub suspension_monitor: Arc<SuspensionMonitor>,
@@ -41,26 +52,29 @@ pub(crate) struct ServerState {
 
 impl ServerState {
     /// Returns the attachment of a database, attaching it if its manifest names this server. The
-    /// attach continues after `attach_timeout`.
+    /// attach continues after `attach_timeout`. It fails if the token of `principal` is revoked.
     pub async fn wait_for_attachment(
         &self,
+        principal: Principal,
         database_id: DatabaseId,
         attach_timeout: Duration,
     ) -> Result<Arc<Attachment>, ApiError> {
-        self.attach_within(database_id, AttachMode::OnDemand, attach_timeout).await
+        self.attach_within(principal, database_id, AttachMode::OnDemand, attach_timeout).await
     }
 
     pub async fn attach_within(
         &self,
+        principal: Principal,
         database_id: DatabaseId,
         mode: AttachMode,
         attach_timeout: Duration,
     ) -> Result<Arc<Attachment>, ApiError> {
         let attach = self.engine.attach(database_id, mode);
-        timeout(attach_timeout, attach).await.unwrap_or_else(|_| {
+        let attachment = timeout(attach_timeout, attach).await.unwrap_or_else(|_| {
             Err(ApiError::unavailable(format!(
                 "database {database_id} is still attaching after {attach_timeout:?}"
             )))
-        })
+        })?;
+        check_revocation(&principal, &attachment).map(|()| attachment)
     }
 }

@@ -1,4 +1,4 @@
-//! Ends the effects of a request when its token expires.
+//! Ends the effects of a request when its token expires or is revoked.
 
 use std::{pin::pin, time::Duration};
 
@@ -6,6 +6,8 @@ use pagestore_platform::Environment;
 use pagestore_protocol::{Permission, Principal};
 use pagestore_types::ApiError;
 use tokio::time::timeout;
+
+use crate::state::{ServerState, check_revocation};
 
 /// Shortens `duration` to the time for which the token of `principal` remains valid.
 pub(crate) fn limit_to_token_lifetime(
@@ -19,21 +21,30 @@ pub(crate) fn limit_to_token_lifetime(
 }
 
 /// Runs `operation`, and returns its result only if the token of `principal` is still valid then. A
-/// token therefore never reveals what was committed after it expired.
+/// token therefore never reveals what was committed after it expired or was revoked.
 pub(crate) async fn run_while_token_is_valid<T>(
     principal: Principal,
-    environment: &Environment,
+    server: &ServerState,
     operation: impl Future<Output = Result<T, ApiError>>,
 ) -> Result<T, ApiError> {
     let mut operation = pin!(operation);
-    if principal == Principal::Admin {
-        return operation.await;
-    }
+    let Principal::Database(grant) = &principal else { return operation.await };
+    let mut revocations = server.token_revocations.subscribe();
+    let check_token = || {
+        principal.authorize(Permission::Authenticated, &server.environment)?;
+        let attachment = server.engine.get_attachment(grant.database_id);
+        attachment.map_or(Ok(()), |attachment| check_revocation(&principal, &attachment))
+    };
+    check_token()?;
     loop {
-        let lifetime = limit_to_token_lifetime(Duration::MAX, principal, environment);
-        let outcome = timeout(lifetime, &mut operation).await;
-        principal.authorize(Permission::Authenticated, environment)?;
-        if let Ok(result) = outcome {
+        let lifetime = limit_to_token_lifetime(Duration::MAX, principal, &server.environment);
+        let outcome = tokio::select! {
+            biased;
+            outcome = timeout(lifetime, &mut operation) => outcome.ok(),
+            _ = revocations.changed() => None,
+        };
+        check_token()?;
+        if let Some(result) = outcome {
             return result;
         }
     }

@@ -18,17 +18,22 @@ use crate::{
     model::Existence,
     monitor::monitor_cluster,
     report::{Violation, ensure},
-    workload::{TrackedDatabase, Workload, commit_once, create_client, verify_history},
+    workload::{
+        BackupWorkload, TrackedDatabase, Workload, commit_once, create_client, verify_history,
+    },
 };
 
 /// How long a cluster without faults may take for each check.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+const RESTORE_FAULT_DURATION: Duration = Duration::from_secs(3);
 const VERIFIED_VERSION_COUNT: usize = 12;
 
 pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
     let (cluster, workload) = (Cluster::start(context), Workload::new(context.clone()));
     spawn_local(monitor_cluster(context.clone(), cluster.clone()));
-    let clients = workload.start_clients();
+    let mut clients = workload.start_clients();
+    let backups =
+        context.scenario.has_backups.then(|| BackupWorkload::start(&workload, &mut clients));
     let end_time = Instant::now() + context.scenario.duration;
     let stop_clients = async {
         sleep_until(end_time).await;
@@ -52,6 +57,17 @@ pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
     let verify =
         async |database: &TrackedDatabase| verify_history(database, VERIFIED_VERSION_COUNT).await;
     run_check(context, "history is readable", check_each(&databases, verify)).await?;
+
+    if let Some(backups) = backups {
+        run_check(context, "backups are whole", backups.verify_all_backups()).await?;
+        run_check(context, "deletions finish", backups.purge_all_databases()).await?;
+        let faults = async {
+            inject_faults(context, &cluster, Instant::now() + RESTORE_FAULT_DURATION).await;
+            run_check(context, "servers rejoin", activate_servers(context)).await
+        };
+        tokio::try_join!(biased; faults, run_check(context, "the cluster is restored", backups.restore_cluster()))?;
+        run_check(context, "deletions finish", backups.purge_all_databases()).await?;
+    }
 
     // Cleanup waits for long timers, which would dominate the running time if every run did it.
     // After damage, objects are kept for its recovery.

@@ -33,6 +33,8 @@ pub enum Profile {
     Limits,
     /// Like `small`, with branches, recoverable deletions, undeletes, rewinds and renames
     Branching,
+    /// Like `branching`, with backups, restores and revoked tokens
+    Backups,
 }
 
 #[derive(Debug)]
@@ -52,6 +54,7 @@ pub(crate) struct Scenario {
     /// The `max_size_bytes` of every database, which then also gets rate limits.
     pub max_size_bytes: Option<u64>,
     pub has_branches: bool,
+    pub has_backups: bool,
     pub deletion_grace_period: Duration,
     /// How long the workload and the faults run.
     pub duration: Duration,
@@ -117,6 +120,9 @@ impl Scenario {
                 max_size_bytes: Some(small.max_page_count * u64::from(small.page_size) * 2 / 3),
                 ..small
             },
+            Profile::Backups => {
+                Self { has_backups: true, ..Self::generate(Profile::Branching, random) }
+            }
             Profile::Damage => {
                 let write_faults = vec![Fault::StoreWriteFaults; small.faults.len() / 2 + 1];
                 Self { faults: [&small.faults[..], &write_faults].concat(), ..small }
@@ -145,6 +151,7 @@ impl Scenario {
             has_streamed_commits: false,
             max_size_bytes: None,
             has_branches: false,
+            has_backups: false,
             deletion_grace_period: LONG_GRACE_PERIOD,
             duration: random.generate_duration(3000..=30_000),
             request_timeout: random.generate_duration(1000..=30_000),

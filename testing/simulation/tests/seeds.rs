@@ -81,6 +81,18 @@ fn promises_hold_with_limits() {
 }
 
 #[test]
+fn backups_restore_exact_versions_and_revoked_tokens_stay_refused() {
+    let events = [
+        "backup deleted",
+        "backup interrupted",
+        "branch restored",
+        "restore interrupted",
+        "revoked token refused",
+    ];
+    check_seeds(Profile::Backups, 16, &events);
+}
+
+#[test]
 fn damaged_store_gives_the_right_answer_or_an_error_that_names_the_object() {
     check_seeds(Profile::Damage, 48, &["damage reported", "read verified"]);
 }

@@ -25,6 +25,8 @@ pub struct ClusterConfig {
     pub rebalance: bool,
     /// Whether every listener uses TLS, with a certificate authority in `data_directory/tls`.
     pub tls: bool,
+    /// Whether the first object server has a second bucket, which the controllers use for backups.
+    pub has_backup_bucket: bool,
     /// A file from which the nodes read the admin token, so that it can be rotated. It is overwritten.
     pub admin_token_file: Option<PathBuf>,
     /// One entry per page server: `server-0`, `server-1` and so on.
@@ -67,6 +69,7 @@ impl ClusterConfig {
             minio_executable: None,
             rebalance: false,
             tls: false,
+            has_backup_bucket: false,
             admin_token_file: None,
             servers: vec![NodeConfig::default(); server_count],
             controllers: vec![NodeConfig::default()],

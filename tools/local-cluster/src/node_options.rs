@@ -8,6 +8,7 @@ use crate::{
 
 /// The name of the bucket on the object servers.
 pub(crate) const BUCKET_NAME: &str = "pagestore";
+const BACKUP_BUCKET_NAME: &str = "pagestore-backup";
 
 /// What all nodes of a cluster have in common.
 pub(crate) struct SharedOptions<'a> {
@@ -67,6 +68,22 @@ impl SharedOptions<'_> {
         Ok(())
     }
 
+    fn add_backup_options(
+        &self,
+        node: &Node,
+        options: &mut NodeOptions,
+    ) -> Result<(), ClusterError> {
+        let urls = self.format_urls(node, Role::ObjectServer)?;
+        options.add_flag("backup-s3-endpoint", urls.split(',').next().unwrap_or_default());
+        options.add_flag("backup-s3-bucket", BACKUP_BUCKET_NAME);
+        if let Some(files) = self.certificate {
+            options.add_flag("backup-s3-ca-file", files.authority_path.display());
+        }
+        options.add_secret("backup_s3_access_key_id", &self.secrets.access_key_id);
+        options.add_secret("backup_s3_secret_access_key", &self.secrets.secret_access_key);
+        Ok(())
+    }
+
     fn collect_options(&self, node: &Node) -> Result<NodeOptions, ClusterError> {
         let mut options = NodeOptions::default();
         options.add_flag("listen", node.get_address());
@@ -85,6 +102,9 @@ impl SharedOptions<'_> {
                     .add_flag("latency-ms", self.config.object_store_latency.as_secs_f64() * 1e3);
                 options.add_secret("access_key_id", &self.secrets.access_key_id);
                 options.add_secret("secret_access_key", &self.secrets.secret_access_key);
+                if self.config.has_backup_bucket {
+                    options.add_flag("buckets", format!("{BUCKET_NAME},{BACKUP_BUCKET_NAME}"));
+                }
                 return Ok(options);
             }
             Role::Controller => options.add_flag("rebalance", self.config.rebalance),
@@ -116,6 +136,9 @@ impl SharedOptions<'_> {
         }
         options.add_flag("controller", self.format_urls(node, Role::Controller)?);
         options.add_flag("s3-endpoints", self.format_urls(node, Role::ObjectServer)?);
+        if node.role == Role::Controller && self.config.has_backup_bucket {
+            self.add_backup_options(node, &mut options)?;
+        }
         options.add_flag("s3-bucket", BUCKET_NAME);
         options.add_secret("s3_access_key_id", &self.secrets.access_key_id);
         options.add_secret("s3_secret_access_key", &self.secrets.secret_access_key);

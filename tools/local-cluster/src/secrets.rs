@@ -10,6 +10,8 @@ use crate::{
     files::{read_json_file, write_json_file},
 };
 
+const FILE_NAME: &str = "secrets.json";
+
 /// Generated at the first start in a cluster directory, and reused by later starts.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Secrets {
@@ -19,8 +21,13 @@ pub struct Secrets {
 }
 
 impl Secrets {
+    /// Returns `None` if no cluster has been started in `data_directory`.
+    pub fn read(data_directory: &Path) -> Result<Option<Self>, ClusterError> {
+        read_json_file(&data_directory.join(FILE_NAME))
+    }
+
     pub(crate) fn load_or_generate(data_directory: &Path) -> Result<Self, ClusterError> {
-        let path = data_directory.join("secrets.json");
+        let path = data_directory.join(FILE_NAME);
         if let Some(secrets) = read_json_file(&path)? {
             return Ok(secrets);
         }

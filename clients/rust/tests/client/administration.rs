@@ -64,7 +64,7 @@ async fn replaced_token_keeps_a_writer_working_after_the_first_expires() {
     let now = config.environment.get_wall_time();
     let issue_token = |ttl_s: u64| {
         let expires_at = Timestamp(now.0 + ttl_s * 1_000_000);
-        let grant = DatabaseGrant { database_id: DATABASE_ID, access: Access::Write, expires_at };
+        let grant = DatabaseGrant::new(DATABASE_ID, Access::Write, expires_at);
         cluster.authenticator.issue_token(grant)
     };
     let client = Client::new(ClientConfig { token: issue_token(60), ..config }).unwrap();

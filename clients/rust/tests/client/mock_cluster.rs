@@ -179,6 +179,7 @@ impl Model {
                 page_size: PageSize::MIN,
                 is_protected: false,
                 is_pinned: false,
+                token_generation: 0,
             })),
             ControllerRequest::DeleteDatabase { database, .. } => self.apply_fault(|model| {
                 assert_eq!(database.id, Some(DATABASE_ID));

@@ -78,7 +78,7 @@ impl ClusterCommand {
 /// Hides the options that `recover` accepts only so that it can read a controller's configuration.
 pub fn hide_unused_options(command: clap::Command) -> clap::Command {
     command.mut_args(|option| {
-        let is_used = option.get_help_heading().is_some()
+        let is_used = option.get_help_heading().is_some_and(|heading| heading != "Backup bucket")
             || ["config", "dry_run", "json", "yes"].contains(&option.get_id().as_str());
         if is_used { option } else { option.hide(true) }
     })

@@ -108,7 +108,12 @@ pub enum DatabaseCommand {
         /// The lifetime of the token
         #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = parse_seconds)]
         ttl: u64,
+        /// Give no access to versions before the current one
+        #[arg(long)]
+        exclude_history: bool,
     },
+    /// Revoke every token that has been issued for a database, also on open connections
+    RevokeTokens(DatabaseArgument),
     /// Write the in-memory layers to layer files
     Flush(DatabaseArgument),
     /// Compact the layer files and collect expired history
@@ -201,12 +206,18 @@ impl DatabaseCommand {
                     )
                 })
             }
-            Self::Token { database, write, ttl } => {
+            Self::Token { database, write, ttl, exclude_history } => {
                 let access = if write { Access::Write } else { Access::Read };
-                let token = client
-                    .issue_token(database.to_selector(), access, Duration::from_secs(ttl))
-                    .await?;
+                let (database, ttl) = (database.to_selector(), Duration::from_secs(ttl));
+                let token = match exclude_history {
+                    true => client.issue_token_without_history(database, access, ttl).await?,
+                    false => client.issue_token(database, access, ttl).await?,
+                };
                 output.print(&Token::from(token), |token| token.token.expose().to_owned())
+            }
+            Self::RevokeTokens(database) => {
+                client.revoke_tokens(database.to_selector()).await?;
+                report_success("Revoked the tokens of", &database)
             }
             Self::Flush(database) => {
                 database.open_database(client).await?.flush().await?;

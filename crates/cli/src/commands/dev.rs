@@ -91,6 +91,7 @@ impl DevOptions {
             first_port: Some(self.port).filter(|&port| port != 0),
             object_store_latency: self.object_store_latency_ms,
             tls: self.tls,
+            has_backup_bucket: true,
             rebalance: self.rebalance,
             servers: vec![server_config; self.servers.into()],
             log_servers: vec![NodeConfig::default(); self.count_log_servers()],

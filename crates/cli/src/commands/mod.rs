@@ -1,6 +1,7 @@
 //! The command tree.
 
 mod arguments;
+mod backup;
 mod cluster;
 mod controller;
 mod database;
@@ -52,6 +53,8 @@ pub enum Cli {
     /// Finalize an upgrade, or recover from damaged object storage
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
+    /// Back up a running cluster to another bucket, and verify, restore and delete backups
+    Backup(Box<backup::BackupOptions>),
     /// Run a workload, verify its results and check its thresholds
     Bench(pagestore_bench::BenchOptions),
     /// Verify and print a stored object: a manifest, layer, log segment or catalog
@@ -93,6 +96,8 @@ impl Cli {
         let command = Self::command().mut_subcommands(|command| {
             if NODE_COMMANDS.contains(&command.get_name()) {
                 add_option_sources(command)
+            } else if command.get_name() == "backup" {
+                backup::relax_options(add_option_sources(command))
             } else if command.get_name() == "cluster" {
                 command
                     .mut_subcommand("finalize", add_secret_files)
@@ -111,6 +116,7 @@ impl Cli {
                 output.json
             }
             Self::Cluster(command) => command.is_json_requested(),
+            Self::Backup(options) => options.output.json,
             _ => false,
         }
     }
@@ -141,6 +147,9 @@ impl Cli {
                 run_async(async { command.run(&connection.connect().await?, output).await })?;
             }
             Self::Cluster(command) => return run_async(command.run()),
+            Self::Backup(options) => {
+                return tokio::runtime::Runtime::new()?.block_on(options.run_command());
+            }
             Self::Bench(options) => {
                 let has_passed = pagestore_bench::run(&options)?;
                 return Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE });

@@ -3,12 +3,13 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use pagestore_client::{Access, ApiError, Commit, DatabaseId, ErrorCode, Lsn, Secret, WriterEpoch};
+use pagestore_client::{Client, ClientConfig};
 use pagestore_local_cluster::{Node, Role};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
     Authenticator, CommitRequest, Connection, DatabaseGrant, ReadRequest, Request,
 };
-use pagestore_types::{RecordBatch, Timestamp, WriterToken};
+use pagestore_types::{DatabaseName, RecordBatch, Timestamp, WriterToken};
 use serde_json::{Value, from_value, json};
 
 use crate::{
@@ -50,7 +51,7 @@ async fn start_cluster() -> (TestCluster, DatabaseId, Vec<TestToken>) {
     cluster.create_database("other", "server-0").await;
     let issue_token = async |arguments| cluster.run_command(arguments).await.trim().to_owned();
     let sign_token = |admin_token: &str, expires_at| {
-        let grant = DatabaseGrant { database_id, access: Access::Write, expires_at };
+        let grant = DatabaseGrant::new(database_id, Access::Write, expires_at);
         Authenticator::parse(admin_token).unwrap().issue_token(grant).expose().to_owned()
     };
     let read_token = issue_token("db token a").await;
@@ -85,6 +86,13 @@ fn list_http_calls(epoch: u64) -> Vec<(&'static str, Value)> {
         ("POST /v1/log-servers/server-0/activate?", Value::Null),
         ("DELETE /v1/log-servers/server-0?", Value::Null),
         ("POST /v1/cluster/finalize?", Value::Null),
+        ("GET /v1/backups?", Value::Null),
+        ("POST /v1/backups?", Value::Null),
+        ("DELETE /v1/backups?keep=1", Value::Null),
+        ("GET /v1/backups/latest?", Value::Null),
+        ("DELETE /v1/backups/latest?", Value::Null),
+        ("POST /v1/backups/latest/verify?", Value::Null),
+        ("POST /v1/backups/latest/restore?", Value::Null),
         ("GET /v1/cluster?", Value::Null),
         ("GET /v1/cluster/defaults?", Value::Null),
         ("PATCH /v1/cluster/defaults?", json!({"max_reads_per_s": 1})),
@@ -100,6 +108,7 @@ fn get_operation(request_line: &str) -> String {
     operation
         .replace("databases/a", "databases/{name}")
         .replace("server-0", "{id}")
+        .replace("latest", "{id}")
         .replace("/0", "/{page}")
 }
 
@@ -297,4 +306,44 @@ async fn object_server_refuses_unsigned_requests() {
     ] {
         assert_eq!(api.send(request_line, &Value::Null).await.status, 403, "{request_line}");
     }
+}
+
+#[tokio::test]
+async fn revoked_token_stays_refused_after_a_move_and_crashes() {
+    let cluster = TestCluster::start(2).await;
+    cluster.create_database("a", "server-0").await;
+    cluster.increment_counter("a", 1).await;
+    let token = cluster.run_command("db token a --write").await;
+    let client = Client::new(ClientConfig::new(&cluster.url, token.trim())).unwrap();
+    let name: DatabaseName = "a".parse().unwrap();
+    let database = client.open_database(name.clone()).await.unwrap();
+    database.read_page(0, Lsn(1)).await.unwrap();
+    let assert_refused = async || {
+        let errors = [
+            database.read_page(0, Lsn(1)).await.unwrap_err(),
+            database.open_writer().await.err().unwrap(),
+            client.get_database(name.clone()).await.unwrap_err(),
+        ];
+        assert_eq!(errors.map(|error| error.code), [ErrorCode::Unauthenticated; 3]);
+    };
+
+    cluster.call("DELETE /v1/databases/a/tokens", Value::Null).await;
+    assert_refused().await;
+    cluster.run_command("db move a server-1").await;
+    assert_refused().await;
+    let controller = cluster.processes.get_node(Role::Controller, 0);
+    controller.kill().await.unwrap();
+    controller.start().await.unwrap();
+    cluster.processes.get_server(1).kill().await.unwrap();
+    cluster.increment_counter("a", 2).await;
+    assert_refused().await;
+
+    let tenant =
+        cluster.with_token(cluster.run_command("db token a --exclude-history").await.trim());
+    tenant.assert_counter("a", 2).await;
+    let read_history =
+        async || tenant.send_with_retries("GET /v1/databases/a/pages/0?lsn=1", &Value::Null).await;
+    read_history().await.expect_error(ErrorCode::PermissionDenied);
+    cluster.run_command("db revoke-tokens a").await;
+    read_history().await.expect_error(ErrorCode::Unauthenticated);
 }

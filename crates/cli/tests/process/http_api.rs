@@ -50,6 +50,7 @@ pub fn list_database_calls(epoch: u64) -> Vec<(&'static str, Value)> {
         ("GET /v1/databases/a/diagnostics?", Value::Null),
         ("PATCH /v1/databases/a?", json!({"retention_s": 3600})),
         ("POST /v1/databases/a/tokens?", json!({"access": "read", "ttl_s": 60})),
+        ("DELETE /v1/databases/a/tokens?", Value::Null),
         ("POST /v1/databases/a/move?", json!({"server": "server-0"})),
         ("POST /v1/databases/a/flush?", Value::Null),
         ("POST /v1/databases/a/compact?", Value::Null),

@@ -1,6 +1,7 @@
 //! Tests that run the real executable. They form one binary, because linking dominates their cost.
 
 mod access_control;
+mod backups;
 mod bad_input;
 mod commands;
 mod credential_reload;

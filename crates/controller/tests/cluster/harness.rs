@@ -152,8 +152,12 @@ impl Cluster {
         let create_router = |context: RouterContext| {
             let client_config = create_client_config(&self.network, "");
             let lookup = move |selector: &_| context.catalog.find_database(selector);
-            let router =
-                pagestore_http_api::create_router(client_config, context.authenticator, lookup);
+            let router = pagestore_http_api::create_router(
+                client_config,
+                context.authenticator,
+                None,
+                lookup,
+            );
             self.routers.insert(host, router);
             Router::new()
         };

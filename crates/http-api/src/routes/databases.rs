@@ -1,13 +1,8 @@
 //! Administration of databases.
 
-use std::time::Duration;
-
 use axum::Json;
 use pagestore_client::{Client, Database};
-use pagestore_protocol::{
-    Access,
-    control::{CreateOptions, DatabaseList, DatabaseSelector, DatabaseUpdate},
-};
+use pagestore_protocol::control::{CreateOptions, DatabaseList, DatabaseSelector, DatabaseUpdate};
 use pagestore_types::{
     ApiError, DatabaseDiagnostics, DatabaseName, LimitsUpdate, PageSize, ServerId,
     deserialize_present,
@@ -20,7 +15,7 @@ use crate::{
     body::JsonBody,
     caller::Caller,
     error::HttpResult,
-    models::{DatabaseDetails, DatabaseListing, DatabaseSummary, Token},
+    models::{DatabaseDetails, DatabaseListing, DatabaseSummary},
     parameters::{DatabaseParameters, Parameters},
 };
 
@@ -235,31 +230,6 @@ pub(super) async fn move_database(
     JsonBody { value: request, .. }: JsonBody<MoveRequest>,
 ) -> HttpResult<Json<DatabaseSummary>> {
     Ok(Json(client.move_database(parameters.into_database()?, request.server).await?.into()))
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub(super) struct TokenRequest {
-    /// `read` or `write`.
-    #[schema(value_type = String)]
-    access: Access,
-    /// The lifetime of the token.
-    ttl_s: u64,
-}
-
-/// Issues an expiring token that is bound to the id of a database.
-#[utoipa::path(
-    post, path = "/v1/databases/{name}/tokens", params(DatabaseParameters),
-    request_body = TokenRequest,
-    responses((status = OK, description = "The token", body = Token))
-)]
-pub(super) async fn issue_token(
-    Caller { client, .. }: Caller,
-    parameters: Parameters,
-    JsonBody { value: request, .. }: JsonBody<TokenRequest>,
-) -> HttpResult<Json<Token>> {
-    let ttl = Duration::from_secs(request.ttl_s);
-    Ok(Json(client.issue_token(parameters.into_database()?, request.access, ttl).await?.into()))
 }
 
 #[derive(Serialize)]

@@ -1,10 +1,12 @@
 //! The routes under `/v1`, and the OpenAPI document that is generated from them.
 
+mod backups;
 mod data;
 mod databases;
 mod deletion;
 mod log_servers;
 mod servers;
+mod tokens;
 mod usage;
 mod versions;
 
@@ -49,7 +51,7 @@ pub(crate) fn create_router() -> Router<ApiState> {
         .routes(routes!(versions::rewind_database))
         .routes(routes!(databases::move_database))
         .routes(routes!(databases::get_diagnostics))
-        .routes(routes!(databases::issue_token))
+        .routes(routes!(tokens::issue_token, tokens::revoke_tokens))
         .routes(routes!(databases::flush_database))
         .routes(routes!(databases::compact_database))
         .routes(routes!(databases::evict_database))
@@ -70,6 +72,10 @@ pub(crate) fn create_router() -> Router<ApiState> {
         .routes(routes!(servers::finalize_cluster))
         .routes(routes!(usage::get_defaults, usage::update_defaults))
         .routes(routes!(usage::list_usage))
+        .routes(routes!(backups::list_backups, backups::create_backup, backups::delete_old_backups))
+        .routes(routes!(backups::describe_backup, backups::delete_backup))
+        .routes(routes!(backups::verify_backup))
+        .routes(routes!(backups::restore_backup))
         .split_for_parts();
     add_shared_definitions(&mut document);
     router.route("/openapi.json", get(Json(document)))

@@ -138,7 +138,7 @@ async fn log_server_does_not_answer_for_another_id() {
 async fn database_token_is_refused() {
     let Fixture { client, member, log_id, server: _server, .. } = Fixture::start().await;
     let (database_id, expires_at) = (DatabaseId(1), Timestamp(u64::MAX));
-    let grant = DatabaseGrant { database_id, access: Access::Write, expires_at };
+    let grant = DatabaseGrant::new(database_id, Access::Write, expires_at);
     let token = Authenticator::parse(ADMIN_TOKEN).unwrap().issue_token(grant);
     let mut connection = MemberConnection::connect(&client, &member.address, &token).await.unwrap();
     let request = MemberRequest::Confirm { log_id, incarnation: member.incarnation };

@@ -2,8 +2,8 @@
 
 use pagestore_types::{
     ApiError, DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName, DatabaseUsage,
-    LimitsUpdate, LogId, PageSize, ResourceShortage, Secret, ServerAddress, ServerId, Timestamp,
-    VersionQuery, Zone, deserialize_present, envelope::FormatLevel,
+    LimitsUpdate, LogId, Lsn, PageSize, ResourceShortage, Secret, ServerAddress, ServerId,
+    Timestamp, VersionQuery, Zone, deserialize_present, envelope::FormatLevel,
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,7 +60,17 @@ pub enum ControllerRequest {
     /// -> [`DatabaseInfo`].
     UpdateDatabase { database: DatabaseSelector, update: DatabaseUpdate },
     /// -> [`IssuedToken`], bound to the database's id.
-    IssueToken { database: DatabaseSelector, access: Access, ttl_s: u64 },
+    IssueToken {
+        database: DatabaseSelector,
+        access: Access,
+        ttl_s: u64,
+        /// A controller of release 0.1.0 ignores it.
+        #[serde(default)]
+        oldest_lsn: Lsn,
+    },
+    /// -> `()`. Raises the generation of new tokens, and refuses lookups with earlier ones. The
+    /// caller then sends the same generation to the owner.
+    RevokeTokens { database_id: DatabaseId, token_generation: u64 },
     /// -> `Vec<`[`ServerInfo`]`>`.
     ListServers,
     /// -> [`ServerInfo`], once the server has no database. It gets none until `ActivateServer`.
@@ -184,6 +194,9 @@ pub struct DatabaseInfo {
     /// While the owner reports the same value, `name` is still bound to `id`.
     #[serde(default)]
     pub name_version: u64,
+    /// Tokens of a lower generation are revoked.
+    #[serde(default)]
+    pub token_generation: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

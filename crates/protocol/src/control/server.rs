@@ -65,6 +65,10 @@ pub enum ServerRequest {
     ListUsage {
         database_ids: Vec<DatabaseId>,
     },
+    /// Refuses the tokens of generations below `token_generation` from now on.
+    RevokeTokens {
+        token_generation: u64,
+    },
     /// Result: `CommitInfo`.
     FindVersion {
         query: VersionQuery,
@@ -241,6 +245,7 @@ impl ServerRequest {
             Self::SetRetention { .. } => "set_retention",
             Self::UpdateLimits { .. } => "update_limits",
             Self::ListUsage { .. } => "list_usage",
+            Self::RevokeTokens { .. } => "revoke_tokens",
             Self::FindVersion { .. } => "find_version",
             Self::Describe { .. } => "describe",
             Self::OpenWriter { .. } => "open_writer",

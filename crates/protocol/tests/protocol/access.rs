@@ -10,7 +10,7 @@ const NEW_TOKEN: &str = "the-new-admin-token";
 const ID: DatabaseId = DatabaseId(1);
 
 fn create_grant(database_id: DatabaseId, access: Access) -> DatabaseGrant {
-    DatabaseGrant { database_id, access, expires_at: Timestamp(u64::MAX) }
+    DatabaseGrant::new(database_id, access, Timestamp(u64::MAX))
 }
 
 fn authenticate(key_file: &str, token: &str) -> Result<Principal, ErrorCode> {

@@ -3,19 +3,26 @@
 
 use std::{collections::hash_map::Entry, sync::Arc};
 
+use pagestore_protocol::Principal;
 use pagestore_storage::{Attachment, StorageEngine};
 use pagestore_types::DatabaseId;
 use rustc_hash::FxHashMap;
 
+use crate::state::check_revocation;
+
 const MAX_ENTRY_COUNT: usize = 4096;
 
-#[derive(Default)]
 pub(super) struct AttachmentCache {
+    principal: Principal,
     entries: FxHashMap<DatabaseId, Arc<Attachment>>,
 }
 
 impl AttachmentCache {
-    /// Returns the attachment of `database_id` if it serves reads.
+    pub fn new(principal: Principal) -> Self {
+        Self { principal, entries: FxHashMap::default() }
+    }
+
+    /// Returns the attachment of `database_id` if it serves reads and has not revoked the token.
     #[inline]
     pub fn get_readable(
         &mut self,
@@ -25,14 +32,15 @@ impl AttachmentCache {
         if self.entries.len() > MAX_ENTRY_COUNT {
             self.entries.clear();
         }
-        match self.entries.entry(database_id) {
-            Entry::Occupied(entry) if entry.get().is_readable() => Some(entry.into_mut()),
+        let attachment = match self.entries.entry(database_id) {
+            Entry::Occupied(entry) if entry.get().is_readable() => entry.into_mut(),
             entry => {
                 let attachment =
                     engine.get_attachment(database_id).filter(|it| it.is_readable())?;
-                Some(entry.insert_entry(attachment).into_mut())
+                entry.insert_entry(attachment).into_mut()
             }
-        }
+        };
+        check_revocation(&self.principal, attachment).is_ok().then_some(attachment)
     }
 
     /// Drops the references that would keep stopped attachments in memory.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use pagestore_protocol::{Frame, Permission, Request, RequestId, Response};
+use pagestore_protocol::{Frame, Permission, Principal, Request, RequestId, Response};
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_types::{ApiError, DatabaseId};
 
@@ -66,10 +66,10 @@ impl Connection {
             }
             Request::Commit(commit) => self.start_commit(request_id, commit)?,
             Request::StreamPart { database_id, stream_id, part_index, batch } => {
-                let server = self.server.clone();
+                let (server, principal) = (self.server.clone(), self.principal);
                 self.respond_later(request_id, batch.0.len(), async move {
                     let attachment =
-                        server.wait_for_attachment(database_id, ATTACH_TIMEOUT).await?;
+                        server.wait_for_attachment(principal, database_id, ATTACH_TIMEOUT).await?;
                     let state = attachment.add_stream_part(stream_id, part_index, batch).await?;
                     Ok(Response::encode_json(&state))
                 })?;
@@ -78,7 +78,8 @@ impl Connection {
                 self.start_open_writer(request_id, database_id, token);
             }
             Request::GetStatus { database_id } => {
-                self.respond_later(request_id, 0, get_status(self.server.clone(), database_id))?;
+                let response = get_status(self.server.clone(), self.principal, database_id);
+                self.respond_later(request_id, 0, response)?;
             }
             Request::Server { database_id, request }
                 if request.get_required_permission(database_id) == Permission::Admin =>
@@ -114,10 +115,13 @@ impl Connection {
 
 async fn get_status(
     server: Arc<ServerState>,
+    principal: Principal,
     database_id: DatabaseId,
 ) -> Result<Response, ApiError> {
-    let attachment = server.wait_for_attachment(database_id, ATTACH_TIMEOUT).await?;
-    Ok(Response::encode_json(&attachment.get_status().await?))
+    let attachment = server.wait_for_attachment(principal, database_id, ATTACH_TIMEOUT).await?;
+    let mut status = attachment.get_status().await?;
+    status.oldest_lsn = status.oldest_lsn.max(principal.get_oldest_lsn());
+    Ok(Response::encode_json(&status))
 }
 
 /// Returns to whom `request` is charged, or `None` if it concerns no database.

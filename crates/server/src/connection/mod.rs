@@ -168,7 +168,7 @@ impl Connection {
             output: FrameWriter::new(),
             output_gate: OutputGate::default(),
             pending: FuturesUnordered::new(),
-            attachments: AttachmentCache::default(),
+            attachments: AttachmentCache::new(connection.principal),
             reads: ReadState::default(),
             lookups: Lookups::default(),
             shedder: LoadShedder::new(server.settings.read_queue_timeout),

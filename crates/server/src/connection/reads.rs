@@ -91,9 +91,13 @@ impl Connection {
     pub(super) fn start_read(
         &mut self,
         request_id: RequestId,
-        request: ReadRequest,
+        mut request: ReadRequest,
     ) -> Result<(), ApiError> {
         validate_read(&request)?;
+        self.principal.authorize_lsn(request.lsn)?;
+        if let Some(hint) = &mut request.not_modified_since {
+            *hint = self.principal.get_oldest_lsn().max(*hint);
+        }
         let arrival_time = self.turn.start_time;
         // A lookup that misses costs several times as much as a refusal.
         if let Some(summary) = self.summarize_queues(request.database_id)
@@ -143,10 +147,11 @@ impl Connection {
                 ReadSource::Attachment(attachment.clone())
             }
             _ => {
-                let (server, database_id) = (self.server.clone(), request.database_id);
+                let (server, principal) = (self.server.clone(), self.principal);
+                let database_id = request.database_id;
                 let timeout = get_wait_timeout(request.timeout_ms).max(MIN_ATTACH_TIMEOUT);
                 ReadSource::Attach(Box::pin(async move {
-                    server.attach_within(database_id, AttachMode::ForRead, timeout).await
+                    server.attach_within(principal, database_id, AttachMode::ForRead, timeout).await
                 }))
             }
         };

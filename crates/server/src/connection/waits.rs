@@ -1,5 +1,5 @@
 //! The requests that wait for an LSN, an attach or another runtime. Each is charged for its memory,
-//! and ends when its token expires.
+//! and ends when its token expires or is revoked.
 
 use futures::TryFutureExt;
 use pagestore_protocol::{RequestId, Response};
@@ -28,7 +28,7 @@ impl Connection {
         let operation = Box::pin(operation);
         let (server, principal) = (self.server.clone(), self.principal);
         self.pending.push(Box::pin(async move {
-            let result = run_while_token_is_valid(principal, &server.environment, operation).await;
+            let result = run_while_token_is_valid(principal, &server, operation).await;
             drop(permit);
             result.unwrap_or_else(|error| Event::Response(request_id, Err(error)))
         }));

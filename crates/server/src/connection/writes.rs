@@ -11,7 +11,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
 use pagestore_lifecycle::Spawner;
-use pagestore_protocol::{CommitRequest, RequestId, Response, WriterState};
+use pagestore_protocol::{CommitRequest, Principal, RequestId, Response, WriterState};
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{Attachment, CommitTicket, MemoryReservation};
 use pagestore_types::{ApiError, Commit, DatabaseId, Lsn, WriterEpoch, WriterToken};
@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
 
 use super::{Connection, Event};
-use crate::state::{ATTACH_TIMEOUT, ServerState};
+use crate::state::{ATTACH_TIMEOUT, ServerState, check_revocation};
 
 /// A larger commit is validated on the foreground runtime, so that it does not stall a reactor.
 const MAX_INLINE_COMMIT_BYTES: usize = 256 << 10;
@@ -170,8 +170,13 @@ impl Connection {
                 None
             }
             (attachment, operation) => {
-                let admission =
-                    wait_for_admission(self.server.clone(), attachment.cloned(), header, operation);
+                let admission = wait_for_admission(
+                    self.server.clone(),
+                    self.principal,
+                    attachment.cloned(),
+                    header,
+                    operation,
+                );
                 Some(
                     admission.map(move |it| Event::Write(WriteEvent::Admitted(header, it))).boxed(),
                 )
@@ -236,16 +241,19 @@ impl Connection {
 
 async fn wait_for_admission(
     server: Arc<ServerState>,
+    principal: Principal,
     attachment: Option<Arc<Attachment>>,
     header: WriteHeader,
     operation: WriteOperation,
 ) -> Admission {
     let attachment = match attachment {
         Some(attachment) => attachment,
-        None => match server.wait_for_attachment(header.database_id, ATTACH_TIMEOUT).await {
-            Ok(attachment) => attachment,
-            Err(error) => return Admission::AttachFailed(error),
-        },
+        None => {
+            match server.wait_for_attachment(principal, header.database_id, ATTACH_TIMEOUT).await {
+                Ok(attachment) => attachment,
+                Err(error) => return Admission::AttachFailed(error),
+            }
+        }
     };
     match operation {
         WriteOperation::OpenWriter(token) => {
@@ -266,6 +274,9 @@ async fn wait_for_admission(
                     attachment.wait_for_ingest_capacity(commit.get_byte_count() as u64).await;
                 })
                 .await;
+            }
+            if let Err(error) = check_revocation(&principal, &attachment) {
+                return Admission::AttachFailed(error);
             }
             let submit = move || {
                 // The engine charges the commit from here on.

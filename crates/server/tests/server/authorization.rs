@@ -5,7 +5,9 @@ use pagestore_protocol::{
     Access, DatabaseGrant, Request,
     control::{FailpointCommand, FailpointRequest, ReservationRequest, ServerRequest},
 };
-use pagestore_types::{DatabaseId, ErrorCode, Lsn, Timestamp, VersionQuery};
+use pagestore_types::{
+    ChangeSet, DatabaseId, DatabaseStatus, ErrorCode, Lsn, Timestamp, VersionQuery,
+};
 
 use crate::support::*;
 
@@ -16,7 +18,7 @@ async fn connect_with_grant(
 ) -> TestClient {
     let expires_at = Timestamp(node.environment.get_wall_time().0 + 60_000_000);
     let token =
-        create_authenticator().issue_token(DatabaseGrant { database_id, access, expires_at });
+        create_authenticator().issue_token(DatabaseGrant::new(database_id, access, expires_at));
     node.connect_with_token(token.expose()).await.unwrap()
 }
 
@@ -47,6 +49,7 @@ fn list_requests(id: DatabaseId) -> Vec<(Request, Option<Access>)> {
         ServerRequest::Compact,
         ServerRequest::Evict,
         ServerRequest::SetRetention { retention_s: Some(0) },
+        ServerRequest::RevokeTokens { token_generation: 1 },
         ServerRequest::Describe { may_lag: true },
         create_failpoint_request(FailpointCommand::Release),
     ];
@@ -173,4 +176,89 @@ async fn failpoints_work_only_if_enabled() {
     assert!(!client.has_received(flush_id));
     client.call(create_request(id, FailpointCommand::Release)).await.unwrap();
     client.receive(flush_id).await.unwrap();
+}
+
+async fn connect_with_claims(
+    node: &TestServer,
+    database_id: DatabaseId,
+    token_generation: u64,
+    oldest_lsn: Lsn,
+) -> TestClient {
+    let expires_at = node.environment.get_wall_time().saturating_add(Duration::from_secs(3600));
+    let grant = DatabaseGrant::new(database_id, Access::Write, expires_at);
+    let token =
+        create_authenticator().issue_token(DatabaseGrant { token_generation, oldest_lsn, ..grant });
+    node.connect_with_token(token.expose()).await.unwrap()
+}
+
+fn create_change_query(id: DatabaseId, after_lsn: Lsn) -> Request {
+    let (after_epoch, timeout_ms) = (None, 60_000);
+    create_control(
+        id,
+        ServerRequest::ReadChanges { after_lsn, after_epoch, timeout_ms, may_lag: true },
+    )
+}
+
+#[tokio::test(start_paused = true)]
+async fn revocation_ends_waits_and_outlasts_the_attachment() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let (id, other_id) = (node.create_database(1).await, node.create_database(1).await);
+    let create_revocation =
+        |token_generation| create_control(id, ServerRequest::RevokeTokens { token_generation });
+    let mut administrator = node.connect().await;
+
+    let mut client = connect_with_claims(&node, id, 1, Lsn::ZERO).await;
+    let mut other_client = connect_with_claims(&node, other_id, 0, Lsn::ZERO).await;
+    assert_pages(client.call(create_read(id, 1, [0])).await, 1, [0]);
+    let waiting_ids =
+        client.send_all([create_read(id, 2, [0]), create_change_query(id, Lsn(1))]).await;
+    let other_waiting_id = other_client.send(create_read(other_id, 2, [0])).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    let start_time = tokio::time::Instant::now();
+    administrator.call(create_revocation(2)).await.unwrap();
+    for request_id in waiting_ids {
+        assert_error(client.receive(request_id).await, ErrorCode::Unauthenticated, "revoked");
+    }
+    assert!(start_time.elapsed() < Duration::from_secs(1));
+    administrator.call(create_commit(other_id, 2, 1)).await.unwrap();
+    assert_pages(other_client.receive(other_waiting_id).await, 2, [0]);
+
+    // A delayed request of an earlier revocation must not undo this one.
+    administrator.call(create_revocation(1)).await.unwrap();
+    let successor = Some(node.server.get_address().clone());
+    let release = create_control(id, ServerRequest::Release { successor, has_read_period: false });
+    for (request, _) in list_requests(id).into_iter().filter(|(_, access)| access.is_some()) {
+        assert_error(client.call(request.clone()).await, ErrorCode::Unauthenticated, "revoked");
+        administrator.call(release.clone()).await.unwrap();
+        assert_error(client.call(request).await, ErrorCode::Unauthenticated, "revoked");
+    }
+    let mut later_client = connect_with_claims(&node, id, 2, Lsn::ZERO).await;
+    assert_eq!(later_client.get_durable_lsn(id).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn token_without_history_reveals_nothing_below_its_oldest_lsn() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let id = node.create_database(1).await;
+    let first_commit_time = node.environment.get_wall_time();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    node.connect().await.call(create_commit(id, 2, 1)).await.unwrap();
+
+    let mut client = connect_with_claims(&node, id, 0, Lsn(2)).await;
+    assert_pages(client.call(create_read(id, 2, [0])).await, 2, [0]);
+    let queries = [
+        ServerRequest::FindVersion { query: VersionQuery::Lsn(Lsn(1)) },
+        ServerRequest::FindVersion { query: VersionQuery::Time(first_commit_time) },
+        ServerRequest::HoldVersion { hold_id: 1, lsn: Lsn(1), duration_s: 1 },
+        ServerRequest::ListWrittenPages { first_page: 0, lsn: Lsn(1) },
+    ];
+    let requests = queries.map(|query| create_control(id, query));
+    for request in requests.into_iter().chain([create_read(id, 1, [0])]) {
+        assert_error(client.call(request).await, ErrorCode::PermissionDenied, "before lsn 2");
+    }
+    let status = client.call(Request::GetStatus { database_id: id }).await.unwrap();
+    assert_eq!(status.decode_json::<DatabaseStatus>().unwrap().oldest_lsn, Lsn(2));
+    let changes = client.call(create_change_query(id, Lsn(1))).await.unwrap();
+    assert_eq!(changes.decode_json::<ChangeSet>().unwrap().pages, None);
 }

@@ -1,9 +1,11 @@
 //! The clients: writers, a reader and an operator per database, each with its own connections.
 
+mod backups;
 mod branching;
 mod limits;
 mod operator;
 mod reader;
+mod tokens;
 mod writer;
 
 use std::{
@@ -19,7 +21,9 @@ use pagestore_protocol::control::{CreateOptions, DatabaseInfo, DeletionMode};
 use pagestore_types::{ApiError, DatabaseName, ErrorCode};
 use tokio::task::JoinSet;
 
-pub(crate) use self::{operator::Operation, reader::verify_history, writer::commit_once};
+pub(crate) use self::{
+    backups::BackupWorkload, operator::Operation, reader::verify_history, writer::commit_once,
+};
 use crate::{
     cluster::{ADMIN_TOKEN, list_controller_addresses},
     context::Context,
@@ -106,6 +110,13 @@ impl Workload {
             tasks.spawn_local(async move {
                 let result = workload.use_name(&name).await;
                 workload.context.recorder.check_result(name, result);
+            });
+        }
+        if self.context.scenario.has_backups {
+            let workload = self.clone();
+            tasks.spawn_local(async move {
+                let result = tokens::run_token_operator(&workload).await;
+                workload.context.recorder.check_result("tokens", result);
             });
         }
         tasks

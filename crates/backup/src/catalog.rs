@@ -1,0 +1,197 @@
+//! The catalog: the one mutable object of a backup bucket. It changes only by compare-and-swap.
+//!
+//! Invariants, which let creations and deletions overlap without a lock or a clock:
+//! - A backup is in the catalog before it has an object, and its id is never reused.
+//! - It uploads only below its own prefix.
+//! - It refers only to its own objects and to those that its *bases* refer to.
+//! - Its bases stay in the catalog for as long as it is unfinished.
+
+use std::{
+    fmt,
+    str::FromStr,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use pagestore_bucket::{CLUSTER_KEY, ObjectVersion, WriteOutcome};
+use pagestore_platform::Environment;
+use pagestore_types::{ApiError, ClusterId, Timestamp, envelope::StoredFormat};
+use serde::{Deserialize, Serialize};
+
+use crate::BackupStore;
+
+const CATALOG_KEY: &str = "backup-catalog";
+const CATALOG_COPY_KEY: &str = "backup-catalog-copy";
+pub(crate) const BACKUP_PREFIX: &str = "backups/";
+const MAX_ID_BYTES: usize = 64;
+
+pub(crate) fn format_time(time: Timestamp) -> String {
+    humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(time.0)).to_string()
+}
+
+/// The time of a backup's first start, followed by random digits. As an argument it may be `latest`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BackupId(String);
+
+impl BackupId {
+    /// Returns the argument that selects the newest complete backup.
+    pub fn select_latest() -> Self {
+        Self("latest".into())
+    }
+
+    pub(crate) fn generate(environment: &Environment) -> Self {
+        let time = format_time(environment.get_wall_time()).replace(['-', ':'], "");
+        Self(format!("{time:.15}Z-{:08x}", environment.generate_u64() as u32))
+    }
+
+    pub(crate) fn get_prefix(&self) -> String {
+        format!("{BACKUP_PREFIX}{self}/")
+    }
+}
+
+impl fmt::Display for BackupId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&self.0)
+    }
+}
+
+impl FromStr for BackupId {
+    type Err = ApiError;
+
+    fn from_str(text: &str) -> Result<Self, ApiError> {
+        if (1..=MAX_ID_BYTES).contains(&text.len())
+            && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+        {
+            return Ok(Self(text.into()));
+        }
+        Err(ApiError::invalid_argument(format!("{text:.80?} is neither a backup id nor `latest`")))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BackupState {
+    /// It is running or was interrupted. The next backup of its cluster resumes it.
+    Unfinished,
+    /// It lacks the databases that have failed.
+    Partial,
+    Complete,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupInfo {
+    pub id: BackupId,
+    pub cluster_id: ClusterId,
+    pub state: BackupState,
+    /// Each database has every commit that was acknowledged before this RFC 3339 time.
+    pub start_time: String,
+    pub database_count: usize,
+    /// The size of its layers, including those that it shares with other backups.
+    pub stored_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BackupRecord {
+    pub info: BackupInfo,
+    /// Empty once the backup is finished.
+    pub base_ids: Vec<BackupId>,
+    /// The BLAKE3 hash of each part of the index.
+    pub index_hashes: Vec<[u8; 32]>,
+}
+
+impl BackupRecord {
+    pub fn is_finished(&self) -> bool {
+        self.info.state != BackupState::Unfinished
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Catalog {
+    /// Increases with every write, so that no two versions have the same ETag.
+    version: u64,
+    /// Oldest first.
+    pub backups: Vec<BackupRecord>,
+}
+
+impl StoredFormat for Catalog {
+    const MAGIC: [u8; 4] = *b"PSBC";
+    const FORMAT_VERSION: u32 = 1;
+}
+
+impl Catalog {
+    pub fn find_backup(&self, id: &BackupId) -> Result<&BackupRecord, ApiError> {
+        let mut records = self.backups.iter().rev();
+        if *id != BackupId::select_latest() {
+            let record = records.find(|record| record.info.id == *id);
+            return record
+                .ok_or_else(|| ApiError::invalid_argument(format!("backup {id} does not exist")));
+        }
+        let mut records = records.filter(|record| record.info.state == BackupState::Complete);
+        let latest = (records.next()).ok_or_else(|| {
+            ApiError::invalid_argument("the backup bucket has no complete backup")
+        })?;
+        if records.any(|record| record.info.cluster_id != latest.info.cluster_id) {
+            let message =
+                "`latest` is ambiguous, because the bucket has backups of several clusters";
+            return Err(ApiError::invalid_argument(message));
+        }
+        Ok(latest)
+    }
+}
+
+impl BackupStore {
+    /// Returns all backups, oldest first.
+    pub async fn list_backups(&self) -> Result<Vec<BackupInfo>, ApiError> {
+        Ok(self.read_catalog().await?.0.backups.into_iter().map(|record| record.info).collect())
+    }
+
+    pub(crate) async fn read_catalog(&self) -> Result<(Catalog, Option<ObjectVersion>), ApiError> {
+        let create_damage_error = |cause: &dyn fmt::Display| {
+            ApiError::data_corrupt(format!(
+                "object {CATALOG_KEY} of the backup bucket is damaged ({cause}); replace it by \
+                 {CATALOG_COPY_KEY}"
+            ))
+        };
+        let mut object = self.bucket.get(CATALOG_KEY).await?;
+        if object.is_none() {
+            if self.bucket.get(CLUSTER_KEY).await?.is_some() {
+                let message =
+                    "the backup bucket belongs to a cluster; backups need their own bucket";
+                return Err(ApiError::invalid_argument(message));
+            }
+            if self.bucket.list_directories(BACKUP_PREFIX).await?.is_empty() {
+                return Ok((Catalog::default(), None));
+            }
+            // The first backup may have started since the first read.
+            object = self.bucket.get(CATALOG_KEY).await?;
+        }
+        let object = object.ok_or_else(|| create_damage_error(&"it does not exist"))?;
+        let catalog =
+            Catalog::decode(&object.content).map_err(|error| create_damage_error(&error))?;
+        Ok((catalog, Some(object.version)))
+    }
+
+    /// Applies `change` atomically. After a lost response it may be applied to its own result.
+    pub(crate) async fn update_catalog<T>(
+        &self,
+        mut change: impl FnMut(&mut Catalog) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        loop {
+            let (current, object_version) = self.read_catalog().await?;
+            let mut catalog = current.clone();
+            let result = change(&mut catalog)?;
+            if catalog == current {
+                return Ok(result);
+            }
+            catalog.version += 1;
+            let content = catalog.encode();
+            let outcome = match &object_version {
+                Some(version) => self.bucket.replace(CATALOG_KEY, version, content.clone()).await?,
+                None => self.bucket.create(CATALOG_KEY, content.clone()).await?,
+            };
+            if let WriteOutcome::Written(_) = outcome {
+                self.bucket.put(CATALOG_COPY_KEY, content).await?;
+                return Ok(result);
+            }
+        }
+    }
+}

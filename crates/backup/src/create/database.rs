@@ -1,0 +1,192 @@
+//! Copies one manifest version of a database, with its layers.
+//!
+//! It pins nothing, so an abandoned backup costs the cluster nothing. If compaction deletes a layer
+//! first, the copy continues with a newer manifest, most of whose layers it already has.
+//!
+//! Invariant: each layer is copied once, however many branches list it concurrently.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use futures::TryStreamExt;
+use pagestore_bucket::Bucket;
+use pagestore_client::DatabaseInfo;
+use pagestore_layers::validate_descriptors;
+use pagestore_manifest::{
+    LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, Ownership, get_manifest_key,
+    read_existing_manifest,
+};
+use pagestore_types::{ApiError, DatabaseId, ErrorCode};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::{
+    BackedUpDatabase, BackupId, BackupStore, Cluster, Job,
+    catalog::BackupRecord,
+    index::DatabaseEntry,
+    layers::{LayerFile, create_absence_error, create_corruption_error},
+};
+
+const MAX_ATTEMPT_COUNT: usize = 32;
+
+/// The backup that has uploaded a layer, or `None` if the cluster no longer had it.
+type Location = Option<Arc<BackupId>>;
+
+pub(super) struct DatabaseCopier {
+    cluster: Cluster,
+    backup_bucket: Bucket,
+    job: Job,
+    backup_id: Arc<BackupId>,
+    /// The location and size of the objects that this backup may refer to without copying them.
+    reusable_layers: BTreeMap<LayerId, (Arc<BackupId>, u64)>,
+    copies: Mutex<BTreeMap<LayerId, Arc<OnceCell<Location>>>>,
+}
+
+impl DatabaseCopier {
+    /// Finds what `bases` and earlier attempts have stored. What they have lost is copied again.
+    pub async fn load(
+        store: &BackupStore,
+        cluster: &Cluster,
+        job: &Job,
+        backup_id: &BackupId,
+        bases: &[BackupRecord],
+    ) -> Result<Self, ApiError> {
+        let backup_id = Arc::new(backup_id.clone());
+        let mut layers_by_location = BTreeMap::from([(backup_id.clone(), BTreeSet::new())]);
+        for base in bases {
+            let index = match store.read_index(base).await {
+                Err(error) if error.code == ErrorCode::DataCorrupt => continue,
+                result => result?,
+            };
+            for entry in index.entries {
+                for (layer, location) in entry.manifest.layers.iter().zip(entry.locations) {
+                    layers_by_location.entry(location).or_default().insert(layer.name.id);
+                }
+            }
+        }
+        let mut reusable_layers = BTreeMap::new();
+        for (location, layer_ids) in layers_by_location {
+            for object in store.bucket.list(&location.get_prefix()).await? {
+                if let Some(ObjectName { id, .. }) = ObjectName::parse(&object.key)
+                    && (location == backup_id || layer_ids.contains(&id))
+                {
+                    reusable_layers.insert(id, (location.clone(), object.byte_count));
+                }
+            }
+        }
+        Ok(Self {
+            cluster: cluster.clone(),
+            backup_bucket: store.bucket.clone(),
+            job: job.clone(),
+            backup_id,
+            reusable_layers,
+            copies: Mutex::default(),
+        })
+    }
+
+    pub async fn copy_database(
+        self: Arc<Self>,
+        info: &DatabaseInfo,
+    ) -> Result<DatabaseEntry, ApiError> {
+        let database = self.cluster.client.open_database_from_info(info.clone());
+        let durable_lsn = database.get_status().await?.durable_lsn;
+        let mut manifest = self.read_manifest(info.id).await?;
+        if manifest.flushed.lsn < durable_lsn {
+            database.flush().await?;
+            manifest = self.read_manifest(info.id).await?;
+        }
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            if manifest.flushed.lsn < durable_lsn {
+                return Err(ApiError::unavailable(format!(
+                    "object {} ends below the durable LSN {durable_lsn} after a flush; the bucket \
+                     may be a copy of the cluster's",
+                    get_manifest_key(info.id)
+                )));
+            }
+            let copies = self.copy_layers(&manifest).await?;
+            let locations = manifest.layers.iter().map(|layer| copies[&layer.name.id].clone());
+            if let Some(locations) = locations.collect() {
+                return Ok(DatabaseEntry {
+                    database: describe_database(info, &manifest),
+                    manifest,
+                    locations,
+                });
+            }
+            manifest = self.read_manifest(info.id).await?;
+            let is_missing = |file: &LayerFile| copies.get(&file.identity.name.id) == Some(&None);
+            if let Some(file) = LayerFile::iter_files(&manifest).find(is_missing) {
+                return Err(create_absence_error(&file.get_cluster_key()));
+            }
+        }
+        Err(ApiError::unavailable("compaction replaces the layers faster than they can be copied"))
+    }
+
+    /// Returns the current manifest with the content of its layer lists in `layers`.
+    async fn read_manifest(&self, id: DatabaseId) -> Result<Manifest, ApiError> {
+        let (bucket, mut suspect_version) = (&self.cluster.bucket, None);
+        loop {
+            let manifest = read_existing_manifest(bucket, id).await?.manifest;
+            if manifest.ownership == Ownership::Deleted {
+                return Err(ApiError::database_not_found(format!("database {id} is deleted")));
+            }
+            let catalog = match LayerCatalog::load(bucket, &manifest).await {
+                Err(ManifestError::MissingLayerList { .. })
+                    if suspect_version.replace(manifest.version) != Some(manifest.version) =>
+                {
+                    continue;
+                }
+                result => result?,
+            };
+            let layers: Vec<_> = catalog.iter_layers(&manifest).cloned().collect();
+            validate_descriptors(&manifest, layers.iter().map(Arc::as_ref))
+                .map_err(|error| create_corruption_error(&get_manifest_key(id), &error))?;
+            return Ok(Manifest { layers, layer_lists: Vec::new(), ..manifest });
+        }
+    }
+
+    async fn copy_layers(
+        self: &Arc<Self>,
+        manifest: &Manifest,
+    ) -> Result<BTreeMap<LayerId, Location>, ApiError> {
+        let mut files: Vec<_> = LayerFile::iter_files(manifest).collect();
+        // The newest layers are the first to be compacted.
+        files.sort_by_key(|file| Reverse(file.descriptor.end_lsn));
+        let copy_once = |file: LayerFile| {
+            let (copier, id) = (self.clone(), file.identity.name.id);
+            let copy = self.copies.lock().entry(id).or_default().clone();
+            async move { Ok((id, copy.get_or_try_init(|| copier.copy_layer(&file)).await?.clone())) }
+        };
+        self.job.run_tasks(files, copy_once).try_collect().await
+    }
+
+    async fn copy_layer(&self, file: &LayerFile) -> Result<Location, ApiError> {
+        if let Some((location, byte_count)) = self.reusable_layers.get(&file.identity.name.id)
+            && *byte_count == file.descriptor.byte_count
+        {
+            self.job.update_progress(|progress| progress.reused_bytes += byte_count);
+            return Ok(Some(location.clone()));
+        }
+        let key = file.get_cluster_key();
+        let Some((content, _permit)) =
+            file.read_content(&self.cluster.bucket, &key, &self.job).await?
+        else {
+            return Ok(None);
+        };
+        self.backup_bucket.put(&file.get_backup_key(&self.backup_id), content).await?;
+        Ok(Some(self.backup_id.clone()))
+    }
+}
+
+fn describe_database(info: &DatabaseInfo, manifest: &Manifest) -> BackedUpDatabase {
+    BackedUpDatabase {
+        name: info.name.clone(),
+        id: info.id,
+        lsn: manifest.flushed.lsn,
+        oldest_lsn: manifest.oldest_lsn,
+        stored_bytes: manifest.layers.iter().map(|layer| layer.byte_count).sum(),
+        is_protected: info.is_protected,
+    }
+}

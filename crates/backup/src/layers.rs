@@ -1,0 +1,69 @@
+//! Reads layer files from either bucket, and verifies every block against the manifest's checksum.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagestore_bucket::Bucket;
+use pagestore_layers::{BlockAddress, LayerIdentity, verify_layer_file};
+use pagestore_manifest::{LayerDescriptor, Manifest};
+use pagestore_types::{ApiError, envelope::FormatError};
+use tokio::sync::SemaphorePermit;
+
+use crate::{BackupId, Job};
+
+#[derive(Clone)]
+pub(crate) struct LayerFile {
+    pub descriptor: Arc<LayerDescriptor>,
+    /// It names the database that wrote the file, so it is the same for all branches.
+    pub identity: LayerIdentity,
+}
+
+impl LayerFile {
+    /// `manifest` must have no layer lists.
+    pub fn iter_files(manifest: &Manifest) -> impl Iterator<Item = Self> {
+        manifest.layers.iter().map(|descriptor| Self {
+            descriptor: descriptor.clone(),
+            identity: LayerIdentity {
+                database_id: descriptor.get_database_id(manifest.database_id),
+                name: descriptor.name,
+                page_size: manifest.page_size,
+            },
+        })
+    }
+
+    pub fn get_cluster_key(&self) -> String {
+        self.descriptor.get_key(self.identity.database_id)
+    }
+
+    pub fn get_backup_key(&self, location: &BackupId) -> String {
+        location.get_prefix() + &self.get_cluster_key()
+    }
+
+    /// Returns `None` if `key` does not exist. The permit accounts for the memory of the content.
+    pub async fn read_content<'a>(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        job: &'a Job,
+    ) -> Result<Option<(Bytes, SemaphorePermit<'a>)>, ApiError> {
+        let byte_count = self.descriptor.byte_count;
+        let permit = job.reserve_transfer(byte_count).await;
+        let Some(object) = bucket.get(key).await? else { return Ok(None) };
+        verify_layer_file(
+            &object.content,
+            BlockAddress::for_summary(&self.descriptor),
+            &self.identity,
+        )
+        .map_err(|error| create_corruption_error(key, &error))?;
+        job.update_progress(|progress| progress.transferred_bytes += byte_count);
+        Ok(Some((object.content, permit)))
+    }
+}
+
+pub(crate) fn create_corruption_error(key: &str, cause: &FormatError) -> ApiError {
+    ApiError::data_corrupt(format!("object {key} is corrupt: {cause}"))
+}
+
+pub(crate) fn create_absence_error(key: &str) -> ApiError {
+    ApiError::data_corrupt(format!("object {key} does not exist"))
+}

@@ -1,0 +1,103 @@
+//! Restores databases into a running cluster.
+//!
+//! Each gets a new id, so no token, writer or cache of the original mistakes it for that one. It is
+//! created as an unfinished import, which no client finds by name until it is whole.
+
+mod family;
+mod target;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::StreamExt;
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, envelope::FormatLevel};
+
+use self::target::Restorer;
+use crate::{
+    BackupId, BackupReport, BackupStore, Cluster, DatabaseFailure, Job, index::DatabaseEntry,
+};
+
+#[derive(Clone, Debug, Default)]
+pub struct RestoreOptions {
+    /// The only database to restore. `None` restores all.
+    pub database: Option<DatabaseName>,
+    /// Another name for `database`.
+    pub new_name: Option<DatabaseName>,
+    /// Sets an unlimited retention. With the original one, the history in an old backup expires at once.
+    pub keeps_history: bool,
+}
+
+impl BackupStore {
+    /// Restores databases into `cluster`. It replaces no database: one whose name is taken is among the
+    /// report's `failures`, unless an earlier call has restored it from the same backup.
+    pub async fn restore_backup(
+        &self,
+        id: &BackupId,
+        cluster: &Cluster,
+        options: &RestoreOptions,
+        job: &Job,
+    ) -> Result<BackupReport, ApiError> {
+        if options.new_name.is_some() && options.database.is_none() {
+            return Err(ApiError::invalid_argument("new_name requires database"));
+        }
+        if cluster.client.get_cluster().await?.format_level < FormatLevel::V2 {
+            let message = "a restore needs a finalized cluster; run `pagestore cluster finalize`";
+            return Err(ApiError::invalid_argument(message));
+        }
+        cluster.read_id(&self.environment).await?;
+        let (backup, mut index) = self.open_backup(id, options.database.as_ref()).await?;
+        for entry in &mut index.entries {
+            entry.manifest.retention_s.take_if(|_| options.keeps_history);
+            if let Some(name) = &options.new_name {
+                entry.database.name = name.clone();
+            }
+        }
+        job.update_progress(|progress| progress.database_count = index.entries.len());
+
+        let restorer = Arc::new(Restorer {
+            store: self.clone(),
+            cluster: cluster.clone(),
+            job: job.clone(),
+            backup_id: backup.id.clone(),
+        });
+        let mut results = job.run_tasks(group_families(index.entries), |family| {
+            restorer.clone().restore_family(family)
+        });
+        let (mut databases, mut failures) = (Vec::new(), index.failures);
+        while let Some(outcomes) = results.next().await {
+            job.update_progress(|progress| progress.finished_database_count += outcomes.len());
+            for (name, result) in outcomes {
+                match result {
+                    Ok(database) => databases.push(database),
+                    Err(error) => DatabaseFailure::record_error(&mut failures, name, error)?,
+                }
+            }
+        }
+        Ok(BackupReport::new(backup, databases, failures, job.get_progress()))
+    }
+}
+
+/// Groups the databases that are connected by layers of a common origin.
+fn group_families(entries: Vec<DatabaseEntry>) -> Vec<Vec<DatabaseEntry>> {
+    // A disjoint-set forest. Ids are random, so linking by id keeps it shallow.
+    let mut parent_ids = BTreeMap::new();
+    let find_root = |parent_ids: &BTreeMap<DatabaseId, DatabaseId>, mut id| {
+        while let Some(&parent_id) = parent_ids.get(&id) {
+            id = parent_id;
+        }
+        id
+    };
+    for entry in &entries {
+        for origin in entry.manifest.layers.iter().filter_map(|layer| layer.origin) {
+            let [left, right] =
+                [entry.database.id, origin.database_id].map(|id| find_root(&parent_ids, id));
+            if left != right {
+                parent_ids.insert(left.max(right), left.min(right));
+            }
+        }
+    }
+    let mut families = BTreeMap::<_, Vec<_>>::new();
+    for entry in entries {
+        families.entry(find_root(&parent_ids, entry.database.id)).or_default().push(entry);
+    }
+    families.into_values().collect()
+}

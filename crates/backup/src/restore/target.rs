@@ -1,0 +1,195 @@
+//! Fills an unfinished import by writing to the cluster's bucket.
+//!
+//! Invariants:
+//! - A move or a failover may attach the empty database at any time. Its owner ignores the uploads,
+//!   because their names have [`RESTORED_GENERATION`].
+//! - A manifest is replaced only while it is released, so no server has another view of it.
+//! - The name and content of each upload depend only on the backup and the target's id.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use pagestore_client::{CreateOptions, DatabaseInfo};
+use pagestore_layers::{BlockAddress, rename_layer_file};
+use pagestore_manifest::{
+    CasOutcome, Extent, LayerId, Manifest, ObjectName, Ownership, RESTORED_GENERATION,
+    StoredManifest, get_copy_key, get_layer_prefix, read_manifest, replace_manifest,
+};
+use pagestore_types::{
+    ApiError, DatabaseId, DatabaseName, LogId, PageSize, envelope::StoredFormat,
+};
+
+use crate::{
+    BackupId, BackupStore, Cluster, Job,
+    layers::{LayerFile, create_absence_error, create_corruption_error},
+};
+
+const MAX_MANIFEST_ATTEMPT_COUNT: usize = 16;
+
+/// Layer files by their keys in the backup bucket.
+pub(super) type FileSet = BTreeMap<String, LayerFile>;
+/// Has the same keys. A damaged file fails only the databases that list it.
+pub(super) type UploadedLayers = BTreeMap<String, Result<UploadedLayer, ApiError>>;
+
+/// The fields of a descriptor that a restore changes.
+#[derive(Clone)]
+pub(super) struct UploadedLayer {
+    pub name: ObjectName,
+    pub summary: Extent,
+    pub byte_count: u64,
+}
+
+/// A layer id must be unique in the cluster, which may still have the original layer.
+pub(super) fn create_object_name(database_id: DatabaseId, sequence: usize) -> ObjectName {
+    let id = LayerId { log_id: LogId(database_id.0 as u64), sequence: sequence as u64 };
+    ObjectName { generation: RESTORED_GENERATION, id }
+}
+
+pub(super) struct Restorer {
+    pub store: BackupStore,
+    pub cluster: Cluster,
+    pub job: Job,
+    pub backup_id: BackupId,
+}
+
+impl Restorer {
+    /// Creates an unfinished import, or returns the database that was created from the same `source`.
+    pub async fn create_target(
+        &self,
+        name: &DatabaseName,
+        source: &str,
+        page_size: PageSize,
+    ) -> Result<DatabaseInfo, ApiError> {
+        let options = CreateOptions {
+            page_size: Some(page_size),
+            import_key: Some(format!("{source} in backup {}", self.backup_id)),
+            ..CreateOptions::default()
+        };
+        self.cluster.client.create_database(name.clone(), options).await
+    }
+
+    pub async fn read_live_manifest(&self, id: DatabaseId) -> Result<StoredManifest, ApiError> {
+        let stored = read_manifest(&self.cluster.bucket, id).await?.ok_or_else(|| {
+            ApiError::permission_denied(format!(
+                "the bucket is not that of the cluster: it lacks the new database {id}"
+            ))
+        })?;
+        if stored.manifest.ownership == Ownership::Deleted {
+            return Err(ApiError::unavailable(format!(
+                "database {id} was deleted during the restore"
+            )));
+        }
+        Ok(stored)
+    }
+
+    /// Applies the idempotent `change` to the manifest of `target`.
+    pub async fn update_manifest(
+        &self,
+        target: &DatabaseInfo,
+        change: impl Fn(&mut Manifest),
+    ) -> Result<(), ApiError> {
+        let Cluster { client, bucket } = &self.cluster;
+        let mut stored = self.read_live_manifest(target.id).await?;
+        for _ in 0..MAX_MANIFEST_ATTEMPT_COUNT {
+            let mut manifest = stored.manifest.clone();
+            change(&mut manifest);
+            if manifest == stored.manifest {
+                // The copy exposes a store that goes back to the manifest of the empty database.
+                return Ok(bucket
+                    .put(&get_copy_key(target.id, manifest.version), manifest.encode())
+                    .await?);
+            }
+            if let Ownership::Owned { .. } = manifest.ownership {
+                client.open_database(target.id).await?.detach().await?;
+            } else if let CasOutcome::Written(written) =
+                replace_manifest(bucket, &stored, manifest).await?
+            {
+                stored = written;
+                continue;
+            }
+            stored = self.read_live_manifest(target.id).await?;
+        }
+        Err(ApiError::unavailable(format!("the manifest of database {} keeps changing", target.id)))
+    }
+
+    /// Uploads `files` as layers of `database_id`, except those that an earlier call has uploaded.
+    pub async fn upload_layers(
+        &self,
+        database_id: DatabaseId,
+        files: FileSet,
+    ) -> Result<UploadedLayers, ApiError> {
+        if files.is_empty() {
+            return Ok(UploadedLayers::new());
+        }
+        let prefix = get_layer_prefix(database_id);
+        let objects = self.cluster.bucket.list(&prefix).await?;
+        let sizes: BTreeMap<_, _> =
+            objects.into_iter().map(|object| (object.key, object.byte_count)).collect();
+        let upload_layer = |(sequence, (source_key, file)): (usize, (String, LayerFile))| {
+            let name = create_object_name(database_id, sequence);
+            let key = format!("{prefix}{name}.{}", file.descriptor.get_extension());
+            let existing_byte_count = sizes.get(&key).copied();
+            let upload = LayerUpload { file, source_key, database_id, name, key };
+            let (store, cluster, job) =
+                (self.store.clone(), self.cluster.clone(), self.job.clone());
+            async move {
+                match upload.transfer_file(&store, &cluster, &job, existing_byte_count).await {
+                    Err(error) if error.is_retryable() => Err(error),
+                    result => Ok((upload.source_key, result)),
+                }
+            }
+        };
+        self.job
+            .run_tasks(files.into_iter().enumerate().collect(), upload_layer)
+            .try_collect()
+            .await
+    }
+}
+
+struct LayerUpload {
+    file: LayerFile,
+    source_key: String,
+    database_id: DatabaseId,
+    name: ObjectName,
+    key: String,
+}
+
+impl LayerUpload {
+    async fn transfer_file(
+        &self,
+        store: &BackupStore,
+        cluster: &Cluster,
+        job: &Job,
+        existing_byte_count: Option<u64>,
+    ) -> Result<UploadedLayer, ApiError> {
+        let Self { file, source_key, .. } = self;
+        let address = BlockAddress::for_summary(&file.descriptor);
+        let range = address.extent.get_range();
+        let create_tail = |stored_summary: &[u8]| {
+            let (summary, tail) = rename_layer_file(
+                stored_summary,
+                address,
+                &file.identity,
+                self.database_id,
+                self.name,
+            )
+            .map_err(|error| create_corruption_error(source_key, &error))?;
+            let byte_count = range.start + tail.len() as u64;
+            Ok::<_, ApiError>((UploadedLayer { name: self.name, summary, byte_count }, tail))
+        };
+        if let Some(byte_count) = existing_byte_count {
+            let _permit = job.reserve_transfer(address.extent.length.into()).await;
+            let (layer, _) =
+                create_tail(&store.bucket.get_range(source_key, range.clone()).await?)?;
+            if layer.byte_count == byte_count {
+                job.update_progress(|progress| progress.reused_bytes += byte_count);
+                return Ok(layer);
+            }
+        }
+        let content = file.read_content(&store.bucket, source_key, job).await?;
+        let (content, _permit) = content.ok_or_else(|| create_absence_error(source_key))?;
+        let (layer, tail) = create_tail(&content[range.start as usize..range.end as usize])?;
+        cluster.bucket.put(&self.key, vec![content.slice(..range.start as usize), tail]).await?;
+        Ok(layer)
+    }
+}

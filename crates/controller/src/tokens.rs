@@ -1,0 +1,60 @@
+//! Issues database tokens, and records their revocation.
+
+use pagestore_protocol::{
+    Access, Authenticator, DatabaseGrant,
+    control::{DatabaseSelector, IssuedToken},
+};
+use pagestore_types::{ApiError, DatabaseId, Lsn, Timestamp};
+
+use crate::term::Term;
+
+const MAX_TOKEN_TTL_S: u64 = 10 * 366 * 86_400;
+
+pub(crate) struct TokenAdministration<'a> {
+    pub term: &'a Term,
+    pub authenticator: &'a Authenticator,
+}
+
+impl TokenAdministration<'_> {
+    pub async fn issue_token(
+        &self,
+        selector: &DatabaseSelector,
+        access: Access,
+        ttl_s: u64,
+        oldest_lsn: Lsn,
+    ) -> Result<IssuedToken, ApiError> {
+        if !(1..=MAX_TOKEN_TTL_S).contains(&ttl_s) {
+            let message = format!("ttl_s {ttl_s} must be from 1 to {MAX_TOKEN_TTL_S}");
+            return Err(ApiError::invalid_argument(message));
+        }
+        if oldest_lsn > Lsn::ZERO {
+            self.term.ensure_finalized("a token without history")?;
+        }
+        let lookup = self.term.catalog.transact(|state| {
+            state
+                .select_database(selector)
+                .map(|record| (record.id, record.counters.token_generation))
+        });
+        let (database_id, token_generation) = lookup.await?;
+        let expires_at = Timestamp(self.term.environment.get_wall_time().0 + ttl_s * 1_000_000);
+        let grant = DatabaseGrant { database_id, access, expires_at, token_generation, oldest_lsn };
+        Ok(IssuedToken { token: self.authenticator.issue_token(grant), grant })
+    }
+
+    pub async fn revoke_tokens(
+        &self,
+        id: DatabaseId,
+        token_generation: u64,
+    ) -> Result<(), ApiError> {
+        self.term.ensure_finalized("revoking tokens")?;
+        let revocation = self.term.catalog.transact(|transaction| {
+            transaction.select_database(&id.into())?;
+            transaction.edit_database(id, |record| {
+                record.counters.token_generation =
+                    record.counters.token_generation.max(token_generation);
+            });
+            Ok(())
+        });
+        revocation.await
+    }
+}

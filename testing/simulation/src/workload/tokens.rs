@@ -1,0 +1,86 @@
+//! Issues and revokes tokens. A revoked token must stay refused, and a later one must work.
+
+use std::{rc::Rc, time::Duration};
+
+use pagestore_client::{Access, Client, Database};
+use pagestore_types::{ApiError, ErrorCode, Lsn};
+use tokio::time::Instant;
+
+use super::{TrackedDatabase, Workload, create_client};
+use crate::{
+    model::Existence,
+    report::{Violation, ensure},
+};
+
+const MAX_REVOCATION_DELAY: Duration = Duration::from_secs(1);
+
+/// An open database whose token has been revoked.
+struct RevokedHandle {
+    database: Rc<TrackedDatabase>,
+    handle: Database,
+    revocation_time: Instant,
+}
+
+pub(super) async fn run_token_operator(workload: &Workload) -> Result<(), Violation> {
+    let (random, client) = (&workload.context.random, create_client(&workload.context));
+    let mut revoked_handles = Vec::new();
+    loop {
+        random.sleep_for(10..=1000).await;
+        let mut databases = workload.list_databases();
+        databases.retain(|database| database.get_knowledge().existence == Existence::Live);
+        if let Some(database) =
+            random.choose_element(&databases).filter(|_| random.generate_bool(0.3))
+        {
+            match use_and_revoke_token(database, &client).await {
+                Ok(revoked) => {
+                    revoked.check_refusal().await?;
+                    revoked_handles.push(revoked);
+                }
+                Err(error) => database.check_error("token use or revocation", &error)?,
+            }
+        }
+        revoked_handles
+            .retain(|revoked| revoked.database.get_knowledge().existence == Existence::Live);
+        if let Some(revoked) = random.choose_element(&revoked_handles) {
+            revoked.check_refusal().await?;
+        }
+    }
+}
+
+async fn use_and_revoke_token(
+    database: &Rc<TrackedDatabase>,
+    client: &Client,
+) -> Result<RevokedHandle, ApiError> {
+    let (id, ttl) = (database.info.id, Duration::from_secs(3650 * 86_400));
+    let tenant = create_client(&database.context);
+    tenant.set_token(client.issue_token(id, Access::Write, ttl).await?.token);
+    let handle = tenant.open_database(id).await?;
+    handle.get_status().await?;
+    client.revoke_tokens(id).await?;
+    Ok(RevokedHandle { database: database.clone(), handle, revocation_time: Instant::now() })
+}
+
+impl RevokedHandle {
+    async fn check_refusal(&self) -> Result<(), Violation> {
+        let Self { database, handle, .. } = self;
+        // A former owner that is cut off cannot learn of a revocation, and serves the pages that it has.
+        let must_refuse_reads = database.context.scenario.faults.is_empty()
+            && self.revocation_time.elapsed() >= MAX_REVOCATION_DELAY;
+        let (request, result) = match database.context.random.generate_in_range(0..3) {
+            0 if must_refuse_reads => {
+                let lsn = Lsn(database.get_knowledge().durable_lsn);
+                ("read_page", handle.read_page(0, lsn).await.map(drop))
+            }
+            1 => ("open_writer", handle.open_writer().await.map(drop)),
+            _ => ("get_status", handle.get_status().await.map(drop)),
+        };
+        ensure!(result.is_err(), "{request} of {database} succeeds with a revoked token");
+        match result {
+            Err(error) if error.code != ErrorCode::Unauthenticated => {
+                database.check_error(request, &error)?
+            }
+            _ => database.record_event("revoked token refused", format_args!("{request}")),
+        }
+        Ok(())
+    }
+}
