@@ -18,6 +18,7 @@ use std::{
 use pagestore_client::{
     ChangeQuery, ChangeSet, Client, Database, DatabaseStatus, Lsn, VersionQuery, WriterEpoch,
 };
+use pagestore_platform::Environment;
 use parking_lot::Mutex;
 
 use crate::{
@@ -48,6 +49,7 @@ pub struct SharedDatabase {
     runtime: &'static Runtime,
     store: &'static PageStore,
     cache: Mutex<CacheState>,
+    pub writer_id: u64,
     pub owned_epoch: Mutex<Option<OwnedEpoch>>,
     /// Is also shared with handles that name the cluster differently.
     last_commit: Arc<LastCommit>,
@@ -66,6 +68,7 @@ impl SharedDatabase {
             runtime,
             store,
             cache: Mutex::new(cache),
+            writer_id: Environment::system().generate_u64(),
             owned_epoch: Mutex::default(),
             last_commit,
         }

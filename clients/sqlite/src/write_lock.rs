@@ -65,7 +65,7 @@ impl Holder {
                     accepts_later_lsn: required_snapshot.is_none(),
                     wait_ms: max_wait.as_millis() as u32,
                     owned_epoch: database.shared.owned_epoch.lock().map(|owned| owned.epoch),
-                    writer_token: generate_writer_token(),
+                    writer_token: generate_writer_token(database),
                 }),
             };
             let reply = database.remote.request_reservation(request).await?;
@@ -114,8 +114,8 @@ impl Holder {
     }
 }
 
-fn generate_writer_token() -> WriterToken {
-    WriterToken(Environment::system().generate_u128())
+fn generate_writer_token(database: &DatabaseHandle) -> WriterToken {
+    WriterToken::new(database.shared.writer_id, Environment::system().generate_u64())
 }
 
 fn record_epoch(database: &DatabaseHandle, epoch: WriterEpoch, start_lsn: Lsn) {
@@ -273,7 +273,7 @@ impl WriteLock {
             owned.sent_lsn = lsn;
             return Ok(owned.epoch);
         }
-        let (remote, token) = (database.remote.clone(), generate_writer_token());
+        let (remote, token) = (database.remote.clone(), generate_writer_token(database));
         let condition = WriterCondition {
             expected_epoch: Some(self.0.epoch),
             expected_lsn: Some(previous_lsn),

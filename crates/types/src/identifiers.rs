@@ -101,6 +101,17 @@ define_identifier! {
     WriterToken(u128), "writer token"
 }
 
+impl WriterToken {
+    /// A server remembers the last epoch of each `writer_id` for longer than the earlier ones.
+    pub fn new(writer_id: u64, nonce: u64) -> Self {
+        Self(u128::from(writer_id) << 64 | u128::from(nonce))
+    }
+
+    pub fn get_writer_id(self) -> u64 {
+        (self.0 >> 64) as u64
+    }
+}
+
 define_identifier! {
     /// Identifies one attempt to send a commit as a stream. The client chooses it at random.
     StreamId(u128), "stream id"

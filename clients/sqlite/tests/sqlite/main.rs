@@ -5,6 +5,7 @@
 
 mod attachments;
 mod concurrency;
+mod failover;
 mod large_transactions;
 mod parameters;
 mod random_sql;

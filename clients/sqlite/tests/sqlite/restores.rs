@@ -94,9 +94,9 @@ fn a_restore_is_detected_after_the_server_has_forgotten_the_epoch() {
     }
     cluster.runtime.block_on(async {
         let mut requests = tokio::task::JoinSet::new();
-        for token in 1..=1100 {
+        for token in 1..=1500 {
             let database = database.clone();
-            requests.spawn(async move { database.open_epoch(WriterToken(token)).await });
+            requests.spawn(async move { database.open_epoch(WriterToken::new(token, 0)).await });
             if requests.len() >= 32 {
                 requests.join_next().await;
             }

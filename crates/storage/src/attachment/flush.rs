@@ -16,7 +16,7 @@ use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
 use pagestore_types::Lsn;
 
-use super::{Attachment, DurableState, writer::MIN_REMEMBERED_EPOCH_COUNT};
+use super::{Attachment, DurableState, epoch_history::select_flushed_epochs};
 use crate::{
     Result,
     files::{FLUSH_TASK, FileMap, OutputOptions, RunWriter},
@@ -139,8 +139,7 @@ impl Attachment {
         self.store.reach_failpoint("flush.before_manifest").await?;
         self.update_manifest(Priority::Flush, layers, Vec::new(), |manifest| {
             manifest.flushed = flushed;
-            let start = frozen.writer_epochs.len().saturating_sub(MIN_REMEMBERED_EPOCH_COUNT);
-            manifest.writer_epochs = frozen.writer_epochs[start..].to_vec();
+            manifest.writer_epochs = select_flushed_epochs(&frozen.writer_epochs);
             Ok(())
         })
         .await?;

@@ -16,6 +16,7 @@ mod commit_stream;
 mod commit_ticket;
 mod compaction;
 mod diagnostics;
+mod epoch_history;
 mod flush;
 mod garbage_collection;
 mod ingest;
@@ -41,6 +42,7 @@ use std::sync::{
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 pub use commit_ticket::CommitTicket;
+pub(crate) use epoch_history::record_writer_epoch;
 pub(crate) use garbage_collection::expire_whole_files;
 pub(crate) use manifest_update::{CommittedManifest, get_coverage};
 use pagestore_lifecycle::TaskScope;
@@ -52,7 +54,6 @@ pub(crate) use services::AttachmentServices;
 pub(crate) use shutdown::ShutdownMode;
 use tokio::sync::watch;
 pub use versions::ChangeQuery;
-pub(crate) use writer::record_writer_epoch;
 pub use writer::{PendingEpoch, WriterCondition};
 
 use self::{

@@ -10,7 +10,11 @@ use pagestore_types::{
 };
 use tokio::sync::oneshot;
 
-use super::{Attachment, DurableState, read::create_expired_error};
+use super::{
+    Attachment, DurableState,
+    epoch_history::{has_version, may_have_forgotten},
+    read::create_expired_error,
+};
 use crate::{
     Result,
     files::{BlockProvider, CacheProvider, FileMap},
@@ -36,7 +40,9 @@ pub struct ChangeQuery {
 
 impl ChangeQuery {
     fn is_start_unknown(&self, durable: &DurableState) -> bool {
-        self.after_epoch.is_some_and(|epoch| !durable.has_version(self.after_lsn, epoch))
+        self.after_epoch.is_some_and(|epoch| {
+            !has_version(&durable.writer_epochs, durable.commit.lsn, self.after_lsn, epoch)
+        })
     }
 
     fn has_changes(&self, durable: &DurableState) -> bool {
@@ -147,7 +153,9 @@ impl Attachment {
         let CommitInfo { lsn, page_count, .. } = durable.commit;
         if query.is_start_unknown(&durable) {
             let is_diverged = query.after_lsn > lsn
-                || query.after_epoch.is_some_and(|epoch| !durable.may_have_forgotten(epoch));
+                || query
+                    .after_epoch
+                    .is_some_and(|epoch| !may_have_forgotten(&durable.writer_epochs, epoch));
             return Ok(ChangeSet {
                 lsn,
                 page_count,

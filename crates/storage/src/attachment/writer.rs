@@ -4,7 +4,7 @@
 //! reveals where the log ends, so it is answered only after the entries before it are durable and
 //! the commit log has confirmed that this server still owns the database.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::sync::Arc;
 
 use pagestore_commit_log::LogPayload;
 use pagestore_layers::MemoryLayer;
@@ -15,14 +15,13 @@ use pagestore_types::{
 use tokio::sync::oneshot;
 
 use super::{
-    Attachment, CommitTicket, DurableState, backpressure::ThrottlingCause, ingest::AdmissionState,
+    Attachment, CommitTicket, DurableState,
+    backpressure::ThrottlingCause,
+    epoch_history::{find_epoch_lsns, get_last_epoch, record_writer_epoch},
+    ingest::AdmissionState,
 };
 use crate::{Result, process::Priority};
 
-/// A writer that is more epochs behind than this is fenced without being told its final LSN.
-const MAX_REMEMBERED_EPOCH_COUNT: usize = 1024;
-/// A flush stores this many of them, and a release all.
-pub(super) const MIN_REMEMBERED_EPOCH_COUNT: usize = 32;
 const THROTTLED_RETRY_AFTER_MS: u32 = 20;
 
 /// The state in which a new writer may fence the current one.
@@ -59,46 +58,15 @@ pub(super) struct NextWriter {
     reply: oneshot::Sender<PendingEpoch>,
 }
 
-/// Appends `start` to `epochs` unless they have it already.
-pub(crate) fn record_writer_epoch(epochs: &mut Vec<WriterEpochStart>, start: WriterEpochStart) {
-    if get_last_epoch(epochs) < start.epoch {
-        epochs.push(start);
-        epochs.drain(..epochs.len().saturating_sub(MAX_REMEMBERED_EPOCH_COUNT));
-    }
-}
-
-fn get_last_epoch(epochs: &[WriterEpochStart]) -> WriterEpoch {
-    epochs.last().map_or(WriterEpoch::ZERO, |start| start.epoch)
-}
-
 impl DurableState {
     pub(super) fn get_writer_epoch(&self) -> WriterEpoch {
         get_last_epoch(&self.writer_epochs)
     }
 
-    /// Returns the first and the last durable LSN during `epoch`, if it is remembered.
-    fn find_epoch_lsns(&self, epoch: WriterEpoch) -> Option<RangeInclusive<Lsn>> {
-        if epoch == WriterEpoch::ZERO {
-            return Some(Lsn::ZERO..=Lsn::ZERO);
-        }
-        let mut starts = self.writer_epochs.iter().skip_while(|start| start.epoch != epoch);
-        let start_lsn = starts.next()?.start_lsn;
-        Some(start_lsn..=starts.next().map_or(self.commit.lsn, |next| next.start_lsn))
-    }
-
-    /// Returns whether `lsn` was durable during `epoch`, as far as that is remembered.
-    pub(super) fn has_version(&self, lsn: Lsn, epoch: WriterEpoch) -> bool {
-        self.find_epoch_lsns(epoch).is_some_and(|lsns| lsn <= *lsns.end())
-    }
-
-    pub(super) fn may_have_forgotten(&self, epoch: WriterEpoch) -> bool {
-        self.writer_epochs.len() >= MIN_REMEMBERED_EPOCH_COUNT
-            && epoch < self.writer_epochs[0].epoch
-    }
-
     /// Returns the LSN at which `epoch` started, if it is the current one.
     fn check_epoch(&self, epoch: WriterEpoch) -> Result<Lsn> {
-        let (current_epoch, lsns) = (self.get_writer_epoch(), self.find_epoch_lsns(epoch));
+        let (current_epoch, lsns) =
+            (self.get_writer_epoch(), find_epoch_lsns(&self.writer_epochs, self.commit.lsn, epoch));
         match lsns {
             _ if epoch == WriterEpoch::ZERO => {
                 Err(ApiError::invalid_argument("epoch 0 is invalid; open a writer to get an epoch"))

@@ -167,3 +167,14 @@ async fn senders_are_classified_by_their_byte_rate() {
     send_for_one_second(2000).await;
     assert_eq!(send_for_one_second(2000).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_confirmation_that_is_no_longer_polled_delays_no_other() {
+    let cluster = Cluster::start().await;
+    let mut stuck_confirmation = Box::pin(cluster.log.confirm_ownership());
+    assert!(futures::poll!(&mut stuck_confirmation).is_pending());
+    for _ in 0..3 {
+        assert_confirmation_is_replicated(&cluster).await;
+    }
+    stuck_confirmation.await.unwrap();
+}
