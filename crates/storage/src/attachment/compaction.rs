@@ -268,7 +268,7 @@ impl Attachment {
                 if let Some(rate) =
                     store.get_maintained_page_reads_per_s().filter(|_| entry.is_vacant())
                 {
-                    entry.start_maintenance(result, lsn, rate);
+                    entry.insert_maintained_version(&result, lsn, rate);
                 }
                 page_count += 1;
                 tokio::task::coop::consume_budget().await;

@@ -35,9 +35,8 @@ fn search_page(
     if lsn < map.oldest_lsn {
         return Some(Err(create_expired_error(lsn, map.oldest_lsn)));
     }
-    let advances_version =
-        !entry.is_newer_than(lsn) && store.get_maintained_page_reads_per_s().is_none();
-    source.keeps_bases = !advances_version;
+    let maintained_reads_per_s = store.get_maintained_page_reads_per_s();
+    source.keeps_bases = entry.is_newer_than(lsn) || maintained_reads_per_s.is_some();
     let result = map.reconstruct_from_version(source, page, lsn, version);
     let is_known_to_exist = result.as_ref().is_some_and(|it| it.base == BaseOrigin::Version);
     if !is_known_to_exist && page >= map.get_min_page_count(lsn) {
@@ -48,8 +47,12 @@ fn search_page(
         }
     }
     let result = result?;
-    if advances_version {
+    if !source.keeps_bases {
         entry.record_read(&result, lsn, map.flushed.lsn, store.get_page_reads_per_s());
+    } else if let Some(rate) =
+        maintained_reads_per_s.filter(|_| entry.is_vacant() && lsn >= map.flushed.lsn)
+    {
+        entry.insert_maintained_version(&result, lsn, rate);
     }
     Some(Ok(result.content))
 }

@@ -37,22 +37,6 @@ pub(crate) struct VersionEntry<'a> {
     lsns: Option<(Lsn, Lsn)>,
 }
 
-/// A page that is only zeros may be above the page count, so it gets no version.
-fn is_written(page: &Reconstruction) -> bool {
-    page.is_replayed || page.base != BaseOrigin::Zeros
-}
-
-fn create_uncompressed_entry(page: Reconstruction, end_lsn: Lsn) -> Entry {
-    // An image in a memory layer is a slice of its commit.
-    let is_slice = page.base == BaseOrigin::MemoryLayer && !page.is_replayed;
-    let content = if is_slice { Bytes::copy_from_slice(&page.content) } else { page.content };
-    Entry::Version(PageVersion {
-        image: PageImage::Plain(content),
-        start_lsn: page.start_lsn,
-        end_lsn,
-    })
-}
-
 impl BlockCache {
     #[inline]
     pub fn find_version(
@@ -72,31 +56,37 @@ impl BlockCache {
 }
 
 impl VersionEntry<'_> {
-    /// Replaces a cached version below `lsn` by the result of `advance`, or removes it if there is
-    /// none. `advance` gets the only reference to the content, so that a replay need not copy it.
-    pub fn maintain_version(
-        &self,
-        lsn: Lsn,
-        advance: impl FnOnce(PageVersion) -> Option<Reconstruction>,
-    ) {
-        if self.lsns.is_some_and(|(_, end_lsn)| end_lsn < lsn)
-            && let Some(mut slot) = self.cache.entries.remove_entry(&self.key)
-            && let Entry::Version(version) = slot.value
-            && let Some(page) = advance(version).filter(is_written)
-        {
-            slot.estimate.byte_count = create_estimate(page.content.len(), 0.0).byte_count;
-            slot.value = create_uncompressed_entry(page, lsn);
-            self.cache.entries.insert_slot(slot);
+    /// Removes a cached version that ends below `lsn`. The caller normally gets the only reference to
+    /// the content, so that a replay need not copy it.
+    pub fn take_older_version(&self, lsn: Lsn) -> Option<PageVersion> {
+        self.lsns.filter(|&(_, end_lsn)| end_lsn < lsn)?;
+        match self.cache.entries.remove_entry(&self.key)? {
+            Entry::Version(version) => Some(version),
+            _ => None,
         }
     }
 
-    /// Starts to maintain a page that has no version, unless it would displace more useful entries.
-    pub fn start_maintenance(&self, page: Reconstruction, lsn: Lsn, reads_per_s: f32) {
+    /// Caches a version that flushes will maintain, unless the page has one, or it would displace
+    /// more useful entries.
+    pub fn insert_maintained_version(&self, page: &Reconstruction, lsn: Lsn, reads_per_s: f32) {
         let estimate = create_estimate(page.content.len(), reads_per_s);
-        if is_written(&page) && self.cache.entries.is_worth_inserting(estimate) {
-            let estimate = Estimate { is_irreplaceable: true, ..estimate };
-            self.cache.entries.insert(self.key, create_uncompressed_entry(page, lsn), estimate);
+        if !self.cache.entries.is_worth_inserting(estimate) {
+            return;
         }
+        let content = match page.base {
+            // The page may be above the page count.
+            BaseOrigin::Zeros if !page.is_replayed => return,
+            // The image is a slice of its commit.
+            BaseOrigin::MemoryLayer if !page.is_replayed => Bytes::copy_from_slice(&page.content),
+            _ => page.content.clone(),
+        };
+        let version = PageVersion {
+            image: PageImage::Plain(content),
+            start_lsn: page.start_lsn,
+            end_lsn: lsn,
+        };
+        let estimate = Estimate { is_irreplaceable: true, ..estimate };
+        self.cache.entries.insert(self.key, Entry::Version(version), estimate);
     }
 
     pub fn is_vacant(&self) -> bool {

@@ -66,15 +66,15 @@ pub(super) struct Estimate {
 
 /// All that eviction examines is in the first CPU cache line.
 #[repr(C, align(64))]
-pub(super) struct Slot<K, V> {
+struct Slot<K, V> {
     key: K,
-    pub estimate: Estimate,
+    estimate: Estimate,
     insertion_tick: u32,
     last_read_tick: AtomicU32,
     hit_count: AtomicU32,
     /// Another entry has taken over its reads.
     is_redundant: bool,
-    pub value: V,
+    value: V,
 }
 
 impl<K, V> Slot<K, V> {
@@ -184,18 +184,18 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         }
     }
 
-    pub fn remove_entry(&self, key: &K) -> Option<Slot<K, V>> {
+    pub fn remove_entry(&self, key: &K) -> Option<V> {
         let (shard, hash) = self.find_shard(key);
         let mut table = shard.try_write()?;
         let (slot, _) = table.slots.find_entry(hash, |slot| slot.key == *key).ok()?.remove();
         self.release_bytes(&slot);
-        Some(slot)
+        Some(slot.value)
     }
 
     /// Returns an entry whose reads another one takes over. It stays only while there is room.
     pub fn supersede_entry(&self, key: &K) -> Option<V> {
         if !self.has_room_for(0) {
-            return Some(self.remove_entry(key)?.value);
+            return self.remove_entry(key);
         }
         let (shard, hash) = self.find_shard(key);
         let mut table = shard.try_write()?;
@@ -216,21 +216,6 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
 
     /// Does nothing if `key` is present.
     pub fn insert(&self, key: K, value: V, estimate: Estimate) {
-        let tick = self.tick.load(Relaxed);
-        self.insert_slot(Slot {
-            key,
-            value,
-            estimate,
-            insertion_tick: tick,
-            last_read_tick: tick.into(),
-            hit_count: 0.into(),
-            is_redundant: false,
-        });
-    }
-
-    /// Like [`Self::insert`], for a removed entry that keeps its read rate.
-    pub fn insert_slot(&self, slot: Slot<K, V>) {
-        let (key, estimate, slot) = (slot.key, slot.estimate, Slot { is_redundant: false, ..slot });
         if u64::from(estimate.byte_count) > self.usage.capacity_bytes.load(Relaxed) / 4 {
             return;
         }
@@ -245,6 +230,16 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         {
             *victim = self.evict_entry(&mut table);
         }
+        let tick = self.tick.load(Relaxed);
+        let slot = Slot {
+            key,
+            value,
+            estimate,
+            insertion_tick: tick,
+            last_read_tick: tick.into(),
+            hit_count: 0.into(),
+            is_redundant: false,
+        };
         table.slots.insert_unique(hash, slot, |slot| FxBuildHasher.hash_one(slot.key));
         self.usage.used_bytes.fetch_add(estimate.byte_count.into(), Relaxed);
     }

@@ -213,28 +213,24 @@ impl<'a, 'store> RunWriter<'a, 'store> {
                 }
             }
             if let Some(reads_per_s) = maintained_reads_per_s {
-                writer.maintain_version(page, has_image.then_some(reads_per_s));
+                writer.maintain_version(page, has_image, reads_per_s);
             }
         }
         writer.end_flush().await
     }
 
     /// Advances the cached version of `page` to the end of the run, while its records are in the CPU
-    /// cache. With `new_reads_per_s`, the run has an image from which a version can start.
-    fn maintain_version(&self, page: u64, new_reads_per_s: Option<f32>) {
+    /// cache. If the run `has_image` of the page, a version can also start from that.
+    fn maintain_version(&self, page: u64, has_image: bool, reads_per_s: f32) {
         let (store, lsn) = (self.uploader.store, self.lsn_range.1);
-        let reconstruct = |version| {
-            CacheProvider { store, priority: Priority::Flush }.try_resolve(|source| {
+        let entry = store.find_version(page, false).0;
+        let version = entry.take_older_version(lsn);
+        if version.is_some() || (has_image && entry.is_vacant()) {
+            let result = CacheProvider { store, priority: Priority::Flush }.try_resolve(|source| {
                 source.keeps_bases = false;
                 self.map.reconstruct_from_version(source, page, lsn, version)
-            })
-        };
-        let entry = store.find_version(page, false).0;
-        entry.maintain_version(lsn, |version| reconstruct(Some(version)));
-        if let Some(reads_per_s) = new_reads_per_s.filter(|_| entry.is_vacant())
-            && let Some(result) = reconstruct(None)
-        {
-            entry.start_maintenance(result, lsn, reads_per_s);
+            });
+            result.inspect(|result| entry.insert_maintained_version(result, lsn, reads_per_s));
         }
     }
 

@@ -215,12 +215,14 @@ impl LayerStore {
         self.images_per_s.store(rate.to_bits(), Ordering::Relaxed);
     }
 
-    /// If flushes maintain the cached versions of this database, returns the read rate of each.
+    /// If flushes maintain the cached versions of this database, returns the disk reads per second
+    /// that each saves. A client's read would need a chunk from each run above the last image.
     #[inline]
     pub fn get_maintained_page_reads_per_s(&self) -> Option<f32> {
         let images_per_s = f32::from_bits(self.images_per_s.load(Ordering::Relaxed));
+        let mean_run_count = self.config.compaction.image_run_count as f32 / 2.0;
         (images_per_s * MAX_DELAY_S as f32 > 1.0 && self.config.is_page_cache_enabled)
-            .then(|| images_per_s + self.get_page_reads_per_s())
+            .then(|| images_per_s + self.get_page_reads_per_s() * mean_run_count)
     }
 
     pub(super) fn has_short_lived_layers(&self) -> bool {
