@@ -89,6 +89,16 @@ async def run_workload(host: Host, text: str, *arguments: str) -> None:
         await asyncio.sleep(0.1)
 
 
+async def load_idle_databases(host: Host, database_count: int) -> None:
+    if not host.options.empty_idle_databases:
+        text = (WORKLOAD_DIRECTORY / "correlated-faults-idle.toml").read_text()
+        return await run_workload(host, text.replace(str(IDLE_DATABASE_COUNT), str(database_count)))
+    names = (f"idle-{host.index}-{index}" for index in range(database_count))
+    requests = ({"type": "create_database", "name": name, "options": {}} for name in names)
+    while chunk := list(itertools.islice(requests, MAX_REQUESTS_PER_CONNECTION)):
+        await send_requests(host, chunk)
+
+
 async def run_traffic(host: Host, duration_s: int, thresholds: str) -> None:
     cluster: Any = {"servers": []}
     while sum(server["state"] == "active" for server in cluster["servers"]) < SERVER_COUNT:
@@ -96,9 +106,7 @@ async def run_traffic(host: Host, duration_s: int, thresholds: str) -> None:
         _, cluster = await call_leader(host, {"type": "get_cluster"})
     hosts, marker_path = host.layout.client_hosts, host.options.data_dir / f"loaded-{host.index}"
     if not marker_path.exists():
-        text = (WORKLOAD_DIRECTORY / "correlated-faults-idle.toml").read_text()
-        database_count = IDLE_DATABASE_COUNT // len(hosts)
-        await run_workload(host, text.replace(str(IDLE_DATABASE_COUNT), str(database_count)))
+        await load_idle_databases(host, IDLE_DATABASE_COUNT // len(hosts))
         marker_path.touch()
     if duration_s > 0:
         text = (WORKLOAD_DIRECTORY / "correlated-faults.toml").read_text()

@@ -119,7 +119,7 @@ async def delete_and_add_servers(host: Host, phase: Phase) -> None:
         requests: list[object] = [{"type": "set_rebalance_paused", "is_paused": False}]
         requests += [{"type": "drain_server", "server": f"server-{index}"} for index in (7, 8, 9)]
         for database in random.sample(databases, 50_000):
-            requests.append({"type": "delete_database", "database": {"id": database["id"]}})
+            requests.append({"type": "delete_database", "database": {"id": database["id"]}, "mode": "purge"})
         await send_requests(host, requests)
 
 
