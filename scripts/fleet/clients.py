@@ -1,4 +1,4 @@
-"""What client hosts run: the workloads, an operator's requests, and the samples of the controller."""
+"""What client hosts run: the workloads, an operator's requests, and samples of the fleet."""
 
 import asyncio
 import collections
@@ -45,31 +45,40 @@ async def call_controller(host: Host, address: str, requests: list[Any]) -> tupl
 async def call_leader(host: Host, *requests: Any, timeout_s: float = 1) -> tuple[str, Any]:
     """Repeats `call_controller` on both controllers until one succeeds."""
 
-    async def repeat_call(address: str) -> tuple[str, Any]:
-        while True:
+    result: asyncio.Future[tuple[str, Any]] = asyncio.Future()
+
+    async def repeat_call(address: str) -> None:
+        while not result.done():
             try:
-                return await asyncio.wait_for(call_controller(host, address, list(requests)), timeout_s)
+                call = call_controller(host, address, list(requests))
+                response = await asyncio.wait_for(call, timeout_s)
+                if not result.done():
+                    result.set_result(response)
             except (OSError, EOFError, asyncio.TimeoutError):
                 await asyncio.sleep(0.1)
-            if any(task.done() for task in tasks):
-                raise asyncio.CancelledError
 
     tasks = [asyncio.create_task(repeat_call(address)) for address in host.controller_addresses]
-    finished, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    for task in pending:
-        task.cancel()
-    return finished.pop().result()
+    try:
+        return await result
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 async def list_idle_databases(host: Host) -> list[Any]:
-    """Each generator has its own name prefix, and those that loaded idle databases have the most."""
+    """Each generator has its own name prefix. Those that loaded idle databases have the most."""
     by_prefix, cursor = collections.defaultdict(list), None
     while True:
         _, page = await call_leader(host, {"type": "list_databases", "cursor": cursor})
         for database in page["databases"]:
             by_prefix[database["name"].rpartition("-")[0]].append(database)
         if not (cursor := page["next_cursor"]):
-            return [it for group in by_prefix.values() if len(group) > ACTIVE_DATABASE_COUNT for it in group]
+            return [
+                it
+                for group in by_prefix.values()
+                if len(group) > ACTIVE_DATABASE_COUNT
+                for it in group
+            ]
 
 
 async def send_requests(host: Host, requests: list[Any]) -> None:
@@ -151,7 +160,9 @@ async def sample_controller(host: Host, duration_s: int) -> None:
                 "time_s": host.get_time_s(),
                 "leader": address,
                 "operation_count": cluster["operation_count"],
-                "servers": {it["id"]: [it["state"], it["database_count"]] for it in cluster["servers"]},
+                "servers": {
+                    it["id"]: [it["state"], it["database_count"]] for it in cluster["servers"]
+                },
                 "move_count": sum(map(int, re.findall(MOVE_COUNT_PATTERN, metrics))),
                 "failover_count": sum(map(int, re.findall(r"failovers_total (\d+)", metrics))),
             }

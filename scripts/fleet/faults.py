@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from .clients import call_leader, list_idle_databases, run_traffic, sample_controller, send_requests
-from .host import SERVER_COUNT, ZONE_COUNT, Host
+from .host import SERVER_COUNT, Host
 
 LOG_FAULT_RULES = [{"action": "slow-down", "probability": 1, "key_substring": "logs/"}]
 # The workload has streams for these servers, which no fault of a part of the fleet affects.
@@ -25,7 +25,9 @@ class Phase:
 
 async def partition_leader_zone(host: Host, phase: Phase) -> None:
     layout = host.layout
-    host.partition_hosts(layout.list_zone_hosts(0), [*layout.controller_hosts, *layout.server_hosts])
+    host.partition_hosts(
+        layout.list_zone_hosts(0), [*layout.controller_hosts, *layout.server_hosts]
+    )
     await host.sleep_until(phase.fault_end_s)
     host.heal_partitions()
 
@@ -77,7 +79,9 @@ async def isolate_machine_repeatedly(host: Host, phase: Phase) -> None:
 
 async def power_off_all_nodes(host: Host, phase: Phase) -> None:
     hosts = [*host.layout.controller_hosts, *host.layout.server_hosts]
-    indexes = [it for it in range(SERVER_COUNT + NEW_SERVER_COUNT) if f"server-{it}" in host.processes]
+    indexes = [
+        it for it in range(SERVER_COUNT + NEW_SERVER_COUNT) if f"server-{it}" in host.processes
+    ]
     if host.index in hosts:
         host.partition_hosts([host.index], host.layout.hosts)
     host.kill_processes(hosts)
@@ -102,7 +106,9 @@ async def fail_log_requests(host: Host, phase: Phase) -> None:
 
 
 async def restart_servers_without_logs(host: Host, phase: Phase) -> None:
-    indexes = [it for it in range(SERVER_COUNT + NEW_SERVER_COUNT) if f"server-{it}" in host.processes]
+    indexes = [
+        it for it in range(SERVER_COUNT + NEW_SERVER_COUNT) if f"server-{it}" in host.processes
+    ]
     host.set_store_faults(rules=LOG_FAULT_RULES)
     await host.sleep_until(phase.fault_end_s - 10)
     host.kill_processes(host.layout.server_hosts)
@@ -119,7 +125,9 @@ async def delete_and_add_servers(host: Host, phase: Phase) -> None:
         requests: list[object] = [{"type": "set_rebalance_paused", "is_paused": False}]
         requests += [{"type": "drain_server", "server": f"server-{index}"} for index in (7, 8, 9)]
         for database in random.sample(databases, 50_000):
-            requests.append({"type": "delete_database", "database": {"id": database["id"]}, "mode": "purge"})
+            requests.append(
+                {"type": "delete_database", "database": {"id": database["id"]}, "mode": "purge"}
+            )
         await send_requests(host, requests)
 
 
@@ -174,7 +182,9 @@ async def run_schedule(host: Host, schedule: list[Phase]) -> None:
     await call_leader(host, {"type": "get_cluster"})
     host.start_controller(1)
     if host.index in host.layout.client_hosts:
-        tasks.append(asyncio.create_task(run_traffic(host, duration_s, create_thresholds(schedule))))
+        tasks.append(
+            asyncio.create_task(run_traffic(host, duration_s, create_thresholds(schedule)))
+        )
     if host.index == host.layout.client_hosts[-1]:
         tasks.append(asyncio.create_task(sample_controller(host, duration_s)))
     for phase in schedule[1:]:

@@ -72,9 +72,11 @@ class Host:
         await asyncio.sleep(time_s - self.get_time_s())
 
     def start_process(self, name: str, *arguments: str) -> subprocess.Popen[bytes]:
-        with open(self.options.output_dir / f"{name}.log", "a") as log:
+        with (self.options.output_dir / f"{name}.log").open("a") as log:
             command = [self.options.binary, *arguments]
-            self.processes[name] = subprocess.Popen(command, env=self.environment, stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen(
+                command, env=self.environment, stdout=log, stderr=log
+            )
         return self.processes[name]
 
     def kill_processes(self, hosts: Collection[int]) -> None:
@@ -87,7 +89,10 @@ class Host:
     def start_object_servers(self) -> None:
         if self.index in self.layout.store_hosts:
             name = f"object-server-{self.index}"
-            options = [f"--data-dir={self.options.data_dir / name}", f"--latency-ms={STORE_LATENCY_MS}"]
+            options = [
+                f"--data-dir={self.options.data_dir / name}",
+                f"--latency-ms={STORE_LATENCY_MS}",
+            ]
             self.start_process(name, "object-server", f"--listen=0.0.0.0:{STORE_PORT}", *options)
 
     def start_controller(self, index: int) -> None:
