@@ -1,4 +1,4 @@
-//! The fleet-wide rates of the work that no client waits for.
+//! The fleet-wide rates of the work that could saturate the object store.
 //!
 //! A limit on concurrency alone keeps the object store saturated until the last move, and every
 //! commit in the cluster then waits in the store's queues. The rates therefore fall while the store
@@ -73,17 +73,21 @@ impl RateLimiter {
 #[derive(Clone, Copy)]
 pub(crate) enum WorkKind {
     Move,
+    /// The attach of a database that has traffic, after the failure of several servers.
+    UrgentAttach,
     Delete,
     /// A purge, or a read of one manifest.
     Cleanup,
 }
 
 impl WorkKind {
-    const ALL: [Self; 3] = [Self::Move, Self::Delete, Self::Cleanup];
+    const ALL: [Self; 4] = [Self::Move, Self::UrgentAttach, Self::Delete, Self::Cleanup];
 
     fn get_max_rate_per_s(self) -> f64 {
         match self {
             Self::Move | Self::Delete => 2500.0,
+            // It replays a log, so it makes about twice the requests of a move.
+            Self::UrgentAttach => 1250.0,
             Self::Cleanup => 4000.0,
         }
     }

@@ -110,7 +110,11 @@ pub async fn start(
         services;
     let catalog_bucket = catalog_bucket.with_format_level_of(&bucket);
     let cluster_id = wait_for_cluster(&bucket, &environment).await?;
-    let listener = (environment.network.listen(&config.listen).await)
+    // A client connects for each lookup, so the accept loop must not wait behind the leader's tasks.
+    let accept_runtime = reactors[0].clone();
+    let (network, address) = (environment.network.clone(), config.listen.clone());
+    let listen = accept_runtime.spawn(async move { network.listen(&address).await });
+    let listener = (listen.await.map_err(io::Error::from)?)
         .map_err(|source| ControllerError::Listen { address: config.listen.clone(), source })?;
     let local_address = listener.get_local_address();
     let process_id = ProcessId(environment.generate_u64());
@@ -161,7 +165,7 @@ pub async fn start(
         node,
         stop,
         terms: AbortOnDropHandle::new(tokio::spawn(terms)),
-        _acceptor: AbortOnDropHandle::new(tokio::spawn(accept)),
+        _acceptor: AbortOnDropHandle::new(accept_runtime.spawn(accept)),
     })
 }
 

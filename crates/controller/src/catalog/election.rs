@@ -19,7 +19,8 @@ use super::{
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Polls are counted instead of elapsed time, so that an outage or a pause of the standby does not
-/// look like a silent leader. The product with `POLL_INTERVAL` exceeds `LEASE_DURATION`.
+/// look like a silent leader. Even if the first poll is slow, the others take longer than
+/// `LEASE_DURATION`.
 const TAKEOVER_POLL_COUNT: u32 = 10;
 
 pub(crate) struct Candidate {
@@ -119,7 +120,7 @@ impl Candidate {
     ) -> Result<StoredHead, CatalogError> {
         let mut unchanged_poll_count = 0;
         loop {
-            let previous_version = self.known_version;
+            let (previous_version, poll_timer) = (self.known_version, sleep(POLL_INTERVAL));
             match self.poll_head(reader).await {
                 Ok(stored) => {
                     let is_unchanged = stored.head.version == previous_version;
@@ -138,7 +139,7 @@ impl Candidate {
                 }
                 Err(error) => return Err(error),
             }
-            sleep(POLL_INTERVAL).await;
+            poll_timer.await;
         }
     }
 

@@ -27,6 +27,9 @@ const MAX_EVIDENCE_AGE: Duration = Duration::from_millis(1500);
 /// How long a running process may be out of the controller's reach if nothing depends on it, or if
 /// an operator's request does.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A whole zone that has been silent since the takeover fails after this fraction of the failure
+/// timeout. It was most likely lost with the previous leader, whose own timeout has passed already.
+const LOST_ZONE_TIMEOUT_FRACTION: f64 = 0.6;
 /// Slowness is a failure from this multiple of the failure timeout.
 const SLOWNESS_TIMEOUT_RATIO: f64 = 1.25;
 /// A server may be slow for this long after a takeover, and the next one would be no faster.
@@ -54,6 +57,8 @@ pub(super) struct FailureDetector {
     /// Most servers had a fault, whether or not they were alive.
     isolation_time: Duration,
     suspension_reason: Option<&'static str>,
+    /// The servers that are presumed dead are exactly one zone.
+    is_zone_failure: bool,
 }
 
 impl FailureDetector {
@@ -102,11 +107,11 @@ impl FailureDetector {
             servers.map(|server| server.zone).collect()
         };
         let (dead_zones, live_zones) = (list_zones(true), list_zones(false));
-        let is_zone_failure = dead_zones.len() == 1
+        self.is_zone_failure = dead_zones.len() == 1
             && !dead_zones.contains(&None)
             && !live_zones.is_empty()
             && dead_zones.is_disjoint(&live_zones);
-        let is_majority_dead = is_majority(&is_presumed_dead) && !is_zone_failure;
+        let is_majority_dead = is_majority(&is_presumed_dead) && !self.is_zone_failure;
         if !is_majority_dead || live_zones.is_empty() {
             self.no_majority_failure_time = now;
         }
@@ -196,13 +201,18 @@ impl FailureDetector {
             return None;
         }
         let has_exited = observation.exit_evidence == ExitEvidence::Confirmed;
-        if has_exited || observation.is_dead(now, timeout) {
+        let silence_timeout =
+            match self.is_zone_failure && !observation.is_verified && !observation.is_reachable() {
+                true => timeout.mul_f64(LOST_ZONE_TIMEOUT_FRACTION),
+                false => timeout,
+            };
+        if has_exited || observation.is_dead(now, silence_timeout) {
             // A server could not have stored a heartbeat while the storage of the logs was failing.
             let mut start_time = self.suspension_time.max(self.log_store_failure_time);
             if observation.is_reachable() {
                 start_time = start_time.max(TAKEOVER_GRACE_PERIOD);
             }
-            let is_due = now >= start_time + observation.get_liveness_timeout(now, timeout);
+            let is_due = now >= start_time + observation.get_liveness_timeout(now, silence_timeout);
             return is_due.then_some(match has_exited {
                 true => "it has closed its connection, and its address refuses new ones",
                 false => "it neither sends nor stores heartbeats",

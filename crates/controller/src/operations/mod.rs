@@ -16,6 +16,7 @@ use pagestore_types::ApiError;
 
 pub(crate) use self::intent::{begin_delete_of_tombstone, begin_move, run_move, wait_until_idle};
 use crate::{
+    budget::StoreBudget,
     catalog::{DatabaseRecord, Operation, Transaction},
     fleet::Fleet,
     term::Term,
@@ -29,6 +30,8 @@ pub(crate) struct Attempt {
     pub failure_count: u32,
     /// Set once a move needs nothing more from its source.
     pub is_released: Arc<AtomicBool>,
+    /// Paces the attach. All attempts that have waited for a seal would otherwise attach at once.
+    pub attach_budget: Option<Arc<StoreBudget>>,
 }
 
 impl Attempt {

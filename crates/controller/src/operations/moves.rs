@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::{Attempt, begin_delete_of_tombstone, begin_move, warm_up::HotSet};
 use crate::{
+    budget::WorkKind,
     catalog::{MoveReason, ServerRecord},
     placement::{Placement, create_no_server_error},
 };
@@ -69,6 +70,9 @@ impl Attempt {
                 _ => {}
             }
             self.is_released.store(true, Relaxed);
+            if let Some(budget) = &self.attach_budget {
+                budget.acquire_permits(WorkKind::UrgentAttach, 1).await;
+            }
             term.reach_failpoint("move.before_attach", id).await?;
             self.fleet.call_server::<()>(&destination, id, ServerRequest::Attach).await?;
             self.finish_warm_up(&destination, hot_set).await;

@@ -224,11 +224,12 @@ impl Reconciler {
     fn start_attempts(&self, loop_state: &mut LoopState, table: &mut OperationTable) {
         let failed_server_count = loop_state.recovery.count_failed_servers();
         for class in Class::ALL {
+            let is_attach_paced = class == Class::UrgentRecovery && failed_server_count > 1;
             while let Some(id) = table.find_startable(class)
                 && class.try_acquire_permit(&self.budget, failed_server_count)
             {
                 table.start_attempt(id, |entry| {
-                    loop_state.attempts.spawn(self.create_attempt(entry))
+                    loop_state.attempts.spawn(self.create_attempt(entry, is_attach_paced))
                 });
             }
         }
@@ -237,6 +238,7 @@ impl Reconciler {
     fn create_attempt(
         &self,
         entry: &Entry,
+        is_attach_paced: bool,
     ) -> impl Future<Output = (DatabaseId, Result<(), ApiError>)> + use<> {
         let (id, kind, term) = (entry.record.id, entry.operation.get_kind(), self.term.clone());
         let attempt = Attempt {
@@ -245,6 +247,7 @@ impl Reconciler {
             record: entry.record.clone(),
             failure_count: entry.failure_count,
             is_released: entry.is_released.clone(),
+            attach_budget: is_attach_paced.then(|| self.budget.clone()),
         };
         async move {
             let result = AssertUnwindSafe(attempt.run_operation()).catch_unwind().await;
