@@ -288,7 +288,11 @@ impl Route {
                     }
                     Ok(())
                 }
-                ErrorCode::Unauthenticated if self.discard_stale_connection(round) => Ok(()),
+                ErrorCode::Unauthenticated | ErrorCode::PermissionDenied
+                    if self.discard_stale_connection(round) =>
+                {
+                    Ok(())
+                }
                 _ => Err(error.clone()),
             }
         };
