@@ -87,6 +87,14 @@ async fn write_fixture(directory: &Path) {
         cluster.call(&format!("POST /v1/databases/{name}/writers"), Value::Null).await;
         append_commit(&cluster, name, 5).await;
     }
+    for command in [
+        "branch crashed new --lsn 3",
+        "rename new branch",
+        "branch branch recoverable",
+        "delete recoverable",
+    ] {
+        cluster.run_command(&format!("db {command}")).await;
+    }
     while bucket.list("catalog/chunks/").await.unwrap().is_empty() {
         for is_paused in [true, false].repeat(20) {
             cluster.call("PATCH /v1/cluster", json!({"is_rebalance_paused": is_paused})).await;
@@ -223,6 +231,13 @@ async fn verify_fixture(directory: &Path) {
     }
     assert_answers().await;
     append_commit(&cluster, "crashed", LAST_LSN + 1).await;
+    // Release 0.1.0 has no branches, and so only its three manifests.
+    if keys.iter().filter(|key| key.ends_with("/manifest")).count() > 3 {
+        assert_eq!(
+            cluster.read_page("branch", 0, 3).await,
+            cluster.read_page("crashed", 0, 3).await
+        );
+    }
 }
 
 #[tokio::test]
