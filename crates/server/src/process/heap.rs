@@ -9,13 +9,14 @@ use std::{
     io, ptr,
     sync::{
         Arc, Weak,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    thread,
-    time::Duration,
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
 };
 
 use pagestore_platform::{list_allowed_cpus, set_affinity, set_idle_thread_priority};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::allocator::map_permanent_range;
@@ -33,6 +34,23 @@ const MARGIN_S: u64 = 5;
 const BURST_BYTES: u64 = 2 << 30;
 /// A server that uses less than this prepares for no scan, so that idle databases stay cheap.
 const IDLE_BYTES: u64 = 256 << 20;
+
+/// How long an exiting process waits for the threads.
+const STOP_TIMEOUT: Duration = Duration::from_millis(500);
+
+static IS_STOPPED: AtomicBool = AtomicBool::new(false);
+static THREADS: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
+
+/// Ends the threads before the process exits. The last thread of a process frees its memory, which at
+/// idle priority on a busy machine can take longer than a whole shutdown may.
+pub(super) fn stop_population() {
+    IS_STOPPED.store(true, Relaxed);
+    let (threads, start_time) = (THREADS.lock(), Instant::now());
+    threads.iter().for_each(|handle| handle.thread().unpark());
+    while !threads.iter().all(JoinHandle::is_finished) && start_time.elapsed() < STOP_TIMEOUT {
+        thread::sleep(Duration::from_millis(1));
+    }
+}
 
 /// The range from whose start the allocator takes new memory. It is always writable.
 struct Heap {
@@ -124,9 +142,10 @@ impl HeapPopulator {
         let mut background_cpu = list_allowed_cpus()?.pop();
         for _ in 0..THREAD_COUNT {
             let (heap, cpu) = (Arc::downgrade(&heap), background_cpu.take());
-            thread::Builder::new()
+            let handle = thread::Builder::new()
                 .name("populate".into())
                 .spawn(move || populate_heap(&heap, cpu))?;
+            THREADS.lock().push(handle);
         }
         Ok(Some(Self { heap, demand, samples: VecDeque::from([0; SAMPLES_PER_S]) }))
     }
@@ -156,10 +175,12 @@ fn populate_heap(heap: &Weak<Heap>, background_cpu: Option<usize>) {
     if let Some(cpu) = background_cpu {
         set_affinity(None, &[cpu]);
     }
-    while let Some(heap) = heap.upgrade().filter(|heap| !heap.is_populated()) {
+    while let Some(heap) =
+        heap.upgrade().filter(|heap| !heap.is_populated() && !IS_STOPPED.load(Relaxed))
+    {
         let target_bytes = background_cpu.map_or(&heap.urgent_target_bytes, |_| &heap.target_bytes);
         if !heap.populate_next_page(target_bytes.load(Relaxed)) {
-            thread::sleep(2 * SAMPLE_INTERVAL);
+            thread::park_timeout(2 * SAMPLE_INTERVAL);
         }
     }
 }

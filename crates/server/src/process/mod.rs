@@ -59,6 +59,7 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
         Ok(StopReason::Fenced) => Err(replace_process(&executable, &bucket)),
         Err(error) => Err(error),
     };
+    heap::stop_population();
     // Neither call waits for a thread, which may be stuck.
     drop(runtimes);
     main_runtime.shutdown_background();
