@@ -23,8 +23,7 @@ caused the outage. These are simulated runs with 200,000 databases on 100 server
 The stored heartbeat is below `logs/`, so the same write shows whether an idle server shares a fault of that prefix. With it, a refused connection
 can safely shorten the timeout: a crash is detected in under 1 s instead of 1.7 s.
 
-A partition between a server and its clients alone is not detected. Reports from clients were rejected as evidence: one client behind a firewall would get
-every idle server fenced in turn.
+`gray-failures.md` covers exits, slow servers, and partitions between a server and its clients.
 
 ## Bounded work
 
@@ -43,4 +42,29 @@ The plan was to write lightweight mock servers. Real ones turned out to be cheap
 | All databases were recovered after 14 s, but clients asked again only after 20 s | The refusal names the next lookup time | 20.4 s became 14.9 s. A first version changed nothing, because it covered only refusals after the failover had begun. |
 | An attach that arrived after its move was cancelled left 21 databases on the wrong server | Every automatic move records the home server | The fleet converges. |
 
-The store budget shrinks when the store slows down. Neither the simulation nor the run on machines saturated the store, so that feedback is unmeasured.
+## Runs of `scripts/measure-fleet`
+
+Run 1 had commit 1533b75, and run 2 had 07507a9 with the pacing and the shorter timeouts below. Both had seed 1 and 30 machines. A fault in the script cost run 1
+one of its four generators and its last phase. The runs on one machine used the binary of run 2. The full-size simulations had seed 0; those of the zone loss,
+the deletes, the restart and the 99 lost servers had the code of 7414283, and the others that of 1533b75.
+
+| Finding | Change | Effect |
+|---|---|---|
+| Lookups took 302 ms in the simulation of 99 lost servers. Up to 2,048 lookups of a connection could wait for a recovery, but a client has only 1,024 credits for control messages. | At most 512 wait. | 10 ms |
+| In run 1, the survivors' commit p99 rose 4 to 12 times in the 10 s after the zone loss. Their reads hardly changed. All 1,600 urgent attaches started when the seals finished, each with a listing of every endpoint. | If several servers have failed, 1,250 start per second. The permit is taken after the seal, since attempts that are paced before it would accumulate there. | 0.6 to 0.9 times, from a baseline that was noisier. In absolute terms, the worst second had 73 ms, where run 1 had 170 to 470 ms over all 10 s. |
+| Pacing costs about a second, and run 1 already paused for over 7 s. | The standby's polls no longer add the store's latency to their interval, and a whole zone that has been silent since the takeover gets 0.6 of the timeout. | With pacing, 7.2 s. Not measured alone. |
+| After the power loss, lookups took up to 0.7 s for the 2 s in which 4,000 recoveries started. | The accept loop left the leader's two threads. | Made after run 2, so the cause is a guess and the effect is unmeasured. |
+| In run 2, commit p99 was 1 to 2 s during the deletes and the fill. All 52 logged timeouts were at one of the six object servers. The budget's probe takes the median over random endpoints, so it cannot see that. | The budget also shrinks while the servers' commit p99 is twice its usual value. | Made after run 2. A simulated test shows that it reacts; its effect on machines is unmeasured, and so is why that object server was slow. |
+
+An earlier run on 19 machines reported a worst second of 48 ms against 6.4 ms for a survivor's reads. It compared a maximum with a median, from 100 samples a
+second. With 500 samples, the worst second without any failover is 16 to 23 ms.
+
+## Filling a new server
+
+Ten new servers used to get only the drained servers' databases: 465 each, against 1,550 on the others.
+
+| Option | Verdict |
+|---|---|
+| Always even out the counts | It undoes every placement that an operator has requested, and competes with rebalancing by load. Not built. |
+| Give a share of the databases the new server as their home at registration | It needs no new state, but the share is wrong as soon as deletes or drains follow. Not built. |
+| Mark the server in the catalog until it has the mean count | Chosen. It made 14,103 moves in simulation and 14,475 on machines, where about 14,000 are necessary. |

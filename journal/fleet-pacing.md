@@ -1,6 +1,6 @@
 # Moving thousands of databases without stalling the rest
 
-`docs/fleet.md` has the conditions and the current results. "Before" is commit 8a3171d. Most changes
+`fleet-measurements-0.1.0.md` has the conditions and the current results. "Before" is commit 8a3171d. Most changes
 were measured together; this entry says where one was measured alone.
 
 ## The problem

@@ -1,6 +1,6 @@
 # What the first fleet runs changed
 
-`docs/fleet.md` has the conditions and the results. This entry has the fixes and the wrong guesses.
+`fleet-measurements-0.1.0.md` has the conditions and the results. This entry has the fixes and the wrong guesses.
 `fleet-pacing.md` continues it, and closes most of what is listed as not done.
 
 ## Unbounded fan-out to object storage

@@ -156,7 +156,7 @@ The page cache makes no measurable difference on this workload. The journal comp
 
 ## Fleet
 
-[Fleet measurements](../docs/fleet.md) describes the machines and the runs, none of which is at the full rate.
+[Fleet measurements](fleet-measurements-0.1.0.md) describes the machines and the runs, none of which is at the full rate.
 
 | Target | One machine | Separate machines | Met |
 |---|---|---|---|

@@ -23,7 +23,7 @@ would grow with the active set, and the planner would never choose the small one
 ## Why it is off by default
 
 It overrides placements that an operator or a benchmark has chosen. On `workloads/rebalance.toml`
-it lowers the busiest of three servers from 29,900 to 11,800 reads/s; `docs/fleet.md` has the run.
+it lowers the busiest of three servers from 29,900 to 11,800 reads/s; `fleet-measurements-0.1.0.md` has the run.
 
 Refill does not depend on it. A displaced database remembers its home server, so a rolling restart
 ends in the layout that it started from, and the restarted server's disk cache is of use.

@@ -2,7 +2,7 @@
 //!
 //! A limit on concurrency alone keeps the object store saturated until the last move, and every
 //! commit in the cluster then waits in the store's queues. The rates therefore fall while the store
-//! answers more slowly than it does without such work. See `journal/fleet-pacing.md`.
+//! or commits are slower than they are without such work. See `journal/fleet-pacing.md`.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,7 +11,7 @@ use pagestore_node::PROCESS_MARKER_PREFIX;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::term::Term;
+use crate::{fleet::Fleet, term::Term};
 
 /// Permits that were not used within this time are lost.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(100);
@@ -26,6 +26,8 @@ const PROBE_REQUEST_COUNT: usize = 7;
 const MAX_IDLE_PERMIT_COUNT: usize = 32;
 /// The store is congested above this multiple of its baseline latency, plus `LATENCY_MARGIN`.
 const MAX_LATENCY_RATIO: f64 = 1.4;
+/// The same for the servers' commit p99. Unlike the probes, it shows a single saturated endpoint.
+const MAX_COMMIT_LATENCY_RATIO: f64 = 2.0;
 const LATENCY_MARGIN: Duration = Duration::from_millis(5);
 const MIN_RATE_FRACTION: f64 = 0.2;
 const RATE_DECREASE_FACTOR: f64 = 0.75;
@@ -93,8 +95,25 @@ impl WorkKind {
     }
 }
 
+/// The usual value of a latency, while no budgeted work runs.
+struct LatencyBaseline(Option<Duration>);
+
+impl LatencyBaseline {
+    fn add_sample(&mut self, sample: Duration) {
+        let baseline = self.0.unwrap_or(sample);
+        // The cap keeps an outage from raising the baseline for long.
+        let sample = sample.min(2 * baseline + LATENCY_MARGIN).mul_f64(BASELINE_SAMPLE_WEIGHT);
+        self.0 = Some(baseline.mul_f64(1.0 - BASELINE_SAMPLE_WEIGHT) + sample);
+    }
+
+    fn is_exceeded(&self, latency: Duration, max_ratio: f64) -> bool {
+        self.0.is_some_and(|baseline| latency > baseline.mul_f64(max_ratio) + LATENCY_MARGIN)
+    }
+}
+
 pub(crate) struct StoreBudget {
     term: Term,
+    fleet: Arc<Fleet>,
     usage: Mutex<BudgetUsage>,
 }
 
@@ -105,9 +124,9 @@ struct BudgetUsage {
 }
 
 impl StoreBudget {
-    pub fn new(term: Term) -> Arc<Self> {
+    pub fn new(term: Term, fleet: Arc<Fleet>) -> Arc<Self> {
         let limiters = WorkKind::ALL.map(|kind| RateLimiter::new(kind.get_max_rate_per_s()));
-        Arc::new(Self { term, usage: Mutex::new(BudgetUsage { limiters, permit_count: 0 }) })
+        Arc::new(Self { term, fleet, usage: Mutex::new(BudgetUsage { limiters, permit_count: 0 }) })
     }
 
     pub fn try_acquire_permit(&self, kind: WorkKind) -> bool {
@@ -136,20 +155,25 @@ impl StoreBudget {
 
     /// Adapts the rates to the store's latency, by additive increase and multiplicative decrease.
     pub async fn run_latency_probes(self: Arc<Self>) {
-        let (mut baseline, mut baseline_time) = (self.measure_latency().await, Instant::now());
+        let mut probe_baseline = LatencyBaseline(Some(self.measure_latency().await));
+        let (mut commit_baseline, mut baseline_time) = (LatencyBaseline(None), Instant::now());
         let mut rate_fraction: f64 = 1.0;
         loop {
             sleep(PROBE_INTERVAL).await;
             let permit_count = std::mem::take(&mut self.usage.lock().permit_count);
             let mut is_congested = false;
+            let commit_latency = self.fleet.get_view().compute_median_commit_p99();
             if permit_count > MAX_IDLE_PERMIT_COUNT {
-                let max_latency = baseline.mul_f64(MAX_LATENCY_RATIO) + LATENCY_MARGIN;
-                is_congested = self.measure_latency().await > max_latency;
+                is_congested = probe_baseline
+                    .is_exceeded(self.measure_latency().await, MAX_LATENCY_RATIO)
+                    || commit_latency.is_some_and(|it| {
+                        commit_baseline.is_exceeded(it, MAX_COMMIT_LATENCY_RATIO)
+                    });
             } else if baseline_time.elapsed() >= BASELINE_PROBE_INTERVAL {
-                // The cap keeps an outage from raising the baseline for long.
-                let sample = self.measure_latency().await.min(2 * baseline + LATENCY_MARGIN);
-                baseline = baseline.mul_f64(1.0 - BASELINE_SAMPLE_WEIGHT)
-                    + sample.mul_f64(BASELINE_SAMPLE_WEIGHT);
+                probe_baseline.add_sample(self.measure_latency().await);
+                if let Some(latency) = commit_latency {
+                    commit_baseline.add_sample(latency);
+                }
                 baseline_time = Instant::now();
             }
             rate_fraction = match is_congested {

@@ -47,7 +47,7 @@ pub(crate) struct Leader {
 impl Leader {
     pub fn new(term: Term, config: &ControllerConfig, authenticator: Authenticator) -> Arc<Self> {
         let fleet = Fleet::new(term.clone(), authenticator, config.failure_timeout);
-        let budget = StoreBudget::new(term.clone());
+        let budget = StoreBudget::new(term.clone(), fleet.clone());
         let reconciler = Reconciler::new(term.clone(), fleet.clone(), budget.clone());
         let log_servers = Arc::<LogServers>::default();
         Arc::new(Self {

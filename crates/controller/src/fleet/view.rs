@@ -1,6 +1,6 @@
 //! The conclusions about each server on which placement decisions rest.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pagestore_protocol::control::{LoadRates, ServerLoad};
 use pagestore_types::{DatabaseId, ServerId, Zone};
@@ -45,6 +45,14 @@ impl FleetView {
 
     pub fn get_condition(&self, id: &ServerId) -> &ServerCondition {
         self.servers.get(id).unwrap_or(&self.unknown_server)
+    }
+
+    /// Returns the lower median of the latest second's commit p99, over the servers that had commits.
+    pub fn compute_median_commit_p99(&self) -> Option<Duration> {
+        let latencies_us = self.servers.values().map(|condition| condition.load.commit_p99_us);
+        let mut latencies_us: Vec<_> = latencies_us.filter(|&latency_us| latency_us > 0).collect();
+        let median_index = latencies_us.len().checked_sub(1)? / 2;
+        Some(Duration::from_micros(*latencies_us.select_nth_unstable(median_index).1))
     }
 
     /// Returns the share of `id` in the memory of the fullest other server.

@@ -1,9 +1,10 @@
-//! A new server gets its share of the databases.
+//! A new server gets its share of the databases, and such background work yields to commits.
 
 use std::time::Duration;
 
-use pagestore_protocol::control::DatabaseUpdate;
-use tokio::time::sleep;
+use futures::future::try_join_all;
+use pagestore_protocol::control::{CreateOptions, DatabaseUpdate};
+use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
 
@@ -58,4 +59,31 @@ async fn the_replacement_of_a_lost_server_relieves_the_survivors() {
     cluster.start_server(3);
     sleep(FILL_DURATION).await;
     assert_eq!(cluster.list_database_counts().await, [0, 50, 50, 50]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn budgeted_work_slows_down_while_commits_are_slower_than_usual() {
+    let cluster = Cluster::start(2).await;
+    let mut counters = cluster.create_counters(1, 0).await;
+    let mut durations = Vec::new();
+    for extra_latency in [Duration::ZERO, Duration::from_millis(50)] {
+        let run_deletions = async {
+            let create_database = |index| {
+                let options =
+                    CreateOptions { server: Some(get_server_id(1)), ..CreateOptions::default() };
+                cluster.client.create_database(parse_name(&format!("database-{index}")), options)
+            };
+            let databases = try_join_all((0..3000).map(create_database)).await.unwrap();
+            sleep(Duration::from_secs(12)).await;
+            cluster.store.set_extra_latency("server-0/", extra_latency);
+            sleep(Duration::from_secs(2)).await;
+            let start_time = Instant::now();
+            let deletions =
+                databases.iter().map(|database| cluster.client.delete_database(database.id));
+            try_join_all(deletions).await.unwrap();
+            durations.push(start_time.elapsed());
+        };
+        measure_pause(&mut counters, run_deletions).await;
+    }
+    assert!(durations[1] > durations[0] * 3 / 2, "{durations:?}");
 }
