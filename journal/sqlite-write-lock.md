@@ -33,5 +33,6 @@ favors the last holder. A move dropped the lock, and 20 moves under three writer
 
 - **Read leases** would remove the round trip of a read transaction. They are safe only if a commit waits for every lease to be revoked
   or to expire, so one paused reader would stall all writers, and a failover would depend on clocks. Nothing else does.
+  [A later entry](sqlite-latency.md) examines them again.
 - **Locking early for a transaction that read and then wrote last time** would avoid `SQLITE_BUSY_SNAPSHOT`, but a reader would
   block writers, which WAL mode promises not to do.
