@@ -54,3 +54,24 @@ lets one zone acknowledge a commit alone. The controller keeps the dead member.
   simulated tests had passed, because they do not run the process's main loop.
 - A connection is not read while its log waits for the disk, so it does not notice that its peer has gone. On a stuck disk, an owner's
   reconnects would have used up the connection limit and locked out sealers. `Open` is now refused in that state.
+
+## The last batch
+
+The watermark left the last 250 ms uncovered: damage there looked like a torn write, and two such disks truncated a log.
+
+| Option | Assessment |
+|---|---|
+| A second write that marks each batch as synced | It doubles the latency if the acknowledgement waits for it, and only shortens the window otherwise. |
+| Report every invalid last batch | A power loss tears batches on several members at once, so an operator would be needed after it. |
+| A checksum per sector | Chosen. A torn batch consists of valid sectors, and a damaged one does not. It costs 0.8% of the space. |
+
+Blank sectors are not zeros, so that zeroing is damage too. Both state files list a file before it is written, so that its removal is noticed, and
+so that damage to a file with only trimmed segments stays harmless.
+
+Inode numbers or birth times would expose some restored copies, but would also condemn a directory that was merely moved. Instead, the controller
+keeps the state version of the last heartbeat, which works during a store outage, and the record in the store is written every 2 s.
+
+## Erasure
+
+Clearing each file before its reuse would double the writes. A file is instead overwritten once it has held a trimmed segment for 30 s, and under load
+most are reused completely before that. One log that cannot be sealed would have retained the segments of all others in its files, so its own are copied away.
