@@ -100,8 +100,10 @@ impl Writer {
         let read_batches = move || {
             let mut iterator = None;
             stream::iter(std::iter::from_fn(move || {
-                let batch =
-                    Python::attach(|python| read_batch(python, read_records, &mut iterator));
+                // This leaves the runtime, so that `read_records` can call a client too.
+                let batch = tokio::task::block_in_place(|| {
+                    Python::attach(|python| read_batch(python, read_records, &mut iterator))
+                });
                 let save_exception = |error| {
                     *exception.lock() = Some(error);
                     ApiError::invalid_argument("read_records has raised an exception")
