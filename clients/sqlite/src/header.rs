@@ -2,11 +2,9 @@
 //!
 //! SQLite validates its page cache by the change counter, and its parsed schema by the schema
 //! cookie. Neither is reliable here: other clients can commit without changing them, and after a
-//! restore of the cluster the same values can belong to other content.
+//! rewind or a restore of the cluster the same values can belong to other content.
 
-use std::{hash::BuildHasher, ops::Range};
-
-use rustc_hash::FxBuildHasher;
+use std::ops::Range;
 
 use crate::page_cache::Snapshot;
 
@@ -51,8 +49,8 @@ pub fn get_database_size(header: &[u8]) -> u64 {
 struct SchemaVersion {
     snapshot: Snapshot,
     cookie: u32,
-    /// Covers the root page of the schema table.
-    root_hash: u64,
+    /// `None` if the schema table could not be read.
+    hash: Option<u64>,
 }
 
 /// Makes SQLite discard what it has cached of other versions.
@@ -71,29 +69,30 @@ impl HeaderAdapter {
     }
 
     /// Is called with the first page of each version before SQLite sees it.
-    pub fn record_version(&mut self, snapshot: Snapshot, first_page: &[u8]) {
-        let previous = self.schema_version;
-        let current = self.replace_schema_version(snapshot, first_page);
+    pub fn record_version(&mut self, snapshot: Snapshot, first_page: &[u8], schema_hash: u64) {
+        let (cookie, hash) = (read_field(first_page, SCHEMA_COOKIE_OFFSET), Some(schema_hash));
+        let previous = self.schema_version.replace(SchemaVersion { snapshot, cookie, hash });
+        // SQLite may not look at a lower cookie before it has risen again.
         if previous.is_some_and(|previous| {
             previous.snapshot.history != snapshot.history
-                || (previous.cookie == current.cookie && previous.root_hash != current.root_hash)
+                || previous.cookie > cookie
+                || (previous.cookie == cookie && previous.hash != hash)
         }) {
             self.cookie_offset = self.cookie_offset.wrapping_add(SCHEMA_COOKIE_STEP);
         }
     }
 
     /// Is called with the first page of a version that SQLite has written itself.
-    pub fn record_own_version(&mut self, snapshot: Snapshot, first_page: &[u8]) {
-        self.replace_schema_version(snapshot, first_page);
-    }
-
-    fn replace_schema_version(&mut self, snapshot: Snapshot, first_page: &[u8]) -> SchemaVersion {
-        let root_length = first_page.len().min(get_page_size(first_page) as usize);
-        *self.schema_version.insert(SchemaVersion {
-            snapshot,
-            cookie: read_field(first_page, SCHEMA_COOKIE_OFFSET),
-            root_hash: FxBuildHasher.hash_one(first_page.get(HEADER_BYTES..root_length)),
-        })
+    pub fn record_own_version(
+        &mut self,
+        snapshot: Snapshot,
+        first_page: &[u8],
+        compute_schema_hash: impl FnOnce() -> Option<u64>,
+    ) {
+        let cookie = read_field(first_page, SCHEMA_COOKIE_OFFSET);
+        let unchanged = self.schema_version.filter(|previous| previous.cookie == cookie);
+        let hash = unchanged.map_or_else(compute_schema_hash, |previous| previous.hash);
+        self.schema_version = Some(SchemaVersion { snapshot, cookie, hash });
     }
 
     /// Adjusts the bytes that SQLite has read from `offset`.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | C interface, with all `unsafe` calls into SQLite | `interface`, `virtual_file` |
 //! | One connection | `open_request`, `connection_state` |
-//! | One file | `database_file`, `transaction`, `write_lock`, `write_prediction`, `prefetch`, `header` |
+//! | One file | `database_file`, `transaction`, `write_lock`, `write_prediction`, `prefetch`, `header`, `schema_hash` |
 //! | Local files | `journal`, `temporary_file`, `vacuum_output` |
 //! | Shared by a process | `process`, `database_handle`, `snapshot_holds`, `page_cache`, `runtime`, `event_loop` |
 
@@ -23,6 +23,7 @@ mod page_difference;
 mod prefetch;
 mod process;
 mod runtime;
+mod schema_hash;
 mod snapshot_holds;
 mod temporary_file;
 mod transaction;

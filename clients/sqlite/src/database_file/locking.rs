@@ -2,12 +2,14 @@
 
 use pagestore_client::ErrorCode;
 
-use super::{DatabaseFile, WriteState};
+use super::{DatabaseFile, WriteState, split_at_pages};
 use crate::{
     connection_state::CommitPhase,
     error::{Error, Result},
     header::{self, HEADER_BYTES},
     page_cache::Snapshot,
+    prefetch::SnapshotReader,
+    schema_hash::compute_schema_hash,
     transaction::Transaction,
     virtual_file::VirtualFile,
     write_lock::WriteLock,
@@ -68,7 +70,9 @@ impl DatabaseFile {
                     reader.refetch_changed_pages()?;
                 }
                 if snapshot.page_count > 0 {
-                    self.header.record_version(snapshot, &reader.read_page(0)?);
+                    let first_page = reader.read_page(0)?;
+                    let schema_hash = hash_schema(reader, &first_page)?;
+                    self.header.record_version(snapshot, &first_page, schema_hash);
                 }
             }
         }
@@ -180,9 +184,24 @@ impl DatabaseFile {
         let snapshot = transaction.commit()?;
         self.write_state = WriteState::Committed;
         self.get_reader()?.reset(snapshot);
-        if has_first_page {
-            self.header.record_own_version(snapshot, &first_page);
+        if has_first_page && let Some(reader) = &mut self.reader {
+            // The commit is durable, so a failed read must not be reported.
+            self.header.record_own_version(snapshot, &first_page, || {
+                hash_schema(reader, &first_page).ok()
+            });
         }
         Ok(())
     }
+}
+
+fn hash_schema(reader: &mut SnapshotReader, first_page: &[u8]) -> Result<u64> {
+    let page_size = first_page.len();
+    let file_size = reader.snapshot.page_count.saturating_mul(page_size as u64);
+    compute_schema_hash(first_page, file_size, |buffer, offset| {
+        for (page, page_offset, range) in split_at_pages(offset, buffer.len(), page_size) {
+            let content = reader.read_page(page)?;
+            buffer[range.clone()].copy_from_slice(&content[page_offset..][..range.len()]);
+        }
+        Ok(())
+    })
 }

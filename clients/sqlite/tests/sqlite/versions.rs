@@ -124,3 +124,27 @@ fn a_new_connection_follows_a_rename_and_an_open_one_sees_a_rewind() {
     assert_eq!(query_value::<i64>(&new_connection, "SELECT sum(value) FROM items"), 2);
     assert_integrity(&old_connection);
 }
+
+#[test]
+fn an_idle_connection_sees_another_schema_with_the_same_cookie_after_a_rewind() {
+    let cluster = TestCluster::start(1);
+    // The two schemas differ only in a leaf page, or only in the last of several overflow pages.
+    for (name, comment_length) in [("leaf", 0), ("overflow", 20_000)] {
+        let [idle, other] = [(); 2].map(|()| cluster.open_isolated_connection(name, ""));
+        let padding = "x".repeat(200);
+        let tables: Vec<_> =
+            (0..60).map(|index| format!("CREATE TABLE t{index}({padding});")).collect();
+        idle.execute_batch(&format!("BEGIN; {} COMMIT", tables.concat())).unwrap();
+        let version = VersionQuery::Lsn(pagestore_client::Lsn(get_lsn(&idle)));
+        let create_migration = |columns: &str| {
+            let comment = "x".repeat(comment_length);
+            format!(
+                "CREATE TABLE items(/* {comment} */ {columns}); INSERT INTO items(a, b) VALUES (1, 2)"
+            )
+        };
+        idle.execute_batch(&create_migration("a, b")).unwrap();
+        cluster.runtime.block_on(cluster.open_database(name).rewind_to_version(version)).unwrap();
+        other.execute_batch(&create_migration("b, a")).unwrap();
+        assert_eq!(query_value::<i64>(&idle, "SELECT a FROM items"), 1, "{name}");
+    }
+}
