@@ -36,6 +36,7 @@ pub(super) struct RecoveryPlanner {
     /// The failed processes and the destinations for which `assignments` were made.
     planned_log_ids: BTreeSet<LogId>,
     planned_destinations: Vec<ServerId>,
+    live_server_count: usize,
     /// No idle database moves before this time.
     idle_start_time: Instant,
     majority_failure_time: Option<Instant>,
@@ -48,6 +49,7 @@ impl RecoveryPlanner {
             assignments: Vec::new(),
             planned_log_ids: BTreeSet::new(),
             planned_destinations: Vec::new(),
+            live_server_count: 0,
             idle_start_time: Instant::now(),
             majority_failure_time: None,
         }
@@ -161,6 +163,11 @@ impl RecoveryPlanner {
         failed: &[&ServerRecord],
         destination_count: usize,
     ) -> bool {
+        // A server that has registered ends a majority failure before it is a destination.
+        let live_count = placement.state.servers.values().filter(|it| !it.is_down()).count();
+        if live_count > std::mem::replace(&mut self.live_server_count, live_count) {
+            self.idle_start_time = Instant::now() + CLUSTER_START_DELAY;
+        }
         let count_hosted = |server: &&ServerRecord| placement.state.hosted.count(&server.id);
         let is_majority_failure = failed.len() > destination_count
             && failed.iter().map(count_hosted).sum::<usize>() > MAX_UNDELAYED_DATABASE_COUNT;
