@@ -45,7 +45,8 @@ The plan was to write lightweight mock servers. Real ones turned out to be cheap
 ## Runs of `scripts/measure-fleet`
 
 Run 1 had commit 1533b75, and run 2 had 07507a9 with the pacing and the shorter timeouts below. Both had seed 1 and 30 machines. A fault in the script cost run 1
-one of its four generators and its last phase. The runs on one machine used the binary of run 2. The full-size simulations had seed 0; those of the zone loss,
+one of its four generators and its last phase. On one machine, the zone loss had the binary of run 2, and the other faults 077046b.
+The full-size simulations had seed 0; those of the zone loss,
 the deletes, the restart and the 99 lost servers had the code of 7414283, and the others that of 1533b75.
 
 | Finding | Change | Effect |
@@ -54,7 +55,8 @@ the deletes, the restart and the 99 lost servers had the code of 7414283, and th
 | In run 1, the survivors' commit p99 rose 4 to 12 times in the 10 s after the zone loss. Their reads hardly changed. All 1,600 urgent attaches started when the seals finished, each with a listing of every endpoint. | If several servers have failed, 1,250 start per second. The permit is taken after the seal, since attempts that are paced before it would accumulate there. | 0.6 to 0.9 times, from a baseline that was noisier. In absolute terms, the worst second had 73 ms, where run 1 had 170 to 470 ms over all 10 s. |
 | Pacing costs about a second, and run 1 already paused for over 7 s. | The standby's polls no longer add the store's latency to their interval, and a whole zone that has been silent since the takeover gets 0.6 of the timeout. | With pacing, 7.2 s. Not measured alone. |
 | After the power loss, lookups took up to 0.7 s for the 2 s in which 4,000 recoveries started. | The accept loop left the leader's two threads. | Made after run 2, so the cause is a guess and the effect is unmeasured. |
-| In run 2, commit p99 was 1 to 2 s during the deletes and the fill. All 52 logged timeouts were at one of the six object servers. The budget's probe takes the median over random endpoints, so it cannot see that. | The budget also shrinks while the servers' commit p99 is twice its usual value. | Made after run 2. A simulated test shows that it reacts; its effect on machines is unmeasured, and so is why that object server was slow. |
+| In run 2, commit p99 was 1 to 2 s during the deletes and the fill. All 52 logged timeouts were at one of the six object servers. The budget's probe takes the median over random endpoints, so it cannot see that. | The budget also shrinks while the servers' commit p99 is twice its usual value. | Made after run 2. A simulated test shows that it reacts; on one overloaded machine commit p99 was still 0.3 to 1.2 s with it. Why that object server was slow is unknown. |
+| With seed 13, idle databases moved when the servers returned after a power loss. Those that had registered ended the majority failure, but delayed idle moves only once they were destinations. | A registration delays them too. | The run is within its limit of 74 moves, where it had 160. |
 
 An earlier run on 19 machines reported a worst second of 48 ms against 6.4 ms for a survivor's reads. It compared a maximum with a median, from 100 samples a
 second. With 500 samples, the worst second without any failover is 16 to 23 ms.

@@ -30,7 +30,7 @@ pub struct ControllerConfig {
 
     /// Move databases automatically to even out read load, ingest and disk use
     // On a skewed workload it lowers the busiest of three servers from 2.9 to 1.2 times the mean
-    // (`docs/fleet.md`). It is off because it overrides placements that an operator has chosen.
+    // (`workloads/rebalance.toml`). It is off because it overrides placements that an operator has chosen.
     // Turn it on when load shifts between databases. See `journal/rebalancing.md`.
     #[arg(long, value_name = "BOOL", default_value_t = false, action = clap::ArgAction::Set)]
     #[arg(num_args = 0..=1, default_missing_value = "true")]
