@@ -238,6 +238,19 @@ tests:
           - exp_labels: { severity: page, instance: a }
             exp_annotations: { summary: "a cannot trim its journal. Check that it and every server reach the object store." }
 
+  - name: the memory for a store outage fills
+    interval: 1m
+    input_series:
+      - { series: 'pagestore_server_resource_usage{instance="a",resource="log_tail_bytes",class="commit"}', values: "0+10x9" }
+      - { series: 'pagestore_server_resource_capacity{instance="a",resource="log_tail_bytes"}', values: "100x9" }
+    alert_rule_test:
+      - { alertname: PagestoreLogTailGrowing, eval_time: 2m }
+      - alertname: PagestoreLogTailGrowing
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: a, resource: log_tail_bytes }
+            exp_annotations: { summary: "a cannot store its commits in the object store, and will throttle them when its memory is full." }
+
   - name: a log is degraded briefly, and then stays so
     interval: 1m
     input_series:

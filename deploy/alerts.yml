@@ -122,6 +122,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot trim its journal. Check that it and every server reach the object store."
 
+      - alert: PagestoreLogTailGrowing
+        expr: pagestore_server_resource_usage{resource="log_tail_bytes",class="commit"} > ignoring(class) 0.25 * pagestore_server_resource_capacity
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot store its commits in the object store, and will throttle them when its memory is full."
+
       - alert: PagestoreCommitLogDegraded
         expr: pagestore_controller_commit_logs{state="degraded"} > 0
         for: 5m
