@@ -36,6 +36,10 @@ The guess was that a short time slice lets the segment thread preempt pack uploa
 | That of the foreground | 36 to 37% | 22 to 23% | 4.0, 4.7, 6.7 |
 | That of the background, which has a lower priority | 49 to 51% | 5% | 5.1, 4.2, 5.6 |
 
+With `SCHED_FIFO`, set by `chrt` in alternate windows of one run, its wait per wake-up fell from 51 to 70 µs to 2 to 3 µs. That host was too noisy to show the
+effect on p99. It is not enabled: the queue of `FuturesOrdered` spins while a preempted thread is inside an insertion, which a real-time thread would never let finish.
+Pack results must reach the writer in another way first. In the same run, 1.5% of a log server's syncs took more than 1.6 ms, on the disk that it shares with the caches.
+
 ## What remains
 
 At 200,000 commits/s, the six reactors are 72% busy, mostly with cache misses on the state of 20,000 databases and with one wake-up per request.
