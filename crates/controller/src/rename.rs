@@ -29,7 +29,8 @@ impl Leader {
             self.routes.wait_for_route(&id.into(), None).await?.get_live_owner(&record)?.clone();
         self.fleet
             .call_server::<()>(&owner, id, ServerRequest::RaiseNameVersion { name_version })
-            .await?;
+            .await
+            .inspect_err(|_| self.fleet.record_blocked_request(&owner))?;
         self.term.reach_failpoint("rename.before_catalog", id).await?;
 
         let rename = self.catalog.transact(|transaction| {

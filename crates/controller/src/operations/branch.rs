@@ -25,7 +25,8 @@ impl Attempt {
             let (branch_id, server) = (self.record.id, state.get_route(&self.record));
             drop(state);
             let request = ServerRequest::CreateBranch { branch_id, version, server };
-            self.fleet.call_server(&owner, parent_id, request).await
+            let result = self.fleet.call_server(&owner, parent_id, request).await;
+            result.inspect_err(|_| self.fleet.record_blocked_request(&owner))
         };
         self.run_creation(creation, None).await
     }

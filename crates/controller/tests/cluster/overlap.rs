@@ -9,6 +9,7 @@ use pagestore_types::{ErrorCode, ServerAddress};
 use tokio::time::{sleep, timeout};
 
 use crate::{
+    branches::read_value,
     databases::{MOVE_FAILPOINTS, request_move},
     harness::*,
 };
@@ -224,4 +225,82 @@ async fn a_retried_delete_goes_to_the_owner_that_the_manifest_names() {
     failpoint.release();
     sleep(Duration::from_secs(5)).await;
     cluster.assert_deleted(info.id).await;
+}
+
+/// Checks that `counter` is deleted, and that an undelete restores each of its `commit_count` commits.
+async fn assert_recoverable(cluster: &Cluster, mut counter: Counter, commit_count: u64) {
+    assert_eq!(get_error_code(counter.increment().await), Some(ErrorCode::DatabaseNotFound));
+    cluster.wait_until_settled().await;
+    let info = cluster.client.undelete_database(parse_name("orders"), None, None).await.unwrap();
+    let database = cluster.client.open_database_from_info(info);
+    assert_eq!(database.get_status().await.unwrap().durable_lsn.0, commit_count);
+    assert_eq!(read_value(&database, commit_count).await, commit_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recoverable_delete_cancels_a_move_at_every_step() {
+    for step in MOVE_FAILPOINTS {
+        let cluster = Cluster::start(2).await;
+        let counter = cluster.create_counter("orders", 0).await;
+        let failpoint = cluster.pause_at(step, None);
+        let delete = async {
+            failpoint.wait_until_reached().await;
+            cluster.client.delete_database(counter.id).await.unwrap();
+        };
+        let (result, ()) =
+            join!(cluster.client.move_database(counter.id, get_server_id(1)), delete);
+        assert_eq!(get_error_code(result), Some(ErrorCode::DatabaseNotFound), "{step}");
+        assert_recoverable(&cluster, counter, 1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recoverable_delete_resumes_after_a_crash_at_every_step() {
+    for step in ["delete.before_tombstone", "delete.before_catalog"] {
+        let mut cluster = Cluster::start(2).await;
+        let counter = cluster.create_counter("orders", 0).await;
+        let failpoint = cluster.pause_at(step, None);
+        let request = ControllerRequest::DeleteDatabase { database: counter.id.into(), mode: None };
+        cluster.run_until_failpoint(request, &failpoint).await;
+        cluster.restart_controller().await;
+        cluster.wait_until_settled().await;
+        assert_recoverable(&cluster, counter, 1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreachable_owner_with_traffic_blocks_no_recoverable_delete_branch_or_rename() {
+    let mut error_codes = Vec::new();
+    for operation in ["delete", "branch", "rename"] {
+        let cluster = Cluster::start(2).await;
+        let counter = cluster.create_counter("orders", 0).await;
+        let mut busy_counter = cluster.create_counter("busy", 0).await;
+        let send_commits = async {
+            loop {
+                busy_counter.verify().await;
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let run_operation = async {
+            sleep(Duration::from_secs(3)).await;
+            cluster.network.partition_hosts("server-0", CONTROLLER);
+            sleep(Duration::from_secs(10)).await;
+            cluster.assert_served_by(&counter, 0).await;
+            let (client, name) = (&cluster.client, parse_name("other"));
+            match operation {
+                "delete" => client.delete_database(counter.id).await.map(drop),
+                "branch" => client.create_branch(counter.id, name, None).await.map(drop),
+                _ => client.rename_database(counter.id, name).await.map(drop),
+            }
+        };
+        let result = tokio::select! {
+            result = run_operation => result,
+            result = send_commits => result,
+        };
+        if operation == "delete" && result.is_ok() {
+            assert_recoverable(&cluster, counter, 1).await;
+        }
+        error_codes.push(get_error_code(result));
+    }
+    assert_eq!(error_codes, [None; 3]);
 }
