@@ -9,6 +9,9 @@ killed together must count as a majority before the first of them is failed over
 With the store at 30 ms and no CPU cost, one survivor then serves 2,000 databases with traffic after 1.5 s and all 20,000 after 8.3 s. That run also had no
 rate limit on the idle ones; the two changes were not measured separately.
 
+With real processes (077046b), the 20,000 took 12.8 s. An attach took 0.24 s and 1,750 ended per second, so only about 420 of the 768 pending recoveries were at the
+server, and the rest waited for the catalog. The limit is now 1,280, which gives 6.2 s in simulation and was not run with processes.
+
 ## A slow server
 
 | Option | Verdict |

@@ -46,7 +46,8 @@ impl Class {
             Self::UrgentRecovery => (4096, 2048),
             Self::Create | Self::Delete | Self::RequestedMove => (512, 256),
             Self::Shutdown => (1024, 384),
-            Self::IdleRecovery => (1024, 768),
+            // Nearly half of them are waiting for the catalog at any time, and not for their server.
+            Self::IdleRecovery => (1280, 1280),
             Self::Drain | Self::Refill => (1024, 64),
         };
         Limits { fleet_count, server_count }

@@ -16,7 +16,7 @@ use crate::harness::*;
 const FAULT_DURATION: Duration = Duration::from_secs(40);
 /// A commit and a read take two requests to the store at most.
 const MAX_UNPAUSED_DURATION: Duration = Duration::from_millis(150);
-/// The sum of the controller's fleet-wide limits for the moves that it plans.
+/// Below the sum of the controller's fleet-wide limits for the moves that it plans.
 const MAX_PLANNED_MOVE_COUNT: usize = 8192;
 
 fn fail_log_requests(simulation: &Simulation) -> InterceptionHandle {
