@@ -99,10 +99,13 @@ impl Connection {
             *hint = self.principal.get_oldest_lsn().max(*hint);
         }
         let arrival_time = self.turn.start_time;
-        // A lookup that misses costs several times as much as a refusal.
-        if let Some(summary) = self.summarize_queues(request.database_id)
-            && self.shedder.refuses_new_read(summary, arrival_time)
-        {
+        // A lookup that misses costs several times as much as a refusal. But while fetches wait for the
+        // disk, the reactor has time for it, and a read of cached pages is no part of the excess.
+        let summary = match self.reads.is_window_full {
+            true => QueueSummary::from_queues(request.database_id, [&self.lookups.queue]),
+            false => self.summarize_queues(request.database_id),
+        };
+        if summary.is_some_and(|summary| self.shedder.refuses_new_read(summary, arrival_time)) {
             self.refuse_excess_read(request_id);
             return Ok(());
         }
@@ -231,6 +234,10 @@ impl Connection {
             && self.reserve_fetch_window(read.request.database_id, read.get_response_bytes())
         {
             self.start_fetch(read);
+        } else if QueueSummary::from_queues(read.request.database_id, [&self.reads.queue])
+            .is_some_and(|summary| self.shedder.refuses_new_read(summary, self.turn.start_time))
+        {
+            self.refuse_excess_read(read.request_id);
         } else if self.buffer_account.try_reserve(self.reads.queue.get_retained_bytes()) {
             self.reads.queue.push_read(read);
         } else {
