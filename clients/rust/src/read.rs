@@ -101,7 +101,7 @@ impl Database {
             deadline_ms: None,
         };
         let mut retry = Retry::new(timeout, request_timeout);
-        retry.uses_budget = self.uses_retry_budget;
+        (retry.uses_budget, retry.is_read) = (self.uses_retry_budget, true);
         let slot =
             match retry.uses_budget.then(|| self.get_read_window().acquire_slot()).transpose() {
                 Ok(slot) => slot,

@@ -11,8 +11,8 @@ use std::{
 use pagestore_platform::Environment;
 use pagestore_types::ApiError;
 use tokio::{
-    sync::OwnedSemaphorePermit,
-    time::{Instant, timeout_at},
+    sync::{Mutex, Semaphore},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::config::MAX_TIMEOUT;
@@ -67,6 +67,46 @@ impl RetryBudget {
     }
 }
 
+/// Ties the retries of throttled reads to the database's successes, however many reads are waiting.
+///
+/// A backlog thus costs an overloaded server at most one refusal per read that it serves. Once the
+/// server has room, the retries double with each round trip.
+pub(crate) struct RetryPacer {
+    tokens: Semaphore,
+    /// Held by the one read that is retried even without a token.
+    probe_lock: Mutex<()>,
+}
+
+impl RetryPacer {
+    /// A success at the first attempt earns one token.
+    const TOKENS_PER_RETRY: usize = 4;
+    const MAX_TOKEN_COUNT: usize = 64 * Self::TOKENS_PER_RETRY;
+    const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+
+    pub fn new() -> Self {
+        Self { tokens: Semaphore::new(Self::MAX_TOKEN_COUNT), probe_lock: Mutex::new(()) }
+    }
+
+    #[inline]
+    pub fn record_success(&self, was_retried: bool) {
+        if self.tokens.available_permits() < Self::MAX_TOKEN_COUNT {
+            self.tokens.add_permits(if was_retried { 2 * Self::TOKENS_PER_RETRY } else { 1 });
+        }
+    }
+
+    pub async fn wait_for_token(&self) {
+        let wait_for_probe = async {
+            let _probe = self.probe_lock.lock().await;
+            sleep(Self::PROBE_INTERVAL).await;
+        };
+        tokio::select! {
+            biased;
+            Ok(tokens) = self.tokens.acquire_many(Self::TOKENS_PER_RETRY as u32) => tokens.forget(),
+            () = wait_for_probe => {}
+        }
+    }
+}
+
 /// The deadline of one call, and its failures so far.
 pub(crate) struct Retry {
     pub start_time: Instant,
@@ -78,8 +118,8 @@ pub(crate) struct Retry {
     pub failure_count: u32,
     /// Whether the [`RetryBudget`] can end the call.
     pub uses_budget: bool,
-    /// Held from the first retry after `throttled` until the call ends.
-    pub throttling_permit: Option<OwnedSemaphorePermit>,
+    /// Whether the [`RetryPacer`] delays the call.
+    pub is_read: bool,
 }
 
 impl Retry {
@@ -95,7 +135,7 @@ impl Retry {
             throttling_start: None,
             failure_count: 0,
             uses_budget: false,
-            throttling_permit: None,
+            is_read: false,
         }
     }
 

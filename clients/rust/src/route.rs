@@ -31,7 +31,7 @@ use tokio::{
 use crate::{
     endpoint_pool::EndpointPool,
     known_databases::KnownDatabases,
-    retry::{Retry, RetryBudget, generate_retry_delay, measure_outage},
+    retry::{Retry, RetryBudget, RetryPacer, generate_retry_delay, measure_outage},
 };
 
 /// Later hints are followed after a delay, because two servers name each other during a move.
@@ -47,11 +47,6 @@ const CONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// For this long after a failure, `throttled` is taken to result from the backlog of the failure and
 /// from cold caches. Both pass, so the retry budget does not apply.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(10);
-/// This many throttled calls of a database retry at once, and each of the others starts when one of
-/// them ends. Retries thus cost an overloaded server little, and drain as fast as it recovers.
-const MAX_THROTTLED_RETRY_COUNT: usize = 64;
-/// A call retries without a permit after this long, since the holders may be long waits.
-const RETRY_PERMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Counts retry rounds and changes of the server.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,7 +84,7 @@ pub(crate) struct Route {
     /// Whether a request has failed since the last success.
     is_failing: AtomicBool,
     retry_budget: RetryBudget,
-    retry_permits: Arc<tokio::sync::Semaphore>,
+    retry_pacer: RetryPacer,
     round_leader: tokio::sync::Mutex<()>,
     /// Signals a new server or a `lookup_refusal`.
     change_signal: Notify,
@@ -126,7 +121,7 @@ impl Route {
             state: Mutex::new(state),
             is_failing: AtomicBool::new(false),
             retry_budget: RetryBudget::default(),
-            retry_permits: Arc::new(tokio::sync::Semaphore::new(MAX_THROTTLED_RETRY_COUNT)),
+            retry_pacer: RetryPacer::new(),
             round_leader: tokio::sync::Mutex::new(()),
             change_signal: Notify::new(),
         }
@@ -167,6 +162,7 @@ impl Route {
                 Ok(response) => {
                     self.record_success();
                     self.retry_budget.record_success();
+                    self.retry_pacer.record_success(retry.failure_count > 0);
                     return Ok(response);
                 }
                 Err(error) => Box::pin(self.prepare_retry(round, error, retry)).await?,
@@ -271,7 +267,6 @@ impl Route {
             failure_start = retry.record_throttling();
         }
         let may_redirect_at_once = retry.failure_count <= MAX_IMMEDIATE_REDIRECTS;
-        let mut permit = retry.throttling_permit.take();
         let step = async {
             match error.code {
                 ErrorCode::Unavailable => {
@@ -279,12 +274,8 @@ impl Route {
                 }
                 ErrorCode::Throttled => {
                     sleep(self.generate_delay(failure_start, &error)).await;
-                    if permit.is_none() {
-                        let acquire = self.retry_permits.clone().acquire_owned();
-                        permit = tokio::time::timeout(RETRY_PERMIT_TIMEOUT, acquire)
-                            .await
-                            .ok()
-                            .and_then(Result::ok);
+                    if retry.is_read {
+                        self.retry_pacer.wait_for_token().await;
                     }
                     Ok(())
                 }
@@ -296,10 +287,7 @@ impl Route {
                 _ => Err(error.clone()),
             }
         };
-        let result =
-            if error.is_retryable() { retry.run_step(step, &error).await } else { step.await };
-        retry.throttling_permit = permit;
-        result
+        if error.is_retryable() { retry.run_step(step, &error).await } else { step.await }
     }
 
     fn is_catching_up(&self) -> bool {

@@ -98,10 +98,11 @@ async fn backlog_of_throttled_reads_retries_little_and_drains_at_once() {
     let database = cluster.open_database().await.with_retry_budget(false);
     cluster.lock_model().throttled_read_count = usize::MAX;
     let reads = offer_reads(&database, 1, 1000).await;
+    sleep(Duration::from_secs(10)).await;
     let request_count = cluster.lock_model().get_request_count("server-a");
-    assert!(request_count < 4000, "{request_count}");
+    assert!(request_count < 2000, "{request_count}");
     cluster.lock_model().throttled_read_count = 0;
-    expect_successes(reads, 1300).await;
+    expect_successes(reads, 11_500).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -86,8 +86,8 @@ impl Connection {
         }
         // A cached read says nothing about the queue for the disk.
         if !self.reads.is_window_full {
- self.record_service(&read);
-}
+            self.record_service(&read);
+        }
         self.send_pages(&read, &pages);
         self.turn.response_cost_bytes += read.get_response_bytes();
         self.metrics.cached_read_latency.record(read.arrival_time.elapsed(), 1);

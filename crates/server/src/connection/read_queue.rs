@@ -19,7 +19,10 @@ pub(super) struct QueueSummary {
 impl QueueSummary {
     /// Returns `None` if none of `queues` has a read of `database_id`.
     #[inline]
-    pub fn from_queues<const N: usize>(database_id: DatabaseId, queues: [&ReadQueue; N]) -> Option<Self> {
+    pub fn from_queues<const N: usize>(
+        database_id: DatabaseId,
+        queues: [&ReadQueue; N],
+    ) -> Option<Self> {
         let queues = queues.map(|queue| queue.queues.get(&database_id));
         let queues = queues.iter().flatten();
         let oldest_entry_time = queues.clone().map(|reads| reads[0].queue_entry_time).min()?;
