@@ -1,6 +1,12 @@
 //! The threads of a server process.
 
-use std::{io, num::NonZeroUsize, sync::Arc, thread, time::Duration};
+use std::{
+    io,
+    num::NonZeroUsize,
+    sync::{Arc, atomic::AtomicUsize},
+    thread,
+    time::Duration,
+};
 
 use tokio::runtime::{Builder, Handle};
 
@@ -58,7 +64,7 @@ fn count_usable_cpus() -> usize {
 pub struct Runtimes {
     reactors: Reactors,
     log_runtime: Handle,
-    reserve_reactor_count: usize,
+    primary_reactor_count: Option<Arc<AtomicUsize>>,
     service_cpus: Vec<usize>,
     /// Of the foreground and the background executor.
     pools: [Arc<WorkerPool>; 2],
@@ -79,7 +85,7 @@ impl Runtimes {
         let reactors = Reactors::start(config.reactor_count, select_cpu)?;
 
         let [foreground_cpus, background_cpus] = match &plan {
-            Some(plan) => plan.select_pool_cpus(&[], false),
+            Some(plan) => plan.select_pool_cpus(plan.count_exclusive_cpus()),
             None => [cpus.clone(), cpus.clone()],
         };
         let foreground = PoolConfig {
@@ -99,26 +105,29 @@ impl Runtimes {
         let pools =
             [start_pool(foreground, foreground_cpus)?, start_pool(background, background_cpus)?];
 
-        let (mut reserve_reactor_count, mut service_cpus) = (0, cpus);
+        let (mut primary_reactor_count, mut service_cpus) = (None, cpus);
         if let Some(plan) = plan {
             service_cpus.drain(..plan.count_exclusive_cpus());
-            reserve_reactor_count =
-                config.reactor_count.saturating_sub(plan.count_exclusive_cpus());
-            pools[0]
-                .get_runtime()
-                .spawn(plan.lend_idle_cpus(reactors.get_runtimes().to_vec(), pools.clone()));
+            let primary_count = primary_reactor_count
+                .insert(Arc::new(AtomicUsize::new(plan.count_exclusive_cpus())))
+                .clone();
+            pools[0].get_runtime().spawn(plan.lend_idle_cpus(
+                reactors.get_runtimes().to_vec(),
+                pools.clone(),
+                primary_count,
+            ));
         }
         let log_cpus = service_cpus.clone();
         let log_runtime = reactors.start_companion("log", move || {
             set_affinity(None, &log_cpus);
             shorten_time_slice();
         })?;
-        Ok(Self { reactors, log_runtime, reserve_reactor_count, service_cpus, pools })
+        Ok(Self { reactors, log_runtime, primary_reactor_count, service_cpus, pools })
     }
 
-    /// Returns how many of the last reactors share their CPU with the executors.
-    pub fn get_reserve_reactor_count(&self) -> usize {
-        self.reserve_reactor_count
+    /// Returns the changing number of first reactors that have their CPUs to themselves, if threads are pinned.
+    pub fn get_primary_reactor_count(&self) -> Option<Arc<AtomicUsize>> {
+        self.primary_reactor_count.clone()
     }
 
     /// Returns the CPUs that no reactor has to itself.

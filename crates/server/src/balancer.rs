@@ -11,7 +11,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -109,20 +109,29 @@ impl ConnectionLoad {
     }
 }
 
-/// Issues migration orders. The reactors beyond `primary_runtimes` are a reserve, and share their
+pub(crate) fn count_primary_reactors(
+    limit: &Option<Arc<AtomicUsize>>,
+    reactor_count: usize,
+) -> usize {
+    limit.as_ref().map_or(reactor_count, |limit| limit.load(Relaxed).min(reactor_count))
+}
+
+/// Issues migration orders. The reactors beyond `primary_limit` are a reserve, and share their
 /// CPUs with `executors`. It never returns.
 pub(crate) async fn balance_reactors(
     reactors: Vec<Arc<ReactorLoad>>,
-    primary_runtimes: Vec<Handle>,
+    runtimes: Vec<Handle>,
+    primary_limit: Option<Arc<AtomicUsize>>,
     executors: [Executor; 2],
     threshold: f64,
 ) {
-    let primary_count = primary_runtimes.len();
-    let reserve_count = (reactors.len() - primary_count).max(1);
-    // Unlike a load, this includes work outside turns, such as submitting disk reads.
-    let sum_primary_times = || primary_runtimes.iter().map(get_runtime_busy_time).sum::<Duration>();
     let sum_pool_times = || executors.iter().map(Executor::get_busy_time).sum::<Duration>();
     loop {
+        let primary_count = count_primary_reactors(&primary_limit, reactors.len());
+        let reserve_count = (reactors.len() - primary_count).max(1);
+        // Unlike a load, this includes work outside turns, such as submitting disk reads.
+        let sum_primary_times =
+            || runtimes[..primary_count].iter().map(get_runtime_busy_time).sum::<Duration>();
         let start_time = Instant::now();
         let (primary_time, pool_time) = (sum_primary_times(), sum_pool_times());
         sleep(BALANCE_INTERVAL).await;
@@ -143,7 +152,9 @@ pub(crate) async fn balance_reactors(
 /// fraction of the others, `demand`, is close to saturation and commits and flushes, which use
 /// `pool_demand` of the reserve's CPUs, leave room. Unused ones are left out.
 fn add_reserve_penalty(loads: &mut Vec<f64>, primary_count: usize, demand: f64, pool_demand: f64) {
-    let penalty = ((SATURATION_LOAD - demand) * 12.0).max(2.5 * pool_demand).clamp(0.0, 1.0);
+    let penalty = ((SATURATION_LOAD - demand) * 12.0)
+        .max(pool_demand + 4.0 * pool_demand * pool_demand)
+        .clamp(0.0, 1.0);
     if penalty >= demand.min(1.0) && loads[primary_count..].iter().all(|&load| load == 0.0) {
         loads.truncate(primary_count);
     }

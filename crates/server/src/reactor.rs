@@ -63,11 +63,11 @@ pub(crate) fn start_reactors(
         });
     }
     if let Some(threshold) = settings.balance_threshold {
-        let primary_count = runtimes.len() - settings.reserve_reactor_count;
         let loads = reactors.iter().map(|reactor| reactor.load.clone()).collect();
         tasks.spawn(balance_reactors(
             loads,
-            runtimes[..primary_count].to_vec(),
+            runtimes.to_vec(),
+            settings.primary_reactor_count.clone(),
             executors,
             threshold,
         ));

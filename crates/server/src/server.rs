@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ServerError, ServerServices, ServerSettings, StorageResources,
+    balancer::count_primary_reactors,
     connection::serve_connection,
     descriptors::lend_unused_descriptors,
     failpoint_control::FailpointControl,
@@ -74,7 +75,8 @@ impl Server {
         let executors = [storage.foreground.clone(), storage.background.clone()];
         let location = Arc::new(LocationCheck::new(&settings, storage.bucket.clone()));
         let disk_time = storage.disk.get_resource();
-        let primary_reactor_count = reactors.len() - settings.reserve_reactor_count;
+        let primary_reactor_count =
+            count_primary_reactors(&settings.primary_reactor_count, reactors.len());
         let advertised = settings.advertise_address.clone();
         let address = ServerAddress {
             id: settings.id.clone(),

@@ -1,6 +1,9 @@
 //! The inputs of [`Server::start`](crate::Server::start).
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
 
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::LogConfig;
@@ -52,8 +55,8 @@ pub struct ServerSettings {
     /// The difference between two reactors, as a fraction of a CPU, from which connections move to
     /// the less busy one. `None` disables that; `run` enables it by default.
     pub balance_threshold: Option<f64>,
-    /// The last so many reactors share their CPUs, and get connections only under overload.
-    pub reserve_reactor_count: usize,
+    /// The reactors beyond this changing number share their CPUs, and get connections only under overload.
+    pub primary_reactor_count: Option<Arc<AtomicUsize>>,
     /// Whether an administrator may arm failpoints through control messages.
     pub enable_failpoints: bool,
     pub storage: StorageConfig,
@@ -80,7 +83,7 @@ impl ServerSettings {
             read_queue_timeout: READ_QUEUE_TIMEOUT,
             busy_poll: DEFAULT_BUSY_POLL,
             balance_threshold: None,
-            reserve_reactor_count: 0,
+            primary_reactor_count: None,
             enable_failpoints: false,
             log: LogConfig {
                 // A commit takes slightly more memory in the tail than in its layer.

@@ -108,7 +108,7 @@ async fn start_server(
     let mut settings = config.resolve_settings(&*environment.network, descriptor_limit)?;
     settings.store_location = Some(config.bucket.describe_location());
     if settings.balance_threshold.is_some() {
-        settings.reserve_reactor_count = runtimes.get_reserve_reactor_count();
+        settings.primary_reactor_count = runtimes.get_primary_reactor_count();
     }
     let memory_bytes = config.resolve_memory_limit()?;
     let listener = open_listener(config, &*environment.network).await?;
