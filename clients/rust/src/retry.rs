@@ -81,7 +81,7 @@ impl RetryPacer {
     /// A success at the first attempt earns one token.
     const TOKENS_PER_RETRY: usize = 4;
     const MAX_TOKEN_COUNT: usize = 64 * Self::TOKENS_PER_RETRY;
-    const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+    const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
     pub fn new() -> Self {
         Self { tokens: Semaphore::new(Self::MAX_TOKEN_COUNT), probe_lock: Mutex::new(()) }
@@ -94,10 +94,11 @@ impl RetryPacer {
         }
     }
 
-    pub async fn wait_for_token(&self) {
+    pub async fn wait_for_token(&self, refusal: &ApiError) {
+        let requested_delay = Duration::from_millis(refusal.retry_after_ms.unwrap_or(0).into());
         let wait_for_probe = async {
             let _probe = self.probe_lock.lock().await;
-            sleep(Self::PROBE_INTERVAL).await;
+            sleep(requested_delay.clamp(MIN_RETRY_DELAY, Self::MAX_PROBE_INTERVAL)).await;
         };
         tokio::select! {
             biased;

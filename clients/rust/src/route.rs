@@ -275,7 +275,7 @@ impl Route {
                 ErrorCode::Throttled => {
                     sleep(self.generate_delay(failure_start, &error)).await;
                     if retry.is_read {
-                        self.retry_pacer.wait_for_token().await;
+                        self.retry_pacer.wait_for_token(&error).await;
                     }
                     Ok(())
                 }

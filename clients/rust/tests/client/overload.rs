@@ -98,11 +98,10 @@ async fn backlog_of_throttled_reads_retries_little_and_drains_at_once() {
     let database = cluster.open_database().await.with_retry_budget(false);
     cluster.lock_model().throttled_read_count = usize::MAX;
     let reads = offer_reads(&database, 1, 1000).await;
-    sleep(Duration::from_secs(10)).await;
     let request_count = cluster.lock_model().get_request_count("server-a");
-    assert!(request_count < 2000, "{request_count}");
+    assert!(request_count < 4000, "{request_count}");
     cluster.lock_model().throttled_read_count = 0;
-    expect_successes(reads, 11_500).await;
+    expect_successes(reads, 1300).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -152,4 +151,16 @@ async fn excess_of_an_overload_is_refused_without_being_sent() {
     cluster.lock_model().throttled_read_count = 0;
     sleep(Duration::from_millis(250)).await;
     expect_successes(offer_reads(&database, 20, 10).await, 100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_do_not_grow_with_the_backlog() {
+    let cluster = MockCluster::start(1).await;
+    let database = cluster.open_database().await.with_retry_budget(false);
+    cluster.lock_model().throttled_read_count = usize::MAX;
+    offer_reads(&database, 5, 2000).await;
+    let earlier_count = cluster.lock_model().get_request_count("server-a");
+    sleep(Duration::from_secs(3)).await;
+    let retry_count = cluster.lock_model().get_request_count("server-a") - earlier_count;
+    assert!(retry_count < 3100, "10,000 reads had {retry_count} retries in 3 s");
 }

@@ -14,7 +14,7 @@ async fn read_for(counters: &[Counter], duration: Duration) {
     let end_time = Instant::now() + duration;
     let read = async |counter: &Counter| {
         while Instant::now() < end_time {
-            counter.database.read_pages(&[0; 60], Lsn(1)).await.unwrap();
+            counter.database.with_retry_budget(false).read_pages(&[0; 60], Lsn(1)).await.unwrap();
             sleep(Duration::from_millis(100)).await;
         }
     };
@@ -51,4 +51,37 @@ async fn load_evens_out_except_while_paused_and_for_pinned_databases() {
     }
     let metrics = cluster.get_controller(CONTROLLER).encode_metrics();
     assert!(metrics.contains(r#"operation_duration_seconds_count{kind="rebalance"} 2"#));
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_that_stays_saturated_loses_databases_although_its_load_is_average() {
+    let mut cluster = Cluster::new();
+    cluster.is_rebalance_enabled = true;
+    cluster.start_server_with(1, |options| options.settings.wait_memory_bytes = 32 << 10);
+    let cluster = cluster.start_nodes(1).await;
+    let mut counters = Vec::new();
+    for index in 0..16 {
+        counters.push(cluster.create_counter(&format!("database-{index}"), index % 2).await);
+    }
+    let pin = DatabaseUpdate { is_pinned: Some(true), ..DatabaseUpdate::default() };
+    cluster.client.update_database(counters[1].id, pin).await.unwrap();
+    let heavy = &counters[1].database;
+    let wait_repeatedly = async |_| {
+        loop {
+            let _ = heavy.read_changes(Lsn(1), Duration::from_secs(5)).await;
+        }
+    };
+    let check_placement = async {
+        read_for(&counters, Duration::from_secs(25)).await;
+        let shortage = heavy.describe().await.unwrap().server_shortages.remove(0);
+        assert_eq!(shortage.heaviest_databases, [heavy.get_id()]);
+        assert_eq!(cluster.list_database_counts().await, [8, 8]);
+        read_for(&counters, Duration::from_secs(15)).await;
+        assert!(cluster.list_database_counts().await[1] < 8);
+    };
+    tokio::select! {
+        biased;
+        () = check_placement => {}
+        _ = join_all((0..100).map(wait_repeatedly)) => {}
+    }
 }

@@ -206,3 +206,24 @@ async fn waiting_reads_get_a_share_of_bounded_memory() {
     sleep(Duration::from_secs(1)).await;
     assert_eq!(node.get_metric(USAGE).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn cached_reads_are_served_while_the_uncached_ones_of_their_database_are_refused() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let id = node.create_database(128).await;
+    let mut client = node.connect().await;
+    for request in [ServerRequest::Flush, ServerRequest::Evict] {
+        client.call(create_control(id, request)).await.unwrap();
+    }
+    let mut request = create_commit_request(id, 2, 1);
+    request.commit.page_count = 128;
+    client.call(Request::Commit(request)).await.unwrap();
+    let _failpoint = node.pause_at("read.after_map_load", id);
+    let mut request_ids = Vec::new();
+    for _ in 0..100 {
+        request_ids.push(client.send(create_read(id, 2, 1..128)).await);
+        assert_pages(client.call(create_read(id, 2, [0])).await, 2, [0]);
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert_error(client.receive(request_ids[99]).await, Throttled, "overloaded");
+}
