@@ -57,7 +57,7 @@ async fn load_evens_out_except_while_paused_and_for_pinned_databases() {
 async fn server_that_stays_saturated_loses_databases_although_its_load_is_average() {
     let mut cluster = Cluster::new();
     cluster.is_rebalance_enabled = true;
-    cluster.start_server_with(1, |options| options.settings.wait_memory_bytes = 32 << 10);
+    cluster.start_server_with(1, |options| options.settings.wait_memory_bytes = 512 << 10);
     let cluster = cluster.start_nodes(1).await;
     let mut counters = Vec::new();
     for index in 0..16 {
@@ -82,6 +82,6 @@ async fn server_that_stays_saturated_loses_databases_although_its_load_is_averag
     tokio::select! {
         biased;
         () = check_placement => {}
-        _ = join_all((0..100).map(wait_repeatedly)) => {}
+        _ = join_all((0..500).map(wait_repeatedly)) => {}
     }
 }

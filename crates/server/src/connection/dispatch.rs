@@ -7,7 +7,9 @@ use pagestore_protocol::{Frame, Permission, Principal, Request, RequestId, Respo
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_types::{ApiError, DatabaseId};
 
-use super::{Connection, Event, OTHER_REQUEST_COST_BYTES, READ_REQUEST_COST_BYTES};
+use super::{
+    Connection, Event, OTHER_REQUEST_COST_BYTES, READ_REQUEST_COST_BYTES, RECORD_COST_FACTOR,
+};
 use crate::{
     control::{create_query, start_administrative_operation},
     state::{ATTACH_TIMEOUT, ServerState},
@@ -26,8 +28,7 @@ impl Connection {
             Ok(Request::Server { .. }) => {
                 CONTROL_REQUEST_COST_BYTES + JSON_COST_FACTOR * frame.payload.len()
             }
-            // Records are received, copied and validated.
-            _ => OTHER_REQUEST_COST_BYTES + 2 * frame.payload.len(),
+            _ => OTHER_REQUEST_COST_BYTES + RECORD_COST_FACTOR * frame.payload.len(),
         };
         let result = request.and_then(|request| {
             self.principal

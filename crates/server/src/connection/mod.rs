@@ -74,6 +74,8 @@ const MAX_READ_BYTES: usize = 64 << 10;
 /// The cost of queuing or refusing a read, and of starting any other request, in the unit of a quantum.
 const READ_REQUEST_COST_BYTES: usize = 512;
 const OTHER_REQUEST_COST_BYTES: usize = 1024;
+/// Receiving and validating a byte of records takes this many times as long as sending one of a page.
+const RECORD_COST_FACTOR: usize = 4;
 /// The cost of advancing the fetch of one page: starting its I/O, or decoding what has arrived.
 const PAGE_POLL_COST_BYTES: usize = 8 << 10;
 

@@ -18,7 +18,7 @@ use pagestore_types::{ApiError, Commit, DatabaseId, Lsn, WriterEpoch, WriterToke
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Connection, Event};
+use super::{Connection, Event, INPUT_QUANTUM_BYTES, OTHER_REQUEST_COST_BYTES, RECORD_COST_FACTOR};
 use crate::state::{ATTACH_TIMEOUT, ServerState, check_revocation};
 
 /// A larger commit is validated on the foreground runtime, so that it does not stall a reactor.
@@ -207,12 +207,28 @@ impl Connection {
             self.writes.queued_write_count -= 1;
             if let Some(error) = &attach_error {
                 self.finish_admission(write.header, Admission::AttachFailed(error.clone()));
-            } else if let Some(admission) = self.admit_write(write) {
+            } else if let Some(admission) = self.admit_queued_write(write) {
                 self.pending.push(admission);
                 self.writes.queues.insert(header.database_id, queue);
                 return;
             }
         }
+    }
+
+    /// Like [`Self::admit_write`], but leaves the rest of a long queue to later turns.
+    fn admit_queued_write(&mut self, write: Write) -> Option<BoxFuture<'static, Event>> {
+        self.turn.input_cost_bytes += OTHER_REQUEST_COST_BYTES
+            + RECORD_COST_FACTOR * write.header.record_bytes.min(MAX_INLINE_COMMIT_BYTES);
+        if self.turn.input_cost_bytes < INPUT_QUANTUM_BYTES {
+            return self.admit_write(write);
+        }
+        let (server, principal) = (self.server.clone(), self.principal);
+        let Write { header, operation } = write;
+        Some(Box::pin(async move {
+            tokio::task::yield_now().await;
+            let admission = wait_for_admission(server, principal, None, header, operation).await;
+            Event::Write(WriteEvent::Admitted(header, admission))
+        }))
     }
 
     fn finish_admission(&mut self, header: WriteHeader, admission: Admission) {

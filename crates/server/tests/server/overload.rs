@@ -51,7 +51,7 @@ async fn excess_reads_are_refused_promptly_and_delay_no_other_database_of_the_co
     let light_request = client.send(create_read(light_id, 1, [0])).await;
     let count_page_reads =
         |id| node.server.get_engine().get_attachment(id).unwrap().get_load().read_count;
-    sleep_until(start_time + Duration::from_millis(20)).await;
+    sleep_until(start_time + Duration::from_millis(4)).await;
     assert_eq!(count_page_reads(light_id), 1);
     sleep_until(start_time + Duration::from_millis(100)).await;
     let final_read_count = count_page_reads(heavy_id);
@@ -225,5 +225,5 @@ async fn cached_reads_are_served_while_the_uncached_ones_of_their_database_are_r
         assert_pages(client.call(create_read(id, 2, [0])).await, 2, [0]);
         sleep(Duration::from_millis(10)).await;
     }
-    assert_error(client.receive(request_ids[99]).await, Throttled, "overloaded");
+    assert_error(client.receive(request_ids[50]).await, Throttled, "overloaded");
 }
