@@ -27,3 +27,28 @@ The queue of an overloaded connection used to be in its socket, where a request 
 
 One timeout of 50 ms seemed right for all resources. A fault run then had 48 concurrent cold reads refused by an idle server, because a store request
 takes about that long. That resource now lets a burst of up to 1,024 requests wait.
+
+## Overload, measured
+
+The first design passed its simulated tests and failed `workloads/capacity/overload-*.toml`. Each figure below is from one run, shortened to about 20 s, on 2 CPUs.
+The host was noisy in the first three rows, with an idle read p99 of 3 to 4 ms. Goodput is the reads within 100 ms, relative to the peak.
+
+| Reads | Goodput at 80,000/s and 400,000/s | Refusal p99, ms |
+|---|---|---|
+| As it was | 43%, 15% | 617, 731 |
+| Fair queuing of all turns under contention; overload detected by queue growth; a length limit; encoded refusals | 80%, 36% | 65, 93 |
+| A read window in the client; no new fetches while earlier ones are unpolled; turns charged by counted work | 97%, 69% | 70, 107 |
+| A quieter host, a faster read path and pinned threads | 97%, 164% | 75, 25 |
+
+- A connection that a disk completion woke had no backlog, so 64 heavy ones bypassed the queue.
+- Letting every overload pass as a burst for 500 ms makes a p99 of 100 ms impossible. A burst stops growing, and an overload does not.
+- Cheap refusals were not enough. About 30% of the profile was the kernel freeing one packet per request, which only the client can avoid.
+- Charging a turn its duration was a mistake. A commit wakes a thread that preempts the reactor, so a light database looked heavy, and had a p99 of 30 ms.
+- Refusing all new reads of an overloaded database was another: with the disk as the limit, it also refused the cache hits. And a client retried each read of its
+  backlog every 2 s, so a lasting overload of 1.2 times produced about as many refusals as reads.
+
+For commits, thread priorities and slices of 100 to 300 µs were tried on a running server. The others' read p99 stayed between 4 and 30 ms. A scheduler trace showed both reactors
+and the foreground threads on one CPU, in slices of up to 7 ms. With one CPU for the reactor alone, the p99 of a typical second fell from about 35 ms to between 2 and 6,
+partly through a quieter host. That is still ten to twenty times the idle figure.
+
+The generator of extreme inputs found delays of 200 to 500 ms: many replay slices in one turn, and 4 MiB of JSON decoded on a reactor.

@@ -2,6 +2,7 @@
 //! delay the other process tests.
 
 mod blocked_calls;
+mod extreme_inputs;
 mod interceptor;
 mod log_servers;
 mod observer;
