@@ -237,9 +237,20 @@ async fn execute_request(
 
 /// A range that starts in history which the token excludes is treated like one that has expired.
 fn hide_excluded_history(principal: Principal, after_lsn: Lsn, changes: ChangeSet) -> ChangeSet {
-    match after_lsn < principal.get_oldest_lsn() {
-        true => ChangeSet { pages: None, min_page_count: 0, ..changes },
-        false => changes,
+    if after_lsn >= principal.get_oldest_lsn() {
+        return changes;
+    }
+    // Every field is named, so that a new one cannot be revealed by omission.
+    let ChangeSet { lsn, page_count, is_diverged, is_start_unknown, writer_epoch, .. } = changes;
+    ChangeSet {
+        lsn,
+        page_count,
+        min_page_count: 0,
+        pages: None,
+        records: None,
+        is_diverged,
+        is_start_unknown,
+        writer_epoch,
     }
 }
 

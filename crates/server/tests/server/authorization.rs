@@ -260,5 +260,6 @@ async fn token_without_history_reveals_nothing_below_its_oldest_lsn() {
     let status = client.call(Request::GetStatus { database_id: id }).await.unwrap();
     assert_eq!(status.decode_json::<DatabaseStatus>().unwrap().oldest_lsn, Lsn(2));
     let changes = client.call(create_change_query(id, Lsn(1))).await.unwrap();
-    assert_eq!(changes.decode_json::<ChangeSet>().unwrap().pages, None);
+    let ChangeSet { pages, records, .. } = changes.decode_json().unwrap();
+    assert_eq!((pages, records), (None, None));
 }
