@@ -105,7 +105,8 @@ impl Restorer {
                     manifest.branch_ids.extend(family.new_ids.values())
                 })
                 .await?;
-                family.shared_layers = self.upload_layers(origin.id, shared_files).await?;
+                family.shared_layers =
+                    self.upload_layers(origin.id, shared_files, &UploadedLayers::new()).await?;
             }
         }
         let family = Arc::new(family);
@@ -157,9 +158,8 @@ impl Restorer {
     /// Uploads the layers and layer lists that only `member` has, and returns its manifest.
     async fn upload_member(&self, member: &Member, family: &Family) -> Result<Manifest, ApiError> {
         let (entry, id) = (&member.entry, member.target.id);
-        let own_files: FileSet =
-            entry.iter_files().filter(|(key, _)| !family.shared_layers.contains_key(key)).collect();
-        let own_layers = self.upload_layers(id, own_files).await?;
+        let own_layers =
+            self.upload_layers(id, entry.iter_files().collect(), &family.shared_layers).await?;
         let mut edit = LayerEdit::default();
         for (key, file) in entry.iter_files() {
             let shared_layer = family.shared_layers.get(&key);
@@ -176,7 +176,7 @@ impl Restorer {
             }));
         }
         let mut manifest = self.create_member_manifest(member, family);
-        let mut sequence = own_layers.len();
+        let mut sequence = edit.added.len();
         let lists = LayerCatalog::default().apply(&mut manifest, &edit, LAYER_LIST_LENGTH, || {
             sequence += 1;
             create_object_name(id, sequence)

@@ -112,12 +112,16 @@ impl Restorer {
         Err(ApiError::unavailable(format!("the manifest of database {} keeps changing", target.id)))
     }
 
-    /// Uploads `files` as layers of `database_id`, except those that an earlier call has uploaded.
+    /// Uploads `files` as layers of `database_id`, except `shared_layers` and those that an earlier call
+    /// has uploaded. That call may have shared other layers, so a name depends on the index in `files`.
     pub async fn upload_layers(
         &self,
         database_id: DatabaseId,
         files: FileSet,
+        shared_layers: &UploadedLayers,
     ) -> Result<UploadedLayers, ApiError> {
+        let mut files: Vec<_> = files.into_iter().enumerate().collect();
+        files.retain(|(_, (key, _))| !shared_layers.contains_key(key));
         if files.is_empty() {
             return Ok(UploadedLayers::new());
         }
@@ -139,10 +143,7 @@ impl Restorer {
                 }
             }
         };
-        self.job
-            .run_tasks(files.into_iter().enumerate().collect(), upload_layer)
-            .try_collect()
-            .await
+        self.job.run_tasks(files, upload_layer).try_collect().await
     }
 }
 

@@ -203,3 +203,29 @@ async fn damaged_layer_fails_only_its_database_and_a_later_backup_replaces_it() 
     run_command("delete --keep 1", &[]).await;
     assert_eq!(run_command("verify", &[]).await["id"], full["id"]);
 }
+
+#[tokio::test]
+async fn restore_of_one_database_resumes_the_failed_restore_of_its_family() {
+    let cluster = start_cluster().await;
+    cluster.create_database("a", "server-0").await;
+    // The layers have equal sizes, so only their names tell them apart.
+    for lsn in 1..=3 {
+        cluster.increment_counter("a", lsn).await;
+        cluster.call("POST /v1/databases/a/flush", Value::Null).await;
+    }
+    cluster.run_command("db branch a b --lsn 1").await;
+    cluster.call("POST /v1/backups", Value::Null).await;
+    let bucket = open_bucket(&cluster, BACKUP_BUCKET);
+    for key in list_layer_keys(&bucket, &Value::Null).await {
+        cluster.run_command("db delete a --purge").await;
+        let content = bucket.get(&key).await.unwrap().unwrap().content;
+        bucket.delete(std::slice::from_ref(&key)).await.unwrap();
+        let restore = |arguments| create_backup_command(&cluster, &cluster, arguments);
+        run_backup_command(restore("restore latest"), &["a", "b"]).await;
+        bucket.put(&key, content).await.unwrap();
+        run_backup_command(restore("restore latest --database a"), &[]).await;
+        for lsn in 1..=3 {
+            cluster.assert_counter("a", lsn).await;
+        }
+    }
+}
