@@ -173,7 +173,7 @@ impl ClusterRecovery {
             let page_size = page_sizes.get(&id).copied();
             let (deletion, is_excluded) = (catalog.get_deletion(id), catalog.excludes_database(id));
             DatabaseRecovery { cluster: self, log_index, id, page_size, deletion, is_excluded }
-                .repair_manifest()
+                .repair_manifest(catalog)
                 .await
         };
         let mut results = stream::iter(ids.clone()).map(repair).buffered(DATABASE_CONCURRENCY);
@@ -192,10 +192,14 @@ impl ClusterRecovery {
             if let Ownership::Owned { log_id, .. } = manifest.ownership {
                 index.flushed_lsns.entry(log_id).or_default().push((id, manifest.flushed.lsn));
             }
-            let (ownership, page_size) = (manifest.ownership, manifest.page_size);
-            index
-                .summaries
-                .insert(id, ManifestSummary { ownership, page_size, deletion: manifest.deletion });
+            let summary = ManifestSummary {
+                ownership: manifest.ownership,
+                page_size: manifest.page_size,
+                deletion: manifest.deletion,
+                name_version: manifest.name_version,
+                token_generation: manifest.settings.token_generation,
+            };
+            index.summaries.insert(id, summary);
         }
         // A purged branch whose tombstone is lost may have no object at all.
         for &id in branch_ids.difference(&ids).filter(|&&id| catalog.excludes_database(id)) {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
-use pagestore_manifest::{Ownership, RecoverableDeletion};
+use pagestore_manifest::{Manifest, Ownership, RecoverableDeletion};
 use pagestore_types::{
     ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress, envelope::StoredFormat,
 };
@@ -34,6 +34,8 @@ pub struct ManifestSummary {
     pub ownership: Ownership,
     pub page_size: PageSize,
     pub deletion: Option<RecoverableDeletion>,
+    pub name_version: u64,
+    pub token_generation: u64,
 }
 
 /// The result of rebuilding a damaged catalog.
@@ -175,6 +177,15 @@ impl CatalogRecovery {
         self.state.deleted.get_record(id).map(|record| record.deletion.clone())
     }
 
+    /// Raises the counters of a rebuilt `manifest` to those of the last rename and token revocation.
+    pub fn raise_counters(&self, manifest: &mut Manifest) {
+        if let Some(record) = self.state.databases.get(&manifest.database_id) {
+            let (counters, settings) = (record.counters, &mut manifest.settings);
+            manifest.name_version = manifest.name_version.max(counters.name_version);
+            settings.token_generation = settings.token_generation.max(counters.token_generation);
+        }
+    }
+
     /// Returns the logs that must have a header.
     pub fn list_logs(&self) -> BTreeSet<LogId> {
         let CatalogState { servers, retired_logs, trimmed_logs, .. } = &self.state;
@@ -245,6 +256,12 @@ impl CatalogRecovery {
                 Some(record) => DatabaseRecord::clone(record),
                 None => create_unnamed_record(id, manifests[&id].page_size, &owner),
             };
+            if let Some(manifest) = manifest {
+                let counters = &mut record.counters;
+                counters.name_version = counters.name_version.max(manifest.name_version);
+                counters.token_generation =
+                    counters.token_generation.max(manifest.token_generation);
+            }
             if self.state.get_database_by_name(&record.name).is_some() {
                 record.name = create_recovered_name(id);
             }

@@ -12,6 +12,7 @@ use std::{
 use futures::TryStreamExt;
 use pagestore_bucket::{ObjectVersion, WriteOutcome};
 use pagestore_commit_log::{LogError, RecoveredEntry};
+use pagestore_controller::CatalogRecovery;
 use pagestore_layers::{rebuild_descriptor, validate_descriptors};
 use pagestore_manifest::{
     LayerCatalog, LayerKind, Manifest, ManifestError, ObjectName, RecoverableDeletion,
@@ -85,6 +86,7 @@ impl DatabaseRecovery<'_> {
     /// Returns the manifest that is stored afterwards, if it is readable.
     pub async fn repair_manifest(
         &self,
+        catalog: &CatalogRecovery,
     ) -> Result<(Option<Manifest>, Option<Finding>), RecoveryError> {
         let mut current = None;
         let problem = match self.check_manifest(&mut current).await {
@@ -100,7 +102,7 @@ impl DatabaseRecovery<'_> {
             return Ok((Some(tombstone), Some(finding.with_database(self.id, None))));
         }
         let rebuilt = self.rebuild_manifest(current.as_ref()).await;
-        let (manifest, lsn) = match rebuilt.and_then(|rebuilt| self.restore_deletion(rebuilt)) {
+        let (mut manifest, lsn) = match rebuilt.and_then(|rebuilt| self.restore_deletion(rebuilt)) {
             Ok(rebuilt) => rebuilt,
             Err(failure) => {
                 let detail = format!("the manifest cannot be rebuilt: {}", failure.into_damage()?);
@@ -108,11 +110,12 @@ impl DatabaseRecovery<'_> {
                 return Ok((current, Some(finding.with_database(self.id, None))));
             }
         };
+        catalog.raise_counters(&mut manifest);
         self.store_manifest(&key, object_version, &manifest).await?;
         let detail = format!(
             "the manifest is rebuilt with LSNs {} to {lsn}, which is the last commit unless a layer \
-             is lost too; set the retention and any version holds again, and repeat \
-             any recent revocation of tokens",
+             is lost too; set the retention and any version holds again, and if the catalog is \
+             damaged too, repeat any revocation of tokens",
             manifest.oldest_lsn
         );
         let finding = Finding::new(Outcome::PossibleLoss, key, problem, detail);

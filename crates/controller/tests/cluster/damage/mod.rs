@@ -14,6 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use pagestore_platform::Disk;
+use pagestore_protocol::Access;
 use pagestore_recovery::Outcome;
 use pagestore_types::{ApiError, ErrorCode, Lsn, envelope::FormatLevel};
 use snapshot::*;
@@ -361,4 +362,36 @@ async fn recovery_does_not_list_a_deleted_database_whose_tombstone_is_overwritte
     let outcomes: Vec<_> = findings.iter().map(|finding| finding.outcome).collect();
     assert_eq!(outcomes, [Outcome::NotRecovered], "{findings:?}");
     assert_eq!(findings[0].database_name, None);
+}
+
+#[test]
+fn recovery_keeps_a_token_revocation_that_only_the_catalog_or_the_manifest_has() {
+    for lost_key_part in ["catalog", "manifest"] {
+        let (mut snapshot, ttl) = (Snapshot::default(), Duration::from_secs(3600));
+        let (id, revoked_token) = run_paused(async {
+            let mut cluster = snapshot.create_cluster();
+            snapshot.start_nodes(&mut cluster).await.unwrap();
+            let counter = cluster.create_counter("orders", 0).await;
+            counter.database.flush().await.unwrap();
+            let issued = cluster.client.issue_token(counter.id, Access::Read, ttl).await.unwrap();
+            cluster.client.revoke_tokens(counter.id).await.unwrap();
+            snapshot.capture_state(&cluster);
+            (counter.id, issued.token)
+        });
+        snapshot.objects.retain(|key, _| !key.contains(lost_key_part));
+        run_paused(snapshot.run_recovery(false)).unwrap();
+        run_paused(async {
+            let mut cluster = snapshot.create_cluster();
+            snapshot.start_nodes(&mut cluster).await.unwrap();
+            let info = cluster.client.get_database(id).await.unwrap();
+            let new_token = cluster.client.issue_token(id, Access::Read, ttl).await.unwrap().token;
+            for (token, expected) in
+                [(new_token, None), (revoked_token, Some(ErrorCode::Unauthenticated))]
+            {
+                let client = crate::harness::create_client(&cluster.network, token.expose());
+                let result = client.open_database_from_info(info.clone()).get_status().await;
+                assert_eq!(result.err().map(|error| error.code), expected, "{lost_key_part}");
+            }
+        });
+    }
 }
