@@ -126,7 +126,7 @@ class Client:
     ) -> DeletionResult:
         """Return once the deletion is durable.
 
-        `purge` skips the cluster's grace period, or ends that of an already deleted database.
+        `purge` skips the cluster's grace period, or ends that of a `DeletedDatabase`.
         """
         reply = self._client.delete_database(_create_selector(database), purge)
         return parse_deletion_result(json.loads(reply))

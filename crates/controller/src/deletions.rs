@@ -53,10 +53,15 @@ impl Leader {
             _ => transaction.select_database(selector).ok(),
         };
         let Some(record) = record else {
-            // A recoverable deletion with an id may be the retry of one that has finished.
-            let deleted = (transaction.deleted.select_record(selector))
-                .filter(|_| mode == DeletionMode::Purge || selector.id.is_some());
+            let deleted = transaction.deleted.select_record(selector);
             let id = deleted.ok_or_else(|| selector.to_not_found_error())?.id;
+            // The retry of a purge by name must not reach an earlier database of that name.
+            if selector.id.is_none() {
+                return Err(ApiError::database_not_found(format!(
+                    "{}; purging the deleted database of that name requires its id {id}",
+                    selector.to_not_found_error().message
+                )));
+            }
             if mode == DeletionMode::Purge {
                 transaction.ensure_not_undeleting(id)?;
                 transaction.push(Change::RemoveDatabase(id));

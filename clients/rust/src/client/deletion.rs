@@ -20,8 +20,8 @@ impl Client {
         self.delete_database_with_mode(database, DeletionMode::Recoverable).await
     }
 
-    /// Deletes a database without a grace period. If none matches, it ends the grace period of the
-    /// most recently deleted one that does.
+    /// Deletes a database without a grace period. With the id of a deleted database, it ends that one's
+    /// grace period.
     pub async fn purge_database(
         &self,
         database: impl Into<DatabaseSelector>,

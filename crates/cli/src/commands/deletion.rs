@@ -15,7 +15,7 @@ use crate::output::{Confirmation, Output, ask_for_confirmation, format_table};
 pub struct DeleteArguments {
     #[command(flatten)]
     database: DatabaseArgument,
-    /// Erase the database at once. It may be one that is in its grace period
+    /// Erase the database at once. With --id, it may be one that is in its grace period
     #[arg(long)]
     purge: bool,
     #[command(flatten)]

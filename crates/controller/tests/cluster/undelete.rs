@@ -89,7 +89,7 @@ async fn a_name_selects_its_most_recently_deleted_database() {
         );
         ids.push(counter.id);
     }
-    cluster.client.purge_database(parse_name("orders")).await.unwrap();
+    cluster.client.purge_database(ids[3]).await.unwrap();
     for (id, new_name, expected) in [
         (Some(ids[3]), "orders", Err(ErrorCode::DatabaseNotFound)),
         (None, "orders", Ok(3)),
@@ -127,4 +127,18 @@ async fn a_purge_overrides_a_recoverable_deletion_at_each_step() {
         cluster.wait_until_settled().await;
         cluster.assert_deleted(id).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_purge_keeps_an_earlier_deleted_database_of_the_name() {
+    let cluster = Cluster::start(1).await;
+    let earlier_id = cluster.create_counter("orders", 0).await.id;
+    cluster.client.delete_database(earlier_id).await.unwrap();
+    cluster.create_counter("orders", 0).await;
+    cluster.client.purge_database(parse_name("orders")).await.unwrap();
+    let error = cluster.client.purge_database(parse_name("orders")).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::DatabaseNotFound);
+    assert!(error.message.contains(&earlier_id.to_string()), "{error}");
+    let database = undelete_orders(&cluster, Some(earlier_id), "orders").await.unwrap();
+    assert_eq!(read_value(&database, 1).await, 1);
 }

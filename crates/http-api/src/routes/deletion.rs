@@ -20,7 +20,7 @@ use crate::{
     delete, path = "/v1/databases/{name}",
     params(
         DatabaseParameters,
-        ("purge" = Option<bool>, Query, description = "Skips the grace period, or ends that of a deleted database"),
+        ("purge" = Option<bool>, Query, description = "Skips the grace period, or ends that of the deleted database with `id`"),
     ),
     responses((status = OK, description = "What remains of the database", body = Deletion))
 )]
