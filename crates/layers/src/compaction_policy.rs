@@ -175,6 +175,16 @@ impl CompactionPolicy {
         (run_count >= min_run_count).then_some(CompactionJob::Merge { inputs })
     }
 
+    /// Returns the policy for a database whose runs will be below an image within seconds, so that
+    /// merging them would gain nothing.
+    pub fn postpone_merges<L: LayerHandle>(self, map: &LayerMap<L>) -> Self {
+        // A deeper stack shows that no image is coming, as above a damaged file.
+        match map.recent_deltas.is_empty() && map.get_read_depth() <= 3 * self.image_run_count {
+            true => Self { merge_run_count: self.get_max_read_depth(), ..self },
+            false => self,
+        }
+    }
+
     pub fn get_max_read_depth(&self) -> usize {
         6 * self.image_run_count
     }

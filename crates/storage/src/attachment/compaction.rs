@@ -254,14 +254,14 @@ impl Attachment {
                 (remaining_pages.len() as u64, 0, 0);
             while let Some(&page) = remaining_pages.split_off_first() {
                 let (entry, version) = store.find_version(page, false);
-                let pinned_version = versions.remove(&page);
-                let (is_pinned, version) = (pinned_version.is_some(), pinned_version.or(version));
+                let cached_start_lsn = version.as_ref().map(|it| it.start_lsn);
+                let version = versions.remove(&page).or(version);
                 let result = provider
                     .resolve(|source| {
                         map.reconstruct_from_version(source, page, lsn, version.clone())
                     })
                     .await?;
-                if !is_pinned {
+                if version.is_some_and(|it| Some(it.start_lsn) == cached_start_lsn) {
                     entry.advance_version(&result, lsn);
                 }
                 byte_count += file.push_page(page, lsn, &result.content) as u64;

@@ -1,11 +1,16 @@
 //! Reports the state of an attachment to operators and to the controller.
 
-use std::{cmp::Reverse, sync::atomic::Ordering, time::Duration};
+use std::{
+    cmp::Reverse,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use pagestore_types::{DatabaseDiagnostics, DatabaseLoad, LayerDiagnostics};
 
 use super::Attachment;
 use crate::files::FileMap;
+use crate::process::Priority;
 
 fn describe_layers(map: &FileMap, has_open_layer: bool) -> Vec<LayerDiagnostics> {
     let mut files: Vec<_> = map.iter_files().collect();
@@ -50,7 +55,7 @@ impl Attachment {
     }
 
     /// Updates the read rate by which the cache values new blocks. `interval` is the time since the last call.
-    pub(crate) fn sample_rates(&self, interval: Duration) {
+    pub(crate) fn sample_rates(self: &Arc<Self>, interval: Duration) {
         let total_count = self.read_count.get();
         let read_count = total_count - self.sampled_read_count.swap(total_count, Ordering::Relaxed);
         let page_count = self.durable.borrow().commit.page_count.max(1);
@@ -64,8 +69,13 @@ impl Attachment {
         // Appended pages overwrite nothing.
         let overwritten_count = (total_bytes - earlier_bytes) as f32 / page_bytes as f32
             - page_count.saturating_sub(earlier_page_count) as f32;
-        self.store
-            .record_overwrite_rate(overwritten_count / interval.as_secs_f32() / page_count as f32);
+        if self
+            .store
+            .record_overwrite_rate(overwritten_count / interval.as_secs_f32() / page_count as f32)
+        {
+            let task = self.clone().load_maintained_versions();
+            self.spawn_task(&self.scopes.maintenance, Priority::Compaction, "cache fill", task);
+        }
     }
 
     /// Raises the read rate before the next sample, which is at most a second away.

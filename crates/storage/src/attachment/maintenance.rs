@@ -136,6 +136,14 @@ impl Attachment {
         self.run_task(&self.scopes.maintenance, Priority::Compaction, "eviction", eviction).await
     }
 
+    fn select_policy(&self, map: &FileMap) -> CompactionPolicy {
+        let policy = self.store.config.compaction;
+        match self.store.get_maintained_page_reads_per_s() {
+            Some(_) => policy.postpone_merges(map),
+            None => policy,
+        }
+    }
+
     pub(super) fn update_read_depth(&self) {
         let config = &self.store.config;
         let Some(map) = self.map.load_full() else { return };
@@ -237,8 +245,9 @@ impl Attachment {
             }
             let erasure_lsn = Lsn(state.erasure_lsn.load(Ordering::Relaxed));
             let erasure_lsn = erasure_lsn.max(forced_lsn.unwrap_or_default());
-            let jobs = self
-                .run_planned_jobs(|map| plan_jobs(config.compaction, map, forced_lsn, erasure_lsn));
+            let jobs = self.run_planned_jobs(|map| {
+                plan_jobs(self.select_policy(map), map, forced_lsn, erasure_lsn)
+            });
             let has_run_job = (is_compaction_enabled && jobs.await?)
                 || (std::mem::take(&mut is_erasing)
                     && self.create_images_above_damage(erasure_lsn).await?);

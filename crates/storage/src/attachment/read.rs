@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagestore_layers::{BaseOrigin, PageVersion};
-use pagestore_types::{ApiError, Lsn, WrittenPages};
+use pagestore_types::{ApiError, CommitInfo, Lsn, WrittenPages};
 use tokio::time::timeout;
 
 use super::Attachment;
@@ -129,6 +129,33 @@ impl Attachment {
             }
             self.store.counters.long_page_replays.add(1);
             tokio::task::yield_now().await;
+        }
+    }
+
+    /// Caches the pages that flushes will maintain, while few deltas have to be read for that.
+    pub(super) async fn load_maintained_versions(self: Arc<Self>) {
+        let store = &self.store;
+        let _permit =
+            self.services.compactions.acquire(store.get_consumer(Priority::Compaction), 1).await;
+        let Ok(mut map) = self.load_map() else { return };
+        Arc::make_mut(&mut map).memory_layers.clear();
+        let CommitInfo { lsn, page_count, .. } = map.flushed;
+        if page_count > store.config.shared_memory_bytes / 4 / u64::from(map.page_size) {
+            return;
+        }
+        let mut provider = ScanProvider::new(store, Priority::Compaction);
+        for page in 0..page_count {
+            let Some(reads_per_s) = store.get_maintained_page_reads_per_s() else { return };
+            let entry = store.find_version(page, false).0;
+            if entry.is_vacant() {
+                provider.drop_windows_below(page);
+                let read = provider
+                    .resolve(|source| map.reconstruct_from_version(source, page, lsn, None));
+                // A client's read of the page reports the error.
+                let Ok(result) = read.await else { return };
+                entry.insert_maintained_version(&result, lsn, reads_per_s);
+            }
+            tokio::task::coop::consume_budget().await;
         }
     }
 

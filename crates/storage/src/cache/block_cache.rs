@@ -74,6 +74,15 @@ impl Entry {
 }
 
 impl CacheValue for Entry {
+    /// An uncompressed page may share its content with another entry, so it stays.
+    fn reallocate_content(&mut self) {
+        if let Self::CompressedPage(stored)
+        | Self::Version(PageVersion { image: PageImage::Compressed(stored), .. }) = self
+        {
+            *stored = Arc::from(&stored[..]);
+        }
+    }
+
     fn get_heap_address(&self) -> usize {
         match self {
             Self::Decoded(block) => block.get_heap_address(),
@@ -351,7 +360,10 @@ impl BlockCache {
     pub async fn set_capacity(&self, capacity_bytes: u64) {
         let capacity_bytes = capacity_bytes.saturating_sub(self.pinned_memory.get_used_bytes());
         match self.shrinks_by_address {
-            true => self.entries.set_capacity_by_address(capacity_bytes).await,
+            true => {
+                self.entries.set_capacity_by_address(capacity_bytes).await;
+                self.entries.defragment_entries().await;
+            }
             false => self.entries.set_capacity(capacity_bytes).await,
         }
     }

@@ -36,9 +36,16 @@ const MAX_EVICTIONS_PER_INSERTION: usize = 8;
 const RETIRED_GROUP_SLOT_COUNT: usize = 1 << 14;
 /// The share of its reads that an entry of a retired group is expected to keep.
 const RETIRED_RATE_FACTOR: f32 = 1.0 / 16.0;
+/// An entry of a retired group keeps its worth for this long after a hit.
+const RETIREMENT_IDLE_TICK_COUNT: u32 = 30;
+/// Defragmentation visits all shards in this many ticks, and moves one entry in `MOVED_ENTRY_DIVISOR`.
+const DEFRAGMENTATION_STEP_COUNT: usize = 20;
+const MOVED_ENTRY_DIVISOR: usize = 8;
+/// Keeps a shard locked for about 0.1 ms at most.
+const MAX_DEFRAGMENTED_ENTRY_COUNT: usize = 512;
 /// A sweep evicts useful entries, so it is made only after a loss of one part in this many. The free
-/// part of the heap absorbs less.
-const MIN_SWEEP_DIVISOR: u64 = 16;
+/// part of the heap and defragmentation absorb less.
+const MIN_SWEEP_DIVISOR: u64 = 5;
 /// New entries get the lowest free addresses, so a smaller cache also vacates the highest ones by
 /// itself. Each update assumes that for one part in this many.
 const SPAN_DECAY_DIVISOR: u64 = 64;
@@ -53,6 +60,9 @@ pub(super) trait CacheKey: Copy + Eq + Hash {
 
 pub(super) trait CacheValue: Clone {
     fn get_heap_address(&self) -> usize;
+
+    /// Moves the content to a new allocation, if it is worth moving.
+    fn reallocate_content(&mut self) {}
 }
 
 /// The size of a new entry, and how often it is expected to be read.
@@ -106,8 +116,7 @@ struct Table<K, V> {
 pub(super) struct SampledCache<K, V> {
     shards: Box<[Shard<K, V>]>,
     tick: AtomicU32,
-    /// For recently retired groups, the upper half of the hash and the tick. A collision only forgets
-    /// a retirement.
+    /// The hashes of recently retired groups. A collision only forgets a retirement.
     retired_groups: Box<[AtomicU64]>,
     /// Boxed, since lookups read the other fields and insertions write these.
     usage: Box<Usage>,
@@ -123,6 +132,7 @@ struct Usage {
     span_bytes: AtomicU64,
     /// The bits of the moving average of the victims' reads per second and byte.
     victim_score: AtomicU32,
+    defragmentation_tick: AtomicU32,
 }
 
 impl<K: CacheKey, V: Clone> SampledCache<K, V> {
@@ -277,10 +287,9 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
 
     fn compute_score(&self, slot: &Slot<K, V>, tick: u32) -> f32 {
         let group_hash = slot.key.get_group_hash();
-        let retirement = self.find_group_slot(group_hash).load(Relaxed);
-        let is_retired = retirement >> 32 == group_hash >> 32
-            && (slot.hit_count.load(Relaxed) == 0
-                || slot.last_read_tick.load(Relaxed) <= retirement as u32);
+        let is_in_use = slot.hit_count.load(Relaxed) > 0
+            && tick < slot.last_read_tick.load(Relaxed) + RETIREMENT_IDLE_TICK_COUNT;
+        let is_retired = !is_in_use && self.find_group_slot(group_hash).load(Relaxed) == group_hash;
         let factor = if is_retired { RETIRED_RATE_FACTOR } else { 1.0 };
         let weight = if slot.estimate.is_irreplaceable { IRREPLACEABLE_WEIGHT } else { 1.0 };
         weight * factor * slot.estimate_reads_per_s(tick) / slot.estimate.byte_count as f32
@@ -290,13 +299,12 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         &self.retired_groups[group_hash as usize % RETIRED_GROUP_SLOT_COUNT]
     }
 
-    /// Makes the entries of a group preferred victims until their next hit, or reverts that.
+    /// Makes the entries of a group preferred victims whenever they are idle, or reverts that.
     pub fn set_group_retired(&self, group_hash: u64, is_retired: bool) {
         let slot = self.find_group_slot(group_hash);
-        if is_retired {
-            slot.store(group_hash >> 32 << 32 | u64::from(self.tick.load(Relaxed)), Relaxed);
-        } else if slot.load(Relaxed) >> 32 == group_hash >> 32 {
-            slot.store(0, Relaxed);
+        match is_retired {
+            true => slot.store(group_hash, Relaxed),
+            false => _ = slot.compare_exchange(group_hash, 0, Relaxed, Relaxed),
         }
     }
 
@@ -350,7 +358,11 @@ impl<K: CacheKey, V: CacheValue> SampledCache<K, V> {
         }
         self.usage.span_bytes.store(0, Relaxed);
         let address_limit = self.find_address_quantile(capacity_bytes as f64 / span_bytes as f64);
-        let is_victim = |slot: &mut Slot<K, V>| slot.value.get_heap_address() >= address_limit;
+        let keeps_irreplaceable = capacity_bytes > span_bytes / 3 * 2;
+        let is_victim = |slot: &mut Slot<K, V>| {
+            slot.value.get_heap_address() >= address_limit
+                && !(keeps_irreplaceable && slot.estimate.is_irreplaceable)
+        };
         let mut shards = VecDeque::from_iter(&self.shards);
         // A shard that stays locked is skipped in the end.
         for _ in 0..2 * self.shards.len() {
@@ -364,6 +376,37 @@ impl<K: CacheKey, V: CacheValue> SampledCache<K, V> {
                 shards.push_back(shard);
             }
             tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    /// Moves, in one tick's share of a full cache, the entries with the highest addresses among those
+    /// of their size. When entries of one size give way to those of another, a few hot ones would
+    /// otherwise keep every slab allocated. Their copies fill the lowest slabs. See `journal/heap.md`.
+    pub async fn defragment_entries(&self) {
+        let tick = self.tick.load(Relaxed);
+        if self.usage.defragmentation_tick.swap(tick, Relaxed) == tick || self.has_room_for(0) {
+            return;
+        }
+        let shards = self.shards.iter().skip(tick as usize % DEFRAGMENTATION_STEP_COUNT);
+        // They are freed last, or the allocator's thread cache would return their addresses at once.
+        let mut former_values = Vec::new();
+        for Shard(shard) in shards.step_by(DEFRAGMENTATION_STEP_COUNT) {
+            if let Some(mut table) = shard.try_write() {
+                let mut slots =
+                    Vec::from_iter(table.slots.iter_mut().take(MAX_DEFRAGMENTED_ENTRY_COUNT));
+                slots
+                    .sort_by_cached_key(|it| (it.estimate.byte_count, it.value.get_heap_address()));
+                for slots in
+                    slots.chunk_by_mut(|a, b| a.estimate.byte_count == b.estimate.byte_count)
+                {
+                    let moved_count = slots.len() / MOVED_ENTRY_DIVISOR;
+                    for slot in slots.iter_mut().rev().take(moved_count) {
+                        former_values.push(slot.value.clone());
+                        slot.value.reallocate_content();
+                    }
+                }
+            }
+            tokio::task::yield_now().await;
         }
     }
 
@@ -455,6 +498,10 @@ mod tests {
         fn get_heap_address(&self) -> usize {
             *self
         }
+
+        fn reallocate_content(&mut self) {
+            *self = 0;
+        }
     }
 
     #[tokio::test]
@@ -472,6 +519,23 @@ mod tests {
             assert!((0..1000).filter_map(|key| cache.get(&key, false)).eq(0..expected_count));
             assert_eq!(cache.get_used_bytes(), expected_count as u64 * 1000);
         }
+    }
+
+    #[tokio::test]
+    async fn defragmentation_moves_the_highest_entries_of_each_size() {
+        let cache = SampledCache::new(240_000);
+        for key in 1..=160_u64 {
+            let byte_count = if key <= 80 { 1000 } else { 2000 };
+            cache.insert(
+                key,
+                key as usize,
+                Estimate { byte_count, reads_per_s: 0.1, is_irreplaceable: false },
+            );
+        }
+        cache.tick.store(DEFRAGMENTATION_STEP_COUNT as u32, Relaxed);
+        cache.defragment_entries().await;
+        let moved_keys = (1..=160).filter(|key| cache.get(key, false) == Some(0));
+        assert!(moved_keys.eq((71..=80).chain(151..=160)));
     }
 
     #[tokio::test]

@@ -208,11 +208,14 @@ impl LayerStore {
         self.page_reads_per_s.store(rate.to_bits(), Ordering::Relaxed);
     }
 
-    /// Records that the records of one second are `fraction` of the size of all pages.
-    pub fn record_overwrite_rate(&self, fraction: f32) {
+    /// Records that the records of one second are `fraction` of the size of all pages. Returns whether
+    /// flushes start to maintain the cached versions.
+    pub fn record_overwrite_rate(&self, fraction: f32) -> bool {
+        let was_maintained = self.get_maintained_page_reads_per_s().is_some();
         let previous_rate = f32::from_bits(self.images_per_s.load(Ordering::Relaxed));
         let rate = (fraction / DELTA_BYTES_PER_IMAGE_BYTE as f32).max(previous_rate * 0.75);
         self.images_per_s.store(rate.to_bits(), Ordering::Relaxed);
+        !was_maintained && self.get_maintained_page_reads_per_s().is_some()
     }
 
     /// If flushes maintain the cached versions of this database, returns the disk reads per second

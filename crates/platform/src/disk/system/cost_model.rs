@@ -236,6 +236,23 @@ mod tests {
     }
 
     #[test]
+    fn background_transfers_are_spaced_only_while_clients_read() {
+        let (mut model, now) = (CostModel::new(), Duration::ZERO);
+        let latency = Duration::from_nanos(PIECE_BYTES as u64);
+        model.record_transfer(
+            now,
+            Transfer { byte_count: PIECE_BYTES, min_latency: latency, max_latency: latency },
+        );
+        let list_delays = |model: &mut CostModel| {
+            [WorkClass::Flush, WorkClass::Read, WorkClass::Compaction]
+                .map(|class| model.reserve_start_time(now, class, PIECE_BYTES))
+        };
+        assert_eq!(list_delays(&mut model), [Duration::ZERO; 3]);
+        model.record_client_read(now);
+        assert_eq!(list_delays(&mut model), [Duration::ZERO, Duration::ZERO, 2 * latency]);
+    }
+
+    #[test]
     fn busy_reactor_does_not_lower_the_estimated_capacity() {
         let mut model = CostModel::new();
         saturate_device(&mut model, &NVME, 8192, Duration::ZERO);
