@@ -58,7 +58,7 @@ fn count_usable_cpus() -> usize {
 /// The threads of a server. Dropping it tells them to exit, and waits for none, since one may be stuck.
 ///
 /// - Each *reactor* is a single-threaded runtime on its own thread, for connections and reads.
-/// - The *log* runtime is one thread that writes segments. It preempts the executors, whose CPUs it shares.
+/// - The *log* runtime is one thread that writes segments. It shares the CPUs of the executors.
 /// - The *foreground* executor is for short, latency-sensitive work that belongs to no connection.
 /// - The *background* executor runs at low scheduling priority.
 pub struct Runtimes {
@@ -118,7 +118,7 @@ impl Runtimes {
             ));
         }
         let log_cpus = service_cpus.clone();
-        let log_runtime = reactors.start_companion("log", move || {
+        let log_runtime = reactors.start_companion("segments", move || {
             set_affinity(None, &log_cpus);
             shorten_time_slice();
         })?;
