@@ -59,6 +59,17 @@ async fn check_reads(disk: &dyn Disk) {
     }
 }
 
+async fn check_extension(disk: &dyn Disk) {
+    let (path, content) = (Path::new("growing"), generate_content(20_000));
+    let extend_file = || disk.extend_file(path, 4096, vec![content.slice(4096..)], create_guard());
+    assert_eq!(extend_file().await.unwrap_err().kind(), ErrorKind::NotFound);
+    disk.write_file(path, vec![content.slice(..5000)], create_guard()).await.unwrap();
+    let file = disk.open_file(path, create_guard()).await.unwrap();
+    extend_file().await.unwrap();
+    assert!(file.read_range(0, 20_000, create_guard()).await.unwrap() == content);
+    disk.remove_file(path, create_guard()).await.unwrap();
+}
+
 async fn check_names(disk: &dyn Disk) {
     let write_file = async |path| {
         let result =
@@ -91,6 +102,7 @@ async fn check_system_disks() {
         let directory = tempfile::tempdir().unwrap();
         let disk = SystemDisk::open(directory.path(), DiskOptions { direct_io, io_uring }).unwrap();
         check_reads(&disk).await;
+        check_extension(&disk).await;
         check_names(&disk).await;
     }
 }
@@ -109,6 +121,7 @@ async fn system_disk_meets_the_contract_on_a_multi_thread_runtime() {
 async fn memory_disk_meets_the_contract() {
     let disk = MemoryDisk::new();
     check_reads(&disk).await;
+    check_extension(&disk).await;
     check_names(&disk).await;
     assert_eq!(disk.get_used_bytes(), 0);
 }

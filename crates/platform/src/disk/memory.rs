@@ -333,6 +333,26 @@ impl Disk for MemoryDisk {
         .await
     }
 
+    async fn extend_file(
+        &self,
+        path: &Path,
+        offset: u64,
+        content: Vec<Bytes>,
+        _guard: OperationGuard,
+    ) -> io::Result<()> {
+        self.run_operation(DiskOperationKind::WriteFile, path, |state| {
+            let inode = state.get_inode(path)?;
+            let mut extended = inode.content.lock().to_vec();
+            let previous_length = extended.len();
+            extended.resize(offset as usize, 0);
+            extended.extend(content.concat());
+            state.require_free_space(extended.len().saturating_sub(previous_length))?;
+            state.write_content(&inode, extended.into());
+            Ok(())
+        })
+        .await
+    }
+
     async fn open_file(
         &self,
         path: &Path,

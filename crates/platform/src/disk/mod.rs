@@ -1,6 +1,6 @@
 //! The local cache directory of a server.
 //!
-//! Files are written once and never synchronized: after a crash any of them can be missing,
+//! Files are never synchronized: after a crash any of them can be missing,
 //! truncated or corrupt, and readers must validate what they read.
 
 mod memory;
@@ -86,6 +86,16 @@ pub trait Disk: Send + Sync {
     async fn overwrite_file(
         &self,
         path: &Path,
+        content: Vec<Bytes>,
+        guard: OperationGuard,
+    ) -> io::Result<()>;
+
+    /// Writes `content` at `offset` of an existing file, which must end there or within `content`.
+    /// `offset` must be a multiple of 4,096, and the end may be padded. Open handles see the new bytes.
+    async fn extend_file(
+        &self,
+        path: &Path,
+        offset: u64,
         content: Vec<Bytes>,
         guard: OperationGuard,
     ) -> io::Result<()>;

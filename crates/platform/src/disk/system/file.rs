@@ -6,7 +6,10 @@ use std::{
     mem::ManuallyDrop,
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::Path,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use async_trait::async_trait;
@@ -24,7 +27,10 @@ use super::{
     ring::{self, RingRead},
     thread_pool::{JobContext, STALL_TIMEOUT, create_stall_error},
 };
-use crate::{DiskFile, OperationGuard, disk::validate_range};
+use crate::{
+    DiskFile, OperationGuard,
+    disk::{create_revocation_error, validate_range},
+};
 
 pub(super) fn create_open_options(is_direct: bool) -> OpenOptions {
     let mut options = OpenOptions::new();
@@ -78,7 +84,8 @@ impl Drop for Descriptor {
 
 pub(super) struct SystemFile {
     descriptor: Arc<Descriptor>,
-    byte_count: u64,
+    /// The length when it was last queried.
+    byte_count: AtomicU64,
     alignment: usize,
     uses_io_uring: bool,
 }
@@ -94,7 +101,7 @@ impl SystemFile {
         let mut options = create_open_options(direct_alignment.is_some());
         let file = job.make_call(|| options.read(true).open(path))?;
         Ok(Self {
-            byte_count: job.make_call(|| file.metadata())?.len(),
+            byte_count: job.make_call(|| file.metadata())?.len().into(),
             descriptor: Arc::new(Descriptor { file: ManuallyDrop::new(file), device }),
             alignment: direct_alignment.unwrap_or(1),
             uses_io_uring,
@@ -110,7 +117,15 @@ impl DiskFile for SystemFile {
         length: usize,
         guard: OperationGuard,
     ) -> io::Result<Bytes> {
-        validate_range(offset, length, self.byte_count)?;
+        if validate_range(offset, length, self.byte_count.load(Relaxed)).is_err() {
+            if guard.is_revoked() {
+                return Err(create_revocation_error());
+            }
+            // The file may have been extended. Its inode is in memory, so this does not block.
+            let byte_count = self.descriptor.get_file().metadata()?.len();
+            self.byte_count.store(byte_count, Relaxed);
+            validate_range(offset, length, byte_count)?;
+        }
         if length == 0 {
             return Ok(Bytes::new());
         }

@@ -147,6 +147,16 @@ impl Disk for SystemDisk {
         self.write_content(path, content, WriteMode::Overwrite, guard).await
     }
 
+    async fn extend_file(
+        &self,
+        path: &Path,
+        offset: u64,
+        content: Vec<Bytes>,
+        guard: OperationGuard,
+    ) -> io::Result<()> {
+        self.write_content(path, content, WriteMode::Extend { offset }, guard).await
+    }
+
     async fn open_file(&self, path: &Path, guard: OperationGuard) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.resolve_path(path)?;
         let (direct_alignment, uses_io_uring) = (self.direct_alignment, self.uses_io_uring);

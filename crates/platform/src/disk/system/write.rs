@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     sync::Weak,
 };
@@ -28,6 +28,7 @@ const SHRINK_STEP_BYTES: u64 = 1 << 20;
 pub(super) enum WriteMode {
     Create,
     Overwrite,
+    Extend { offset: u64 },
 }
 
 /// The bytes of a file. The caller's future owns them, so that a thread that is blocked in the
@@ -72,7 +73,8 @@ pub(super) fn write_file(
     options.write(true).create_new(mode == WriteMode::Create);
     let file = job.make_call(|| options.open(path))?;
     let alignment = if is_direct { MAX_ALIGNMENT } else { 1 };
-    write_pieces(device, job, file, content, alignment).inspect_err(|_| {
+    let start_offset = if let WriteMode::Extend { offset } = mode { offset } else { 0 };
+    write_pieces(device, job, file, start_offset, content, alignment).inspect_err(|_| {
         // The write error is the one to report.
         let _ = job.make_cleanup_call(|| fs::remove_file(path));
     })
@@ -81,7 +83,8 @@ pub(super) fn write_file(
 fn write_pieces(
     device: &Device,
     job: &JobContext<'_>,
-    mut file: File,
+    file: File,
+    start_offset: u64,
     mut content: ContentReader,
     alignment: usize,
 ) -> io::Result<()> {
@@ -102,9 +105,11 @@ fn write_pieces(
         let piece = &mut allocation[start..][..(padded_length - offset).min(piece_bytes)];
         content.copy_next_bytes(piece)?;
         let _permit = device.acquire_time_blocking(job, piece.len());
-        device.make_transfer(job, piece.len(), || file.write_all(piece))?;
+        device.make_transfer(job, piece.len(), || {
+            file.write_all_at(piece, start_offset + offset as u64)
+        })?;
     }
-    shrink_file(device, job, &file, padded_length as u64)
+    shrink_file(device, job, &file, start_offset + padded_length as u64)
 }
 
 /// Unlinks `path`, and then releases its blocks gradually unless the file has another name.
