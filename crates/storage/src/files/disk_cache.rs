@@ -8,12 +8,13 @@
 //! - The removal of a directory is repeated until it succeeds after the last call of its attachment.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     io::ErrorKind::{NotADirectory, NotFound},
     path::{Path, PathBuf},
     sync::{
-        Arc, Weak,
-        atomic::{AtomicU32, Ordering},
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering},
     },
     time::Duration,
 };
@@ -30,7 +31,10 @@ use quick_cache::{
 use rustc_hash::FxBuildHasher;
 use tokio::time::{Instant, timeout};
 
-use super::{Layer, write_behind::DelayedLayers};
+use super::{
+    copy_usage::{Candidate, CopyUsage, VictimEstimate},
+    write_behind::DelayedLayers,
+};
 use crate::{
     StorageConfig,
     byte_budget::{ByteBudget, Reservation},
@@ -42,6 +46,8 @@ const FILE_BLOCK_BYTES: u64 = 4096;
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a shutdown waits for the disk to remove or list its directory.
 const DISPOSAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The victims are estimated from at least this many copies, which gives their rank to about 1%.
+const VICTIM_SAMPLE_LENGTH: usize = 1024;
 const MAX_SPARE_AGE: Duration = Duration::from_secs(600);
 /// How often the database of a spare directory is checked for deletion.
 const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -61,7 +67,7 @@ pub(crate) struct DiskCache {
     limit_bytes: u64,
     budget: Arc<ByteBudget>,
     /// Keyed by the id of the local copy.
-    resident_layers: Mutex<BTreeMap<u64, Weak<Layer>>>,
+    copies: Mutex<BTreeMap<u64, Arc<CopyUsage>>>,
     pub delayed_layers: DelayedLayers,
     spare_directories: Mutex<BTreeMap<DatabaseId, SpareDirectory>>,
     /// Each with the gate that the unfinished operations in it hold.
@@ -69,8 +75,8 @@ pub(crate) struct DiskCache {
     pub open_files: Cache<u64, Arc<dyn DiskFile>, UnitWeighter, FxBuildHasher>,
     /// Seconds since the start of the engine, as of the last housekeeping tick.
     clock_s: AtomicU32,
-    /// The clock at the last read of the layer that was evicted last.
-    victim_access_s: AtomicU32,
+    victim_estimate: Mutex<VictimEstimate>,
+    is_estimate_in_use: AtomicBool,
 }
 
 impl DiskCache {
@@ -82,7 +88,7 @@ impl DiskCache {
             // The rest is for directories and other file system metadata.
             limit_bytes: config.local_disk_bytes - config.local_disk_bytes / 50,
             budget: Arc::default(),
-            resident_layers: Mutex::default(),
+            copies: Mutex::default(),
             delayed_layers: DelayedLayers::default(),
             spare_directories: Mutex::default(),
             deferred_removals: Mutex::default(),
@@ -94,7 +100,8 @@ impl DiskCache {
                 lifecycle,
             ),
             clock_s: AtomicU32::new(0),
-            victim_access_s: AtomicU32::new(0),
+            victim_estimate: Mutex::new(VictimEstimate::INITIAL),
+            is_estimate_in_use: AtomicBool::new(false),
         }
     }
 
@@ -121,14 +128,15 @@ impl DiskCache {
         self.get_used_bytes() + byte_count <= self.get_eviction_threshold()
     }
 
-    /// Returns `None` if the disk has room for a download of `byte_count` bytes. Otherwise it returns
-    /// about how long the layers that the download would evict have not been read, at least 1 s.
-    pub fn estimate_victim_idle_s(&self, byte_count: u64) -> Option<u32> {
-        // What an eviction has just freed does not count as room, or each would cause the next.
-        let is_full = !self.has_free_space(byte_count + self.limit_bytes / 16);
-        let idle_s =
-            self.get_clock_s().saturating_sub(self.victim_access_s.load(Ordering::Relaxed));
-        is_full.then_some(idle_s.max(1))
+    /// What an eviction has just freed does not count as room, or each would cause the next.
+    pub fn has_room_for_download(&self, byte_count: u64) -> bool {
+        self.has_free_space(byte_count + self.limit_bytes / 16)
+    }
+
+    /// Housekeeping updates the estimate only while it is in use.
+    pub(super) fn get_victim_estimate(&self) -> VictimEstimate {
+        self.is_estimate_in_use.store(true, Ordering::Relaxed);
+        *self.victim_estimate.lock()
     }
 
     fn get_eviction_threshold(&self) -> u64 {
@@ -159,35 +167,41 @@ impl DiskCache {
         timeout(RESERVATION_TIMEOUT, wait_for_space).await.ok()
     }
 
-    pub fn register(&self, copy_id: u64, layer: &Arc<Layer>) {
-        self.resident_layers.lock().insert(copy_id, Arc::downgrade(layer));
+    pub(super) fn register(&self, copy_id: u64, usage: Arc<CopyUsage>) {
+        self.copies.lock().insert(copy_id, usage);
     }
 
     pub fn unregister(&self, copy_id: u64) {
-        self.resident_layers.lock().remove(&copy_id);
+        self.copies.lock().remove(&copy_id);
         self.open_files.remove(&copy_id);
     }
 
-    /// Returns the resident layers that were read least recently, `byte_count` bytes in all.
-    fn select_victims(&self, byte_count: u64) -> Vec<Arc<Layer>> {
-        let layers: Vec<_> = self.resident_layers.lock().values().cloned().collect();
-        let mut layers: Vec<_> = layers.iter().filter_map(Weak::upgrade).collect();
+    /// Returns a sample of at least `min_count` copies, or all, the least useful first.
+    fn list_candidates(&self, min_count: usize) -> Vec<Candidate> {
+        let copies = self.copies.lock();
+        let sample =
+            Vec::from_iter(copies.values().step_by((copies.len() / min_count).max(1)).cloned());
+        drop(copies);
         let clock_s = self.get_clock_s();
-        layers.sort_by_cached_key(|layer| (!layer.is_obsolete(clock_s), layer.get_last_access_s()));
-        let mut selected_bytes = 0;
-        layers.retain(|layer| {
-            let is_selected = selected_bytes < byte_count;
-            selected_bytes += layer.descriptor.byte_count.next_multiple_of(FILE_BLOCK_BYTES);
-            is_selected
+        let mut candidates =
+            Vec::from_iter(sample.iter().filter_map(|usage| usage.create_candidate(clock_s)));
+        // The bits of nonnegative numbers have their order.
+        candidates.sort_by_cached_key(|it| {
+            Reverse((it.layer.is_obsolete(clock_s), it.read_interval_s.to_bits()))
         });
-        layers
+        candidates
     }
 
     /// Starts the eviction of at least `byte_count` bytes.
     pub fn evict_layers(&self, byte_count: u64) {
-        for layer in self.select_victims(byte_count.max(self.limit_bytes / 64)) {
-            self.victim_access_s.store(layer.get_last_access_s(), Ordering::Relaxed);
-            layer.start_eviction();
+        let mut remaining_bytes = byte_count.max(self.limit_bytes / 64);
+        let mut candidates = self.list_candidates(usize::MAX).into_iter();
+        while remaining_bytes > 0
+            && let Some(victim) = candidates.next()
+        {
+            remaining_bytes = remaining_bytes
+                .saturating_sub(victim.byte_count.next_multiple_of(FILE_BLOCK_BYTES));
+            victim.layer.start_eviction();
         }
     }
 
@@ -209,6 +223,11 @@ impl DiskCache {
                 break;
             };
             self.remove_directory(&spare.path).await;
+        }
+        if self.is_estimate_in_use.swap(false, Ordering::Relaxed)
+            && let Some(estimate) = VictimEstimate::new(&self.list_candidates(VICTIM_SAMPLE_LENGTH))
+        {
+            *self.victim_estimate.lock() = estimate;
         }
         if !self.has_free_space(0) {
             self.evict_layers(self.get_used_bytes().saturating_sub(self.get_eviction_threshold()));

@@ -28,7 +28,7 @@ const URGENT_PART_BYTES: u64 = 8 << 20;
 /// While the disk has free space, a layer is downloaded after this many reads of single blocks.
 const READS_BEFORE_DOWNLOAD: u32 = 4;
 /// A download evicts layers only if they are read this many times less often.
-const MIN_READ_RATE_RATIO: u32 = 4;
+const MIN_READ_RATE_RATIO: f32 = 4.0;
 
 /// Why the local file cannot supply a block.
 pub(super) enum LocalMiss {
@@ -178,7 +178,7 @@ impl Layer {
                 let block = self.decode_block(0, &content, address);
                 // On a full disk, only repeated reads earn a layer a local copy.
                 let consumer = self.store.get_consumer(Priority::Prefetch);
-                if store.disk_cache.estimate_victim_idle_s(byte_count).is_none()
+                if store.disk_cache.has_room_for_download(byte_count)
                     && let Some(memory) = store.memory.new_files.try_acquire(consumer, byte_count)
                 {
                     let layer = self.clone();
@@ -259,14 +259,18 @@ impl Layer {
     fn count_remote_read(self: &Arc<Self>) {
         let byte_count = self.descriptor.byte_count;
         let (disk_cache, mut threshold) = (&self.store.disk_cache, READS_BEFORE_DOWNLOAD);
-        let victim_idle_s = disk_cache.estimate_victim_idle_s(byte_count);
-        let is_urgent = self.load_state.is_cold() && victim_idle_s.is_none();
-        if let Some(victim_idle_s) = victim_idle_s {
-            threshold += (byte_count / REQUEST_EQUIVALENT_BYTES) as u32;
+        let has_room = disk_cache.has_room_for_download(byte_count);
+        let is_urgent = self.load_state.is_cold() && has_room;
+        if !has_room {
+            let min_reads_per_s =
+                MIN_READ_RATE_RATIO / disk_cache.get_victim_estimate().read_interval_s;
+            // The clock cannot measure a rate over less than a second.
+            threshold = (threshold + (byte_count / REQUEST_EQUIVALENT_BYTES) as u32)
+                .max(min_reads_per_s as u32);
             let clock_s = disk_cache.get_clock_s();
             let elapsed_s =
                 clock_s.saturating_sub(self.remote_read_start_s.load(Ordering::Relaxed));
-            if elapsed_s > threshold.saturating_mul(victim_idle_s) / MIN_READ_RATE_RATIO {
+            if elapsed_s as f32 * min_reads_per_s > threshold as f32 {
                 self.remote_read_start_s.store(clock_s, Ordering::Relaxed);
                 self.remote_read_count.fetch_min(1, Ordering::Relaxed);
             }

@@ -104,7 +104,7 @@ impl Layer {
         let (store, byte_count) = (&self.store, self.descriptor.byte_count);
         let fetch_single_block = || self.fetch_single_block(Priority::Foreground, address);
         let is_remote = !self.is_local();
-        let fits_disk = store.disk_cache.estimate_victim_idle_s(byte_count).is_none();
+        let fits_disk = store.disk_cache.has_room_for_download(byte_count);
         if !(self.fits_block_cache() || (is_remote && fits_disk)) {
             return fetch_single_block().await;
         }

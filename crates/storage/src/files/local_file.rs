@@ -21,7 +21,7 @@ use pagestore_manifest::ObjectName;
 use pagestore_platform::{DiskFile, is_disk_unavailable};
 use tokio::time::timeout;
 
-use super::{Layer, LayerStore, disk_cache::SpareDirectory};
+use super::{Layer, LayerStore, copy_usage::CopyUsage, disk_cache::SpareDirectory};
 use crate::{byte_budget::Reservation, process::Priority};
 
 const TEMPORARY_EXTENSION: &str = "tmp";
@@ -31,13 +31,23 @@ pub(super) struct LocalFile {
     store: Arc<LayerStore>,
     copy_id: u64,
     path: PathBuf,
+    usage: Arc<CopyUsage>,
     /// `None` once the unlink has been started.
     reservation: Option<Reservation>,
 }
 
 impl LocalFile {
-    fn new(store: &Arc<LayerStore>, copy_id: u64, path: PathBuf, reservation: Reservation) -> Self {
-        Self { store: store.clone(), copy_id, path, reservation: Some(reservation) }
+    fn new(
+        store: &Arc<LayerStore>,
+        layer: Option<&Arc<Layer>>,
+        copy_id: u64,
+        path: PathBuf,
+        reservation: Reservation,
+    ) -> Self {
+        let layer = layer.map_or_else(Weak::new, Arc::downgrade);
+        let usage =
+            CopyUsage::new(layer, reservation.get_byte_count(), store.disk_cache.get_clock_s());
+        Self { store: store.clone(), copy_id, path, usage, reservation: Some(reservation) }
     }
 
     async fn open(&self, priority: Priority) -> io::Result<Arc<dyn DiskFile>> {
@@ -48,6 +58,7 @@ impl LocalFile {
     }
 
     pub async fn read_range(&self, priority: Priority, range: Range<u64>) -> io::Result<Bytes> {
+        self.usage.record_read(self.store.disk_cache.get_clock_s());
         let file = match self.store.disk_cache.open_files.get(&self.copy_id) {
             Some(file) => file,
             None => self.open(priority).await?,
@@ -92,7 +103,7 @@ impl Drop for LocalFile {
 impl Layer {
     fn set_local_file(self: &Arc<Self>, file: LocalFile) {
         let disk_cache = &self.store.disk_cache;
-        disk_cache.register(file.copy_id, self);
+        disk_cache.register(file.copy_id, file.usage.clone());
         self.record_access(disk_cache.get_clock_s());
         self.local_file.store(Some(Arc::new(file)));
     }
@@ -147,7 +158,7 @@ impl Layer {
     }
 
     async fn create_local_file(
-        &self,
+        self: &Arc<Self>,
         content: FileContent,
         reservation: Reservation,
         reusable_file: Option<LocalFile>,
@@ -163,7 +174,7 @@ impl Layer {
         let suffix = format!("{}-{copy_id}", store.process.log_id);
         let path = store.directory.join(format!("{}.{suffix}", self.descriptor.get_file_name()));
         let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
-        let mut file = LocalFile::new(store, copy_id, temporary_path, reservation);
+        let mut file = LocalFile::new(store, Some(self), copy_id, temporary_path, reservation);
         let (disk, guard) = store.enter_disk(priority, "write file")?;
         match reusable_file {
             Some(reusable_file) => {
@@ -201,11 +212,13 @@ impl LayerStore {
         for entry in &spare.files {
             let reservation = disk_cache.reserve_existing(entry.byte_count);
             let copy_id = self.process.allocate_id().sequence;
-            let file = LocalFile::new(self, copy_id, self.directory.join(&entry.name), reservation);
-            if !entry.name.ends_with(TEMPORARY_EXTENSION)
-                && let Some(layer) = ObjectName::parse(&entry.name).and_then(|n| layers.remove(&n))
-                && entry.byte_count >= layer.descriptor.byte_count
-            {
+            let layer = ObjectName::parse(&entry.name)
+                .filter(|_| !entry.name.ends_with(TEMPORARY_EXTENSION))
+                .and_then(|name| layers.remove(&name))
+                .filter(|layer| entry.byte_count >= layer.descriptor.byte_count);
+            let file =
+                LocalFile::new(self, layer, copy_id, self.directory.join(&entry.name), reservation);
+            if let Some(layer) = layer {
                 layer.set_local_file(file);
             }
         }

@@ -1,6 +1,7 @@
 //! The layer files of one attachment: their handles, and how they are read and written.
 
 mod chunk_merger;
+mod copy_usage;
 mod disk_cache;
 mod fetch;
 mod large_commit;
