@@ -45,11 +45,18 @@ impl Reservation {
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count
     }
+
+    /// Takes over `other`, which must be of the same budget.
+    pub fn merge(&mut self, mut other: Self) {
+        self.byte_count += std::mem::take(&mut other.byte_count);
+    }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.budget.used_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
-        self.budget.released.notify_waiters();
+        if self.byte_count > 0 {
+            self.budget.used_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+            self.budget.released.notify_waiters();
+        }
     }
 }

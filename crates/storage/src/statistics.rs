@@ -69,6 +69,7 @@ define_statistics! {
         uploaded_bytes: "Layer bytes written to object storage.",
         downloaded_bytes: "Bytes of whole layers read from object storage.",
         local_written_bytes: "Layer bytes written to the local disk.",
+        local_written_blocks: "Single blocks written to a full local disk.",
         evicted_layers: "Local layer files dropped to free disk space.",
         local_file_errors: "Local layer files that were unreadable, corrupt or unwritable.",
         corrupt_objects: "Reads that found a corrupt or missing layer object.",

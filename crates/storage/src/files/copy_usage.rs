@@ -21,8 +21,21 @@ pub(super) struct CopyUsage {
 pub(super) struct Candidate {
     pub layer: Arc<Layer>,
     pub byte_count: u64,
-    /// The expected time until the next read.
+    /// The expected time until the next read. That of a partial copy is scaled to the size of its layer.
     pub read_interval_s: f32,
+}
+
+impl Candidate {
+    pub fn is_partial(&self) -> bool {
+        self.byte_count < self.layer.descriptor.byte_count
+    }
+
+    pub fn start_eviction(self) {
+        match self.is_partial() {
+            true => self.layer.block_file.store(None),
+            false => self.layer.start_eviction(),
+        }
+    }
 }
 
 impl CopyUsage {
@@ -33,6 +46,11 @@ impl CopyUsage {
             read_count: 0.into(),
             last_read_s: clock_s.into(),
         })
+    }
+
+    /// Returns the previous length.
+    pub fn replace_length(&self, byte_count: u64) -> u64 {
+        self.byte_count.swap(byte_count, Relaxed)
     }
 
     /// Concurrent reads may count as one.
@@ -50,14 +68,20 @@ impl CopyUsage {
     /// The idle time orders the copies, except those in current use, whose rate of disk reads does.
     pub fn create_candidate(&self, clock_s: u32) -> Option<Candidate> {
         let (layer, byte_count) = (self.layer.upgrade()?, self.byte_count.load(Relaxed));
-        let last_use_s = layer.get_last_access_s();
+        let (last_use_s, fraction) = match byte_count < layer.descriptor.byte_count {
+            true => (
+                self.last_read_s.load(Relaxed),
+                byte_count as f32 / layer.descriptor.byte_count as f32,
+            ),
+            false => (layer.get_last_access_s(), 1.0),
+        };
         // On average, the count covers one and a half periods.
         let reads_per_s = self.get_decayed_count(clock_s) as f32 / (1.5 * HALF_LIFE_S as f32);
         let read_interval_s = match clock_s.saturating_sub(last_use_s) {
             0 | 1 => 1.0 / reads_per_s.max(1.0),
             idle_s => idle_s as f32,
         };
-        Some(Candidate { layer, byte_count, read_interval_s })
+        Some(Candidate { layer, byte_count, read_interval_s: read_interval_s * fraction })
     }
 }
 
@@ -65,10 +89,12 @@ impl CopyUsage {
 #[derive(Clone, Copy)]
 pub(super) struct VictimEstimate {
     pub read_interval_s: f32,
+    /// The mean size of their layers.
+    pub layer_bytes: u64,
 }
 
 impl VictimEstimate {
-    pub const INITIAL: Self = Self { read_interval_s: 1.0 };
+    pub const INITIAL: Self = Self { read_interval_s: 1.0, layer_bytes: 0 };
 
     /// Describes the end of the least useful eighth of `candidates`, which are in eviction order. Of
     /// equally useful copies, the very first have by chance been idle for four times their interval.
@@ -78,6 +104,9 @@ impl VictimEstimate {
             remaining_bytes = remaining_bytes.saturating_sub(candidate.byte_count);
             remaining_bytes == 0
         })?;
-        Some(Self { read_interval_s: candidates[index].read_interval_s })
+        let total_bytes: u64 =
+            candidates[..=index].iter().map(|it| it.layer.descriptor.byte_count).sum();
+        let layer_bytes = total_bytes / (index as u64 + 1);
+        Some(Self { read_interval_s: candidates[index].read_interval_s, layer_bytes })
     }
 }

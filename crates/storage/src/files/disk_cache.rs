@@ -32,6 +32,7 @@ use rustc_hash::FxBuildHasher;
 use tokio::time::{Instant, timeout};
 
 use super::{
+    block_file::BlockFileServices,
     copy_usage::{Candidate, CopyUsage, VictimEstimate},
     write_behind::DelayedLayers,
 };
@@ -41,7 +42,7 @@ use crate::{
 };
 
 const ROOT_DIRECTORY: &str = "attachments";
-const FILE_BLOCK_BYTES: u64 = 4096;
+pub(super) const FILE_BLOCK_BYTES: u64 = 4096;
 /// How long a writer waits for eviction before it does without a local copy.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a shutdown waits for the disk to remove or list its directory.
@@ -69,6 +70,7 @@ pub(crate) struct DiskCache {
     /// Keyed by the id of the local copy.
     copies: Mutex<BTreeMap<u64, Arc<CopyUsage>>>,
     pub delayed_layers: DelayedLayers,
+    pub block_files: BlockFileServices,
     spare_directories: Mutex<BTreeMap<DatabaseId, SpareDirectory>>,
     /// Each with the gate that the unfinished operations in it hold.
     deferred_removals: Mutex<Vec<(PathBuf, Gate)>>,
@@ -90,6 +92,7 @@ impl DiskCache {
             budget: Arc::default(),
             copies: Mutex::default(),
             delayed_layers: DelayedLayers::default(),
+            block_files: BlockFileServices::new(config),
             spare_directories: Mutex::default(),
             deferred_removals: Mutex::default(),
             open_files: Cache::with(
@@ -201,7 +204,7 @@ impl DiskCache {
         {
             remaining_bytes = remaining_bytes
                 .saturating_sub(victim.byte_count.next_multiple_of(FILE_BLOCK_BYTES));
-            victim.layer.start_eviction();
+            victim.start_eviction();
         }
     }
 
@@ -228,6 +231,12 @@ impl DiskCache {
             && let Some(estimate) = VictimEstimate::new(&self.list_candidates(VICTIM_SAMPLE_LENGTH))
         {
             *self.victim_estimate.lock() = estimate;
+        }
+        if self.block_files.is_memory_short() {
+            let mut candidates = self.list_candidates(usize::MAX);
+            candidates.retain(Candidate::is_partial);
+            candidates.truncate(candidates.len().div_ceil(16));
+            candidates.into_iter().for_each(Candidate::start_eviction);
         }
         if !self.has_free_space(0) {
             self.evict_layers(self.get_used_bytes().saturating_sub(self.get_eviction_threshold()));

@@ -22,13 +22,13 @@ use super::{Layer, shared_window::WindowRole};
 use crate::{Result, cache::CachedLayer, process::Priority};
 
 /// Reading this much from object storage costs about as much as reading one block.
-const REQUEST_EQUIVALENT_BYTES: u64 = 256 * 1024;
+pub(super) const REQUEST_EQUIVALENT_BYTES: u64 = 256 * 1024;
 /// A download that clients wait for has a connection for each such part. One carries about 90 MB/s.
 const URGENT_PART_BYTES: u64 = 8 << 20;
 /// While the disk has free space, a layer is downloaded after this many reads of single blocks.
 const READS_BEFORE_DOWNLOAD: u32 = 4;
-/// A download evicts layers only if they are read this many times less often.
-const MIN_READ_RATE_RATIO: f32 = 4.0;
+/// A download or a block evicts others only if they are read this many times less often.
+pub(super) const MIN_READ_RATE_RATIO: f32 = 4.0;
 
 /// Why the local file cannot supply a block.
 pub(super) enum LocalMiss {
@@ -87,7 +87,7 @@ impl Layer {
         range: Range<u64>,
         decode: impl FnOnce(Bytes) -> Result<T, FormatError>,
     ) -> Result<T, LocalMiss> {
-        let file = self.local_file.load_full().ok_or(LocalMiss::Unreadable)?;
+        let (file, range) = self.locate_range(range).ok_or(LocalMiss::Unreadable)?;
         let error = match file.read_range(priority, range).await.map(decode) {
             Ok(Ok(value)) => return Ok(value),
             Ok(Err(error)) => error.to_string(),
@@ -104,6 +104,7 @@ impl Layer {
         tracing::warn!(layer = self.get_key(), error, "dropping a bad local layer file");
         self.store.counters.local_file_errors.add(1);
         self.local_file.compare_and_swap(&Some(file), None);
+        self.block_file.store(None);
         self.remote_read_count.store(0, Ordering::Relaxed);
         Err(LocalMiss::Unreadable)
     }
@@ -196,20 +197,25 @@ impl Layer {
         self.count_remote_read();
         store.counters.remote_block_reads.add(1);
 
-        let decode = |stored: Bytes| Block::decode(address, &stored, &self.get_identity());
+        let decode = |stored: &[u8]| {
+            Block::decode(address, stored, &self.get_identity())
+                .inspect(|_| self.offer_remote_block(address, stored))
+        };
         let role = self.shared_windows.enter_window(&range, byte_count);
         if let WindowRole::Follower(window) = &role {
             let read_window = || self.read_remote(priority, window.range.clone(), Ok);
             let content = window.content.get_or_init(read_window).await.clone()?;
 
             // A block that fails its checksum is read again by itself.
-            if let Ok(block) = self.decode_block(window.range.start, &content, address) {
+            let [start, end] =
+                [range.start, range.end].map(|it| (it - window.range.start) as usize);
+            if let Some(Ok(block)) = content.get(start..end).map(decode) {
                 return Ok(block);
             }
         }
         match address.kind {
             BlockKind::Summary { .. } => self.fetch_remote_summary(priority, address).await,
-            _ => self.read_remote(priority, range, decode).await,
+            _ => self.read_remote(priority, range, |stored| decode(&stored)).await,
         }
     }
 

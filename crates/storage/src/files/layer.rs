@@ -17,6 +17,7 @@ use pagestore_manifest::{LayerDescriptor, LayerId};
 
 use super::{
     LayerStore,
+    block_file::BlockFile,
     load::LoadState,
     local_file::LocalFile,
     shared_window::SharedWindows,
@@ -38,6 +39,7 @@ pub(crate) struct Layer {
     pub store: Arc<LayerStore>,
     pub(super) buffer: ArcSwapOption<LayerBuffer>,
     pub(super) local_file: ArcSwapOption<LocalFile>,
+    pub(super) block_file: ArcSwapOption<BlockFile>,
     pub(super) load_state: LoadState,
     /// Held while a read fetches the whole of a small object, so that it is read once.
     pub(super) download_lock: tokio::sync::Mutex<()>,
@@ -104,6 +106,7 @@ impl Layer {
             store: store.clone(),
             buffer: ArcSwapOption::empty(),
             local_file: ArcSwapOption::empty(),
+            block_file: ArcSwapOption::empty(),
             download_lock: tokio::sync::Mutex::new(()),
             shared_windows: SharedWindows::default(),
             remote_read_count: AtomicU32::new(0),
@@ -225,6 +228,9 @@ impl Layer {
     /// Drops the local copies. Reads in progress keep the file until they finish.
     pub async fn evict(&self) {
         self.buffer.store(None);
+        if let Some(blocks) = self.block_file.swap(None).and_then(Arc::into_inner) {
+            LocalFile::release(blocks.file).await;
+        }
         if self.store.reach_failpoint("eviction.after_selection").await.is_ok()
             && let Some(file) = self.take_local_file()
         {

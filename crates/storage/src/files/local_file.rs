@@ -1,4 +1,4 @@
-//! The copy of a layer on the local disk.
+//! The copy of a layer, or of some of its blocks, on the local disk.
 //!
 //! Invariants:
 //! - Each copy has a name of its own, so a late unlink cannot hit a newer copy of the same layer.
@@ -17,8 +17,9 @@ use std::{
 
 use bytes::Bytes;
 use pagestore_layers::{FileContent, LayerHandle};
-use pagestore_manifest::ObjectName;
+use pagestore_manifest::{LayerId, ObjectName};
 use pagestore_platform::{DiskFile, is_disk_unavailable};
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::{Layer, LayerStore, copy_usage::CopyUsage, disk_cache::SpareDirectory};
@@ -33,7 +34,7 @@ pub(super) struct LocalFile {
     path: PathBuf,
     usage: Arc<CopyUsage>,
     /// `None` once the unlink has been started.
-    reservation: Option<Reservation>,
+    reservation: Mutex<Option<Reservation>>,
 }
 
 impl LocalFile {
@@ -47,7 +48,42 @@ impl LocalFile {
         let layer = layer.map_or_else(Weak::new, Arc::downgrade);
         let usage =
             CopyUsage::new(layer, reservation.get_byte_count(), store.disk_cache.get_clock_s());
-        Self { store: store.clone(), copy_id, path, usage, reservation: Some(reservation) }
+        Self { store: store.clone(), copy_id, path, usage, reservation: Some(reservation).into() }
+    }
+
+    /// Returns the handle of a file that does not exist yet, with a name that no attachment adopts.
+    fn new_temporary(layer: &Arc<Layer>, reservation: Reservation) -> Self {
+        let (store, name) = (&layer.store, layer.descriptor.get_file_name());
+        let LayerId { log_id, sequence: copy_id } = store.process.allocate_id();
+        let path = store.directory.join(format!("{name}.{log_id}-{copy_id}.{TEMPORARY_EXTENSION}"));
+        Self::new(store, Some(layer), copy_id, path, reservation)
+    }
+
+    /// Returns an empty copy of `layer`, whose file the first [`Self::extend`] creates.
+    pub fn new_partial(layer: &Arc<Layer>) -> Arc<Self> {
+        let disk_cache = &layer.store.disk_cache;
+        let file = Self::new_temporary(layer, disk_cache.reserve_existing(0));
+        disk_cache.register(file.copy_id, file.usage.clone());
+        Arc::new(file)
+    }
+
+    /// Writes `content` at `offset`, which adds `space` to the file. Calls must not overlap.
+    pub async fn extend(&self, offset: u64, content: Bytes, space: Reservation) -> io::Result<()> {
+        let (store, priority) = (&self.store, Priority::Prefetch);
+        if let Some(reservation) = &mut *self.reservation.lock() {
+            reservation.merge(space);
+        }
+        self.usage.record_read(store.disk_cache.get_clock_s());
+        let is_new = self.usage.replace_length(offset + content.len() as u64) == 0;
+        if is_new {
+            store.create_directory(priority).await?;
+        }
+        let (disk, guard) = store.enter_disk(priority, "write file")?;
+        let write = match is_new {
+            true => disk.write_file(&self.path, vec![content], guard),
+            false => disk.extend_file(&self.path, offset, vec![content], guard),
+        };
+        timeout(WRITE_TIMEOUT, write).await?
     }
 
     async fn open(&self, priority: Priority) -> io::Result<Arc<dyn DiskFile>> {
@@ -75,7 +111,7 @@ impl LocalFile {
     }
 
     fn take_unlink(&mut self) -> Option<impl Future<Output = ()> + use<>> {
-        let reservation = self.reservation.take()?;
+        let reservation = self.reservation.get_mut().take()?;
         self.store.disk_cache.unregister(self.copy_id);
         let (store, path) = (self.store.clone(), std::mem::take(&mut self.path));
         Some(async move {
@@ -106,6 +142,7 @@ impl Layer {
         disk_cache.register(file.copy_id, file.usage.clone());
         self.record_access(disk_cache.get_clock_s());
         self.local_file.store(Some(Arc::new(file)));
+        self.block_file.store(None);
     }
 
     /// Stores a local copy if the disk has or can make room. A failure only costs later reads time.
@@ -130,14 +167,19 @@ impl Layer {
                 store.counters.local_written_bytes.add(byte_count);
                 self.set_local_file(file);
             }
-            Err(error) if self.store.scope.is_cancelled() || is_disk_unavailable(&error) => {}
-            Err(error) => {
-                tracing::warn!(layer = self.get_key(), %error, "cannot write a local layer file");
-                store.counters.local_file_errors.add(1);
-                if error.kind() == io::ErrorKind::StorageFull {
-                    store.disk_cache.evict_layers(byte_count);
-                }
-            }
+            Err(error) => self.report_write_error(&error),
+        }
+    }
+
+    pub(super) fn report_write_error(&self, error: &io::Error) {
+        let store = &self.store;
+        if store.scope.is_cancelled() || is_disk_unavailable(error) {
+            return;
+        }
+        tracing::warn!(layer = self.get_key(), %error, "cannot write a local layer file");
+        store.counters.local_file_errors.add(1);
+        if error.kind() == io::ErrorKind::StorageFull {
+            store.disk_cache.evict_layers(self.descriptor.byte_count);
         }
     }
 
@@ -165,16 +207,9 @@ impl Layer {
         priority: Priority,
     ) -> io::Result<LocalFile> {
         let store = &self.store;
-        // Set first, so that shutdown removes the directory even if this task is cancelled.
-        store.has_directory.store(true, Ordering::Release);
-        let (disk, guard) = store.enter_disk(priority, "create directory")?;
-        disk.create_directory(&store.directory, guard).await?;
-
-        let copy_id = store.process.allocate_id().sequence;
-        let suffix = format!("{}-{copy_id}", store.process.log_id);
-        let path = store.directory.join(format!("{}.{suffix}", self.descriptor.get_file_name()));
-        let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
-        let mut file = LocalFile::new(store, Some(self), copy_id, temporary_path, reservation);
+        store.create_directory(priority).await?;
+        let mut file = LocalFile::new_temporary(self, reservation);
+        let path = file.path.with_extension("");
         let (disk, guard) = store.enter_disk(priority, "write file")?;
         match reusable_file {
             Some(reusable_file) => {
@@ -222,6 +257,13 @@ impl LayerStore {
                 layer.set_local_file(file);
             }
         }
+    }
+
+    async fn create_directory(&self, priority: Priority) -> io::Result<()> {
+        // Set first, so that shutdown removes the directory even if this task is cancelled.
+        self.has_directory.store(true, Ordering::Release);
+        let (disk, guard) = self.enter_disk(priority, "create directory")?;
+        disk.create_directory(&self.directory, guard).await
     }
 
     async fn rename_directory(&self, spare: &SpareDirectory) -> io::Result<()> {

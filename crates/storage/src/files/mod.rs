@@ -1,5 +1,6 @@
 //! The layer files of one attachment: their handles, and how they are read and written.
 
+mod block_file;
 mod chunk_merger;
 mod copy_usage;
 mod disk_cache;

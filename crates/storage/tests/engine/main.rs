@@ -4,6 +4,7 @@
 //! reached, so it cannot pass by missing the race. `docs/guarantees.md` maps failures to tests.
 
 mod amplification;
+mod block_files;
 mod branches;
 mod cold_reads;
 mod commit_streams;
