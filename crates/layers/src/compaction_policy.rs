@@ -3,6 +3,9 @@
 //! Bytes are rewritten only where that shortens reads. A flush writes straight into the partitions
 //! when it can. Small deltas are merged in size tiers. Large deltas are never rewritten: an image
 //! on top of them ends the search of a read instead. See `journal/layer-map-and-compaction.md`.
+//!
+//! A *large* database exceeds memory, so each delta that has a page costs its read a disk access. It
+//! spends more writes to keep those few. See `journal/large-database-compaction.md`.
 
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -16,8 +19,13 @@ use crate::{
 
 /// A file below this part of the target size costs more as a request than as bytes.
 const SMALL_FILE_DIVISOR: u64 = 32;
-/// Images add at most one part in this many to what a busy database writes.
+/// Images add at most one part in this many to what a busy database writes, unless it is large.
 pub const DELTA_BYTES_PER_IMAGE_BYTE: u64 = 3;
+/// The recent deltas of a large database stay unpartitioned until each partition gets this part of
+/// the target size. Otherwise the requests per byte would grow with the number of partitions.
+const MIN_FILE_DIVISOR: u64 = 128;
+/// The deltas of a partition are *dense* if this many of them have records of the average page.
+const DENSE_DELTA_COUNT: u64 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct CompactionPolicy {
@@ -31,8 +39,8 @@ pub struct CompactionPolicy {
 }
 
 pub enum CompactionJob<L> {
-    /// Replace `inputs`, which are in LSN order, by one run of partitioned deltas.
-    Merge { inputs: Vec<Arc<L>> },
+    /// Replace `inputs`, which are in LSN order, by one run of deltas.
+    Merge { inputs: Vec<Arc<L>>, is_partitioned: bool },
     /// Add an image of one partition.
     Image { pages: RangeInclusive<u64>, lsn: Lsn },
 }
@@ -41,7 +49,7 @@ impl<L: LayerHandle> CompactionJob<L> {
     /// Returns an estimate of the bytes that the job reads or writes, whichever is more.
     pub fn estimate_bytes(&self, map: &LayerMap<L>) -> u64 {
         match self {
-            Self::Merge { inputs } => sum_bytes(inputs),
+            Self::Merge { inputs, .. } => sum_bytes(inputs),
             Self::Image { pages, lsn } => {
                 let inputs = map.list_visible_files(pages, *lsn);
                 sum_bytes(&inputs)
@@ -62,7 +70,8 @@ impl CompactionPolicy {
     ) -> impl Iterator<Item = CompactionJob<L>> {
         // With so many partitions, a merge of full flushes still gives each a small file. Wider
         // merges then save a whole tier. See `journal/large-database-compaction.md`.
-        if map.partitions.len() > SMALL_FILE_DIVISOR as usize * self.merge_run_count {
+        let is_large = map.partitions.len() > SMALL_FILE_DIVISOR as usize * self.merge_run_count;
+        if is_large {
             self.merge_run_count *= 2;
         }
         let is_forced = move |oldest_delta: Option<&Arc<L>>| {
@@ -73,8 +82,10 @@ impl CompactionPolicy {
         let is_recent = |layer| map.recent_deltas.iter().any(|recent| Arc::ptr_eq(recent, layer));
         let is_urgent = provisional.is_some() || is_forced(map.recent_deltas.first());
         let first_job = match provisional.filter(|layer| !is_recent(layer)) {
-            Some(layer) => Some(CompactionJob::Merge { inputs: vec![layer.clone()] }),
-            None => self.plan_recent_merge(map, is_urgent),
+            Some(layer) => {
+                Some(CompactionJob::Merge { inputs: vec![layer.clone()], is_partitioned: true })
+            }
+            None => self.plan_recent_merge(map, is_urgent, is_large),
         };
         let max_partition_count = if is_urgent && first_job.is_some() { 0 } else { usize::MAX };
         // Below the recent deltas, an image needs the files of its own partition only.
@@ -88,24 +99,44 @@ impl CompactionPolicy {
                 let pages = map.get_partition_pages(first_page);
                 let (image, deltas) = map.get_partition(first_page).list_visible_layers(Lsn::MAX);
                 let is_forced = is_forced(deltas.last().copied());
-                self.plan_partition_merge(map, &pages, &deltas, is_forced).or_else(|| {
-                    let layers = deltas.iter().copied().chain(image);
-                    let image_bytes =
-                        estimate_page_count(layers, &pages) * u64::from(map.page_size);
-                    // A larger partition is sparse or compressible, and its image will divide it.
-                    let image_bytes = image_bytes.min(2 * self.target_layer_bytes);
-                    let is_due = run_count >= 3 * self.image_run_count
-                        || (run_count >= self.image_run_count
-                            && sum_bytes(deltas.iter().copied())
-                                >= DELTA_BYTES_PER_IMAGE_BYTE * image_bytes)
-                        || is_forced;
+                let page_count = estimate_page_count(deltas.iter().copied().chain(image), &pages);
+                // A larger partition is sparse or compressible, and its image will divide it.
+                let image_bytes =
+                    (page_count * u64::from(map.page_size)).min(2 * self.target_layer_bytes);
+                let chunk_count: u64 =
+                    deltas.iter().map(|layer| layer.get_descriptor().stored_page_count).sum();
+                let is_dense = is_large && chunk_count >= DENSE_DELTA_COUNT * page_count;
+                let has_delta_bytes = |byte_count| {
+                    run_count >= self.image_run_count
+                        && sum_bytes(deltas.iter().copied()) >= byte_count
+                };
+                let plan_image = |is_due: bool| {
                     let is_new =
                         image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn);
                     (is_due
                         && is_new
                         && image_lsn >= map.oldest_lsn
                         && map.is_intact(&pages, image_lsn))
-                    .then_some(CompactionJob::Image { pages, lsn: image_lsn })
+                    .then(|| CompactionJob::Image { pages: pages.clone(), lsn: image_lsn })
+                };
+                let base_bytes =
+                    if image.is_none() { sum_base_bytes(&deltas, page_count) } else { 0 };
+                let max_run_bytes = self.target_layer_bytes / if is_dense { 1 } else { 8 };
+                plan_image(
+                    is_dense
+                        && !is_forced
+                        && has_delta_bytes(base_bytes + stagger_threshold(image_bytes, first_page)),
+                )
+                .or_else(|| {
+                    self.plan_partition_merge(map, &pages, &deltas, is_forced, max_run_bytes)
+                })
+                .or_else(|| {
+                    let is_deep = run_count >= 3 * self.image_run_count;
+                    plan_image(
+                        is_forced
+                            || is_deep
+                            || has_delta_bytes(DELTA_BYTES_PER_IMAGE_BYTE * image_bytes),
+                    )
                 })
             });
         first_job.into_iter().chain(partition_jobs)
@@ -116,6 +147,7 @@ impl CompactionPolicy {
         &self,
         map: &LayerMap<L>,
         is_forced: bool,
+        is_large: bool,
     ) -> Option<CompactionJob<L>> {
         let deltas: Vec<_> = map.recent_deltas.iter().collect();
         let has_expired = deltas.first()?.get_descriptor().start_lsn < map.oldest_lsn
@@ -123,19 +155,54 @@ impl CompactionPolicy {
         if !is_forced && !has_expired && split_runs(&deltas).count() < self.merge_run_count {
             return None;
         }
+        let page_count: u64 =
+            deltas.iter().map(|layer| layer.get_descriptor().stored_page_count).sum();
+        let file_count = page_count.min(map.partitions.len() as u64);
+        let min_bytes = file_count * self.target_layer_bytes / MIN_FILE_DIVISOR;
+        let is_intact = deltas.iter().all(|layer| !layer.is_damaged());
+        let is_retained = deltas[0].get_descriptor().start_lsn >= map.oldest_lsn;
+        if is_large
+            && !is_forced
+            && is_intact
+            && is_retained
+            && sum_bytes(deltas.iter().copied()) < min_bytes
+        {
+            return Some(Self::plan_unpartitioned_merge(&deltas));
+        }
         let mut inputs = Vec::new();
         for run in split_runs(&deltas).take_while(|run| run.iter().all(|layer| !layer.is_damaged()))
         {
-            if sum_bytes(&inputs) < 8 * self.target_layer_bytes {
+            if sum_bytes(&inputs) < min_bytes.max(8 * self.target_layer_bytes) {
                 inputs.extend(run.iter().copied().cloned());
             }
         }
         if inputs.is_empty() {
             // No delta can pass a damaged one, so those above it are merged with each other.
             let newest_first: Vec<_> = deltas.into_iter().rev().collect();
-            return self.plan_partition_merge(map, &(0..=u64::MAX), &newest_first, false);
+            let max_run_bytes = self.target_layer_bytes / 8;
+            return self.plan_partition_merge(
+                map,
+                &(0..=u64::MAX),
+                &newest_first,
+                false,
+                max_run_bytes,
+            );
         }
-        Some(CompactionJob::Merge { inputs })
+        Some(CompactionJob::Merge { inputs, is_partitioned: true })
+    }
+
+    /// Plans the merge of the newer half of the runs of `deltas`, which are oldest first, and of each
+    /// older run that is no larger than all newer ones together.
+    fn plan_unpartitioned_merge<L: LayerHandle>(deltas: &[&Arc<L>]) -> CompactionJob<L> {
+        let (runs, mut inputs) = (Vec::from_iter(split_runs(deltas)), Vec::new());
+        for (index, run) in runs.iter().rev().enumerate() {
+            if index > runs.len() / 2 && sum_bytes(run.iter().copied()) > sum_bytes(&inputs) {
+                break;
+            }
+            inputs.extend(run.iter().rev().copied().cloned());
+        }
+        inputs.reverse();
+        CompactionJob::Merge { inputs, is_partitioned: false }
     }
 
     /// Plans the merge of the newest runs of a partition. `deltas` are newest first.
@@ -145,6 +212,7 @@ impl CompactionPolicy {
         pages: &RangeInclusive<u64>,
         deltas: &[&Arc<L>],
         is_forced: bool,
+        max_run_bytes: u64,
     ) -> Option<CompactionJob<L>> {
         let (mut inputs, mut run_count, mut total_bytes) = (Vec::new(), 0, 0);
         for run in split_runs(deltas) {
@@ -158,7 +226,7 @@ impl CompactionPolicy {
             });
             let is_in_tier = run_count == 0
                 || run_bytes <= (total_bytes + total_bytes / 2).max(self.target_layer_bytes / 512);
-            let is_small = run_bytes <= self.target_layer_bytes / 8;
+            let is_small = run_bytes <= max_run_bytes;
             if !is_replaceable
                 || run.iter().any(|layer| layer.is_damaged())
                 || !(is_forced || (is_small && is_in_tier))
@@ -172,7 +240,8 @@ impl CompactionPolicy {
         }
         inputs.reverse();
         let min_run_count = if is_forced { 2 } else { self.merge_run_count };
-        (run_count >= min_run_count).then_some(CompactionJob::Merge { inputs })
+        (run_count >= min_run_count)
+            .then_some(CompactionJob::Merge { inputs, is_partitioned: true })
     }
 
     /// Returns the policy for a database whose runs will be below an image within seconds, so that
@@ -199,6 +268,22 @@ impl CompactionPolicy {
             && deep_partitions
                 .any(|&(_, page)| map.is_intact(&map.get_partition_pages(page), Lsn::MAX))
     }
+}
+
+/// Returns the size of the oldest `deltas` that have `page_count` pages together. After a bulk load,
+/// they serve as the image.
+fn sum_base_bytes<L: LayerHandle>(deltas: &[&Arc<L>], mut page_count: u64) -> u64 {
+    sum_bytes(deltas.iter().rev().copied().take_while(|layer| {
+        let remaining_count = page_count.saturating_sub(layer.get_descriptor().stored_page_count);
+        std::mem::replace(&mut page_count, remaining_count) > 0
+    }))
+}
+
+/// Returns 75 to 125% of `byte_count`, depending on `first_page`. With one threshold, uniform writes
+/// would make the images of all partitions due at once.
+fn stagger_threshold(byte_count: u64, first_page: u64) -> u64 {
+    let hash_byte = first_page.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
+    byte_count * (384 + hash_byte) / 512
 }
 
 impl<L: LayerHandle> LayerMap<L> {
@@ -256,7 +341,7 @@ impl<'a, L: LayerHandle> PartitionPlanner<'a, L> {
         }
     }
 
-    fn into_unpartitioned(self) -> Self {
+    pub fn into_unpartitioned(self) -> Self {
         Self { kind: LayerKind::UnpartitionedDelta, last_page: u64::MAX, ..self }
     }
 

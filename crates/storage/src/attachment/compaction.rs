@@ -155,8 +155,8 @@ impl Attachment {
         let (mut merge_count, mut image_count) = (0, 0);
         for job in batch.jobs {
             match job {
-                CompactionJob::Merge { inputs } => {
-                    uploader = self.merge_deltas(&map, &inputs, uploader).await?;
+                CompactionJob::Merge { inputs, is_partitioned } => {
+                    uploader = self.merge_deltas(&map, &inputs, is_partitioned, uploader).await?;
                     removed.extend(inputs);
                     merge_count += 1;
                 }
@@ -196,11 +196,12 @@ impl Attachment {
         Uploader::new(&self.store, options)
     }
 
-    /// Rewrites `inputs`, which are in LSN order, as one run of partitioned deltas.
+    /// Rewrites `inputs`, which are in LSN order, as one run of deltas.
     async fn merge_deltas<'a>(
         &self,
         map: &FileMap,
         inputs: &[Arc<Layer>],
+        is_partitioned: bool,
         uploader: Uploader<'a>,
     ) -> Result<Uploader<'a>> {
         let store = &self.store;
@@ -221,6 +222,7 @@ impl Attachment {
         let (first, last) = (&inputs[0], &inputs[inputs.len() - 1]);
         let lsn_range = (first.descriptor.start_lsn, last.descriptor.end_lsn);
         let planner = PartitionPlanner::for_merge(map, &store.config.compaction, lsn_range.0);
+        let planner = if is_partitioned { planner } else { planner.into_unpartitioned() };
         let mut writer = RunWriter::new(map, planner, uploader, lsn_range, commit_table);
         let mut merger = ChunkMerger::new(provider, inputs);
         while let Some(chunk) = merger.read_chunk().await? {
