@@ -13,6 +13,7 @@ mod manifest_copy;
 mod provider;
 mod remote_storage;
 mod run_writer;
+mod scan_window;
 mod shared_window;
 mod store;
 mod sweep_schedule;

@@ -3,7 +3,7 @@
 //! Fetched blocks stay pinned until the search ends, so each round makes progress however small
 //! the cache is.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,7 +14,10 @@ use pagestore_manifest::LayerId;
 use pagestore_types::Lsn;
 use rustc_hash::FxHashMap;
 
-use super::{Layer, LayerStore};
+use super::{
+    Layer, LayerStore,
+    scan_window::{ScanOptions, ScanWindow},
+};
 use crate::{Result, process::Priority};
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
@@ -257,8 +260,8 @@ pub(crate) struct ScanProvider<'a> {
     store: &'a LayerStore,
     priority: Priority,
     window_bytes: u64,
-    /// For each layer, its last page, and the offset and content of the last range read.
-    windows: FxHashMap<LayerId, (u64, (u64, Bytes))>,
+    /// Each with the last page of its layer.
+    windows: FxHashMap<LayerId, (u64, ScanWindow)>,
 }
 
 impl<'a> ScanProvider<'a> {
@@ -266,7 +269,8 @@ impl<'a> ScanProvider<'a> {
         Self::for_runs(store, priority, 1)
     }
 
-    /// Divides the size of one layer among the windows of `run_count` runs.
+    /// Divides the size of one layer among the windows of `run_count` runs. Reads from object
+    /// storage may request as much again in advance.
     pub fn for_runs(store: &'a LayerStore, priority: Priority, run_count: usize) -> Self {
         let window_bytes = (store.config.compaction.target_layer_bytes / run_count as u64)
             .clamp(MIN_SCAN_WINDOW_BYTES, MAX_SCAN_WINDOW_BYTES);
@@ -287,19 +291,15 @@ impl<'a> ScanProvider<'a> {
         self.windows.retain(|_, (last_page, _)| *last_page >= page);
     }
 
-    async fn read_window(&mut self, layer: &Layer, address: BlockAddress) -> Result<Block> {
-        let Range { start, end } = address.extent.get_range();
-        let end = end.max((start + self.window_bytes).min(layer.descriptor.byte_count));
-        let decode = |content: Bytes| {
-            layer.decode_block(start, &content, address).map(|block| (block, (start, content)))
-        };
-        let (block, window) = match layer.read_local(self.priority, start..end, decode).await {
-            Ok(result) => result,
-            Err(_) => layer.read_remote(self.priority, start..end, decode).await?,
-        };
-        self.store.counters.scanned_bytes.add(end - start);
-        self.windows.insert(layer.get_cache_id(), (layer.descriptor.last_stored_page, window));
-        Ok(block)
+    async fn read_window(&mut self, layer: &Arc<Layer>, address: BlockAddress) -> Result<Block> {
+        let Self { priority, window_bytes, .. } = *self;
+        let read_ahead_bytes =
+            self.store.config.compaction.target_layer_bytes / self.windows.len().max(1) as u64;
+        let (_, window) = (self.windows.entry(layer.get_cache_id()))
+            .or_insert_with(|| (layer.descriptor.last_stored_page, ScanWindow::default()));
+        window
+            .read_block(layer, address, ScanOptions { priority, window_bytes, read_ahead_bytes })
+            .await
     }
 }
 
@@ -311,8 +311,8 @@ impl BlockProvider for ScanProvider<'_> {
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
         let block = self.store.block_cache.peek(layer, address);
         block.or_else(|| layer.read_buffer(address)).or_else(|| {
-            let (_, (offset, content)) = self.windows.get(&layer.get_cache_id())?;
-            layer.decode_block(*offset, content, address).ok()
+            let (_, window) = self.windows.get(&layer.get_cache_id())?;
+            window.find_block(layer, address)
         })
     }
 

@@ -78,3 +78,35 @@ async fn a_database_that_moves_back_to_a_full_cache_is_prefetched_again() {
         assert_eq!(destination.disk.list_files().len(), 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_of_remote_layers_overlaps_its_round_trips() {
+    const ROUND_TRIP: Duration = Duration::from_millis(30);
+    const WINDOW_COUNT: u32 = 48;
+    let page_size = pagestore_types::PageSize::MAX;
+    let config = StorageConfig { is_compression_enabled: false, ..StorageConfig::new(4 << 30, 0) };
+    let (cluster, a, _, _) = start_cluster(config).await;
+    let mut database = cluster.create_database_with_page_size(&a, page_size).await;
+    let page_count = 8 * u64::from(WINDOW_COUNT);
+    let create_record = |page| Record {
+        page,
+        operation: Operation::Image { data: vec![page as u8 | 1; page_size.as_usize()] },
+    };
+    database
+        .commit(Commit {
+            lsn: 1,
+            page_count,
+            records: (0..page_count).map(create_record).collect(),
+        })
+        .await;
+    database.attachment.flush().await.unwrap();
+    wait_for_background_work().await;
+    database.attachment.evict().await.unwrap();
+
+    cluster.store.set_faults(MemoryFaults::with_latency(ROUND_TRIP));
+    let start_time = tokio::time::Instant::now();
+    database.attachment.compact().await.unwrap();
+    assert!(start_time.elapsed() < ROUND_TRIP * WINDOW_COUNT / 2, "{:?}", start_time.elapsed());
+    assert!(a.engine.get_statistics().scanned_bytes >= page_count << 16);
+    check_pages(&database, 0..page_count).await;
+}
