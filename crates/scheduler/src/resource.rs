@@ -138,6 +138,14 @@ impl Resource {
         }
     }
 
+    /// Fails if [`Self::acquire_unless_overloaded`] would fail without waiting.
+    pub fn check_overload(&self, consumer: Consumer) -> Result<(), Overloaded> {
+        match self.get_queue_age(consumer) >= Some(READ_QUEUE_TIMEOUT / 2) && self.is_overloaded() {
+            true => Err(self.record_refusal()),
+            false => Ok(()),
+        }
+    }
+
     fn is_overloaded(&self) -> bool {
         let state = self.state.lock();
         state.queue.get_waiter_count() > MAX_BURST_WAITER_COUNT

@@ -67,6 +67,8 @@ pub(crate) struct DiskCache {
     pub(super) disk: Arc<dyn Disk>,
     limit_bytes: u64,
     budget: Arc<ByteBudget>,
+    /// The layers whose download is queued or in progress.
+    pub(super) pending_downloads: Arc<ByteBudget>,
     /// Keyed by the id of the local copy.
     copies: Mutex<BTreeMap<u64, Arc<CopyUsage>>>,
     pub delayed_layers: DelayedLayers,
@@ -90,6 +92,7 @@ impl DiskCache {
             // The rest is for directories and other file system metadata.
             limit_bytes: config.local_disk_bytes - config.local_disk_bytes / 50,
             budget: Arc::default(),
+            pending_downloads: Arc::default(),
             copies: Mutex::default(),
             delayed_layers: DelayedLayers::default(),
             block_files: BlockFileServices::new(config),
@@ -133,7 +136,8 @@ impl DiskCache {
 
     /// What an eviction has just freed does not count as room, or each would cause the next.
     pub fn has_room_for_download(&self, byte_count: u64) -> bool {
-        self.has_free_space(byte_count + self.limit_bytes / 16)
+        let pending_bytes = self.pending_downloads.get_used_bytes();
+        self.has_free_space(byte_count + pending_bytes + self.limit_bytes / 16)
     }
 
     /// Housekeeping updates the estimate only while it is in use.

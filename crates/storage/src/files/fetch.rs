@@ -69,6 +69,10 @@ impl Layer {
                     return Err(error.into());
                 }
                 Err(_) => {
+                    if priority == Priority::Foreground {
+                        // A refusal must cost no task on the threads that also serve commits.
+                        store.remote.reads.check_overload(store.get_consumer(priority))?;
+                    }
                     let fetch = self.clone().fetch_remote_block(priority, address);
                     (
                         Box::pin(store.run_task(&store.scope, priority, "remote read", fetch))

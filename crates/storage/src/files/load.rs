@@ -105,14 +105,18 @@ impl Layer {
         let fetch_single_block = || self.fetch_single_block(Priority::Foreground, address);
         let is_remote = !self.is_local();
         let fits_disk = store.disk_cache.has_room_for_download(byte_count);
-        if !(self.fits_block_cache() || (is_remote && fits_disk)) {
+        let pending_bytes = store.disk_cache.pending_downloads.get_used_bytes();
+        let fits_memory = store.block_cache.has_free_space(byte_count + pending_bytes);
+        if !(fits_memory || (is_remote && fits_disk)) {
             return fetch_single_block().await;
         }
         let miss_count = u64::from(self.load_state.miss_count.fetch_add(1, Relaxed));
         let is_due = miss_count >= byte_count / BYTES_PER_MISS;
         let load = is_due.then(|| self.start_load(Priority::Handover));
         // A block of a local file arrives sooner by itself, unless the server has a backlog of loads.
-        if !(is_due && (is_remote || store.memory.downloads.has_waiters())) {
+        let is_load_sooner = is_due && (is_remote || store.memory.downloads.has_waiters());
+        // The buffers for downloads are a fixed part of the memory, so this much takes seconds.
+        if !is_load_sooner || pending_bytes > store.config.shared_memory_bytes / 2 {
             match fetch_single_block().await {
                 Err(error) if error.code == ErrorCode::Throttled && self.load_state.is_cold() => {}
                 result => return result,
@@ -142,7 +146,10 @@ impl Layer {
         let (layer, load) = (self.clone(), Arc::new(Load(sender)));
         *current = Arc::downgrade(&load);
         drop(current);
+        let download_bytes = if self.is_local() { 0 } else { self.descriptor.byte_count };
+        let pending_download = self.store.disk_cache.pending_downloads.reserve(download_bytes);
         let task = async move {
+            let _pending_download = pending_download;
             _ = layer.run_load(&load, priority).await;
             layer.load_state.is_cold.store(false, Relaxed);
         };

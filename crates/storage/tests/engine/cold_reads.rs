@@ -110,3 +110,29 @@ async fn a_merge_of_remote_layers_overlaps_its_round_trips() {
     assert!(a.engine.get_statistics().scanned_bytes >= page_count << 16);
     check_pages(&database, 0..page_count).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_cold_layers_download_no_more_than_the_disk_holds() {
+    const LAYER_PAGE_COUNT: u64 = (512 << 10) / PAGE_BYTES as u64;
+    let local_disk_bytes = 2 << 20;
+    let config =
+        StorageConfig { local_disk_bytes, is_compression_enabled: false, ..create_manual_config() };
+    let (mut cluster, a, _, mut database) = start_cluster(config).await;
+    let create_record =
+        |page| Record { page, operation: Operation::Image { data: vec![1; PAGE_BYTES] } };
+    for lsn in 1..=16 {
+        let page_count = lsn * LAYER_PAGE_COUNT;
+        let records = (page_count - LAYER_PAGE_COUNT..page_count).map(create_record).collect();
+        database.commit(Commit { lsn, page_count, records }).await;
+        database.attachment.flush().await.unwrap();
+    }
+    let restarted = cluster.crash_and_restart(&a, false).await;
+    database.attach(&restarted).await;
+    let reads = (0..16).map(|index| database.start_read(index * LAYER_PAGE_COUNT, 16));
+    for (index, outcome) in (0..).zip(join_all(reads).await) {
+        database.check_read(index * LAYER_PAGE_COUNT, 16, outcome.unwrap());
+    }
+    wait_for_background_work().await;
+    let downloaded_bytes = restarted.engine.get_statistics().downloaded_bytes;
+    assert!((1..=local_disk_bytes).contains(&downloaded_bytes), "{downloaded_bytes}");
+}
