@@ -377,7 +377,10 @@ impl<'a, L: LayerHandle> PartitionPlanner<'a, L> {
     /// that ends.
     #[inline]
     pub fn advance(&mut self, page: u64, file_bytes: u64) -> Option<LayerKind> {
-        let is_full = file_bytes >= self.target_layer_bytes + self.target_layer_bytes / 4;
+        // Flushes are serial, and one connection needs most of a flush's time for a whole layer. The
+        // short-lived unpartitioned files are therefore small, and uploaded while the next is built.
+        let quarter_count = if self.kind == LayerKind::UnpartitionedDelta { 1 } else { 5 };
+        let is_full = file_bytes >= self.target_layer_bytes * quarter_count / 4;
         if page <= self.last_page && !is_full {
             return None;
         }

@@ -2,7 +2,8 @@
 //!
 //! A *step* plans jobs from one version of the layer map, and divides them into *batches* that run
 //! in parallel. A batch pipelines the uploads of all its jobs and publishes them with one manifest
-//! update, so a small job costs no round trip of its own.
+//! update, so a small job costs no round trip of its own. A batch that finishes early runs *spare
+//! jobs* until the others have finished theirs, so one long job does not idle the rest.
 //!
 //! The caller holds the maintenance lock. The jobs of a step concern different partitions, except
 //! for a merge of recent deltas, which like a flush only adds newer files to them.
@@ -14,6 +15,7 @@ use pagestore_layers::{BlockSource, CommitTable, CompactionJob, PageVersion, Par
 use pagestore_manifest::LayerKind;
 use pagestore_scheduler::Permit;
 use pagestore_types::{ErrorCode, Lsn};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
@@ -36,6 +38,9 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) type Jobs<'a> = Box<dyn Iterator<Item = CompactionJob<Layer>> + 'a>;
 
 type Versions = FxHashMap<u64, PageVersion>;
+
+/// A batch holds a strong reference until it has run its own jobs.
+type SpareJobs = Arc<Mutex<std::vec::IntoIter<CompactionJob<Layer>>>>;
 
 struct Batch {
     jobs: Vec<CompactionJob<Layer>>,
@@ -65,18 +70,18 @@ impl Attachment {
         let mut map = self.load_map()?;
         // A job reads only files, and would keep these allocated after their flush.
         Arc::make_mut(&mut map).memory_layers.clear();
+        let (mut batches, spare_jobs) = self.create_batches(&map, plan(&map), permit);
         let run_batch = |batch| {
-            let task = self.clone().run_batch(map.clone(), batch);
+            let task = self.clone().run_batch(map.clone(), batch, spare_jobs.clone());
             self.run_task(&self.scopes.maintenance, Priority::Compaction, COMPACTION_TASK, task)
         };
-        let mut batches = self.create_batches(&map, plan(&map), permit);
         if flush_guard.is_some() {
             for batch in &mut batches {
                 self.pin_versions(&map, batch).await;
             }
         }
         let tasks = Vec::from_iter(batches.into_iter().map(run_batch));
-        drop((map, flush_guard));
+        drop((map, flush_guard, spare_jobs));
         let outcomes: Result<Vec<()>> = join_all(tasks).await.into_iter().collect();
         Ok(!outcomes?.is_empty())
     }
@@ -106,7 +111,12 @@ impl Attachment {
     }
 
     /// A further batch is created when the last one is full and the server has an unused permit.
-    fn create_batches(&self, map: &FileMap, jobs: Jobs<'_>, permit: Permit) -> Vec<Batch> {
+    fn create_batches(
+        &self,
+        map: &FileMap,
+        jobs: Jobs<'_>,
+        permit: Permit,
+    ) -> (Vec<Batch>, SpareJobs) {
         let max_bytes = BATCH_LAYER_COUNT * self.store.config.compaction.target_layer_bytes;
         let consumer = self.store.get_consumer(Priority::Compaction);
         let (mut batches, mut jobs, mut first_permit) = (Vec::new(), jobs.peekable(), Some(permit));
@@ -125,7 +135,8 @@ impl Attachment {
             }
             batches.push(batch);
         }
-        batches
+        let spare_count = if batches.len() > 1 { MAX_JOBS_PER_BATCH } else { 0 };
+        (batches, Arc::new(Mutex::new(Vec::from_iter(jobs.take(spare_count)).into_iter())))
     }
 
     /// Examines no more pages than a full batch has.
@@ -145,7 +156,12 @@ impl Attachment {
         }
     }
 
-    async fn run_batch(self: Arc<Self>, map: Arc<FileMap>, mut batch: Batch) -> Result<()> {
+    async fn run_batch(
+        self: Arc<Self>,
+        map: Arc<FileMap>,
+        mut batch: Batch,
+        spare_jobs: SpareJobs,
+    ) -> Result<()> {
         let store = &self.store;
         store.reach_failpoint("compaction.before_upload").await?;
         let consumer = store.get_consumer(Priority::Compaction);
@@ -153,7 +169,12 @@ impl Attachment {
         let mut uploader = self.create_uploader();
         let (mut removed, mut superseded) = (Vec::new(), Vec::new());
         let (mut merge_count, mut image_count) = (0, 0);
-        for job in batch.jobs {
+        let (weak_jobs, mut spare_jobs) = (Arc::downgrade(&spare_jobs), Some(spare_jobs));
+        let take_spare_job = move || {
+            drop(spare_jobs.take());
+            weak_jobs.upgrade()?.lock().next()
+        };
+        for job in batch.jobs.into_iter().chain(std::iter::from_fn(take_spare_job)) {
             match job {
                 CompactionJob::Merge { inputs, is_partitioned } => {
                     uploader = self.merge_deltas(&map, &inputs, is_partitioned, uploader).await?;
