@@ -26,6 +26,9 @@ pub const DELTA_BYTES_PER_IMAGE_BYTE: u64 = 3;
 const MIN_FILE_DIVISOR: u64 = 128;
 /// The deltas of a partition are *dense* if this many of them have records of the average page.
 const DENSE_DELTA_COUNT: u64 = 3;
+/// A partition is *sparse* if its pages would fill this many layers. Its image searches every run for
+/// each page and takes seconds, so flushes are merged before they enter it.
+const SPARSE_PARTITION_FACTOR: u64 = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct CompactionPolicy {
@@ -354,8 +357,14 @@ impl<'a, L: LayerHandle> PartitionPlanner<'a, L> {
         byte_count: u64,
     ) -> Self {
         let (mut partition_count, mut remaining_pages) = (0, pages);
+        let mut has_sparse_partition = false;
         while let Some(&page) = remaining_pages.first() {
-            let last_page = *map.get_partition_pages(page).end();
+            let range = map.get_partition_pages(page);
+            let (image, deltas) = map.get_partition(page).list_visible_layers(Lsn::MAX);
+            let page_count = estimate_page_count(deltas.iter().copied().chain(image), &range);
+            has_sparse_partition |= page_count * u64::from(map.page_size)
+                > SPARSE_PARTITION_FACTOR * policy.target_layer_bytes;
+            let last_page = *range.end();
             remaining_pages =
                 &remaining_pages[remaining_pages.partition_point(|&p| p <= last_page)..];
             partition_count += 1;
@@ -363,7 +372,10 @@ impl<'a, L: LayerHandle> PartitionPlanner<'a, L> {
         let planner = Self::new(map, policy);
         let has_large_files =
             byte_count >= partition_count * (policy.target_layer_bytes / SMALL_FILE_DIVISOR);
-        if map.recent_deltas.is_empty() && (partition_count <= 2 || has_large_files) {
+        if map.recent_deltas.is_empty()
+            && !has_sparse_partition
+            && (partition_count <= 2 || has_large_files)
+        {
             return planner;
         }
         planner.into_unpartitioned()
