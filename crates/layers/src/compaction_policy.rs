@@ -4,8 +4,8 @@
 //! when it can. Small deltas are merged in size tiers. Large deltas are never rewritten: an image
 //! on top of them ends the search of a read instead. See `journal/layer-map-and-compaction.md`.
 //!
-//! A *large* database exceeds memory, so each delta that has a page costs its read a disk access. It
-//! spends more writes to keep those few. See `journal/large-database-compaction.md`.
+//! A *large* database has so many partitions that it needs wider merges, and staggered images. See
+//! `journal/large-database-compaction.md`.
 
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -19,13 +19,11 @@ use crate::{
 
 /// A file below this part of the target size costs more as a request than as bytes.
 const SMALL_FILE_DIVISOR: u64 = 32;
-/// Images add at most one part in this many to what a busy database writes, unless it is large.
+/// Images add at most one part in this many to what a busy database writes.
 pub const DELTA_BYTES_PER_IMAGE_BYTE: u64 = 3;
 /// The recent deltas of a large database stay unpartitioned until each partition gets this part of
 /// the target size. Otherwise the requests per byte would grow with the number of partitions.
 const MIN_FILE_DIVISOR: u64 = 128;
-/// The deltas of a partition are *dense* if this many of them have records of the average page.
-const DENSE_DELTA_COUNT: u64 = 3;
 /// A partition is *sparse* if its pages would fill this many layers. Its image searches every run for
 /// each page and takes seconds, so flushes are merged before they enter it.
 const SPARSE_PARTITION_FACTOR: u64 = 64;
@@ -102,44 +100,28 @@ impl CompactionPolicy {
                 let pages = map.get_partition_pages(first_page);
                 let (image, deltas) = map.get_partition(first_page).list_visible_layers(Lsn::MAX);
                 let is_forced = is_forced(deltas.last().copied());
-                let page_count = estimate_page_count(deltas.iter().copied().chain(image), &pages);
-                // A larger partition is sparse or compressible, and its image will divide it.
-                let image_bytes =
-                    (page_count * u64::from(map.page_size)).min(2 * self.target_layer_bytes);
-                let chunk_count: u64 =
-                    deltas.iter().map(|layer| layer.get_descriptor().stored_page_count).sum();
-                let is_dense = is_large && chunk_count >= DENSE_DELTA_COUNT * page_count;
-                let has_delta_bytes = |byte_count| {
-                    run_count >= self.image_run_count
-                        && sum_bytes(deltas.iter().copied()) >= byte_count
-                };
-                let plan_image = |is_due: bool| {
+                self.plan_partition_merge(map, &pages, &deltas, is_forced).or_else(|| {
+                    let layers = deltas.iter().copied().chain(image);
+                    let image_bytes =
+                        estimate_page_count(layers, &pages) * u64::from(map.page_size);
+                    // A larger partition is sparse or compressible, and its image will divide it.
+                    let image_bytes = image_bytes.min(2 * self.target_layer_bytes);
+                    let mut max_run_count = 3 * self.image_run_count;
+                    if is_large {
+                        max_run_count = stagger_threshold(max_run_count, first_page);
+                    }
+                    let is_due = run_count >= max_run_count
+                        || (run_count >= self.image_run_count
+                            && sum_bytes(deltas.iter().copied())
+                                >= DELTA_BYTES_PER_IMAGE_BYTE * image_bytes)
+                        || is_forced;
                     let is_new =
                         image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn);
                     (is_due
                         && is_new
                         && image_lsn >= map.oldest_lsn
                         && map.is_intact(&pages, image_lsn))
-                    .then(|| CompactionJob::Image { pages: pages.clone(), lsn: image_lsn })
-                };
-                let base_bytes =
-                    if image.is_none() { sum_base_bytes(&deltas, page_count) } else { 0 };
-                let max_run_bytes = self.target_layer_bytes / if is_dense { 1 } else { 8 };
-                plan_image(
-                    is_dense
-                        && !is_forced
-                        && has_delta_bytes(base_bytes + stagger_threshold(image_bytes, first_page)),
-                )
-                .or_else(|| {
-                    self.plan_partition_merge(map, &pages, &deltas, is_forced, max_run_bytes)
-                })
-                .or_else(|| {
-                    let is_deep = run_count >= 3 * self.image_run_count;
-                    plan_image(
-                        is_forced
-                            || is_deep
-                            || has_delta_bytes(DELTA_BYTES_PER_IMAGE_BYTE * image_bytes),
-                    )
+                    .then_some(CompactionJob::Image { pages, lsn: image_lsn })
                 })
             });
         first_job.into_iter().chain(partition_jobs)
@@ -182,14 +164,7 @@ impl CompactionPolicy {
         if inputs.is_empty() {
             // No delta can pass a damaged one, so those above it are merged with each other.
             let newest_first: Vec<_> = deltas.into_iter().rev().collect();
-            let max_run_bytes = self.target_layer_bytes / 8;
-            return self.plan_partition_merge(
-                map,
-                &(0..=u64::MAX),
-                &newest_first,
-                false,
-                max_run_bytes,
-            );
+            return self.plan_partition_merge(map, &(0..=u64::MAX), &newest_first, false);
         }
         Some(CompactionJob::Merge { inputs, is_partitioned: true })
     }
@@ -215,7 +190,6 @@ impl CompactionPolicy {
         pages: &RangeInclusive<u64>,
         deltas: &[&Arc<L>],
         is_forced: bool,
-        max_run_bytes: u64,
     ) -> Option<CompactionJob<L>> {
         let (mut inputs, mut run_count, mut total_bytes) = (Vec::new(), 0, 0);
         for run in split_runs(deltas) {
@@ -229,7 +203,7 @@ impl CompactionPolicy {
             });
             let is_in_tier = run_count == 0
                 || run_bytes <= (total_bytes + total_bytes / 2).max(self.target_layer_bytes / 512);
-            let is_small = run_bytes <= max_run_bytes;
+            let is_small = run_bytes <= self.target_layer_bytes / 8;
             if !is_replaceable
                 || run.iter().any(|layer| layer.is_damaged())
                 || !(is_forced || (is_small && is_in_tier))
@@ -273,20 +247,11 @@ impl CompactionPolicy {
     }
 }
 
-/// Returns the size of the oldest `deltas` that have `page_count` pages together. After a bulk load,
-/// they serve as the image.
-fn sum_base_bytes<L: LayerHandle>(deltas: &[&Arc<L>], mut page_count: u64) -> u64 {
-    sum_bytes(deltas.iter().rev().copied().take_while(|layer| {
-        let remaining_count = page_count.saturating_sub(layer.get_descriptor().stored_page_count);
-        std::mem::replace(&mut page_count, remaining_count) > 0
-    }))
-}
-
-/// Returns 75 to 125% of `byte_count`, depending on `first_page`. With one threshold, uniform writes
-/// would make the images of all partitions due at once.
-fn stagger_threshold(byte_count: u64, first_page: u64) -> u64 {
-    let hash_byte = first_page.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
-    byte_count * (384 + hash_byte) / 512
+/// Returns two thirds to all of `run_count`, depending on `first_page`. With one threshold, uniform
+/// writes would make the images of all partitions due at once.
+fn stagger_threshold(run_count: usize, first_page: u64) -> usize {
+    let hash_byte = (first_page.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as usize;
+    run_count - run_count * hash_byte / (3 * 255)
 }
 
 impl<L: LayerHandle> LayerMap<L> {

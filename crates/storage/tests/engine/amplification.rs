@@ -99,6 +99,36 @@ async fn reads_of_other_pages_do_not_load_the_shrinks() {
     assert!(count_block_reads() - initial_count <= 6);
 }
 
+#[tokio::test(start_paused = true)]
+async fn small_flushes_of_a_large_database_do_not_cost_a_file_per_page() {
+    const PAGE_COUNT: u64 = (16 << 20) / PAGE_BYTES as u64;
+    const FLUSH_COUNT: u64 = 72;
+    const PAGES_PER_FLUSH: u64 = 50;
+    let config = StorageConfig { is_compression_enabled: false, ..create_config(64 << 10) };
+    let (mut cluster, server, _, mut database) = start_cluster(config).await;
+    let operation = reference::Operation::Image { data: vec![1; PAGE_BYTES] };
+    let records = (0..PAGE_COUNT)
+        .map(|page| reference::Record { page, operation: operation.clone() })
+        .collect();
+    database.commit(reference::Commit { lsn: 1, page_count: PAGE_COUNT, records }).await;
+    database.attachment.flush().await.unwrap();
+    cluster.store.take_requests();
+    for lsn in 2..2 + FLUSH_COUNT {
+        let pages =
+            (1..PAGES_PER_FLUSH).map(|index| (lsn * PAGES_PER_FLUSH + index) * 7919 % PAGE_COUNT);
+        database.commit(create_additions(lsn, PAGE_COUNT, pages.chain([0]))).await;
+        database.attachment.flush().await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    let requests = cluster.store.take_requests().into_iter();
+    let file_count =
+        requests.filter(|it| it.kind == RequestKind::Put && it.key.ends_with(".delta")).count();
+    // One merge into the partitions accounts for about 200. One per eight flushes would make 1,600.
+    assert!((200..600).contains(&file_count), "file_count is {file_count}");
+    database.verify(&[0, 101 * 7919 % PAGE_COUNT]).await;
+    cluster.verify_after_crash(&server, &mut database).await;
+}
+
 #[derive(Debug)]
 struct Amplification {
     /// The achieved part of the offered write rate.
