@@ -79,6 +79,10 @@ impl CpuPlan {
         if reactor_load < IDLE_REACTOR_LOAD {
             return 0;
         }
+        // Saturated reactors hide how much more they need.
+        if kept_count > 0 && reactor_load > LENDING_START_LOAD * kept_count as f64 {
+            return self.count_exclusive_cpus();
+        }
         let [min_count, max_count] = [MAX_KEPT_REACTOR_LOAD, MIN_KEPT_REACTOR_LOAD]
             .map(|load| (reactor_load / load).ceil() as usize);
         kept_count.clamp(min_count, max_count).min(self.count_exclusive_cpus())
@@ -132,7 +136,7 @@ impl CpuPlan {
                 true => self.count_kept_cpus(kept_count, reactor_loads.iter().sum()),
                 false => self.count_exclusive_cpus(),
             };
-            primary_count.store(kept_count.max(1), Relaxed);
+            primary_count.store(kept_count.clamp(1, reactors.len()), Relaxed);
             let pool_cpus = match takeover_interval_count {
                 MIN_TAKEOVER_INTERVAL_COUNT.. => self.select_takeover_cpus(),
                 _ => self.select_pool_cpus(kept_count),
@@ -156,8 +160,8 @@ mod tests {
         assert_eq!(plan.select_pool_cpus(3), [vec![16, 15], vec![17, 14, 13]]);
         let count_kept_cpus = |(kept_count, load)| plan.count_kept_cpus(kept_count, load);
         assert_eq!(
-            [(6, 3.3), (6, 1.4), (3, 2.0), (3, 2.2), (3, 0.0)].map(count_kept_cpus),
-            [6, 3, 3, 4, 0]
+            [(6, 3.3), (6, 1.4), (3, 2.0), (3, 2.2), (1, 1.0), (3, 0.0)].map(count_kept_cpus),
+            [6, 3, 3, 4, 6, 0]
         );
         let plan = CpuPlan::new(vec![0, 1]).unwrap();
         assert_eq!(

@@ -7,6 +7,9 @@
 //!
 //! Three rules prevent oscillation: a small difference is left alone, an order expires with its
 //! interval, and a connection that has moved stays for [`MIGRATION_COOLDOWN`].
+//!
+//! While CPUs are lent, connections are placed on fewer reactors. They spread again in their first turn
+//! after the CPUs have returned, because orders would take seconds for that.
 
 use std::{
     sync::{
@@ -48,9 +51,22 @@ pub(crate) struct ReactorLoad {
     /// A hint that `order` is set, so that a turn normally takes no lock.
     has_order: AtomicBool,
     order: Mutex<Option<MigrationOrder>>,
+    /// The number of reactors that have their CPUs to themselves, if threads are pinned.
+    primary_count: Option<Arc<AtomicUsize>>,
+    /// Counts the connections that have spread from this reactor, or stayed instead.
+    spread_count: AtomicUsize,
 }
 
 impl ReactorLoad {
+    pub fn new(primary_count: Option<Arc<AtomicUsize>>) -> Self {
+        Self { primary_count, ..Self::default() }
+    }
+
+    #[inline]
+    fn get_primary_count(&self) -> usize {
+        self.primary_count.as_ref().map_or(0, |count| count.load(Relaxed))
+    }
+
     fn replace_order(&self, order: Option<MigrationOrder>) -> Option<MigrationOrder> {
         self.has_order.store(order.is_some(), Relaxed);
         std::mem::replace(&mut self.order.lock(), order)
@@ -73,6 +89,8 @@ impl ReactorLoad {
 /// Measures the load of one connection on its current reactor.
 pub(crate) struct ConnectionLoad {
     reactor: Arc<ReactorLoad>,
+    /// The number of primary reactors among which this one was chosen.
+    candidate_count: usize,
     earliest_migration: Instant,
     window_start: Instant,
     busy_time: Duration,
@@ -83,6 +101,7 @@ impl ConnectionLoad {
         let now = Instant::now();
         let delay = if has_migrated { MIGRATION_COOLDOWN } else { BALANCE_INTERVAL };
         Self {
+            candidate_count: reactor.get_primary_count(),
             reactor,
             earliest_migration: now + delay,
             window_start: now,
@@ -102,6 +121,13 @@ impl ConnectionLoad {
             (window, self.window_start) = (BALANCE_INTERVAL, end - BALANCE_INTERVAL);
         }
         self.busy_time += duration;
+        let primary_count = self.reactor.get_primary_count();
+        if primary_count > self.candidate_count {
+            let index = self.reactor.spread_count.fetch_add(1, Relaxed) % primary_count;
+            if index >= std::mem::replace(&mut self.candidate_count, primary_count) {
+                return Some(index);
+            }
+        }
         if !self.reactor.has_order.load(Relaxed) || end < self.earliest_migration {
             return None;
         }
@@ -227,6 +253,18 @@ mod tests {
     #[test]
     fn sole_connection_stays_on_its_reactor() {
         assert_eq!(simulate_balancing(vec![(2, 0.9)]), (0.9, None));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connections_spread_at_once_when_lent_cpus_return() {
+        let primary_count = Arc::new(AtomicUsize::new(1));
+        let reactor = Arc::new(ReactorLoad::new(Some(primary_count.clone())));
+        let mut loads = [(); 3].map(|()| ConnectionLoad::new(reactor.clone(), false));
+        primary_count.store(3, Relaxed);
+        let now = Instant::now();
+        for expected in [[None, Some(1), Some(2)], [None; 3]] {
+            assert_eq!(loads.each_mut().map(|load| load.record_turn(now, now)), expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]

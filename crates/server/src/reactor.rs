@@ -55,7 +55,7 @@ pub(crate) fn start_reactors(
         let reactor_time = scheduler.create_resource("reactor_cpus", 1);
         reactors.push(Reactor {
             runtime: runtime.clone(),
-            load: Arc::default(),
+            load: Arc::new(ReactorLoad::new(settings.primary_reactor_count.clone())),
             read_refusals: [&reactor_time, disk_time.unwrap_or(&reactor_time)]
                 .map(ReadRefusal::new),
             turns: TurnQueue::new(reactor_time),
