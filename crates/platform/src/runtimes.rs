@@ -109,7 +109,9 @@ impl Runtimes {
         if let Some(plan) = plan {
             service_cpus.drain(..plan.count_exclusive_cpus());
             let primary_count = primary_reactor_count
-                .insert(Arc::new(AtomicUsize::new(plan.count_exclusive_cpus().min(config.reactor_count))))
+                .insert(Arc::new(AtomicUsize::new(
+                    plan.count_exclusive_cpus().min(config.reactor_count),
+                )))
                 .clone();
             pools[0].get_runtime().spawn(plan.lend_idle_cpus(
                 reactors.get_runtimes().to_vec(),

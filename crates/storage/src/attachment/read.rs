@@ -146,7 +146,7 @@ impl Attachment {
         let mut provider = ScanProvider::new(store, Priority::Compaction);
         for page in 0..page_count {
             let Some(reads_per_s) = store.get_maintained_page_reads_per_s() else { return };
-            let entry = store.find_version(page, false).0;
+            let entry = store.find_version_entry(page);
             if entry.is_vacant() {
                 provider.drop_windows_below(page);
                 let read = provider

@@ -38,6 +38,16 @@ pub(crate) struct VersionEntry<'a> {
 }
 
 impl BlockCache {
+    /// Unlike [`Self::find_version`], this does not touch the memory of the content.
+    pub fn find_version_entry(&self, cache_id: LayerId, page: u64) -> VersionEntry<'_> {
+        let key = BaseKey::for_file(cache_id, page);
+        let lsns = self.entries.read_entry(&key, false, |entry| match entry {
+            Entry::Version(version) => Some((version.start_lsn, version.end_lsn)),
+            _ => None,
+        });
+        VersionEntry { cache: self, key, lsns: lsns.flatten() }
+    }
+
     #[inline]
     pub fn find_version(
         &self,
@@ -87,6 +97,10 @@ impl VersionEntry<'_> {
         };
         let estimate = Estimate { is_irreplaceable: true, ..estimate };
         self.cache.entries.insert(self.key, Entry::Version(version), estimate);
+    }
+
+    pub fn reaches_lsn(&self, lsn: Lsn) -> bool {
+        self.lsns.is_some_and(|(_, end_lsn)| end_lsn >= lsn)
     }
 
     pub fn is_vacant(&self) -> bool {

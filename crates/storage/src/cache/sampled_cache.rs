@@ -157,6 +157,16 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
 
     #[inline]
     pub fn get(&self, key: &K, counts_as_read: bool) -> Option<V> {
+        self.read_entry(key, counts_as_read, V::clone)
+    }
+
+    #[inline]
+    pub fn read_entry<T>(
+        &self,
+        key: &K,
+        counts_as_read: bool,
+        read: impl FnOnce(&V) -> T,
+    ) -> Option<T> {
         let (shard, hash) = self.find_shard(key);
         let table = shard.try_read()?;
         let slot = table.slots.find(hash, |slot| slot.key == *key)?;
@@ -165,7 +175,7 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
             slot.hit_count.store(slot.hit_count.load(Relaxed).saturating_add(1), Relaxed);
             slot.last_read_tick.store(self.tick.load(Relaxed), Relaxed);
         }
-        Some(slot.value.clone())
+        Some(read(&slot.value))
     }
 
     /// Returns whether an entry fits easily, or is worth more than the entries that are being evicted.

@@ -175,12 +175,8 @@ impl Layer {
     /// that needs it.
     pub(super) fn fill_block_cache(&self, content: &FileContent) {
         let store = &self.store;
-        let has_version = |page| {
-            store
-                .find_version(page, false)
-                .1
-                .is_some_and(|it| it.end_lsn >= self.descriptor.end_lsn)
-        };
+        let has_version =
+            |page| store.find_version_entry(page).reaches_lsn(self.descriptor.end_lsn);
         _ = store.block_cache.insert_file(self, content, store.get_page_reads_per_s(), has_version);
     }
 

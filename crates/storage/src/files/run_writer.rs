@@ -223,7 +223,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
     /// cache. If the run `has_image` of the page, a version can also start from that.
     fn maintain_version(&self, page: u64, has_image: bool, reads_per_s: f32) {
         let (store, lsn) = (self.uploader.store, self.lsn_range.1);
-        let entry = store.find_version(page, false).0;
+        let entry = store.find_version_entry(page);
         let version = entry.take_older_version(lsn);
         if version.is_some() || (has_image && entry.is_vacant()) {
             let result = CacheProvider { store, priority: Priority::Flush }.try_resolve(|source| {

@@ -188,9 +188,17 @@ impl LayerStore {
         page: u64,
         counts_as_read: bool,
     ) -> (VersionEntry<'_>, Option<PageVersion>) {
+        self.block_cache.find_version(self.get_version_cache_id(), page, counts_as_read)
+    }
+
+    pub fn find_version_entry(&self, page: u64) -> VersionEntry<'_> {
+        self.block_cache.find_version_entry(self.get_version_cache_id(), page)
+    }
+
+    #[inline]
+    fn get_version_cache_id(&self) -> LayerId {
         let sequence = self.version_cache_sequence.load(Ordering::Relaxed);
-        let cache_id = LayerId { log_id: self.process.log_id, sequence };
-        self.block_cache.find_version(cache_id, page, counts_as_read)
+        LayerId { log_id: self.process.log_id, sequence }
     }
 
     /// Makes the cached versions of pages unreachable, and preferred victims.
