@@ -401,3 +401,56 @@ The reviewer compared the existing tests of `d72b700` with those of `c9b140a`, a
 | `idle_databases_and_connections_retain_little_memory` | It excluded the cache, which hid a regression. | It counts the cache again. |
 | `a_commit_that_exceeds_the_memory_budget_throttles_only_large_commits` | Small commits may add 202,000 bytes instead of 30,000, and the refused commit is larger. | Unchanged: a large commit is now charged separately, and the bound is the budget plus 1%. |
 | `a_prefetched_destination_reads_nothing_from_object_storage` | A second prefetch after the move would hide an attach that drops the files. | Unchanged |
+
+## Branches, backups, tokens and the cache of page versions
+
+A reviewer who wrote none of this code listed the promises of `docs/` for the changes from `9446b10` to `a9bbc92`, read the code for ways to break them, and tried
+those on real processes on one machine. The last load run and the second SQLite run used `e92c769`, on which the first five faults no longer reproduce.
+
+### What held
+
+Six clients, written from `docs/protocol.md`, each kept a model of a family of databases. They sent all five record kinds, shrinks and streamed commits, overwrote
+small databases many times a second, and set retentions of 1 to 4 s. In between they flushed, compacted, evicted, moved, renamed and purged. A second thread read current and
+past LSNs, and pages above the page count. Layers had from 64 KiB to the default size. Five of seven runs killed, paused, erased and restarted nodes.
+
+| Promise | Check | Result |
+|---|---|---|
+| P1 and P2, also across a branch point, a rewind, an undelete and a restore | 290,751 commits, 4,717 streams, 1,133 branches, 930 rewind requests, 462 undeletes, 124 restores and 86 faults | All 8,732,044 pages matched. |
+| A revoked token stays refused | After every operation of those runs | None was accepted. |
+| Layers are removed with their last reference | Four runs purged everything at their end. In the other three, errors of the client left databases. | No layer was left after 18 s. |
+| Expired data is erased | Eight combinations of branch, undelete, purge and restore, with a retention of 20 s | Within 264 s |
+| An import without a commit is removed | One was abandoned. | After 11 minutes |
+| SQLite transactions are atomic and read the latest commit | Four processes, 52,863 transfers, and 68 moves, kills and pauses | No lost, repeated or stale transaction |
+| Log servers bridge an outage, and erase trimmed segments | The store was paused for 80 s. Then all other nodes were killed, and one journal was erased. | All 38,448 commits were durable, and no journal had the first one 45 s later. |
+| An older manifest is an error | It was put back after a branch, a rename, a revocation and a flush. | Each was detected, and `cluster recover` rebuilt it. |
+| A server on a copy of the store, and a controller on an empty one, give no answer | The server with and without a controller and its disk | `unavailable` |
+
+### What failed
+
+Reading found all six, and the random runs found none. Each has a regression test. Only the first fix was reviewed by someone other than its author.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| After a rewind and another `CREATE TABLE`, an idle SQLite connection read and deleted the rows of a different table. | A reused schema cookie was detected only by the root page of the schema table. | The whole table is hashed. |
+| A token without history got the content of earlier commits from `read_changes` and `reserve_commit`. | The filter kept every field that it did not name, and so the new `records`. | It names every field. |
+| `restore --database` after a failed restore of its family reported success, and published a corrupt database. | A layer's name was its index among the unshared layers, and an upload with that name and size was reused. | The index is among all layers of the database. |
+| A repeated purge by name erased an earlier database of that name in its grace period. | A name selected a deleted database if no live one had it. | That requires the id. |
+| After a revocation and the loss of the catalog, every new token was refused as revoked. | A recovery copied no counter between the catalog and the manifests. | Each is rebuilt with the maximum of both. |
+| A branch or a rename failed while only the controller could not reach a busy owner. This was reproduced on the simulated network. | Unlike moves and deletions, they did not count as blocked requests. | They do. |
+
+### Changed fault tests
+
+| Test | Change | State |
+|---|---|---|
+| A deletion during a move, a controller crash or a partition | They became purges, so the default deletion had no such test. | Both kinds are tested. The process fault runner still only purges. |
+| `excess_reads_are_refused_promptly_and_delay_no_other_database_of_the_connection` | The light read could wait 20 rounds instead of 4. | It is 4 again. |
+| `retry_budget_hides_rare_refusals_and_does_not_multiply_frequent_ones` | An exact request count became an upper bound. | Accepted: the client now refuses reads itself, and the rest of the test needs the retries. |
+| `drains_during_mass_deletion_fill_the_new_servers` | The limit on moves has another formula. | Accepted: new servers are now filled, and every server must end within 5% of the mean. |
+
+The other changes follow new signatures or new kinds of objects, or are stricter.
+
+### Not fixed or not covered
+
+- The change feed lists the pages of whole files. So a token without history can learn page numbers, but no content, of earlier commits in the same file.
+- An undeleted database gets its first manifest copy shortly after its attach. If its manifest is lost before that, `cluster recover` reports that it cannot rebuild it.
+- The check had no power loss, network partition between processes, clock fault, TLS or mixed releases.
