@@ -1,18 +1,32 @@
-//! Applies the chunks of one page in slices of bounded work.
+//! Applies the records of one page in slices of bounded work.
 //!
 //! A `copy` record of a few bytes can move a whole page, so even one chunk can take many
 //! milliseconds.
 
+use std::{borrow::Borrow, ops::Range, sync::Arc};
+
 use bytes::Bytes;
 use pagestore_types::{Lsn, Operation};
 
-use crate::Chunk;
+use crate::{Chunk, MemoryLayer};
 
 /// The work of one slice, in bytes that are copied. It takes about half a millisecond.
 pub(crate) const SLICE_WORK: usize = 16 << 20;
 const RECORD_WORK: usize = 256;
+/// The records of a page lie far apart in a memory layer, so each is a CPU cache miss.
+const MEMORY_RECORD_WORK: usize = 2048;
 
 pub(crate) static ZEROS: [u8; 65_536] = [0; 65_536];
+
+/// Returns the work of `operation` that its encoded size does not bound.
+#[inline]
+fn compute_extra_work(operation: Operation<'_>, page: &PageBuffer) -> usize {
+    match operation {
+        Operation::Copy { length, .. } => length as usize,
+        Operation::Discard => page.as_slice().len(),
+        _ => 0,
+    }
+}
 
 /// The records of a chunk above `floor_lsn` through `lsn`.
 #[derive(Clone)]
@@ -33,11 +47,7 @@ impl ChunkRecords {
         for (_, operation) in
             records.take_while(|&(lsn, _)| lsn <= self.lsn).skip(self.applied_count)
         {
-            let work = match operation {
-                Operation::Copy { length, .. } => RECORD_WORK + length as usize,
-                Operation::Discard => RECORD_WORK + page.as_slice().len(),
-                _ => RECORD_WORK,
-            };
+            let work = RECORD_WORK + compute_extra_work(operation, page);
             if work > *remaining_work {
                 return false;
             }
@@ -49,11 +59,75 @@ impl ChunkRecords {
     }
 }
 
+/// Consecutive records of `page` in a memory layer.
+pub(crate) struct MemoryRecords<L = Arc<MemoryLayer>> {
+    pub layer: L,
+    pub page: u64,
+    /// The records that have not been applied.
+    pub indexes: Range<usize>,
+}
+
+impl<L: Borrow<Arc<MemoryLayer>>> MemoryRecords<L> {
+    pub fn to_owned(&self) -> MemoryRecords {
+        MemoryRecords {
+            layer: self.layer.borrow().clone(),
+            page: self.page,
+            indexes: self.indexes.clone(),
+        }
+    }
+
+    /// Like [`ChunkRecords::apply_records`], and adds the replayed images that are due to the layer.
+    /// `offer_base` gets every other state of the page, with the count of its applied records and
+    /// whether the replay has started at an image record.
+    #[inline]
+    pub fn apply_records(
+        &mut self,
+        page: &mut PageBuffer,
+        remaining_work: &mut usize,
+        mut offer_base: impl FnMut(usize, bool, &[u8]),
+    ) -> bool {
+        let layer = self.layer.borrow();
+        let content = layer.lock_content();
+        let (earlier_records, records) =
+            content.get_records(self.page)[..self.indexes.end].split_at(self.indexes.start);
+        let has_image_base = earlier_records.last().is_some_and(|record| record.is_image());
+        content.load_records(&records[..records.len().min(*remaining_work / MEMORY_RECORD_WORK)]);
+        for record in records {
+            let operation = content.get_operation(record);
+            let work = MEMORY_RECORD_WORK + compute_extra_work(operation, page);
+            if work > *remaining_work {
+                return false;
+            }
+            *remaining_work -= work;
+            page.apply(operation);
+            self.indexes.start += 1;
+            match layer.is_image_position(self.indexes.start) {
+                true => layer.insert_replayed_image(self.page, self.indexes.start, page.as_slice()),
+                false => offer_base(self.indexes.start, has_image_base, page.as_slice()),
+            }
+        }
+        true
+    }
+
+    /// Continues from the last image that a concurrent replay has added, if that is ahead.
+    fn skip_replayed_records(&mut self, page: &mut PageBuffer) {
+        let layer = self.layer.borrow();
+        let position = layer.find_last_image_position(self.page, self.indexes.end);
+        if position > self.indexes.start
+            && let Some(image) = layer.get_replayed_image(self.page, position)
+        {
+            (*page, self.indexes.start) = (PageBuffer::new(image), position);
+        }
+    }
+}
+
 /// A replay that its owner runs one slice at a time.
 pub struct PageReplay {
     pub(crate) page: PageBuffer,
     /// Newest first.
     pub(crate) chunks: Vec<ChunkRecords>,
+    /// Newest first. They follow `chunks`.
+    pub(crate) memory_records: Vec<MemoryRecords>,
 }
 
 impl PageReplay {
@@ -64,6 +138,7 @@ impl PageReplay {
         Self {
             page,
             chunks: vec![ChunkRecords { chunk, first_lsn, floor_lsn, lsn, applied_count: 0 }],
+            memory_records: Vec::new(),
         }
     }
 
@@ -75,6 +150,13 @@ impl PageReplay {
                 return None;
             }
             self.chunks.pop();
+        }
+        while let Some(records) = self.memory_records.last_mut() {
+            records.skip_replayed_records(&mut self.page);
+            if !records.apply_records(&mut self.page, &mut remaining_work, |_, _, _| {}) {
+                return None;
+            }
+            self.memory_records.pop();
         }
         Some(std::mem::take(&mut self.page).into_bytes())
     }

@@ -5,11 +5,10 @@
 //!
 //! A version of the page that the caller has cached counts as an image, so the search ends at it.
 //!
-//! The work of one attempt on a memory layer is bounded. If a page has too many records above its
-//! last replayed image, the attempt only makes the next image, and the caller repeats it. A long
-//! replay of chunks is handed to the source, which runs it in slices before the next attempt.
+//! One attempt replays at most one slice. It hands the rest of a long replay to the source, which
+//! runs it in slices before the next attempt.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use pagestore_types::Lsn;
@@ -18,7 +17,7 @@ use smallvec::SmallVec;
 use crate::{
     BaseKey, BaseOrigin, BlockSource, Chunk, LayerHandle, LayerMap, MemoryLayer, PageReplay,
     PageVersion, Reconstruction,
-    page_replay::{ChunkRecords, PageBuffer, SLICE_WORK, ZEROS},
+    page_replay::{ChunkRecords, MemoryRecords, PageBuffer, SLICE_WORK, ZEROS},
 };
 
 /// In a memory layer, a page can have a base after every so many records. A read leaves the last
@@ -32,11 +31,6 @@ pub const MIN_WORK_FOR_BASE: usize = 24;
 /// The work of finding a chunk, where that of applying a record is 1.
 pub const CHUNK_WORK: usize = 10;
 
-struct MemoryStep<'a> {
-    layer: &'a MemoryLayer,
-    record_indexes: Range<usize>,
-}
-
 struct ChunkStep {
     records: ChunkRecords,
     /// Set if the page is in its final state of the file after this step.
@@ -48,7 +42,7 @@ struct Search<'a> {
     page: u64,
     floor_lsn: Lsn,
     lsn: Lsn,
-    memory_steps: SmallVec<[MemoryStep<'a>; 2]>,
+    memory_steps: SmallVec<[MemoryRecords<&'a Arc<MemoryLayer>>; 2]>,
     chunk_steps: SmallVec<[ChunkStep; 4]>,
     base: Option<Bytes>,
     base_origin: BaseOrigin,
@@ -57,8 +51,6 @@ struct Search<'a> {
     /// Set once older layers cannot affect the page, even if the base itself is still missing.
     has_ended: bool,
     is_incomplete: bool,
-    /// The steps lead to an intermediate image, and not to the page at `lsn`.
-    is_intermediate: bool,
 }
 
 impl<L: LayerHandle> LayerMap<L> {
@@ -106,7 +98,6 @@ impl<L: LayerHandle> LayerMap<L> {
             base_origin: BaseOrigin::Zeros,
             change_lsn: None,
             has_ended: false,
-            is_intermediate: false,
             is_incomplete: shrink_lsn.is_none(),
         };
 
@@ -136,10 +127,7 @@ impl<L: LayerHandle> LayerMap<L> {
                 search.search_file(image, Lsn::ZERO, source);
             }
         }
-        let is_final = !search.is_intermediate;
-        (!search.is_incomplete)
-            .then(|| search.replay(self.page_size.as_usize(), source))?
-            .filter(|_| is_final)
+        (!search.is_incomplete).then(|| search.replay(self.page_size.as_usize(), source))?
     }
 }
 
@@ -147,12 +135,12 @@ impl<'a> Search<'a> {
     fn search_memory_layer<L: LayerHandle>(
         &mut self,
         map: &LayerMap<L>,
-        layer: &'a MemoryLayer,
+        layer: &'a Arc<MemoryLayer>,
         source: &mut impl BlockSource<L>,
     ) {
         let content = layer.lock_content();
         let records = content.get_records(self.page);
-        let mut end = records.partition_point(|record| record.lsn <= self.lsn);
+        let end = records.partition_point(|record| record.lsn <= self.lsn);
         let mut start = end;
         while let Some(record) = records[..start].last() {
             if record.lsn <= self.floor_lsn {
@@ -174,15 +162,11 @@ impl<'a> Search<'a> {
             start -= 1;
             if end - start > 2 * layer.get_image_interval() {
                 let floor_position = records.partition_point(|record| record.lsn <= self.floor_lsn);
-                let position = layer.find_last_image_position(self.page, start).max(floor_position);
-                end = (position + 1).next_multiple_of(layer.get_image_interval());
-                start = end;
-                self.memory_steps.clear();
-                self.is_intermediate = true;
+                start = layer.find_last_image_position(self.page, start).max(floor_position);
             }
         }
         if start < end {
-            self.memory_steps.push(MemoryStep { layer, record_indexes: start..end });
+            self.memory_steps.push(MemoryRecords { layer, page: self.page, indexes: start..end });
         }
     }
 
@@ -257,8 +241,10 @@ impl<'a> Search<'a> {
             let step = &mut self.chunk_steps[index];
             if !step.records.apply_records(&mut page, &mut remaining_slice_work) {
                 let chunks = self.chunk_steps[..=index].iter().map(|step| step.records.clone());
-                let replay = PageReplay { page, chunks: chunks.collect() };
-                page = PageBuffer::new(source.get_replay_result(self.page, self.lsn, replay)?);
+                let replay =
+                    PageReplay { page, chunks: chunks.collect(), memory_records: Vec::new() };
+                let lsn = self.chunk_steps[0].records.lsn;
+                page = PageBuffer::new(source.get_replay_result(self.page, lsn, replay)?);
                 if let Some(key) = self.chunk_steps[0].base_key {
                     source.put_base(key, page.as_slice(), SLICE_WORK);
                 }
@@ -273,29 +259,29 @@ impl<'a> Search<'a> {
                 source.put_base(key, page.as_slice(), work);
             }
         }
-        for MemoryStep { layer, record_indexes } in self.memory_steps.into_iter().rev() {
-            let content = layer.lock_content();
-            let records = content.get_records(self.page);
-            content.load_records(&records[record_indexes.clone()]);
-            let last_base_position = record_indexes.end - record_indexes.end % MEMORY_BASE_INTERVAL;
-            // A page that its sender replaces now and then has short chains anyway.
-            let has_image_base =
-                records[..record_indexes.start].last().is_some_and(|record| record.is_image());
-            for index in record_indexes.clone() {
-                page.apply(content.get_operation(&records[index]));
+        while let Some(records) = self.memory_steps.last_mut() {
+            let (layer_id, end) = (records.layer.id, records.indexes.end);
+            let min_base_position = end.saturating_sub(2 * records.layer.get_image_interval());
+            let last_base_position = end - end % MEMORY_BASE_INTERVAL;
+            let offer_base = |position, has_image_base: bool, content: &[u8]| {
                 work += 1;
-                let position = index + 1;
-                if layer.is_image_position(position) {
-                    layer.insert_replayed_image(self.page, position, page.as_slice());
-                } else if !self.is_intermediate
-                    && (position % MEMORY_HISTORY_INTERVAL == 0
-                        || (position == last_base_position && !has_image_base))
+                // A page that its sender replaces now and then has short chains anyway.
+                if (position % MEMORY_HISTORY_INTERVAL == 0 && position >= min_base_position)
+                    || (position == last_base_position && !has_image_base)
                 {
-                    let key =
-                        BaseKey { layer_id: layer.id, page: self.page, position: position as u64 };
-                    source.put_base(key, page.as_slice(), work);
+                    let key = BaseKey { layer_id, page: self.page, position: position as u64 };
+                    source.put_base(key, content, work);
                 }
+            };
+            if !records.apply_records(&mut page, &mut remaining_slice_work, offer_base) {
+                let memory_records =
+                    self.memory_steps.iter().map(MemoryRecords::to_owned).collect();
+                let replay = PageReplay { page, chunks: Vec::new(), memory_records };
+                page = PageBuffer::new(source.get_replay_result(self.page, self.lsn, replay)?);
+                work = SLICE_WORK;
+                break;
             }
+            self.memory_steps.pop();
         }
         Some(Reconstruction {
             content: page.into_bytes(),

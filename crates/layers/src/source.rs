@@ -57,7 +57,7 @@ pub trait BlockSource<L: LayerHandle> {
     /// record is 1.
     fn put_base(&mut self, key: BaseKey, page: &[u8], work: usize);
 
-    /// Returns the result of the long `replay` that a read of `page` at `lsn` needs. Returning
+    /// Returns the result of the long `replay`, which is `page` as of `lsn`. Returning
     /// `None` obliges the source to run it before the next attempt.
     fn get_replay_result(
         &mut self,
