@@ -19,13 +19,20 @@ const CHARGE_STEP_BYTES: usize = 32 << 10;
 pub(super) struct BufferAccount {
     resource: Resource,
     permit: Permit,
+    /// [`Self::set_usage`] has raised the charge, possibly above the consumer's share.
+    has_forced_charge: bool,
     /// The reservation of [`Self::poll_reserve`] that waits in the resource's queue.
     request: Option<BoxFuture<'static, Result<Permit, Overloaded>>>,
 }
 
 impl BufferAccount {
     pub fn new(resource: Resource, consumer: Consumer) -> Self {
-        Self { permit: resource.force_acquire(consumer, 0), resource, request: None }
+        Self {
+            permit: resource.force_acquire(consumer, 0),
+            resource,
+            has_forced_charge: false,
+            request: None,
+        }
     }
 
     /// Charges later usage to `consumer`, unless earlier usage is still charged to another.
@@ -39,7 +46,9 @@ impl BufferAccount {
     /// Replaces all reservations by the `byte_count` bytes that the connection retains.
     #[inline]
     pub fn set_usage(&mut self, byte_count: usize) {
-        self.permit.set_cost(compute_charge(byte_count));
+        let charge = compute_charge(byte_count);
+        self.has_forced_charge |= charge > self.permit.get_cost();
+        self.permit.set_cost(charge);
     }
 
     /// Reserves a total of `byte_count` bytes, if that is within the consumer's share.
@@ -52,6 +61,19 @@ impl BufferAccount {
         // Requiring twice the amount keeps large reservations from using up the room for small ones.
         let permit = self.resource.try_acquire(self.permit.get_consumer(), 2 * increase);
         permit.map(|mut permit| self.permit.merge(permit.split_off(increase))).is_some()
+    }
+
+    /// Like [`Self::try_reserve`], but a forced charge covers `byte_count` only if the consumer is within
+    /// its share. Otherwise a queue could grow into the charge for the other buffers in every turn.
+    #[inline]
+    pub fn try_reserve_for_queue(&mut self, byte_count: usize) -> bool {
+        if self.has_forced_charge && byte_count > FREE_BYTES {
+            if self.resource.try_acquire(self.permit.get_consumer(), 1).is_none() {
+                return false;
+            }
+            self.has_forced_charge = false;
+        }
+        self.try_reserve(byte_count)
     }
 
     /// Like [`Self::try_reserve`], but waits for up to `queue_timeout`. After `Pending`, it must be

@@ -76,7 +76,7 @@ impl Connection {
                 })?;
             }
             Request::OpenWriter { database_id, token } => {
-                self.start_open_writer(request_id, database_id, token);
+                self.start_open_writer(request_id, database_id, token)?;
             }
             Request::GetStatus { database_id } => {
                 let response = get_status(self.server.clone(), self.principal, database_id);

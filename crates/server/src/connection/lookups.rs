@@ -33,9 +33,7 @@ impl Lookups {
 
 impl Connection {
     pub(super) fn queue_lookup(&mut self, read: DurableRead) -> Result<(), ApiError> {
-        if !self.buffer_account.try_reserve(self.lookups.queue.get_retained_bytes()) {
-            return Err(self.buffer_account.record_refusal().into());
-        }
+        self.reserve_queue_entry(self.lookups.queue.get_retained_bytes())?;
         self.lookups.queue.push_read(read);
         Ok(())
     }
@@ -61,7 +59,7 @@ impl Connection {
             self.refuse_excess_read(read.request_id);
             return None;
         }
-        match self.admit_queued_read(&read) {
+        match self.admit_queued_read(&read, read.get_response_bytes()) {
             Ok(()) => Some((read, PageList::new())),
             Err(error) => {
                 self.send_error(read.request_id, &error);
@@ -79,7 +77,10 @@ impl Connection {
             }
             match read.attachment.try_read_page(page, read.request.lsn) {
                 Ok(Some(content)) => pages.push(content),
-                Ok(None) => return self.queue_fetch(read),
+                Ok(None) => {
+                    self.turn.record_miss();
+                    return self.queue_fetch(read);
+                }
                 Err(error) => return self.send_error(read.request_id, &error),
             }
             self.turn.record_lookups(1);

@@ -62,7 +62,7 @@ use self::{
     reads::{ReadEvent, ReadState},
     shedding::LoadShedder,
     timeouts::ActivityMonitor,
-    turn::{INPUT_QUANTUM_BYTES, MIN_TURN_COST, Turn},
+    turn::{INPUT_QUANTUM_BYTES, MAX_FIRST_TURN_DURATION, MIN_TURN_COST, Turn},
     writes::{WriteEvent, WriteState},
 };
 use crate::{
@@ -71,6 +71,8 @@ use crate::{
 
 /// A larger frame needs buffer memory beyond the free allowance of its connection.
 const MAX_READ_BYTES: usize = 64 << 10;
+/// A queue of requests may grow to this size even if its database has no buffer memory left.
+const FREE_QUEUE_BYTES: usize = 8 << 10;
 /// The cost of queuing or refusing a read, and of starting any other request, in the unit of a quantum.
 const READ_REQUEST_COST_BYTES: usize = 512;
 const OTHER_REQUEST_COST_BYTES: usize = 1024;
@@ -180,7 +182,7 @@ impl Connection {
             buffer_account: BufferAccount::new(server.resources.buffer_memory.clone(), consumer),
             turn: Turn::start(None),
             turn_cost: MIN_TURN_COST,
-            turn_duration: Duration::ZERO,
+            turn_duration: MAX_FIRST_TURN_DURATION,
             output_block_time: None,
             server,
         }
@@ -367,6 +369,17 @@ impl Connection {
             + self.reads.get_retained_bytes()
             + self.lookups.get_retained_bytes()
             + self.writes.get_retained_bytes()
+    }
+
+    /// Reserves memory for one more request in a queue that occupies `queue_bytes`.
+    fn reserve_queue_entry(&mut self, queue_bytes: usize) -> Result<(), ApiError> {
+        // The output is usually sent within this turn.
+        let total_bytes = self.get_retained_bytes() - self.output.get_queued_bytes();
+        if queue_bytes < FREE_QUEUE_BYTES || self.buffer_account.try_reserve_for_queue(total_bytes)
+        {
+            return Ok(());
+        }
+        Err(self.buffer_account.record_refusal().into())
     }
 
     fn send_result(&mut self, request_id: RequestId, result: &Result<Response, ApiError>) {

@@ -24,8 +24,11 @@ use super::{
 };
 use crate::state::get_wait_timeout;
 
-/// A connection starts no further fetch while this many page bytes are being fetched.
+/// A connection starts no further fetch while its fetches are charged this much.
 const MAX_FETCH_BYTES: usize = 4 << 20;
+
+/// The fetch of a page holds a future, an index block and a disk buffer, however small the page is.
+const MIN_PAGE_FETCH_BYTES: usize = 8 << 10;
 
 /// Starting the fetch of a page costs a reactor about as much as sending this many bytes.
 const PAGE_FETCH_COST_BYTES: usize = 20 << 10;
@@ -42,7 +45,7 @@ pub(super) struct ReadState {
     queue: ReadQueue,
     /// The next of them cannot start until a fetch ends.
     pub is_window_full: bool,
-    /// The response size of the reads that are fetching.
+    /// The sum of [`DurableRead::get_fetch_bytes`] over the reads that are fetching.
     fetch_bytes: usize,
     /// The reads of this turn that were answered from memory.
     cached_read_count: u64,
@@ -79,6 +82,10 @@ pub(super) struct DurableRead {
 impl DurableRead {
     pub fn get_response_bytes(&self) -> usize {
         self.request.pages.len() * self.attachment.get_page_size().as_usize()
+    }
+
+    fn get_fetch_bytes(&self) -> usize {
+        self.get_response_bytes().max(self.request.pages.len() * MIN_PAGE_FETCH_BYTES)
     }
 }
 
@@ -142,6 +149,7 @@ impl Connection {
                         request,
                         attachment: attachment.clone(),
                     };
+                    self.turn.record_miss();
                     self.queue_fetch(read);
                 }
                 return Ok(());
@@ -194,7 +202,7 @@ impl Connection {
                 self.queue_fetch(DurableRead { queue_entry_time, ..read });
             }
             ReadEvent::Fetched(read, result) => {
-                self.reads.fetch_bytes -= read.get_response_bytes();
+                self.reads.fetch_bytes -= read.get_fetch_bytes();
                 match result {
                     Ok(pages) => {
                         self.send_pages(&read, &pages);
@@ -213,8 +221,12 @@ impl Connection {
         self.output.push_pages(read.request_id, read.request.lsn, page_size, pages);
     }
 
-    /// Reserves memory for the response of a read that leaves a queue, unless its caller has given up.
-    pub(super) fn admit_queued_read(&mut self, read: &DurableRead) -> Result<(), ApiError> {
+    /// Reserves `byte_count` bytes for a read that leaves a queue, unless its caller has given up.
+    pub(super) fn admit_queued_read(
+        &mut self,
+        read: &DurableRead,
+        byte_count: usize,
+    ) -> Result<(), ApiError> {
         if let Some(deadline_ms) = read.request.deadline_ms
             && self.turn.start_time - read.arrival_time > Duration::from_millis(deadline_ms.into())
         {
@@ -222,7 +234,7 @@ impl Connection {
                 "the read was still queued after deadline_ms {deadline_ms}"
             )));
         }
-        if !self.buffer_account.try_reserve(read.get_response_bytes()) {
+        if !self.buffer_account.try_reserve(byte_count) {
             return Err(self.buffer_account.record_refusal().into());
         }
         Ok(())
@@ -231,17 +243,17 @@ impl Connection {
     pub(super) fn queue_fetch(&mut self, read: DurableRead) {
         if self.reads.queue.count_reads() == 0
             && self.has_time_for_fetch()
-            && self.reserve_fetch_window(read.request.database_id, read.get_response_bytes())
+            && self.reserve_fetch_window(read.request.database_id, read.get_fetch_bytes())
         {
             self.start_fetch(read);
         } else if QueueSummary::from_queues(read.request.database_id, [&self.reads.queue])
             .is_some_and(|summary| self.shedder.refuses_new_read(summary, self.turn.start_time))
         {
             self.refuse_excess_read(read.request_id);
-        } else if self.buffer_account.try_reserve(self.reads.queue.get_retained_bytes()) {
-            self.reads.queue.push_read(read);
+        } else if let Err(error) = self.reserve_queue_entry(self.reads.queue.get_retained_bytes()) {
+            self.send_error(read.request_id, &error);
         } else {
-            self.send_error(read.request_id, &self.buffer_account.record_refusal().into());
+            self.reads.queue.push_read(read);
         }
     }
 
@@ -251,10 +263,9 @@ impl Connection {
         while let Some(read) = self.reads.queue.peek_read()
             && self.has_time_for_fetch()
         {
-            let (database_id, response_bytes) =
-                (read.request.database_id, read.get_response_bytes());
+            let (database_id, fetch_bytes) = (read.request.database_id, read.get_fetch_bytes());
             let is_refused = self.refuses_queued_read(database_id, read.queue_entry_time);
-            if !is_refused && !self.reserve_fetch_window(database_id, response_bytes) {
+            if !is_refused && !self.reserve_fetch_window(database_id, fetch_bytes) {
                 self.reads.is_window_full = true;
                 return;
             }
@@ -271,9 +282,9 @@ impl Connection {
         self.has_quantum_left() && !self.reads.has_unpolled_fetches
     }
 
-    /// Returns whether a fetch of `response_bytes` may join those that are running.
-    fn reserve_fetch_window(&mut self, database_id: DatabaseId, response_bytes: usize) -> bool {
-        let total_bytes = self.reads.fetch_bytes + response_bytes;
+    /// Returns whether a fetch of `fetch_bytes` may join those that are running.
+    fn reserve_fetch_window(&mut self, database_id: DatabaseId, fetch_bytes: usize) -> bool {
+        let total_bytes = self.reads.fetch_bytes + fetch_bytes;
         self.reads.fetch_bytes == 0
             || (total_bytes <= MAX_FETCH_BYTES
                 && !self.is_waiting_for_disk(database_id)
@@ -292,11 +303,11 @@ impl Connection {
     }
 
     fn start_fetch(&mut self, read: DurableRead) {
-        if let Err(error) = self.admit_queued_read(&read) {
+        if let Err(error) = self.admit_queued_read(&read, read.get_fetch_bytes()) {
             return self.send_error(read.request_id, &error);
         }
         self.record_service(&read);
-        self.reads.fetch_bytes += read.get_response_bytes();
+        self.reads.fetch_bytes += read.get_fetch_bytes();
         self.turn.response_cost_bytes +=
             read.get_response_bytes().max(read.request.pages.len() * PAGE_FETCH_COST_BYTES);
         let quota = self.reads.poll_quota.clone();

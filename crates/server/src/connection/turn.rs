@@ -21,6 +21,8 @@ pub(super) const INPUT_QUANTUM_BYTES: usize = BACKLOG_QUANTUM_BYTES;
 const BYTES_PER_NS: usize = 2;
 /// What a turn costs even if it finds nothing to do.
 pub(super) const MIN_TURN_COST: Duration = Duration::from_micros(2);
+/// A longer first turn of a connection is assumed to have been preempted.
+pub(super) const MAX_FIRST_TURN_DURATION: Duration = Duration::from_millis(2);
 /// A page may need a replay, so its size says little about its cost. Lookups are also limited by time.
 pub(super) const PAGES_PER_CLOCK_READ: usize = 8;
 
@@ -56,6 +58,11 @@ impl Turn {
     pub fn compute_cost(&self, duration: Duration) -> Duration {
         let work_ns = (self.input_cost_bytes + self.response_cost_bytes) / BYTES_PER_NS;
         (MIN_TURN_COST + Duration::from_nanos(work_ns as u64)).max(duration / 2)
+    }
+
+    /// Like [`Self::record_lookups`], for a lookup that has failed, possibly after a whole slice of a replay.
+    pub fn record_miss(&mut self) {
+        self.record_lookups(PAGES_PER_CLOCK_READ);
     }
 
     /// Uses up the quantum if the turn has taken as long as sending it would.

@@ -18,7 +18,10 @@ use pagestore_types::{ApiError, Commit, DatabaseId, Lsn, WriterEpoch, WriterToke
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Connection, Event, INPUT_QUANTUM_BYTES, OTHER_REQUEST_COST_BYTES, RECORD_COST_FACTOR};
+use super::{
+    Connection, Event, INPUT_QUANTUM_BYTES, MAX_READ_BYTES, OTHER_REQUEST_COST_BYTES,
+    RECORD_COST_FACTOR,
+};
 use crate::state::{ATTACH_TIMEOUT, ServerState, check_revocation};
 
 /// A larger commit is validated on the foreground runtime, so that it does not stall a reactor.
@@ -95,7 +98,7 @@ impl Connection {
         let record_bytes = commit.get_byte_count();
         self.check_credit(record_bytes)?;
         if self.writes.queues.contains_key(&database_id)
-            && !self.buffer_account.try_reserve(self.writes.get_retained_bytes() + unreserved_bytes)
+            && !self.reserve_queued_commit(unreserved_bytes)
         {
             return Err(self.buffer_account.record_refusal().into());
         }
@@ -109,14 +112,25 @@ impl Connection {
         Ok(())
     }
 
+    fn reserve_queued_commit(&mut self, frame_bytes: usize) -> bool {
+        let total_bytes = self.writes.get_retained_bytes() + frame_bytes;
+        // A large frame was granted its memory before it was received.
+        match frame_bytes > MAX_READ_BYTES {
+            true => self.buffer_account.try_reserve(total_bytes),
+            false => self.buffer_account.try_reserve_for_queue(total_bytes),
+        }
+    }
+
     pub(super) fn start_open_writer(
         &mut self,
         request_id: RequestId,
         database_id: DatabaseId,
         token: WriterToken,
-    ) {
+    ) -> Result<(), ApiError> {
+        self.reserve_queue_entry(self.writes.queued_write_count * size_of::<Write>())?;
         let header = self.create_write_header(request_id, database_id);
         self.start_write(header, WriteOperation::OpenWriter(token));
+        Ok(())
     }
 
     fn create_write_header(&self, request_id: RequestId, database_id: DatabaseId) -> WriteHeader {

@@ -5,8 +5,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagestore_bucket::MemoryStore;
 use pagestore_platform::{Environment, SimulatedNetwork};
-use pagestore_protocol::{ReadRequest, Request, control::ServerRequest};
-use pagestore_types::{DatabaseDiagnostics, DatabaseId, ErrorCode::Throttled};
+use pagestore_protocol::{ReadRequest, Request, Response, control::ServerRequest};
+use pagestore_types::{
+    DatabaseDiagnostics, DatabaseId, ErrorCode::Throttled, Lsn, Operation, RecordBatchBuilder,
+    WriterToken,
+};
 use tokio::{
     io::AsyncReadExt,
     task::JoinSet,
@@ -226,4 +229,47 @@ async fn cached_reads_are_served_while_the_uncached_ones_of_their_database_are_r
         sleep(Duration::from_millis(10)).await;
     }
     assert_error(client.receive(request_ids[50]).await, Throttled, "overloaded");
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_open_writer_requests_stay_within_the_buffer_memory() {
+    const BUFFER_MEMORY_BYTES: usize = 256 << 10;
+    let node = TestServer::start_simulated(|it| it.buffer_memory_bytes = BUFFER_MEMORY_BYTES).await;
+    let database_id = node.create_database(1).await;
+    let _failpoint = node.pause_at("ingest.before_apply", database_id);
+    let mut client = node.connect().await;
+    let create_request = |token| Request::OpenWriter { database_id, token: WriterToken(token) };
+    let mut request_ids = Vec::new();
+    for _ in 0..8 {
+        request_ids.extend(client.send_batch((2..502).map(create_request)).await);
+        client.call(Request::Ping).await.unwrap();
+    }
+    let used_bytes = node.get_metric("connection_buffer_bytes").await as usize;
+    assert!(used_bytes <= BUFFER_MEMORY_BYTES, "connection_buffer_bytes is {used_bytes}");
+    let refused_id = request_ids.into_iter().find(|&id| client.has_received(id)).unwrap();
+    assert_error(client.receive(refused_id).await, Throttled, "connection_buffer_bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_records_in_a_memory_layer_are_replayed_in_slices() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let (id, mut client) = (node.create_manifest().await, node.connect().await);
+    client.call(create_open_writer(id)).await.unwrap();
+    let _failpoint = node.pause_at("flush.before_upload", id);
+    let (mut records, mut expected_page) = (RecordBatchBuilder::default(), vec![0; PAGE_BYTES]);
+    let copy = Operation::Copy { source: 0, destination: 3, length: PAGE_BYTES as u32 - 3 };
+    for operation in (0..150_000).flat_map(|value| [Operation::Add { offset: 0, value }, copy]) {
+        records.push(0, operation);
+        operation.apply(&mut expected_page);
+    }
+    let mut request = create_commit_request(id, 1, 1);
+    request.commit.batches = records.finish();
+    assert_eq!(client.call(Request::Commit(request)).await, create_acknowledgement(1));
+
+    let attachment = node.server.get_engine().get_attachment(id).unwrap();
+    assert_eq!(attachment.try_read_page(0, Lsn(1)), Ok(None));
+    // The concurrent replays continue from each other's images.
+    let response = client.call(create_read(id, 1, [0; 8])).await.unwrap();
+    let Response::Pages(pages) = response else { panic!("expected Pages") };
+    assert!(pages.content == expected_page.repeat(8), "page 0 differs at lsn 1");
 }
