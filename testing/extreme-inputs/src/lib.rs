@@ -93,6 +93,8 @@ pub async fn run_input(
     input: &Input,
     phase_duration: Duration,
 ) -> Result<Report> {
+    // Otherwise the flood's sockets grow the descriptor table, which blocks the observer's `open` calls.
+    pagestore_platform::raise_descriptor_limit()?;
     let directory = tempfile::tempdir()?;
     let mut config = ClusterConfig::new(executable, directory.path(), 1);
     // A real object store shares no disk with the server.
