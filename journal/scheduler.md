@@ -52,4 +52,4 @@ and the foreground threads on one CPU, in slices of up to 7 ms. With one CPU for
 partly through a quieter host. That is still ten to twenty times the idle figure.
 
 The generator of extreme inputs found delays of 200 to 500 ms: many replay slices in one turn, and 4 MiB of JSON decoded on a reactor. The second is gone. Ending a turn after one slice did not
-remove the first, so a single step of such a read must be long as well.
+remove the first. [extreme-inputs.md](extreme-inputs.md) has its causes.
