@@ -34,6 +34,9 @@ The last was a fault of the measurement. The reactor's CPU time did not reveal i
 Before it was found, those delays were attributed to the first turn of each connection, whose duration was not charged. It is charged now, up to 2 ms, which
 did not remove them.
 
+In these runs, a failed lookup ended a turn that had used its time of 16 to 160 µs. One run of `reference-disk` for 15 s then had a read p99 of 3 s, from the backlog of its
+cold start. It had no control run, but the threshold was raised to 500 µs as a precaution, so that ordinary misses do not shorten a turn.
+
 ## What remains
 
 59 seeds pass. Seed 43 delayed one commit by 30 ms, and had passed with 5 ms before. It was not profiled.

@@ -23,6 +23,8 @@ const BYTES_PER_NS: usize = 2;
 pub(super) const MIN_TURN_COST: Duration = Duration::from_micros(2);
 /// A longer first turn of a connection is assumed to have been preempted.
 pub(super) const MAX_FIRST_TURN_DURATION: Duration = Duration::from_millis(2);
+/// About the duration of one slice of a long replay, and three times that of a burst quantum.
+const REPLAY_SLICE_DURATION: Duration = Duration::from_micros(500);
 /// A page may need a replay, so its size says little about its cost. Lookups are also limited by time.
 pub(super) const PAGES_PER_CLOCK_READ: usize = 8;
 
@@ -60,9 +62,11 @@ impl Turn {
         (MIN_TURN_COST + Duration::from_nanos(work_ns as u64)).max(duration / 2)
     }
 
-    /// Like [`Self::record_lookups`], for a lookup that has failed, possibly after a whole slice of a replay.
+    /// Uses up the quantum if the lookup that has just failed may have run a whole slice of a replay.
     pub fn record_miss(&mut self) {
-        self.record_lookups(PAGES_PER_CLOCK_READ);
+        if self.start_time.elapsed() >= REPLAY_SLICE_DURATION {
+            self.response_cost_bytes = self.response_cost_bytes.max(self.quantum_bytes);
+        }
     }
 
     /// Uses up the quantum if the turn has taken as long as sending it would.
