@@ -16,6 +16,23 @@ pub(crate) struct NumberedRun {
     pub run: Run,
 }
 
+/// The most index memory per run. During a checkpoint, a run is in the snapshot, in the table's copy
+/// of its vector, and in a pack plan. The fourth share is the unused capacity of those three.
+pub(crate) const MAX_INDEX_BYTES_PER_RUN: usize = 4 * size_of::<NumberedRun>();
+
+/// Returns the unused capacity for a vector of `run_count` runs. Only a short vector doubles.
+fn compute_spare_capacity(run_count: usize) -> usize {
+    run_count.clamp(4, 64).max(run_count / 8)
+}
+
+/// Frees the capacity of removed runs, whose charge ends with the next trim.
+fn shrink_capacity(runs: &mut Vec<NumberedRun>) {
+    let capacity = runs.len() + compute_spare_capacity(runs.len());
+    if runs.capacity() > 2 * capacity {
+        runs.shrink_to(capacity);
+    }
+}
+
 /// States that `run` is a copy of the runs of its stream that have a number in `source_numbers`.
 #[derive(Clone, Debug)]
 pub(crate) struct Relocation {
@@ -55,8 +72,11 @@ impl RunTable {
         for run in runs {
             let number = self.next_number;
             self.next_number += 1;
-            Arc::make_mut(self.streams.entry(run.stream).or_default())
-                .push(NumberedRun { number, run });
+            let runs = Arc::make_mut(self.streams.entry(run.stream).or_default());
+            if runs.len() == runs.capacity() {
+                runs.reserve_exact(compute_spare_capacity(runs.len()));
+            }
+            runs.push(NumberedRun { number, run });
         }
     }
 
@@ -75,6 +95,8 @@ impl RunTable {
             has_changed |= runs.len() < run_count;
             if runs.is_empty() {
                 self.streams.remove(&stream);
+            } else {
+                shrink_capacity(runs);
             }
         }
         has_changed
@@ -86,8 +108,39 @@ impl RunTable {
         let start = runs.partition_point(|numbered| numbered.number < *source_numbers.start());
         let end = runs.partition_point(|numbered| numbered.number <= *source_numbers.end());
         if start < end {
-            Arc::make_mut(runs)
-                .splice(start..end, [NumberedRun { number: *source_numbers.end(), run }]);
+            let runs = Arc::make_mut(runs);
+            runs.splice(start..end, [NumberedRun { number: *source_numbers.end(), run }]);
+            shrink_capacity(runs);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_types::{DatabaseId, Generation};
+
+    use super::*;
+    use crate::{
+        format::{ObjectName, ObjectRange},
+        packing::plan_packs,
+    };
+
+    #[test]
+    fn a_checkpoint_stays_within_max_index_bytes_per_run() {
+        let stream = StreamId { database_id: DatabaseId(1), generation: Generation::ZERO };
+        let range = ObjectRange { object: ObjectName::Segment(0), offset: 0, length: 1100 };
+        let run = Run { stream, bounds: Default::default(), checksum: 0, range, content: None };
+        let (mut table, run_count) = (RunTable::default(), 3000);
+        table.append_runs(vec![run.clone(); run_count]);
+        let snapshot = table.clone();
+        table.append_runs(vec![run.clone()]);
+        let plans = plan_packs(&snapshot, |_| true, 8 << 20);
+        let capacity = plans.iter().flat_map(|plan| plan.iter()).map(Vec::capacity).sum::<usize>()
+            + snapshot.streams[&stream].capacity()
+            + table.streams[&stream].capacity();
+        assert!(capacity * size_of::<NumberedRun>() <= run_count * MAX_INDEX_BYTES_PER_RUN);
+
+        table.relocate_runs(Relocation { source_numbers: 0..=run_count as u64, run });
+        assert!(table.streams[&stream].capacity() < 16);
     }
 }

@@ -18,6 +18,9 @@ pub struct StorageConfig {
     pub max_open_layer_bytes: u64,
     /// The memory for layer files that are being built and uploaded.
     pub file_buffer_bytes: u64,
+    /// The memory for the layer files of all final flushes. By default, only the commits of a store
+    /// outage and large commits can exceed it.
+    pub max_final_flush_bytes: u64,
     /// The part of the shared memory that short-lived layers may occupy.
     pub buffer_cache_bytes: u64,
     /// The limit for the records of a commit that passes through memory and the log.
@@ -54,9 +57,11 @@ impl StorageConfig {
         let file_buffer_bytes = (memory_bytes / 16).min(512 * MIB);
         let headroom_bytes = (memory_bytes / 8 + 160 * MIB).min(memory_bytes / 2);
         let shared_memory_bytes = memory_bytes - headroom_bytes;
+        let max_unflushed_bytes = (shared_memory_bytes / 7).min(1024 * MIB);
         Self {
             shared_memory_bytes,
-            max_unflushed_bytes: (shared_memory_bytes / 7).min(1024 * MIB),
+            max_unflushed_bytes,
+            max_final_flush_bytes: max_unflushed_bytes,
             max_open_layer_bytes: (shared_memory_bytes / 14).min(256 * MIB),
             file_buffer_bytes,
             // With little memory, files would leave it before an image supersedes them.
@@ -85,6 +90,11 @@ impl StorageConfig {
     /// Returns how many layer files one job may hold in memory.
     pub(crate) fn get_max_buffered_file_count(&self) -> usize {
         (self.file_buffer_bytes / 3 / self.compaction.target_layer_bytes).clamp(1, 4) as usize
+    }
+
+    /// Returns the total size of those files.
+    pub(crate) fn get_max_buffered_file_bytes(&self) -> u64 {
+        self.get_max_buffered_file_count() as u64 * self.compaction.target_layer_bytes
     }
 
     /// Returns the most memory that one commit and its index may occupy.

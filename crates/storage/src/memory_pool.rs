@@ -49,10 +49,9 @@ impl MemoryPool {
             large_commits: create_resource("large_commit_bytes", config.get_large_commit_bytes()),
             // Three compactions can hold `file_buffer_bytes`, and must leave room for a flush.
             file_buffers: create_resource("file_buffer_bytes", file_buffer_bytes / 3 * 4),
-            // One database may hold only four fifths of a resource.
             new_files: create_resource(
                 "new_file_bytes",
-                file_buffer_bytes + config.buffer_cache_bytes / 4 * 5,
+                compute_new_file_capacity(config, config.buffer_cache_bytes),
             ),
             downloads: create_resource("download_bytes", file_buffer_bytes / 4),
             replays: create_resource(
@@ -100,12 +99,21 @@ impl MemoryPool {
     }
 
     /// Large commits and an outage may each take most of the pool, so each gets only what the other leaves.
+    /// New files also yield to an outage.
     pub fn divide_commit_memory(&self, config: &StorageConfig) {
         let large_commit_bytes = config.get_large_commit_bytes();
         let total_bytes = config.get_max_outage_bytes().max(large_commit_bytes);
         let get_rest = |other: &Resource| total_bytes.saturating_sub(other.get_usage());
         self.log_tail.set_capacity(get_rest(&self.large_commits));
         self.large_commits.set_capacity(get_rest(&self.log_tail).min(large_commit_bytes));
+        self.new_files
+            .set_capacity(compute_new_file_capacity(config, self.get_buffer_cache_bytes(config)));
+    }
+
+    /// Returns the part of `config.buffer_cache_bytes` that the commits of a store outage leave.
+    pub fn get_buffer_cache_bytes(&self, config: &StorageConfig) -> u64 {
+        let total_bytes = config.get_max_outage_bytes().max(config.buffer_cache_bytes);
+        total_bytes.saturating_sub(self.log_tail.get_usage()).min(config.buffer_cache_bytes)
     }
 
     pub fn get_borrowed_bytes(&self) -> u64 {
@@ -143,5 +151,33 @@ impl MemoryPool {
             .max(self.get_borrowed_bytes().saturating_sub(self.file_buffers.get_usage()));
         self.peak_borrowed_bytes.store(peak_bytes, Relaxed);
         self.total_bytes.saturating_sub(peak_bytes + self.withheld_bytes.load(Relaxed))
+    }
+}
+
+fn compute_new_file_capacity(config: &StorageConfig, buffer_cache_bytes: u64) -> u64 {
+    // One database may hold only four fifths of a resource.
+    config.file_buffer_bytes + buffer_cache_bytes / 4 * 5
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_scheduler::WorkClass;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn new_files_and_outage_commits_fit_in_the_pool_together() {
+        let config = StorageConfig::new(16 << 30, 0);
+        let pool = MemoryPool::new(&config, &Scheduler::default());
+        let initial_capacity = pool.new_files.get_capacity();
+        let consumer = Consumer::for_server(WorkClass::Commit);
+        let outage = pool.log_tail.force_acquire(consumer, config.get_max_outage_bytes());
+        pool.divide_commit_memory(&config);
+        let commit_bytes = outage.get_cost() + config.max_unflushed_bytes;
+        assert!(commit_bytes + pool.new_files.get_capacity() <= config.shared_memory_bytes);
+
+        drop(outage);
+        pool.divide_commit_memory(&config);
+        assert_eq!(pool.new_files.get_capacity(), initial_capacity);
     }
 }

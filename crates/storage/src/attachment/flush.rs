@@ -116,8 +116,7 @@ impl Attachment {
         let _flusher = self.flush_lock.lock().await;
         let frozen = self.applied.lock().frozen.clone();
         let map = self.load_map()?;
-        let max_bytes = store.config.get_max_buffered_file_count() as u64
-            * store.config.compaction.target_layer_bytes;
+        let max_bytes = store.config.get_max_buffered_file_bytes();
         let (mut contents, mut byte_count) = (Vec::new(), 0);
         for content in iter_frozen_contents(&map, map.flushed.lsn, frozen.commit.lsn) {
             if byte_count < max_bytes {

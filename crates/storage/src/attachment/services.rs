@@ -27,6 +27,8 @@ pub(crate) struct AttachmentServices {
     pub default_limits: ArcSwap<DatabaseLimits>,
     pub(super) compactions: Resource,
     pub(super) releases: Resource,
+    /// Separate from the file buffers, so that no release waits for a flush or a compaction.
+    pub(super) final_flush_memory: Resource,
     foreground_handovers: Resource,
 }
 
@@ -51,6 +53,8 @@ impl AttachmentServices {
             compactions: scheduler
                 .create_resource("compactions", config.max_concurrent_compactions.max(1) as u64),
             releases: scheduler.create_resource("releases", MAX_CONCURRENT_RELEASES),
+            final_flush_memory: scheduler
+                .create_resource("final_flush_bytes", config.max_final_flush_bytes),
             foreground_handovers: Resource::new(
                 "foreground_handovers",
                 MAX_FOREGROUND_HANDOVER_COUNT,

@@ -28,6 +28,7 @@ use pagestore_lifecycle::Spawner;
 use pagestore_manifest::{
     CasOutcome, MAX_READ_PERIOD, Ownership, replace_manifest, write_tombstone,
 };
+use pagestore_scheduler::Permit;
 use pagestore_types::{ApiError, ServerAddress};
 use tokio::{
     sync::watch,
@@ -264,6 +265,7 @@ impl Attachment {
         let attachment = self.clone();
         match (mode, frozen) {
             (ShutdownMode::Release { successor, .. }, Some(frozen)) => {
+                let _memory = self.acquire_final_flush_memory().await;
                 let permit =
                     self.services.releases.acquire(store.get_consumer(Priority::Handover), 1).await;
                 let (priority, _foreground_permit) = match self.has_large_final_flush() {
@@ -289,6 +291,15 @@ impl Attachment {
             }
             _ => Err(store.create_refusal()),
         }
+    }
+
+    /// Waits for the memory of the files that the final flush buffers. They are a copy of the memory
+    /// layers, which after a store outage are too large to be copied all at once.
+    async fn acquire_final_flush_memory(&self) -> Permit {
+        let unflushed_bytes = self.admission.lock().memory.get_byte_count();
+        let byte_count = unflushed_bytes.min(self.store.config.get_max_buffered_file_bytes());
+        let consumer = self.store.get_consumer(Priority::Handover);
+        self.services.final_flush_memory.acquire(consumer, byte_count).await
     }
 
     /// Flushes the memory layers of `map` and releases the manifest in the same CAS.

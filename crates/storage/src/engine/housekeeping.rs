@@ -60,7 +60,7 @@ async fn manage_memory(engine: &StorageEngine) {
         disk_cache.set_clock_s(start_time.elapsed().as_secs() as u32);
         disk_cache
             .delayed_layers
-            .start_due_writes(disk_cache.get_clock_s(), config.buffer_cache_bytes);
+            .start_due_writes(disk_cache.get_clock_s(), memory.get_buffer_cache_bytes(config));
         let unflushed_bytes = memory.unflushed.get_usage();
         engine.scheduler.set_backlog(
             WorkClass::Flush,

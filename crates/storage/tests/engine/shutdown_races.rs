@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_platform::FailpointAction;
-use pagestore_storage::{AttachMode, ChangeQuery};
+use pagestore_storage::{AttachMode, ChangeQuery, StorageConfig};
 use pagestore_types::{ErrorCode, Lsn, VersionQuery, WriterToken};
 use tokio::time::{Instant, sleep};
 
@@ -218,6 +218,32 @@ async fn stuck_databases_do_not_delay_the_other_shutdowns() {
 
     let restarted = cluster.crash_and_restart(&a, false).await;
     for database in &mut databases {
+        database.attach(&restarted).await;
+        database.verify(&[0]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_final_flushes_stay_within_max_final_flush_bytes() {
+    let config = StorageConfig { max_final_flush_bytes: 100_000, ..create_manual_config() };
+    let (mut cluster, a, _, _) = start_cluster(config).await;
+    let mut databases = join_all((0..12).map(|_| cluster.create_database(&a))).await;
+    for database in &mut databases {
+        // The memory layer takes about 45,000 bytes.
+        database.commit(create_additions(1, 4, std::iter::repeat_n(0, 1000))).await;
+    }
+    let flushes: Vec<_> =
+        databases.iter().map(|it| a.pause_at("shutdown.before_final_flush", it)).collect();
+    let engine = a.engine.clone();
+    let shutdown = tokio::spawn(async move { engine.shut_down().await });
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(flushes.iter().filter(|flush| flush.get_hit_count() > 0).count(), 2);
+
+    flushes.into_iter().for_each(|flush| flush.release());
+    expect_prompt(shutdown).await.unwrap();
+    let restarted = cluster.crash_and_restart(&a, false).await;
+    for database in &mut databases {
+        assert_eq!(cluster.read_manifest(database).await.flushed.lsn, Lsn(1));
         database.attach(&restarted).await;
         database.verify(&[0]).await;
     }

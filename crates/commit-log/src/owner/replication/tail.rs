@@ -5,7 +5,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use crate::run_table::NumberedRun;
+use crate::run_table::MAX_INDEX_BYTES_PER_RUN;
+
+/// The entry in `segments`, with its unused capacity, and the reference count of the content.
+const BYTES_PER_SEGMENT: usize = 2 * size_of::<(Bytes, u64)>() + 32;
 
 #[derive(Default)]
 pub(super) struct Tail {
@@ -36,7 +39,8 @@ impl Tail {
     }
 
     pub fn push_segment(&mut self, content: Bytes, run_count: usize) {
-        let memory_bytes = (content.len() + (run_count + 1) * size_of::<NumberedRun>()) as u64;
+        let memory_bytes =
+            (content.len() + BYTES_PER_SEGMENT + run_count * MAX_INDEX_BYTES_PER_RUN) as u64;
         self.segments.push_back((content, self.pushed_bytes));
         self.pushed_bytes += memory_bytes;
     }
