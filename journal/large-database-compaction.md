@@ -53,6 +53,11 @@ of deltas. It is the commit "Bound the disk reads and the requests of a large da
 | 4 GiB, 190 s | size tiers | | | 5.7 | 2.9 | 8.1 |
 | 4 GiB, 190 s, two runs | binary counter | yes | | 4.8; 6.1 | 3.4; 3.2 | 0.33; 0.73 |
 | 4 GiB, 145 s, two runs | binary counter | yes | yes | 4.1; 4.5 | 3.4; 3.2 | 0.56; 0.89 |
+| **10 GiB, 460 s, two runs** | **size tiers** | yes | yes | 7.4; 8.3 | 3.5; 3.4 | 0.69; 3.5 |
+| 10 GiB, 300 s | size tiers | yes | yes | 5.8 | 3.5 | 0.86 |
+
+The last two rows are the final code, and the runs of 460 s also had six object servers. They keep up, but need more reads than the first row, whose sender was throttled. Why that run stayed at 4.2
+reads instead of growing is not known. They ended before the first image, so the staggered images are unmeasured. After 330 s their disk of 20 GiB was full, and the read p99 rose to about 200 ms.
 
 The second policy failed. Compaction completed only 3.2 to 3.8 of the 5.1 bytes that it planned, so small runs piled up, to 18 reads per page while the images were due. Size tiers stay.
 One lesson was kept: uniform writes make all images due at once, so a large database's threshold now varies from 16 to 24 runs by partition.
