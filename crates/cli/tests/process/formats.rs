@@ -72,6 +72,8 @@ async fn append_commit(cluster: &TestCluster, name: &str, lsn: u64) {
 async fn write_fixture(directory: &Path) {
     let cluster = TestCluster::start_with(2, |config| {
         config.servers[1].extra_arguments.push("--compression=false".to_owned());
+        // The recoverable deletion must outlast the use of the fixture.
+        config.controllers[0].extra_arguments.push("--deletion-grace-period=100years".to_owned());
     })
     .await;
     let bucket = connect_to_bucket(&cluster);
@@ -233,10 +235,11 @@ async fn verify_fixture(directory: &Path) {
     append_commit(&cluster, "crashed", LAST_LSN + 1).await;
     // Release 0.1.0 has no branches, and so only its three manifests.
     if keys.iter().filter(|key| key.ends_with("/manifest")).count() > 3 {
-        assert_eq!(
-            cluster.read_page("branch", 0, 3).await,
-            cluster.read_page("crashed", 0, 3).await
-        );
+        cluster.run_command("db undelete recoverable").await;
+        let expected_page = cluster.read_page("crashed", 0, 3).await;
+        for name in ["branch", "recoverable"] {
+            assert_eq!(cluster.read_page(name, 0, 3).await, expected_page, "{name}");
+        }
     }
 }
 
