@@ -68,3 +68,42 @@ time under faults.
 
 At a load average of 400 on 32 cores, the stuck-task test with 2,000 databases failed: uploads exceeded their 4 s timeout,
 and releases answered `unavailable`.
+
+## Runs of `d1a330d` and `782555b`
+
+One run of commit `782555b`, with seed 0, had 76 faults, 150,285 commits and no violation.
+The runs below are of commit `d1a330d`, in the `dev` profile with debug assertions. They ran in parallel on one machine with 32
+AMD EPYC cores and data in tmpfs. Durations include the time under faults.
+
+| | 4 runs, 2 with `--pin-threads` | 1 run with MinIO |
+|---|---|---|
+| Seeds | 14 to 17 | 3 |
+| Faults | 302 | 64 |
+| Moves | 7,339 | 1,630 |
+| Deletes | 11,554 | 2,780 |
+| Acknowledged commits | 531,629 | 128,382 |
+| Verified pages | 567,210 | 134,509 |
+| Refusals of fenced writers | 19,309 | 4,886 |
+| Longest move, delete, SIGTERM | 10.9 s, 10.8 s, 4.8 s | 10.6 s, 7.7 s, 0.6 s |
+| Violations | 0 | 0 |
+| Leaks | 0 | 0 |
+
+## Stuck tasks among 2,000 databases
+
+The test suite uses 20 databases. With 2,000, on a virtual machine with 4 cores and the `dev` profile
+(`cargo test -p pagestore --test faults -- --ignored --nocapture`), one run took:
+
+| Stuck task | Its database: await, CPU loop, system call | The other 1,999, in the same order | The other 1,999 without it |
+|---|---|---|---|
+| Ingest | 3.0, 6.0, 6.0 s | 1.0, 1.4, 1.3 s | 1.7 s |
+| Flush | 0.3, 3.1, 3.1 s | 1.3, 1.4, 1.3 s | 1.5 s |
+| Compaction | 0.2, 3.0, 3.0 s | 1.8, 1.5, 1.4 s | 1.4 s |
+| Eviction | 0.3, 3.7, 3.3 s | 1.4, 2.0, 2.4 s | 1.7 s |
+| Download | 0.3, 3.2, 3.5 s | 2.5, 2.3, 2.1 s | 2.1 s |
+| A client that never reads | 0.1 s | 2.1 s | 2.1 s |
+
+With `--pin-threads` on 8 AMD EPYC cores, at commit `d1a330d`, the stuck database took at most 6.0 s and the other
+1,999 took 0.2 to 0.5 s. The test needs idle CPUs; otherwise uploads exceed their 4 s timeout and releases answer
+`unavailable`.
+
+During an object store outage, a server with an unacknowledged commit exited 19 s after SIGTERM.

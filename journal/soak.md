@@ -206,7 +206,32 @@ for commits. Builds and tests used the machine's other CPUs during its first 45 
 
 ## The read p99 on 782555b
 
-An hour of 65c113b passed, and one of 782555b failed with a growth of 1.33 in the read p99 ([figures](../docs/testing.md#results)). It was not repeated, and the rule is unchanged.
+An hour of 65c113b passed, and one of 782555b failed with a growth of 1.33 in the read p99 ([figures](#figures-of-the-runs-on-65c113b-and-782555b)). It was not repeated, and the rule is unchanged.
 Medians of two minutes range from 0.7 to 2.4 ms without a trend: minutes 52 to 54 had 0.75 ms, as the first two had 0.77. Each period above 2 ms also had a median send lag
 of 0.13 to 0.37 ms, against 0.05 to 0.09 otherwise. The servers' CPU use stayed at 2.1 to 2.2 cores. Steal time was not sampled, so the host is the probable cause, not a proven one.
 The last third and the middle third differ by more than 15% whenever the host's noise does, so this rule needs a machine without other tenants.
+
+## Figures of the runs on 65c113b and 782555b
+
+Two hours had 14 AMD EPYC vCPUs on a shared host, with objects on the servers' disk. Neither had a violation. **The run of 782555b failed on the growth of the read p99.**
+
+| Median in the last 10 minutes (growth) | 65c113b, seed 10701 | 782555b, seed 10801 ([plot](../docs/images/soak.svg)) |
+|---|---|---|
+| Resident MiB: the server without restarts | 869 (1.00) | 873 (1.00) |
+| Resident MiB: controller | 37 (1.07) | 37 (1.10) |
+| Resident MiB: object server | 446 (0.98) | 410 (1.00) |
+| Descriptors: the server without restarts | 923 (0.98) | 907 (1.00) |
+| Local disk of all servers, MiB | 1,312 (0.99) | 1,339 (1.01) |
+| Layers, MiB | 1,496 (1.00) | 1,514 (1.00) |
+| Layer objects | 2,504 (1.01) | 2,463 (1.02) |
+| Commit log, MiB | 114 (0.96) | 125 (1.06) |
+| Commit log objects | 1,046 (1.00) | 993 (1.00) |
+| Catalog objects: minimum, p90 | 3, 10 | 3, 10 |
+| Read p99 of a second, ms | 1.23 (0.96) | 1.27 (**1.33**) |
+| Commit p99 of a second, ms | 17.6 (1.00) | 16.8 (1.04) |
+| Result | Pass | **Fail** |
+
+Each had 1.08 million verified pages, 3,590 deletes, 18 restarts and 9 kills. Every other judged resource levelled off.
+
+In the failed run, the read p99 per 10 minutes was 0.89, 1.19, 1.11, 0.86, 1.30 and 1.27 ms. It follows the generator's own send lag (rank correlation 0.76), which
+points to the host. In the seconds with a send lag p99 below 0.06 ms, it was 0.75, 0.88, 0.79, 0.74, 0.80 and 0.72 ms.
