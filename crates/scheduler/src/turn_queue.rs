@@ -256,6 +256,9 @@ mod tests {
                 used_times.borrow_mut()[index] += cost;
                 permit.record_turn(cost);
                 permit = permit.wait_for_next_turn(database_id).await;
+                if permit.claim_event_poll() {
+                    tokio::task::yield_now().await;
+                }
             }
         };
         let tasks = [(0, COST), (1, 5 * COST)].into_iter().chain([(2, COST); 20]);
