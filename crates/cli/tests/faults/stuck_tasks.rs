@@ -1,6 +1,7 @@
 //! One database has a stuck task while all databases of a server shut down.
 
 use std::{
+    cell::RefCell,
     fs,
     path::PathBuf,
     time::{Duration, Instant},
@@ -8,6 +9,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream};
 use pagestore_client::{ApiError, Database, Lsn, Secret};
+use pagestore_local_cluster::Role;
 use pagestore_platform::{Environment, FailpointAction};
 use pagestore_protocol::{
     Connection, FrameWriter, PROTOCOL_VERSION, ReadRequest, Request, RequestId,
@@ -29,6 +31,7 @@ const FLUSH: &str = "flush.before_upload";
 const COMPACTION: &str = "compaction.before_upload";
 const EVICTION: &str = "eviction.after_selection";
 const DOWNLOAD: &str = "download.before_request";
+const FAILPOINTS: [&str; 5] = [INGEST, FLUSH, COMPACTION, EVICTION, DOWNLOAD];
 const ACTIONS: [FailpointAction; 3] =
     [FailpointAction::Pause, FailpointAction::Spin, FailpointAction::Block];
 const SMALL_DATABASE_COUNT: usize = 20;
@@ -37,17 +40,20 @@ const SETUP_CONCURRENCY: usize = 128;
 const OBSERVATION_DURATION: Duration = Duration::from_millis(500);
 
 /// Calls the server directly, because the client library would attach a released database again.
+/// The controller would do so too after a slow request, so it is stopped once all databases exist.
 struct Scenario {
     cluster: TestCluster,
     connection: Connection,
     request_log_path: PathBuf,
     other_databases: Vec<Database>,
+    /// One for each remaining shutdown. None has been attached yet.
+    unused_databases: RefCell<Vec<Database>>,
     /// Whether databases are released as in a move, after which the source still serves reads.
     has_read_period: bool,
 }
 
 impl Scenario {
-    async fn start(database_count: usize) -> Self {
+    async fn start(database_count: usize, shutdown_count: usize) -> Self {
         let mut request_log_path = PathBuf::new();
         let cluster = TestCluster::start(|config| {
             request_log_path = config.data_directory.join("requests.jsonl");
@@ -61,12 +67,25 @@ impl Scenario {
         let connection = Connection::connect(&Environment::system(), &address, &Secret::new(token))
             .await
             .unwrap();
-        let other_databases = stream::iter(1..database_count)
-            .map(async |index| cluster.create_database(&format!("other-{index}")).await)
+        let mut other_databases: Vec<_> = stream::iter(1..database_count + shutdown_count)
+            .map(async |index| cluster.create_database(&format!("database-{index}")).await)
             .buffered(SETUP_CONCURRENCY)
             .collect()
             .await;
-        Self { cluster, connection, request_log_path, other_databases, has_read_period: false }
+        let unused_databases = RefCell::new(other_databases.split_off(database_count - 1));
+        cluster.processes.get_node(Role::Controller, 0).kill().await.unwrap();
+        Self {
+            cluster,
+            connection,
+            request_log_path,
+            other_databases,
+            unused_databases,
+            has_read_period: false,
+        }
+    }
+
+    fn take_unused_database(&self) -> Database {
+        self.unused_databases.borrow_mut().pop().expect("shutdown_count is too low")
     }
 
     async fn call_server(
@@ -139,8 +158,8 @@ impl Scenario {
 
     /// Returns a database with two layers and an unflushed commit, and a request that makes it
     /// reach `failpoint`.
-    async fn prepare_database(&self, name: &str, failpoint: &str) -> (Database, Request) {
-        let database = self.cluster.create_database(name).await;
+    async fn prepare_database(&self, failpoint: &str) -> (Database, Request) {
+        let database = self.take_unused_database();
         let database_id = database.get_id();
         // A final flush leaves its layer in no cache, so a read at LSN 1 needs a download.
         append_commit(&database).await;
@@ -174,7 +193,7 @@ impl Scenario {
     async fn check_stuck_task(&self, failpoint: &str, action: FailpointAction) {
         self.write_other_databases().await;
         let name = format!("{}-{action:?}", failpoint.split('.').next().unwrap()).to_lowercase();
-        let (database, request) = self.prepare_database(&name, failpoint).await;
+        let (database, request) = self.prepare_database(failpoint).await;
         let stuck_count = self.cluster.get_metric("stuck_shutdowns_total").await;
         self.control_failpoint(&database, failpoint, FailpointCommand::Arm { action }).await;
         let response = self.connection.send(&request, (Instant::now() + HANG_TIMEOUT).into());
@@ -213,7 +232,7 @@ impl Scenario {
 
     async fn check_client_that_never_reads(&self) {
         self.write_other_databases().await;
-        let database = self.cluster.create_database("unread").await;
+        let database = self.take_unused_database();
         let lsn = append_commit(&database).await;
         let hello =
             json!({"version": PROTOCOL_VERSION, "token": self.cluster.processes.get_admin_token()})
@@ -246,7 +265,7 @@ fn create_read(database: &Database, lsn: Lsn, page_count: usize) -> Request {
 }
 
 async fn check_failpoint(failpoint: &str) {
-    let scenario = Scenario::start(SMALL_DATABASE_COUNT).await;
+    let scenario = Scenario::start(SMALL_DATABASE_COUNT, ACTIONS.len()).await;
     for action in ACTIONS {
         scenario.check_stuck_task(failpoint, action).await;
     }
@@ -280,25 +299,24 @@ async fn stuck_download_delays_no_shutdown_and_starts_nothing_later() {
 #[tokio::test]
 async fn stuck_task_starts_nothing_after_a_read_period() {
     let check_stuck_task = async |failpoint| {
-        let scenario = Scenario { has_read_period: true, ..Scenario::start(2).await };
+        let scenario = Scenario { has_read_period: true, ..Scenario::start(2, 1).await };
         scenario.check_stuck_task(failpoint, FailpointAction::Block).await;
     };
-    join_all([INGEST, FLUSH, COMPACTION, EVICTION, DOWNLOAD].map(check_stuck_task)).await;
+    join_all(FAILPOINTS.map(check_stuck_task)).await;
 }
 
 #[tokio::test]
 async fn stuck_client_delays_no_shutdown() {
-    Scenario::start(SMALL_DATABASE_COUNT).await.check_client_that_never_reads().await;
+    Scenario::start(SMALL_DATABASE_COUNT, 1).await.check_client_that_never_reads().await;
 }
 
 #[tokio::test]
 #[ignore = "takes minutes; its output compares the durations with those without a stuck task"]
 async fn every_stuck_task_among_2000_databases() {
-    let scenario = Scenario::start(2000).await;
-    for failpoint in [INGEST, FLUSH, COMPACTION, EVICTION, DOWNLOAD] {
+    let scenario = Scenario::start(2000, FAILPOINTS.len() * (1 + ACTIONS.len()) + 1).await;
+    for failpoint in FAILPOINTS {
         scenario.write_other_databases().await;
-        let name = format!("baseline-{}", failpoint.replace(['.', '_'], "-"));
-        let (database, _) = scenario.prepare_database(&name, failpoint).await;
+        let (database, _) = scenario.prepare_database(failpoint).await;
         scenario.shut_down_databases("no stuck task", &database).await;
         for action in ACTIONS {
             scenario.check_stuck_task(failpoint, action).await;
