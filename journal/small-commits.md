@@ -53,3 +53,24 @@ The next steps are to index runs once per checkpoint instead of once per commit,
 Ten minutes at 5,000 commits/s are 3 GB. A larger tail alone would not have sufficed, because memory layers were limited to 1 GiB, which bulk senders
 fill within seconds. Both now borrow from the cache through one resource. Reading the tail back from the log servers would halve the memory, but needs a
 read that does not fence, and makes a checkpoint depend on their disks. It was not built.
+
+## Memory after a store outage
+
+A 16 GiB server was killed for memory a minute after a 10-minute outage. A server with 2 GiB and 1,000 databases reproduces that with an outage of 31 s at
+12,000 commits/s, a store latency of 150 ms, and a SIGTERM right afterwards. With 125 databases and 30 ms it does not. Three things were not bounded or not charged:
+
+| Cause | Change |
+|---|---|
+| A release stops counting after 0.5 s, so slow final flushes copied all memory layers at once. | They wait for the resource `final_flush_bytes`. It is separate from the file buffers, which a stuck flush may hold. |
+| A checkpoint holds each run three times, in vectors that doubled and never shrank. The tail was charged for one entry per run and one per segment. | Long vectors grow by an eighth, and shrink. The tail is charged for four entries per run, which shortens the longest outage from 12 to 10.8 minutes. |
+| New files could take half of the pool beside the outage's two thirds. | Their capacity yields to `log_tail_bytes`. |
+
+The changes were not measured separately. The table has the peak resident size of each run in MiB, on a shared machine. The runs with 16 GiB had an outage of 100 s at 30,000 commits/s.
+
+| Build | Limit of 2,048 MiB | Limit of 16,384 MiB |
+|---|---|---|
+| Before | Killed; killed; 2,002 | Not run |
+| `final_flush_bytes` equals the budget for unflushed commits | 1,923; 1,958; 1,955 | 15,927 |
+| **It is a sixteenth of the memory, and at most 512 MiB** | 1,920; 1,950 | 15,252 |
+
+The 10-minute run was not repeated.

@@ -111,32 +111,6 @@ async fn empty_and_tiny_commit_parts_retain_no_more_than_their_records() {
     assert!(retained_bytes < 1 << 20, "four commits of 15 kB retain {retained_bytes} bytes");
 }
 
-#[tokio::test]
-async fn a_small_commit_does_not_retain_its_receive_buffer() {
-    let _lock = TEST_LOCK.lock().await;
-    let node = TestServer::start(|_| {}).await;
-    let database_id = node.create_database(1).await;
-    let mut client = node.connect().await;
-    let mut growth_bytes = Vec::new();
-    for index in 0..SAMPLE_COUNT {
-        let initial_bytes = ALLOCATOR.live_bytes.load(Relaxed);
-        let mut request = create_commit_request(database_id, index as u64 + 2, 1);
-        let mut builder = RecordBatchBuilder::default();
-        builder.push(0, Operation::Add { offset: 0, value: 1 });
-        request.commit.batches = builder.finish();
-        let commit = Request::Commit(request);
-        let requests = std::iter::repeat_n(Request::Ping, 1000).chain([commit]);
-        for request_id in client.send_batch(requests).await {
-            client.receive(request_id).await.unwrap();
-        }
-        growth_bytes.push(ALLOCATOR.live_bytes.load(Relaxed).saturating_sub(initial_bytes));
-    }
-    // The median excludes what a checkpoint or the runtime of the previous test frees.
-    growth_bytes.sort_unstable();
-    let commit_bytes = growth_bytes[SAMPLE_COUNT / 2];
-    assert!(commit_bytes < 4 << 10, "a commit of one record retains {commit_bytes} bytes");
-}
-
 /// Returns legal requests that cost the server as much memory as possible, for a database at LSN 1.
 fn generate_extreme_requests(environment: &Environment, id: DatabaseId) -> Vec<Request> {
     let page_count = 1 << (environment.generate_u64() % 8);

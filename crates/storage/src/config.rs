@@ -18,8 +18,7 @@ pub struct StorageConfig {
     pub max_open_layer_bytes: u64,
     /// The memory for layer files that are being built and uploaded.
     pub file_buffer_bytes: u64,
-    /// The memory for the layer files of all final flushes. By default, only the commits of a store
-    /// outage and large commits can exceed it.
+    /// The memory for the layer files of all final flushes.
     pub max_final_flush_bytes: u64,
     /// The part of the shared memory that short-lived layers may occupy.
     pub buffer_cache_bytes: u64,
@@ -57,11 +56,10 @@ impl StorageConfig {
         let file_buffer_bytes = (memory_bytes / 16).min(512 * MIB);
         let headroom_bytes = (memory_bytes / 8 + 160 * MIB).min(memory_bytes / 2);
         let shared_memory_bytes = memory_bytes - headroom_bytes;
-        let max_unflushed_bytes = (shared_memory_bytes / 7).min(1024 * MIB);
         Self {
             shared_memory_bytes,
-            max_unflushed_bytes,
-            max_final_flush_bytes: max_unflushed_bytes,
+            max_unflushed_bytes: (shared_memory_bytes / 7).min(1024 * MIB),
+            max_final_flush_bytes: file_buffer_bytes,
             max_open_layer_bytes: (shared_memory_bytes / 14).min(256 * MIB),
             file_buffer_bytes,
             // With little memory, files would leave it before an image supersedes them.

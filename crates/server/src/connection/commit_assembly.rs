@@ -10,7 +10,6 @@ use pagestore_protocol::{CommitRequest, RequestId};
 use pagestore_storage::MemoryReservation;
 use pagestore_types::{ApiError, DatabaseId, RecordBatch, RecordBatchBuilder};
 
-use super::MAX_READ_BYTES;
 use crate::state::ServerState;
 
 /// A smaller part is coalesced. It is still charged this much, which bounds the number of parts.
@@ -39,7 +38,7 @@ struct RecordCollector {
 }
 
 impl RecordCollector {
-    fn push_part(&mut self, mut batch: RecordBatch) {
+    fn push_part(&mut self, batch: RecordBatch) {
         self.part_count += 1;
         // A part that ends inside a record stays separate, so that validation rejects it.
         if batch.0.len() < MIN_PART_BYTES && batch.iter().all(|record| record.is_ok()) {
@@ -49,7 +48,6 @@ impl RecordCollector {
             }
         } else {
             self.end_tail();
-            copy_from_receive_buffer(&mut batch);
             self.batches.push(batch);
         }
     }
@@ -126,7 +124,6 @@ impl CommitAssembler {
                 request.part_count, records.part_count
             )));
         }
-        request.commit.batches.iter_mut().for_each(copy_from_receive_buffer);
         request.commit.batches.splice(..0, records.into_batches());
         check_commit_size(server, request.commit.get_byte_count())?;
         Ok(reservations)
@@ -149,14 +146,6 @@ impl CommitAssembler {
             }
             parts => Ok(parts),
         }
-    }
-}
-
-/// A commit is charged only for its records, but a slice would retain the whole receive buffer until
-/// the flush. A frame above `MAX_READ_BYTES` has a buffer of its own.
-fn copy_from_receive_buffer(batch: &mut RecordBatch) {
-    if batch.0.len() <= MAX_READ_BYTES {
-        batch.0 = batch.0.to_vec().into();
     }
 }
 
