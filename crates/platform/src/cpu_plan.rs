@@ -23,9 +23,10 @@ use crate::{Executor, executor::WorkerPool, get_runtime_busy_time};
 
 const MIN_CPU_COUNT: usize = 2;
 const LENDING_INTERVAL: Duration = Duration::from_millis(100);
-/// While CPUs are lent, the reactors keep so many that their mean load stays between these.
-const MIN_KEPT_REACTOR_LOAD: f64 = 0.5;
-const MAX_KEPT_REACTOR_LOAD: f64 = 0.7;
+/// While CPUs are lent, the reactors keep so many that their mean load stays between these. Busier
+/// reactors lend nothing, because the connections on a lent CPU are delayed until they have moved.
+const MIN_KEPT_REACTOR_LOAD: f64 = 0.25;
+const MAX_KEPT_REACTOR_LOAD: f64 = 0.5;
 /// Below this total load, as in a shutdown, the reactors keep no CPU to themselves.
 const IDLE_REACTOR_LOAD: f64 = 0.02;
 /// The foreground pool has fewer workers, and gets one in this many lent CPUs.
@@ -160,7 +161,7 @@ mod tests {
         assert_eq!(plan.select_pool_cpus(3), [vec![16, 15], vec![17, 14, 13]]);
         let count_kept_cpus = |(kept_count, load)| plan.count_kept_cpus(kept_count, load);
         assert_eq!(
-            [(6, 3.3), (6, 1.4), (3, 2.0), (3, 2.2), (1, 1.0), (3, 0.0)].map(count_kept_cpus),
+            [(6, 1.4), (6, 0.7), (3, 1.5), (3, 1.6), (1, 1.0), (3, 0.0)].map(count_kept_cpus),
             [6, 3, 3, 4, 6, 0]
         );
         let plan = CpuPlan::new(vec![0, 1]).unwrap();
