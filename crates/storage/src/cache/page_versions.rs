@@ -7,7 +7,7 @@
 //!
 //! Reads normally advance the versions. In a database that overwrites its pages more often than every
 //! few seconds, a version would be obsolete by its next read. There the flushes *maintain* the versions,
-//! so that neither a read of the latest pages nor an image needs the disk. See `journal/read-cache.md`.
+//! so that neither a read of the latest pages nor an image needs the disk. See `journal/page-versions.md`.
 //!
 //! Invariant: a version describes only LSNs that are durable in the attachment that `cache_id` names.
 
