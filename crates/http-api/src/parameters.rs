@@ -88,6 +88,12 @@ impl Parameters {
         self.refuse_remaining().map(|()| id)
     }
 
+    /// An empty `cursor` selects the first page of a listing.
+    pub(crate) fn take_cursor(&mut self) -> Result<Option<DatabaseName>, ApiError> {
+        let cursor = self.take_optional::<String>("cursor")?.filter(|text| !text.is_empty());
+        cursor.map(|text| text.parse()).transpose()
+    }
+
     pub(crate) fn refuse_remaining(self) -> Result<(), ApiError> {
         self.0.into_keys().next().map_or(Ok(()), |name| {
             Err(ApiError::invalid_argument(format!("query parameter {name:.80?} is unknown")))

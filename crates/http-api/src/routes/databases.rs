@@ -37,8 +37,7 @@ pub(super) async fn list_databases(
     Caller { client, .. }: Caller,
     mut parameters: Parameters,
 ) -> HttpResult<Json<DatabaseListing>> {
-    let cursor = parameters.take_optional::<String>("cursor")?.filter(|text| !text.is_empty());
-    let cursor = cursor.map(|text| text.parse()).transpose()?;
+    let cursor = parameters.take_cursor()?;
     let limit = parameters.take_optional("limit")?;
     let substring = parameters.take_optional::<String>("contains")?.filter(|text| !text.is_empty());
     parameters.refuse_remaining()?;

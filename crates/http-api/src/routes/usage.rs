@@ -23,8 +23,7 @@ pub(super) async fn list_usage(
     Caller { client, .. }: Caller,
     mut parameters: Parameters,
 ) -> HttpResult<Json<UsageList>> {
-    let cursor = parameters.take_optional::<String>("cursor")?.filter(|text| !text.is_empty());
-    let cursor = cursor.map(|text| text.parse()).transpose()?;
+    let cursor = parameters.take_cursor()?;
     let limit = parameters.take_optional("limit")?;
     parameters.refuse_remaining()?;
     Ok(Json(client.list_usage(cursor, limit).await?))
