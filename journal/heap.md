@@ -100,6 +100,7 @@ found no room: 320 MiB of the heap were holes, while 295 MiB were mapped beyond 
 
 jemalloc prefers the lowest free address. After a loss of a sixteenth, the cache therefore evicts the entries with the highest addresses, whatever their worth.
 In the six later runs that were sampled, some deeply overloaded, 99% of the memory stayed in huge pages. The cost is that a sweep evicts useful entries.
+[Defragmentation](page-versions.md#what-each-change-gave) later replaced the sweep for losses below a fifth.
 
 A compaction also kept its version of the layer map, and with it memory layers that were flushed and no longer counted. It now drops them.
 

@@ -10,7 +10,7 @@ search, and a read searches several files.
 
 | Option | Verdict |
 |---|---|
-| A cache of the latest version of each page, in front of the blocks | Needs revalidation after each flush, does not serve past LSNs, and holds unchanged pages twice. Not built. |
+| A cache of the latest version of each page, in front of the blocks | Needs revalidation after each flush, does not serve past LSNs, and holds unchanged pages twice. Not built then; [page versions](page-versions.md) are a later form. |
 | Pointers from each index entry to its cached chunk, with epoch reclamation | Fewest misses, but needs a replacement policy and unsafe code of our own. Not built. |
 | **Key a page by "its state after its last change in this file"** | Chosen. |
 
