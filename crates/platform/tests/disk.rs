@@ -16,8 +16,9 @@ use pagestore_platform::{
     Disk, DiskCaller, DiskOperationKind, DiskOptions, MemoryDisk, OperationGuard, SystemDisk,
     is_disk_unavailable,
 };
+use pagestore_scheduler::READ_QUEUE_TIMEOUT;
 use rustix::fs::{CWD, Mode, mkfifoat};
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::sleep};
 
 fn create_guard() -> OperationGuard {
     Box::new(())
@@ -47,8 +48,19 @@ async fn check_reads(disk: &dyn Disk) {
     for range in ranges {
         let (file, expected) = (Arc::clone(&file), content.slice(range.clone()));
         reads.spawn(async move {
-            let actual = file.read_range(range.start as u64, range.len(), create_guard()).await;
-            assert!(actual.unwrap() == expected, "wrong content in {range:?}");
+            // A disk refuses a read that has waited for its queue timeout, as on a busy machine.
+            for _ in 0..1000 {
+                match file.read_range(range.start as u64, range.len(), create_guard()).await {
+                    Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                        sleep(READ_QUEUE_TIMEOUT / 2).await;
+                    }
+                    actual => {
+                        assert!(actual.unwrap() == expected, "wrong content in {range:?}");
+                        return;
+                    }
+                }
+            }
+            panic!("every read of {range:?} was refused");
         });
     }
     reads.join_all().await;
