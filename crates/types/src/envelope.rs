@@ -16,8 +16,10 @@ impl FormatLevel {
     pub const V1: Self = Self(1);
     /// The formats of release 0.2.0.
     pub const V2: Self = Self(2);
+    /// The formats of release 0.3.0.
+    pub const V3: Self = Self(3);
     /// The highest level that this build reads and writes.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 }
 
 impl Default for FormatLevel {

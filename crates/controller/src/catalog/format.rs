@@ -32,15 +32,20 @@ pub(crate) struct Head {
     pub leader: Option<LeaderIdentity>,
     pub chunks: Vec<ChunkReference>,
     pub tail: Vec<Change>,
+    /// That of the catalog. It selects the format version, so an older controller cannot read it.
+    pub required_level: FormatLevel,
 }
 
 impl Head {
-    /// Uses format version 1 if there is no `cluster_id`.
+    /// Uses format version 2 below level 3, and version 1 if there is no `cluster_id`.
     pub fn encode_compatibly(&self) -> Bytes {
-        if self.cluster_id.is_some() {
+        if self.required_level >= FormatLevel::V3 {
             return self.encode();
         }
-        let Self { version, term, leader, chunks, tail, .. } = self.clone();
+        let Self { cluster_id, version, term, leader, chunks, tail, .. } = self.clone();
+        if cluster_id.is_some() {
+            return HeadV2 { cluster_id, version, term, leader, chunks, tail }.encode();
+        }
         let chunks = chunks.iter().map(|reference| reference.name).collect();
         HeadV1 { version, term, leader, chunks, tail }.encode()
     }
@@ -57,15 +62,38 @@ pub(crate) fn parse_backup_version(key: &str) -> Option<u64> {
 
 impl StoredFormat for Head {
     const MAGIC: [u8; 4] = *b"PSCH";
-    const FORMAT_VERSION: u32 = 2;
+    const FORMAT_VERSION: u32 = 3;
 
     fn decode_earlier_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
-        let convert = |HeadV1 { version, term, leader, chunks, tail }| {
+        let convert_v1 = |HeadV1 { version, term, leader, chunks, tail }| {
             let chunks = chunks.into_iter().map(|name| ChunkReference { name, checksum: None });
-            Self { cluster_id: None, version, term, leader, chunks: chunks.collect(), tail }
+            Self { version, term, leader, chunks: chunks.collect(), tail, ..Self::default() }
         };
-        (version == HeadV1::FORMAT_VERSION).then(|| decode_body(body).map(convert))
+        let convert_v2 = |HeadV2 { cluster_id, version, term, leader, chunks, tail }| {
+            let required_level = FormatLevel::V2;
+            Self { cluster_id, version, term, leader, chunks, tail, required_level }
+        };
+        match version {
+            HeadV1::FORMAT_VERSION => Some(decode_body(body).map(convert_v1)),
+            HeadV2::FORMAT_VERSION => Some(decode_body(body).map(convert_v2)),
+            _ => None,
+        }
     }
+}
+
+#[derive(Serialize, Deserialize)]
+struct HeadV2 {
+    cluster_id: Option<ClusterId>,
+    version: u64,
+    term: u64,
+    leader: Option<LeaderIdentity>,
+    chunks: Vec<ChunkReference>,
+    tail: Vec<Change>,
+}
+
+impl StoredFormat for HeadV2 {
+    const MAGIC: [u8; 4] = Head::MAGIC;
+    const FORMAT_VERSION: u32 = 2;
 }
 
 #[derive(Serialize, Deserialize)]

@@ -302,7 +302,8 @@ impl CatalogRecovery {
         }
         let (term, version) = (term + 1, version + VERSION_INCREMENT);
         let cluster_id = get_stored_cluster_id(&self.reader, &self.state);
-        let mut head = Head { cluster_id, term, version, ..Head::default() };
+        let required_level = self.state.required_level;
+        let mut head = Head { cluster_id, term, version, required_level, ..Head::default() };
         let changes: Vec<_> = self.state.iter_snapshot().collect();
         for (reference, content) in
             encode_chunks(cluster_id, ChunkName { term, sequence: 0 }, &changes)

@@ -63,7 +63,8 @@ impl CatalogStore {
         head: Head,
         state: &CatalogState,
     ) -> Result<Self, CatalogError> {
-        let head = Head { cluster_id: get_stored_cluster_id(&reader, state), ..head };
+        let cluster_id = get_stored_cluster_id(&reader, state);
+        let head = Head { cluster_id, required_level: state.required_level, ..head };
         let mut store = Self {
             reader: reader.clone(),
             backoff: Backoff::new(
@@ -101,7 +102,8 @@ impl CatalogStore {
         state: &CatalogState,
     ) -> Result<(), CatalogError> {
         let cluster_id = get_stored_cluster_id(&self.reader, state);
-        let mut head = Head { cluster_id, ..self.stored.head.clone() };
+        let mut head =
+            Head { cluster_id, required_level: state.required_level, ..self.stored.head.clone() };
         let mut is_renewal = changes.is_empty();
         head.tail.extend(changes);
         if head.tail.len() > MAX_TAIL_LENGTH {

@@ -196,6 +196,7 @@ fn format_version_1_is_read_and_written_unchanged() {
         leader: Some(LeaderIdentity { address: "controller:6400".into(), process_id: 7 }),
         chunks: vec![ChunkReference { name: ChunkName { term: 1, sequence: 4 }, checksum: None }],
         tail: vec![put_database(1)],
+        required_level: Default::default(),
     };
     let stored_head = include_bytes!("../../fixtures/head-v1");
     assert_eq!(head.encode_compatibly(), stored_head[..]);

@@ -66,14 +66,14 @@ async fn finalization_is_refused_until_the_last_old_server_is_down() {
 
     cluster.wait_for_state(OLD_SERVER_INDEX, ServerState::Down).await;
     let processes = cluster.list_processes().await;
-    for expected in [FormatLevel::V1, FormatLevel::V2] {
+    for expected in [FormatLevel::V1, FormatLevel::LATEST] {
         let result = cluster.client.finalize_cluster().await.unwrap();
         assert_eq!(
             (result.previous_format_level, result.format_level),
-            (expected, FormatLevel::V2)
+            (expected, FormatLevel::LATEST)
         );
     }
-    assert_eq!(["cluster", "catalog/head"].map(|key| get_envelope_version(&cluster, key)), [2, 2]);
+    assert_eq!(["cluster", "catalog/head"].map(|key| get_envelope_version(&cluster, key)), [2, 3]);
     assert_eq!(flush_layer(&cluster, &mut counter).await, 2);
     assert_eq!(cluster.list_processes().await, processes, "no server has restarted");
 
@@ -94,12 +94,15 @@ async fn a_standby_resumes_a_finalization_and_fences_an_unregistered_server_firs
     assert!(timeout(Duration::from_secs(1), request).await.is_err());
     assert!(stall.get_match_count() > 0);
     let marker = cluster.bucket.read_cluster_marker(&environment).await.unwrap();
-    assert_eq!((marker.required_level, marker.format_level), (FormatLevel::V2, FormatLevel::V1));
+    assert_eq!(
+        (marker.required_level, marker.format_level),
+        (FormatLevel::LATEST, FormatLevel::V1)
+    );
 
     cluster.crash_controller(CONTROLLER);
     cluster.get_controller(STANDBY).wait_until_active().await;
     let result = cluster.call_http_api(STANDBY, "POST", "/v1/cluster/finalize", "").await;
-    assert_eq!(result, json!({"previous_format_level": 1, "format_level": 2}));
+    assert_eq!(result, json!({"previous_format_level": 1, "format_level": 3}));
     assert!(log.confirm_ownership().await.is_err());
-    assert_eq!(cluster.client.get_cluster().await.unwrap().format_level, FormatLevel::V2);
+    assert_eq!(cluster.client.get_cluster().await.unwrap().format_level, FormatLevel::LATEST);
 }
