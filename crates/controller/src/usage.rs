@@ -67,6 +67,6 @@ async fn ask_owner(
 async fn read_stored_usage(term: &Term, id: DatabaseId) -> Result<DatabaseUsage, ApiError> {
     let manifest = read_existing_manifest(&term.bucket, id).await?.manifest;
     let catalog = LayerCatalog::load(&term.bucket, &manifest).await?;
-    let own_layers = catalog.iter_layers(&manifest).filter(|layer| layer.origin.is_none());
+    let own_layers = catalog.iter_layers(&manifest).filter(|layer| manifest.is_own_layer(layer));
     Ok(DatabaseUsage::new(own_layers.map(|layer| layer.byte_count).sum(), manifest.usage))
 }

@@ -1,5 +1,7 @@
 //! Finds the pages that changed in a range of LSNs, for readers that keep a page cache.
 
+use std::sync::Arc;
+
 use pagestore_types::{ChangeSet, CommitInfo, Lsn, RecordBatch, WriterEpoch};
 
 use crate::{BlockSource, LayerHandle, LayerMap, commit_search::get_commit_range};
@@ -49,10 +51,12 @@ impl<L: LayerHandle> LayerMap<L> {
     }
 
     /// Returns what changed above `start_lsn` through `end`, or `None` if `source` lacks a block.
+    ///
+    /// The result has every page of a file, so it has no page list if one starts below `hidden_lsn`.
     pub fn find_changes(
         &self,
         source: &mut impl BlockSource<L>,
-        start_lsn: Lsn,
+        (hidden_lsn, start_lsn): (Lsn, Lsn),
         (end, writer_epoch): (CommitInfo, WriterEpoch),
         max_page_count: usize,
     ) -> Option<ChangeSet> {
@@ -95,7 +99,8 @@ impl<L: LayerHandle> LayerMap<L> {
                 }
             }
         }
-        if work >= max_work {
+        let has_hidden_commit = |layer: &&Arc<L>| layer.get_descriptor().start_lsn < hidden_lsn;
+        if work >= max_work || files.iter().any(has_hidden_commit) {
             return Some(unknown);
         }
         let indexes: Vec<_> = files.iter().map(|layer| source.list_index_entries(layer)).collect();

@@ -23,7 +23,8 @@ use crate::{
 
 /// Ends every layer file, after the summary and its length.
 pub(crate) const TRAILER_MAGIC: [u8; 4] = *b"PSLF";
-const ENTRIES_PER_BLOCK: usize = 128;
+/// The most entries in an index block or a commit block.
+pub const MAX_BLOCK_LENGTH: usize = 128;
 const PIECE_BYTES: usize = 256 << 10;
 /// A piece ends once less than this is free. A larger block makes its piece grow.
 const MIN_FREE_PIECE_BYTES: usize = 26 << 10;
@@ -113,6 +114,7 @@ pub struct LayerFileWriter {
     index: Vec<IndexEntry>,
     open_chunk: Option<OpenChunk>,
     run_position: RunPosition,
+    block_length: usize,
 }
 
 impl LayerFileWriter {
@@ -132,7 +134,13 @@ impl LayerFileWriter {
             index: Vec::new(),
             open_chunk: None,
             run_position: RunPosition::Last,
+            block_length: MAX_BLOCK_LENGTH,
         }
+    }
+
+    /// Sets the number of entries in a full index block or commit block.
+    pub fn with_block_length(self, block_length: usize) -> Self {
+        Self { block_length: block_length.clamp(1, MAX_BLOCK_LENGTH), ..self }
     }
 
     /// Sets [`Summary::run_position`], which is [`RunPosition::Last`] by default.
@@ -301,7 +309,7 @@ impl LayerFileWriter {
         self.end_chunk(None);
         let index = std::mem::take(&mut self.index);
         let index_blocks = index
-            .chunks(ENTRIES_PER_BLOCK)
+            .chunks(self.block_length)
             .map(|entries| IndexBlockReference {
                 first_page: entries[0].get_page(),
                 first_lsn: entries[0].get_first_lsn(),
@@ -310,7 +318,7 @@ impl LayerFileWriter {
             .collect();
         let commit_blocks = commit_table
             .commits
-            .chunks(ENTRIES_PER_BLOCK)
+            .chunks(self.block_length)
             .map(|commits| {
                 let entries: Vec<_> = commits.iter().copied().map(CommitEntry::from).collect();
                 let extent = self.append_block(entries.as_bytes(), ChecksumKind::Crc32c);

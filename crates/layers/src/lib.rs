@@ -39,7 +39,7 @@ pub use compaction_policy::{
 };
 pub use file_content::FileContent;
 pub use file_copy::{rename_layer_file, verify_layer_file};
-pub use file_writer::{CommitTable, LayerFileWriter};
+pub use file_writer::{CommitTable, LayerFileWriter, MAX_BLOCK_LENGTH};
 pub use layer_file::{
     LayerFileDescription, describe_layer_file, find_last_commit_lsn, rebuild_descriptor,
     visit_blocks,

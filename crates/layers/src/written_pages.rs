@@ -31,7 +31,7 @@ impl<L: LayerHandle> LayerMap<L> {
             }
         }
         let results: Vec<_> =
-            files.values().map(|layer| search_file(layer, source, first_page)).collect();
+            files.values().map(|layer| search_file(layer, source, first_page, lsn)).collect();
         let mut ranges = Vec::new();
         for result in results {
             let result = result?;
@@ -71,23 +71,26 @@ fn search_file<L: LayerHandle>(
     layer: &Arc<L>,
     source: &mut impl BlockSource<L>,
     first_page: u64,
+    lsn: Lsn,
 ) -> Option<WrittenPages> {
     let descriptor = layer.get_descriptor();
     let pages = descriptor.first_page..descriptor.last_stored_page.saturating_add(1);
-    let is_dense =
-        descriptor.stored_page_count >= pages.end.saturating_sub(pages.start).div_ceil(2);
+    // The descriptor of a truncated file also counts the pages that only its origin has written.
+    let is_dense = !descriptor.is_truncated()
+        && descriptor.stored_page_count >= pages.end.saturating_sub(pages.start).div_ceil(2);
     if is_dense || descriptor.stored_page_count == 0 || pages.end <= first_page {
         let ranges = Vec::from_iter(is_dense.then_some(pages));
         return Some(WrittenPages { ranges, end_page: u64::MAX });
     }
     let summary = source.get_summary(layer)?;
     let blocks = &summary.index_blocks;
-    let start = blocks.partition_point(|block| block.first_page <= first_page).saturating_sub(1);
+    // The oldest entry of a page decides, and it can precede the blocks that start with that page.
+    let start = blocks.partition_point(|block| block.first_page < first_page).saturating_sub(1);
     let end = start + MAX_INDEX_BLOCKS_PER_FILE;
     let mut entries = source.read_index_blocks(layer, start..end)?;
-    entries.retain(|entry| entry.get_first_lsn() <= descriptor.end_lsn);
+    entries.retain(|entry| entry.get_first_lsn() <= lsn.min(descriptor.end_lsn));
     Some(WrittenPages {
         ranges: entries.iter().map(|entry| get_page_range(entry.get_page())).collect(),
-        end_page: blocks.get(end).map_or(u64::MAX, |block| block.first_page),
+        end_page: blocks.get(end).map_or(u64::MAX, |block| block.first_page.max(first_page + 1)),
     })
 }

@@ -1,24 +1,32 @@
 //! The first manifest of a database that is made from another one.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use pagestore_types::{
-    BranchPoint, CommitInfo, DatabaseId, DatabaseSettings, ServerAddress, Timestamp, WriterEpoch,
-    WriterEpochStart, WriterToken,
+    BranchPoint, CommitInfo, DatabaseId, DatabaseSettings, Lsn, ServerAddress, Timestamp,
+    WriterEpoch, WriterEpochStart, WriterToken,
 };
 
-use crate::{LayerDescriptor, LayerOrigin, Manifest};
+use crate::{LayerDescriptor, LayerOrigin, Manifest, VersionHold};
 
 /// Each one adds 16 bytes to every write of the parent's manifest.
 pub const MAX_BRANCH_COUNT: usize = 10_000;
 /// With the time limited to this, 2^27 attachments keep the epochs below 2^53.
 const MAX_EPOCH_TIME: Timestamp = Timestamp(1 << 52);
 const MAX_EPOCH_GAP: u64 = 1 << 26;
+/// However short the retention is, the operator has this long to raise it after an undelete.
+const MIN_UNDELETE_HOLD_S: u64 = 60;
 
 /// Returns the first epoch of an attachment or a branch. The time and a random gap keep it distinct
 /// from the epochs of another database that had the same name, and from those that a restore has discarded.
 pub fn generate_first_epoch(last_epoch: WriterEpoch, now: Timestamp, random: u64) -> WriterEpoch {
     WriterEpoch(last_epoch.0.max(now.min(MAX_EPOCH_TIME).0) + 1 + random % MAX_EPOCH_GAP)
+}
+
+/// Returns whether no writer has opened an epoch or committed in the database `id`, which has `epochs`
+/// and ends at `lsn`. A branch starts with an epoch that belongs to no writer.
+pub fn has_had_no_writer(id: DatabaseId, epochs: &[WriterEpochStart], lsn: Lsn) -> bool {
+    epochs.last().is_none_or(|start| (start.token, start.start_lsn) == (WriterToken(id.0), lsn))
 }
 
 /// What distinguishes a new database from the one that it is made from.
@@ -54,19 +62,34 @@ impl Manifest {
     }
 
     /// Returns a database with every version of this recoverable tombstone, which lists `layers`.
+    ///
+    /// The retention has not run while the database was deleted, so a hold starts it again at `now`.
     #[must_use]
     pub fn create_undeleted<'a>(
         &self,
         database: NewDatabase,
+        now: Timestamp,
         layers: impl Iterator<Item = &'a LayerDescriptor>,
     ) -> Self {
         let &Self { oldest_lsn, branch_point, usage, .. } = self;
-        Self {
+        let mut manifest = Self {
             oldest_lsn,
             branch_point,
             usage,
+            version_holds: self.version_holds.clone(),
             ..self.create_branch(database, self.flushed, layers)
+        };
+        manifest.version_holds.retain(|hold| hold.id != self.get_undelete_hold_id());
+        if let Some(retention_s) = self.retention_s {
+            let duration = Duration::from_secs(retention_s.max(MIN_UNDELETE_HOLD_S));
+            let (id, expiration_time) =
+                (manifest.get_undelete_hold_id(), now.saturating_add(duration));
+            manifest.version_holds.push(VersionHold { id, lsn: oldest_lsn, expiration_time });
         }
+        if !has_had_no_writer(self.database_id, &self.writer_epochs, self.flushed.lsn) {
+            manifest.writer_epochs[0].token = WriterToken(self.database_id.0);
+        }
+        manifest
     }
 
     fn inherit_layer(&self, layer: &LayerDescriptor, last_commit: CommitInfo) -> LayerDescriptor {

@@ -13,7 +13,7 @@ mod manifest;
 mod references;
 mod store;
 
-pub use branch::{MAX_BRANCH_COUNT, NewDatabase, generate_first_epoch};
+pub use branch::{MAX_BRANCH_COUNT, NewDatabase, generate_first_epoch, has_had_no_writer};
 pub use copy::{get_copy_key, parse_copy_version, read_manifest_copy};
 pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, LayerOrigin};
 pub use keys::{ObjectName, RESTORED_GENERATION, get_layer_prefix, get_manifest_key};

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LayerDescriptor, ObjectName};
 
+/// Keeps the id of the hold of an undelete apart from a `hold_id` that a client derives from the database id.
+const UNDELETE_HOLD_MASK: u64 = 0x9e37_79b9_7f4a_7c15;
+
 /// Who may append to a database.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -134,6 +137,18 @@ impl Manifest {
     /// If an undelete has created the database, returns the id that it had before.
     pub fn get_former_id(&self) -> Option<DatabaseId> {
         self.origin_id.filter(|&id| self.branch_point.is_none_or(|point| point.parent_id != id))
+    }
+
+    /// Returns whether this database has written `layer`, under its present id or a former one.
+    pub fn is_own_layer(&self, layer: &LayerDescriptor) -> bool {
+        let Some(origin) = layer.origin else { return true };
+        self.branch_point.is_none_or(|point| layer.end_lsn > point.lsn)
+            || self.get_former_id() == Some(origin.database_id)
+    }
+
+    /// Returns the id of the hold that keeps the history for one retention after an undelete.
+    pub fn get_undelete_hold_id(&self) -> u64 {
+        self.database_id.0 as u64 ^ UNDELETE_HOLD_MASK
     }
 
     /// Turns this manifest into a tombstone that cannot be recovered.

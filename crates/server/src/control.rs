@@ -158,6 +158,7 @@ async fn execute_request(
                 after_epoch,
                 max_wait: get_wait_timeout(timeout_ms),
                 may_lag,
+                hidden_lsn: principal.get_oldest_lsn(),
             };
             let attachment = get_attachment().await?;
             let changes = attachment.read_changes(query).await?;
@@ -203,7 +204,10 @@ async fn execute_request(
             let duration = limit_to_token_lifetime(duration, principal, &server.environment);
             request.duration_ms = duration.as_millis() as u32;
             let attachment = get_attachment().await?;
-            let mut reply = server.reservations.reserve_commit(&attachment, request).await?;
+            let mut reply = server
+                .reservations
+                .reserve_commit(&attachment, request, principal.get_oldest_lsn())
+                .await?;
             reply.changes =
                 reply.changes.map(|it| hide_excluded_history(principal, request.previous_lsn, it));
             encode_with_name_version(&attachment, reply)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestore_layers::CompactionPolicy;
+use pagestore_layers::{CompactionPolicy, MAX_BLOCK_LENGTH};
 
 const MIB: u64 = 1 << 20;
 /// Below this size, the requests of a flush cost more than its content.
@@ -43,6 +43,8 @@ pub struct StorageConfig {
     pub shrinks_cache_by_address: bool,
     /// Keeps the pages that reads return in the cache, as bases for later reads.
     pub is_page_cache_enabled: bool,
+    /// The number of entries in one index block or commit block of a layer file.
+    pub layer_block_length: usize,
     /// The number of layers in one layer list object.
     pub layer_list_length: usize,
     /// The search for unlisted objects starts one to two times this long after an attach or a
@@ -80,6 +82,7 @@ impl StorageConfig {
             keeps_pages_compressed: local_disk_bytes > 2 * memory_bytes,
             shrinks_cache_by_address: false,
             is_page_cache_enabled: true,
+            layer_block_length: MAX_BLOCK_LENGTH,
             layer_list_length: 256,
             orphan_sweep_delay: Duration::from_secs(15),
         }

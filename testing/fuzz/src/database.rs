@@ -36,7 +36,7 @@ pub(crate) fn read_database(damaged_key: &str, damaged_content: Bytes) -> bool {
     for lsn in lsns.map(|lsn| lsn.clamp(map.oldest_lsn, map.flushed.lsn)) {
         map.get_min_page_count(lsn);
         map.find_commit(&mut source, |commit_lsn, _| commit_lsn <= lsn);
-        map.find_changes(&mut source, lsn, (map.flushed, Default::default()), 1000);
+        map.find_changes(&mut source, (Lsn::ZERO, lsn), (map.flushed, Default::default()), 1000);
         for page in [0, 1, 2, 3, 7, u64::MAX - 1] {
             if let Some(content) = map.reconstruct_page(&mut source, page, lsn) {
                 assert_eq!(content.len(), map.page_size.as_usize());

@@ -55,7 +55,8 @@ impl Attempt {
             let epoch = generate_first_epoch(tombstone.get_writer_epoch(), now, random);
             let server = self.term.catalog.get_state().get_route(&self.record);
             let layers = catalog.iter_layers(&tombstone).map(AsRef::as_ref);
-            let manifest = tombstone.create_undeleted(NewDatabase { id, server, epoch }, layers);
+            let manifest =
+                tombstone.create_undeleted(NewDatabase { id, server, epoch }, now, layers);
             Ok(create_manifest(bucket, manifest).await.map(drop)?)
         };
         self.run_creation(creation, Some(deleted_id)).await

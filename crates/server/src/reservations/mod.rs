@@ -112,10 +112,12 @@ impl Reservations {
         QueueGuard { reservations: self, database_id, update }
     }
 
+    /// `hidden_lsn` is that of the [`ChangeQuery`] for the reply.
     pub async fn reserve_commit(
         &self,
         attachment: &Arc<Attachment>,
         request: ReservationRequest,
+        hidden_lsn: Lsn,
     ) -> Result<ReservationReply, ApiError> {
         let ReservationRequest { holder_id, previous_lsn, duration_ms, transaction } = request;
         let database_id = attachment.get_id();
@@ -150,6 +152,7 @@ impl Reservations {
             max_wait: Duration::ZERO,
             // Opening an epoch has confirmed the ownership.
             may_lag: opened_epoch.is_some(),
+            hidden_lsn,
         };
         let changes = attachment.read_changes(query).await?;
         let is_granted = is_holder && request.accepts_lsn(changes.lsn);

@@ -45,10 +45,23 @@ fn find_expired_file_end(manifest: &Manifest, map: &FileMap, now: Timestamp) -> 
     map.find_expired_file_end(cutoff_time).filter(|&end_lsn| end_lsn <= held_lsn)
 }
 
+/// That hold stands for the retention, so it yields to whatever overrides the retention.
+fn find_undelete_hold(manifest: &mut Manifest) -> Option<&mut VersionHold> {
+    let id = manifest.get_undelete_hold_id();
+    manifest.version_holds.iter_mut().find(|hold| hold.id == id)
+}
+
 impl Attachment {
     /// Sets how long history is kept. `None` keeps all of it.
     pub async fn set_retention(self: &Arc<Self>, retention_s: Option<u64>) -> Result<()> {
+        let now = self.store.process.environment.get_cluster_time().latest;
         self.update_settings(move |manifest| {
+            if let Some(retention_s) = retention_s.filter(|&it| Some(it) != manifest.retention_s)
+                && let Some(hold) = find_undelete_hold(manifest)
+            {
+                let end_time = now.saturating_add(Duration::from_secs(retention_s));
+                hold.expiration_time = hold.expiration_time.min(end_time);
+            }
             manifest.retention_s = retention_s;
             Ok(())
         })
@@ -78,6 +91,10 @@ impl Attachment {
             None => (expiration_time, 2 * MAX_VERSION_HOLD_COUNT),
         };
         self.update_settings(move |manifest| {
+            if hold_id == manifest.get_undelete_hold_id() {
+                let message = format!("hold_id {hold_id} is reserved; choose one at random");
+                return Err(ApiError::invalid_argument(message));
+            }
             manifest.version_holds.retain(|hold| hold.id != hold_id && hold.expiration_time > now);
             if duration.is_zero() {
                 return Ok(());
@@ -85,7 +102,8 @@ impl Attachment {
             if lsn < manifest.oldest_lsn {
                 return Err(create_expired_error(lsn, manifest.oldest_lsn));
             }
-            if manifest.version_holds.len() >= max_hold_count {
+            let reserved_count = usize::from(find_undelete_hold(manifest).is_some());
+            if manifest.version_holds.len() - reserved_count >= max_hold_count {
                 let message =
                     format!("the database has the limit of {max_hold_count} version holds");
                 return Err(ApiError::throttled(message));
@@ -106,6 +124,9 @@ impl Attachment {
         self.flush().await?;
         let now = self.store.process.environment.get_cluster_time().earliest;
         self.update_settings(move |manifest| {
+            if let Some(hold) = find_undelete_hold(manifest) {
+                hold.lsn = hold.lsn.max(lsn);
+            }
             let mut holds = manifest.version_holds.iter();
             if let Some(hold) = holds.find(|hold| hold.expiration_time > now && hold.lsn < lsn) {
                 let message = format!("lsn {lsn} is above the held LSN {}", hold.lsn);

@@ -103,7 +103,7 @@ impl Attachment {
     }
 
     /// Returns the next pages from `first_page` on that may have content at the durable `lsn`.
-    pub async fn list_written_pages(&self, first_page: u64, lsn: Lsn) -> Result<WrittenPages> {
+    pub async fn list_written_pages(&self, mut first_page: u64, lsn: Lsn) -> Result<WrittenPages> {
         self.ensure_active()?;
         if lsn > self.get_durable_lsn() {
             return Err(self.create_not_durable_error(lsn));
@@ -113,7 +113,17 @@ impl Attachment {
             return Err(create_expired_error(lsn, map.oldest_lsn));
         }
         let mut provider = CacheProvider::for_client(&self.store);
-        provider.resolve(|source| map.find_written_pages(source, first_page, lsn)).await
+        loop {
+            let WrittenPages { ranges, end_page } =
+                provider.resolve(|source| map.find_written_pages(source, first_page, lsn)).await?;
+            // A search ends at a page of a file, which in a branch only the parent may have written.
+            match ranges.last().map(|range| range.end) {
+                _ if end_page == u64::MAX => return Ok(WrittenPages { ranges, end_page }),
+                Some(end_page) => return Ok(WrittenPages { ranges, end_page }),
+                None => first_page = end_page,
+            }
+            tokio::task::coop::consume_budget().await;
+        }
     }
 
     /// Reads `pages` in order to leave their images in the memory layer, so that no client's read

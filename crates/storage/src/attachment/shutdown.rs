@@ -315,7 +315,8 @@ impl Attachment {
     ) -> Result<()> {
         let store = &self.store;
         store.reach_failpoint("shutdown.before_final_flush").await?;
-        let mut may_have_orphans = store.may_leave_objects(map);
+        let has_refused_commit = self.get_admitted_lsn() > frozen.commit.lsn;
+        let mut may_have_orphans = store.may_leave_objects(map) || has_refused_commit;
         let mut current = self.manifest.load().stored.clone();
         let mut flushed = None;
         while current.manifest.is_owned_in(store.generation) {
@@ -330,6 +331,11 @@ impl Attachment {
             };
             let mut manifest = current.manifest.clone();
             manifest.ownership = Ownership::Released { successor: successor.clone() };
+            if has_refused_commit {
+                // Until this CAS lands, an attach can replay that commit into layers of the next
+                // generation. Only layers of an earlier generation prove no manifest out of date.
+                manifest.generation = store.generation.next().next();
+            }
             self.record_usage(&mut manifest);
             // The CAS of a streamed commit may have landed without having been published here.
             if frozen.commit.lsn > start_lsn {

@@ -38,7 +38,8 @@ impl Attachment {
     /// Returns `None` after the shutdown.
     pub fn get_usage(&self) -> Option<DatabaseUsage> {
         let map = self.map.load_full()?;
-        let own_layers = map.iter_files().filter(|layer| layer.descriptor.origin.is_none());
+        let manifest = &self.manifest.load().stored.manifest;
+        let own_layers = map.iter_files().filter(|layer| manifest.is_own_layer(&layer.descriptor));
         let file_bytes: u64 = own_layers.map(|layer| layer.descriptor.byte_count).sum();
         let log_bytes: u64 =
             map.memory_layers.iter().map(|layer| layer.lock_content().get_byte_count()).sum();

@@ -36,6 +36,8 @@ pub struct ChangeQuery {
     pub max_wait: Duration,
     /// Skips the confirmation of ownership, so the result may lack acknowledged commits.
     pub may_lag: bool,
+    /// The result names no page that only the commits through this LSN have changed.
+    pub hidden_lsn: Lsn,
 }
 
 impl ChangeQuery {
@@ -171,13 +173,16 @@ impl Attachment {
             return Err(self.create_not_durable_error(query.after_lsn));
         }
         let end = (durable.commit, writer_epoch);
-        self.search_changes(map, query.after_lsn, end).await
+        // Compaction can merge the last commits of a parent with those of its branch.
+        let branch_point = self.manifest.load().stored.manifest.branch_point;
+        let hidden_lsn = query.hidden_lsn.max(branch_point.map_or(Lsn::ZERO, |point| point.lsn));
+        self.search_changes(map, (hidden_lsn, query.after_lsn), end).await
     }
 
     async fn search_changes(
         &self,
         map: Arc<FileMap>,
-        after_lsn: Lsn,
+        lsns @ (_, after_lsn): (Lsn, Lsn),
         end: (CommitInfo, WriterEpoch),
     ) -> Result<ChangeSet> {
         if let Some(changes) = map.find_recent_changes(after_lsn, end, MAX_CHANGE_RECORD_BYTES) {
@@ -187,7 +192,7 @@ impl Attachment {
         let search = async move {
             let mut provider = CacheProvider::for_client(&store);
             let changes = provider
-                .resolve(|source| map.find_changes(source, after_lsn, end, MAX_CHANGED_PAGE_COUNT));
+                .resolve(|source| map.find_changes(source, lsns, end, MAX_CHANGED_PAGE_COUNT));
             tokio::select! {
                 biased;
                 () = reply.closed() => {}

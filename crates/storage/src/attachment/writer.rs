@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use pagestore_commit_log::LogPayload;
 use pagestore_layers::MemoryLayer;
-use pagestore_manifest::generate_first_epoch;
+use pagestore_manifest::{generate_first_epoch, has_had_no_writer};
 use pagestore_types::{
-    ApiError, Commit, ErrorCode, Lsn, VersionQuery, WriterEpoch, WriterEpochStart, WriterToken,
+    ApiError, Commit, DatabaseId, ErrorCode, Lsn, VersionQuery, WriterEpoch, WriterEpochStart,
+    WriterToken,
 };
 use tokio::sync::oneshot;
 
@@ -32,8 +33,12 @@ pub struct WriterCondition {
 }
 
 impl WriterCondition {
-    fn check_state(&self, epoch: WriterEpoch, lsn: Lsn) -> Result<()> {
-        if let Some(expected) = self.expected_epoch.filter(|&expected| expected != epoch) {
+    fn check_state(&self, database_id: DatabaseId, admission: &AdmissionState) -> Result<()> {
+        let (epochs, lsn) = (&admission.writer_epochs, admission.last_lsn);
+        let epoch = get_last_epoch(epochs);
+        if let Some(expected) = self.expected_epoch.filter(|&expected| expected != epoch)
+            && !(expected == WriterEpoch::ZERO && has_had_no_writer(database_id, epochs, lsn))
+        {
             let message = format!("the writer epoch is {epoch}; expected_epoch is {expected}");
             return Err(ApiError::writer_fenced(message));
         }
@@ -122,10 +127,9 @@ impl Attachment {
                 return Err(self.store.create_refusal());
             }
             admission.ensure_not_paused()?;
-            let last_epoch = get_last_epoch(&admission.writer_epochs);
             if let Some(epoch) = admission.find_epoch(token) {
                 (Ok(epoch), false, self.enqueue(&mut admission, None))
-            } else if let Err(error) = condition.check_state(last_epoch, admission.last_lsn) {
+            } else if let Err(error) = condition.check_state(self.get_id(), &admission) {
                 (Err(error), false, self.enqueue(&mut admission, None))
             } else {
                 let PendingEpoch { epoch, durability } = self.start_epoch(&mut admission, token);

@@ -1,8 +1,9 @@
 //! Detects a manifest that the store has replaced by an older version while nobody owned it.
 //!
 //! Only durable commits are ever written to a layer that is not provisional. So no such layer, not
-//! even an orphan, can end above the last commit of a current manifest and its log. Nor can a copy
-//! of the manifest have a later version.
+//! even an orphan, can end above the last commit of a current manifest and its log, unless it has an
+//! earlier generation: a release that refuses a logged commit skips the generation that may replay it.
+//! Nor can a copy of the manifest have a later version.
 
 use std::collections::BTreeSet;
 

@@ -308,9 +308,11 @@ impl Takeover {
             CasOutcome::Written(stored) => stored,
             CasOutcome::Conflict(winner) => {
                 // This CAS can no longer land. Had it landed, its layers would stay in the manifest until a
-                // later generation. A winner that is a late release does not know of them, so no sweep will.
+                // later generation. A winner that is a late release does not know of them, and may
+                // have skipped a generation.
                 let is_unlisted = |layer| !winner.manifest.layers.contains(layer);
-                if winner.manifest.generation <= store.generation
+                if (winner.manifest.generation <= store.generation
+                    || winner.manifest.version == previous.version + 1)
                     && replayed_layers.first().is_some_and(is_unlisted)
                 {
                     let prefix = get_layer_prefix(store.database_id);

@@ -8,7 +8,7 @@
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicBool, AtomicU32, Ordering},
+    atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering},
 };
 
 use arc_swap::ArcSwapOption;
@@ -29,13 +29,14 @@ use crate::{byte_budget::Reservation, cache::CachedLayer, process::Priority};
 /// at least for this long.
 const MIN_OBSOLETE_IDLE_S: u32 = 3;
 const MAX_SUPERSEDED_LAYER_COUNT: usize = 256;
+const NO_SEQUENCE: u64 = u64::MAX;
 
 pub(crate) struct Layer {
     pub descriptor: LayerDescriptor,
     summary: OnceLock<(Arc<Summary>, Reservation)>,
     is_summary_pinned: AtomicBool,
-    /// Counts the calls of [`Self::discard_cached_blocks`].
-    discard_count: AtomicU32,
+    /// The sequence of the id that [`Self::discard_cached_blocks`] has allocated, or [`NO_SEQUENCE`].
+    cache_sequence: AtomicU64,
     pub store: Arc<LayerStore>,
     pub(super) buffer: ArcSwapOption<LayerBuffer>,
     pub(super) local_file: ArcSwapOption<LocalFile>,
@@ -71,10 +72,10 @@ impl LayerHandle for Layer {
 
     #[inline]
     fn get_cache_id(&self) -> LayerId {
-        let LayerId { log_id, sequence } = self.get_id();
-        // No process allocates 2^40 ids, so the result is the id of no other layer.
-        let discard_count = u64::from(self.discard_count.load(Ordering::Relaxed));
-        LayerId { log_id, sequence: sequence ^ discard_count << 40 }
+        match self.cache_sequence.load(Ordering::Relaxed) {
+            NO_SEQUENCE => self.get_id(),
+            sequence => LayerId { log_id: self.store.process.log_id, sequence },
+        }
     }
 
     fn is_damaged(&self) -> bool {
@@ -101,7 +102,7 @@ impl Layer {
             load_state: LoadState::new(is_cold),
             summary: OnceLock::new(),
             is_summary_pinned: AtomicBool::new(false),
-            discard_count: AtomicU32::new(0),
+            cache_sequence: AtomicU64::new(NO_SEQUENCE),
             is_damaged: AtomicBool::new(false),
             store: store.clone(),
             buffer: ArcSwapOption::empty(),
@@ -144,7 +145,8 @@ impl Layer {
 
     /// Makes later reads fetch and verify every block again. The old cache entries age out.
     pub fn discard_cached_blocks(&self) {
-        self.discard_count.fetch_add(1, Ordering::Relaxed);
+        // Other handles of this file share the cache, so the id must be new to the whole process.
+        self.cache_sequence.store(self.store.process.allocate_id().sequence, Ordering::Relaxed);
         self.is_summary_pinned.store(false, Ordering::Relaxed);
     }
 

@@ -62,6 +62,7 @@ impl<'a> Uploader<'a> {
             self.store.config.is_compression_enabled,
             self.store.get_format_level(),
         )
+        .with_block_length(self.store.config.layer_block_length)
     }
 
     pub async fn push(&mut self, descriptor: LayerDescriptor, content: FileContent) -> Result<()> {

@@ -334,3 +334,20 @@ async fn retention_erases_a_damaged_layer_once_no_retained_page_needs_it() {
         database.verify(&Vec::from_iter(0..page_count)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_eviction_hides_the_blocks_that_an_earlier_attachment_has_cached() {
+    let (cluster, a, b, mut database) = start_cluster(create_small_config()).await;
+    database.create_deltas(1).await;
+    database.attachment.evict().await.unwrap();
+    database.verify(&[0]).await;
+    database.move_between(&a, &b).await;
+    database.move_between(&b, &a).await;
+    let branch = database.create_branch(1, &a).await.unwrap();
+    let key = cluster.list_layer_keys(&database).remove(0);
+    cluster.store.set_object(&key, vec![0; cluster.store.get_object(&key).unwrap().len()]);
+    for database in [&database, &branch] {
+        database.attachment.evict().await.unwrap();
+        assert_damage(database.attachment.read_page(0, Lsn(1)).await, &key);
+    }
+}

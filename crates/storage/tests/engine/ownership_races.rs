@@ -293,3 +293,31 @@ async fn only_a_deleted_database_is_purged() {
     b.engine.purge(database.id).await.unwrap();
     assert_eq!(cluster.list_layer_keys(&database).len(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_release_is_not_contradicted_by_the_replay_of_a_commit_that_it_refused() {
+    let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(1).await;
+    let ingest = a.pause_at("ingest.before_apply", &database);
+    let (_, ticket) = database.submit_next();
+    ingest.wait_until_reached().await;
+    let late_release =
+        cluster.intercept(&a, RequestKind::Put, "/manifest", Interception::StallThenApply);
+    assert_retryable(a.start_release(&database, &b).await.unwrap());
+    assert_retryable(ticket.unwrap().await);
+
+    // This attach uploads the refused commit, and never learns that the release has won.
+    let pause = a.pause_at("attach.before_manifest", &database);
+    let (engine, id) = (a.engine.clone(), database.id);
+    tokio::spawn(async move { engine.attach(id, AttachMode::Ordered).await });
+    pause.wait_until_reached().await;
+    assert_eq!(cluster.list_layer_keys(&database).len(), 2);
+    late_release.release();
+    sleep(Duration::from_secs(1)).await;
+
+    database.attach(&b).await;
+    wait_for_background_work().await;
+    assert_eq!(cluster.list_layer_keys(&database).len(), 1);
+    database.commit_additions(4).await;
+    cluster.verify_after_crash(&b, &mut database).await;
+}

@@ -129,7 +129,13 @@ async fn changes_after_a_version_outside_the_history_have_no_page_list() {
     let (attachment, first_epoch) = (database.attachment.clone(), database.epoch);
     let read_changes = async |lsn, epoch| {
         let (after_lsn, after_epoch) = (Lsn(lsn), Some(epoch));
-        let query = ChangeQuery { after_lsn, after_epoch, max_wait: Duration::MAX, may_lag: true };
+        let query = ChangeQuery {
+            after_lsn,
+            after_epoch,
+            max_wait: Duration::MAX,
+            may_lag: true,
+            ..ChangeQuery::default()
+        };
         attachment.read_changes(query).await.unwrap()
     };
     let (changes, writer) =

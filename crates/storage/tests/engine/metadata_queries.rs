@@ -1,0 +1,147 @@
+//! Compares the answers that come from indexes and descriptors alone with the full reference.
+//!
+//! Export, verify and rewind skip the pages that these answers omit. Small index blocks put a block
+//! boundary within most pages, and a branch at every LSN truncates the files at every position.
+
+use std::collections::BTreeSet;
+
+use pagestore_reference::{Commit, Operation, Record};
+use pagestore_storage::{ChangeQuery, StorageConfig};
+use pagestore_types::Lsn;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::support::{
+    Database, PAGE_BYTES, create_additions, create_manual_config, create_small_config,
+    start_cluster,
+};
+
+const PAGE_COUNT: u64 = 400;
+const COMMIT_COUNT: u64 = 24;
+
+async fn commit_random_records(database: &mut Database, random: &mut SmallRng, stride: u64) {
+    let page_count = if random.random_ratio(1, 8) { PAGE_COUNT / 2 } else { PAGE_COUNT };
+    let generate_record = |_| {
+        // Page 0 has so many chunks that they fill more blocks than one listing reads.
+        let page = random.random_range(0..page_count).saturating_sub(40) / stride * stride;
+        let operation = match random.random_range(0..8) {
+            0 => Operation::Discard,
+            1 | 2 => Operation::Add { offset: 8, value: random.random() },
+            _ => Operation::Image { data: vec![random.random_range(1..=255); PAGE_BYTES] },
+        };
+        Record { page, operation }
+    };
+    let records = (0..20).map(generate_record).collect();
+    database.commit(Commit { lsn: database.history.get_last_lsn() + 1, page_count, records }).await;
+    if random.random_ratio(1, 8) {
+        database.attachment.flush().await.unwrap();
+    }
+}
+
+fn read_expected_page(database: &Database, page: u64, lsn: u64) -> Vec<u8> {
+    database.history.read_page(page, lsn).unwrap_or(vec![0; PAGE_BYTES])
+}
+
+/// Returns the pages that have a record in a commit above `lsn`.
+fn list_recorded_pages(database: &Database, lsn: u64) -> BTreeSet<u64> {
+    let commits = database.history.get_commits().iter().filter(|commit| commit.lsn > lsn);
+    commits.flat_map(|commit| &commit.records).map(|record| record.page).collect()
+}
+
+async fn verify_listings(database: &Database, lsn: u64, context: &str) {
+    let has_content = |&page: &u64| read_expected_page(database, page, lsn) != [0; PAGE_BYTES];
+    let expected_pages: BTreeSet<_> = (0..PAGE_COUNT).filter(has_content).collect();
+    // A listing continues at any page.
+    for first_page in expected_pages.iter().flat_map(|&page| [page, page + 1]).chain([0]) {
+        let written = database.attachment.list_written_pages(first_page, Lsn(lsn)).await.unwrap();
+        assert!(written.end_page > first_page, "{context}, lsn {lsn}: {written:?}");
+        for page in expected_pages.range(first_page..written.end_page) {
+            assert!(
+                written.ranges.iter().any(|range| range.contains(page)),
+                "{context}, lsn {lsn}: the listing from page {first_page} omits page {page}"
+            );
+        }
+    }
+}
+
+async fn verify_changes(database: &Database, after_lsn: u64, context: &str) {
+    let query = ChangeQuery { after_lsn: Lsn(after_lsn), ..ChangeQuery::default() };
+    let changes = database.attachment.read_changes(query).await.unwrap();
+    let Some(pages) = changes.pages else { return };
+    for page in (0..changes.min_page_count).filter(|page| !pages.contains(page)) {
+        let [before, after] =
+            [after_lsn, changes.lsn.0].map(|lsn| read_expected_page(database, page, lsn));
+        assert!(before == after, "{context}: the changes after lsn {after_lsn} omit page {page}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn listings_and_changes_of_branches_at_every_lsn_match_the_reference() {
+    for seed in 0..6 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let config = if seed < 4 { create_manual_config() } else { create_small_config() };
+        let layer_block_length = 1 + seed as usize % 3;
+        let config = StorageConfig { layer_block_length, shared_memory_bytes: 8 << 20, ..config };
+        let (_cluster, a, _, mut parent) = start_cluster(config).await;
+        let stride = [16, 7][seed as usize % 2];
+        for _ in 0..COMMIT_COUNT {
+            commit_random_records(&mut parent, &mut random, stride).await;
+        }
+        for lsn in 0..=COMMIT_COUNT {
+            let context = format!("seed {seed}, branch at lsn {lsn}");
+            let mut branch = parent.create_branch(lsn, &a).await.unwrap();
+            verify_listings(&branch, lsn, &context).await;
+            for _ in 0..3 {
+                commit_random_records(&mut branch, &mut random, stride).await;
+            }
+            branch.attachment.flush().await.unwrap();
+            let child = branch.create_branch(lsn + 1, &a).await.unwrap();
+            verify_listings(&child, lsn + 1, &context).await;
+            verify_listings(&branch, lsn + 2, &context).await;
+            for after_lsn in lsn.saturating_sub(1)..=lsn + 3 {
+                verify_changes(&branch, after_lsn, &context).await;
+            }
+            verify_listings(&parent, lsn, &format!("seed {seed}, parent")).await;
+            verify_changes(&parent, lsn, &format!("seed {seed}, parent")).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_listing_of_a_branch_names_no_page_of_a_later_commit_of_its_parent() {
+    for stride in [1, 5] {
+        let config = StorageConfig { layer_block_length: 2, ..create_manual_config() };
+        let (_cluster, a, _, mut parent) = start_cluster(config).await;
+        parent.commit(create_additions(1, 1000, [0, 700])).await;
+        parent.commit(create_additions(2, 1000, (1..900).step_by(stride))).await;
+        parent.attachment.flush().await.unwrap();
+        let branch = parent.create_branch(1, &a).await.unwrap();
+        let (mut first_page, mut pages) = (0, Vec::new());
+        while first_page < u64::MAX {
+            let written = branch.attachment.list_written_pages(first_page, Lsn(1)).await.unwrap();
+            assert!([1, 701, u64::MAX].contains(&written.end_page), "{written:?}");
+            pages.extend(written.ranges.into_iter().flatten());
+            first_page = written.end_page;
+        }
+        assert_eq!(pages, [0, 700]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_name_no_page_of_hidden_history() {
+    let read_pages = async |database: &Database, after_lsn, hidden_lsn| {
+        let (after_lsn, hidden_lsn) = (Lsn(after_lsn), Lsn(hidden_lsn));
+        let query = ChangeQuery { after_lsn, hidden_lsn, ..ChangeQuery::default() };
+        database.attachment.read_changes(query).await.unwrap().pages.map(BTreeSet::from_iter)
+    };
+    let (_cluster, _a, _, mut database) = start_cluster(create_manual_config()).await;
+    for (lsn, page) in [(1, 5), (2, 9), (3, 11)] {
+        database.commit(create_additions(lsn, 16, [page])).await;
+        if lsn > 1 {
+            database.attachment.flush().await.unwrap();
+        }
+    }
+    assert_eq!(read_pages(&database, 1, 1).await, None);
+    // Neither a caller with all history nor a later file loses its page list.
+    assert_eq!(read_pages(&database, 0, 0).await, Some(list_recorded_pages(&database, 0)));
+    assert_eq!(read_pages(&database, 2, 1).await, Some(list_recorded_pages(&database, 2)));
+}

@@ -1,0 +1,10 @@
+# An undelete expired history and dropped version holds
+
+- **Found by** the storage engine tester, the history tester and the tester who followed leads, all models.
+- **Symptom:** a database that was deleted for longer than its retention came back with only its last version. A held version expired even after an immediate undelete.
+- **Cause:** the new manifest had the old commit times and no holds, and the first attach expired history against the present time.
+- **Fix:** the new manifest has the old holds, and one more on `oldest_lsn` for one retention, at least a minute. That hold has a reserved id. A lower retention
+  shortens it and `expire_versions` raises it, so it never blocks an operator who wants data erased.
+- **Rejected:** subtracting the time spent deleted from the cutoff needs a new manifest field.
+- **Cost:** history can last up to one retention longer. A hold does not record its token, so those of earlier tokens are kept too, for at most 24 hours.
+- **Tests:** `history_expires_one_retention_after_an_undelete_unless_the_operator_ends_it`, `an_undeleted_database_keeps_its_version_holds`.

@@ -1,0 +1,10 @@
+# An undeleted database had `stored_bytes` 0
+
+- **Found by** the controller tester, a model.
+- **Cause:** an undelete inherits every layer from the former id, and usage left out all inherited layers.
+- **Fix:** `Manifest::is_own_layer`, for the owner and the controller. An inherited layer counts unless the database is a branch, the layer ends at or below the
+  branch point, and the last former id has not written it.
+- **Remains:** a branch that was undeleted twice is not charged for the images that it made at its branch point before the first deletion. The manifest names
+  only the last former id.
+- **Cost:** none.
+- **Test:** `an_undeleted_database_is_charged_for_the_layers_of_its_former_ids`.
