@@ -55,12 +55,14 @@ class Database:
         """Return the last commit at or before `limit`: an LSN, or a time with a time zone."""
         return parse_version(json.loads(self._database.find_version(encode_version_limit(limit))))
 
-    def rewind_to_version(self, limit: int | datetime) -> int:
+    def rewind_to_version(self, limit: int | datetime, *, expected_lsn: int | None = None) -> int:
         """Restore the last commit at or before `limit`, as a new commit, and return its LSN.
 
         It fences every earlier writer. All history stays readable, so a second rewind undoes it.
+        With `expected_lsn`, it raises `LsnConflictError` unless that is the durable LSN, so
+        repeating the call undoes no later commit.
         """
-        return self._database.rewind_to_version(encode_version_limit(limit))
+        return self._database.rewind_to_version(encode_version_limit(limit), expected_lsn)
 
     def read_changes(self, after_lsn: int, *, timeout_s: float = 0) -> ChangeSet:
         """Return what changed after `after_lsn`, waiting up to `timeout_s` for a later commit."""

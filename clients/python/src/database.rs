@@ -106,11 +106,15 @@ impl Database {
             .map(encode_json)
     }
 
-    fn rewind_to_version(&self, python: Python<'_>, version: Version) -> Result<u64> {
-        Ok(self
-            .executor
-            .run_future(python, self.database.rewind_to_version(parse_version(version)))?
-            .0)
+    fn rewind_to_version(
+        &self,
+        python: Python<'_>,
+        version: Version,
+        expected_lsn: Option<u64>,
+    ) -> Result<u64> {
+        let rewind =
+            self.database.rewind_to_version_if(parse_version(version), expected_lsn.map(Lsn));
+        Ok(self.executor.run_future(python, rewind)?.0)
     }
 
     fn read_changes(&self, python: Python<'_>, after_lsn: u64, timeout_s: f64) -> Result<String> {

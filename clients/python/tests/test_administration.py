@@ -36,6 +36,8 @@ def test_branch_rewind_rename_and_undelete(client, database):
         writer.commit(Records().write_bytes(0, 0, data), page_count=1)
     branch = client.create_branch(database, f"{database.name}.branch", 1)
     assert database.rewind_to_version(database.find_version(1).time) == 3
+    with pytest.raises(errors.LsnConflictError):
+        database.rewind_to_version(1, expected_lsn=2)
     client.rename_database(database, f"{database.name}.renamed")
 
     purge_time = client.delete_database(database).purge_time

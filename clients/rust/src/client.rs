@@ -9,8 +9,8 @@ use pagestore_protocol::{
     ControllerLink, Request,
     control::{
         ClusterInfo, ControllerRequest, CreateOptions, DatabaseInfo, DatabaseList,
-        DatabaseSelector, DatabaseUpdate, FinalizationResult, LogServerInfo, LogServerRequest,
-        ServerInfo,
+        DatabaseSelector, DatabaseState, DatabaseUpdate, FinalizationResult, LogServerInfo,
+        LogServerRequest, ServerInfo,
     },
 };
 use pagestore_types::{
@@ -197,19 +197,43 @@ impl Client {
         }
     }
 
+    /// Like [`Self::get_database`], but it needs the admin token and no running server, and finds an
+    /// unfinished import by name. The entry's server may be down.
+    pub async fn get_catalog_entry(
+        &self,
+        database: impl Into<DatabaseSelector>,
+    ) -> Result<DatabaseInfo, ApiError> {
+        self.call_controller(ControllerRequest::GetDatabase {
+            database: database.into(),
+            unreachable_server: None,
+            is_catalog_only: true,
+        })
+        .await
+    }
+
+    /// A name is resolved to an id first, so that a retry cannot change a later database of that name.
     pub async fn update_database(
         &self,
         database: impl Into<DatabaseSelector>,
-        update: DatabaseUpdate,
+        mut update: DatabaseUpdate,
     ) -> Result<DatabaseInfo, ApiError> {
         let (mut database, new_name) = (database.into(), update.name.clone());
-        if new_name.is_some() && database.id.is_none() {
-            // A retry must not rename a later database of the same name.
-            database.id = Some(self.get_database(database.clone()).await?.id);
+        let is_identified = new_name.is_some() && update.request_id.is_some();
+        if database.id.is_none() && !is_identified && !update.is_dry_run {
+            match self.get_catalog_entry(database.clone()).await? {
+                info if info.state == DatabaseState::Importing => {
+                    return Err(database.to_not_found_error());
+                }
+                info => database.id = Some(info.id),
+            }
+        }
+        let new_name = new_name.filter(|_| !update.is_dry_run);
+        if new_name.is_some() {
+            update.request_id = Some(self.ensure_request_id(update.request_id));
         }
         let info: DatabaseInfo =
             self.call_controller(ControllerRequest::UpdateDatabase { database, update }).await?;
-        if new_name.is_some_and(|name| name != info.name) {
+        if new_name.is_some_and(|name| name != info.name) && info.name_version == 0 {
             return Err(ApiError::invalid_argument(
                 "a controller of release 0.1.0 cannot rename a database",
             ));
@@ -244,7 +268,8 @@ impl Client {
         self.call_controller(ControllerRequest::ListServers).await
     }
 
-    /// Returns once the server has no database. It gets none until it is activated.
+    /// Returns once the server has no database. It gets none until it is activated. An activation
+    /// during the drain makes the call fail.
     pub async fn drain_server(&self, server: ServerId) -> Result<ServerInfo, ApiError> {
         let request = ControllerRequest::DrainServer { server };
         self.call_controller_with_timeout(request, self.0.config.operation_timeout).await
@@ -306,6 +331,11 @@ impl Client {
         self.create_retry(timeout)
             .call_controller(&self.0.controller, request, ApiError::is_retryable)
             .await
+    }
+
+    /// Returns the caller's `request_id`, or else a random one.
+    fn ensure_request_id(&self, request_id: Option<u64>) -> u64 {
+        request_id.unwrap_or_else(|| self.0.config.environment.generate_u64())
     }
 
     fn create_retry(&self, timeout: Duration) -> Retry {

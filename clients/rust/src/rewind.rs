@@ -15,7 +15,7 @@ use pagestore_types::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::Database;
+use crate::{Database, WriterCondition};
 
 /// For this long, an interrupted rewind keeps its version from expiring.
 const HOLD_DURATION: Duration = Duration::from_secs(120);
@@ -32,6 +32,7 @@ struct Rewind {
     target: CommitInfo,
     /// Identifies the version hold and the reservation.
     holder_id: u64,
+    expected_lsn: Option<Lsn>,
 }
 
 impl Database {
@@ -39,12 +40,23 @@ impl Database {
     /// returns its LSN. It fences every earlier writer. All history stays readable, so a second rewind
     /// undoes it.
     pub async fn rewind_to_version(&self, version: VersionQuery) -> Result<Lsn, ApiError> {
+        self.rewind_to_version_if(version, None).await
+    }
+
+    /// Like [`Self::rewind_to_version`], but it fails with `lsn_conflict` and fences nobody unless the log
+    /// ends at `expected_lsn`. Repeating the call therefore cannot undo a later commit.
+    pub async fn rewind_to_version_if(
+        &self,
+        version: VersionQuery,
+        expected_lsn: Option<Lsn>,
+    ) -> Result<Lsn, ApiError> {
         let target = match version {
             VersionQuery::Lsn(Lsn::ZERO) => self.find_version(version).await?,
             _ => self.select_version(Some(version)).await?,
         };
         let holder_id = self.get_config().environment.generate_u64();
-        let rewind = Rewind { database: self.with_retry_budget(false), target, holder_id };
+        let rewind =
+            Rewind { database: self.with_retry_budget(false), target, holder_id, expected_lsn };
         self.hold_version(holder_id, target.lsn, HOLD_DURATION).await?;
         let outcome = tokio::select! {
             biased;
@@ -91,12 +103,13 @@ impl Rewind {
         let duration_ms = RESERVATION_DURATION.as_millis() as u32;
         let transaction = Some(TransactionStart {
             previous_epoch: None,
-            accepts_later_lsn: true,
+            accepts_later_lsn: self.expected_lsn.is_none(),
             wait_ms: duration_ms / 4,
             owned_epoch: None,
             writer_token: self.generate_writer_token(),
         });
-        let (holder_id, previous_lsn) = (self.holder_id, self.database.get_known_durable_lsn());
+        let holder_id = self.holder_id;
+        let previous_lsn = self.expected_lsn.unwrap_or(self.database.get_known_durable_lsn());
         _ = self
             .database
             .request_reservation(ReservationRequest {
@@ -126,8 +139,14 @@ impl Rewind {
     async fn run_attempt(&self) -> Result<Lsn, ApiError> {
         let Self { database, target, .. } = self;
         self.reserve_commit().await;
-        let WriterState { epoch, durable_lsn } =
-            database.open_epoch(self.generate_writer_token()).await?;
+        let token = self.generate_writer_token();
+        let WriterState { epoch, durable_lsn } = match self.expected_lsn {
+            None => database.open_epoch(token).await?,
+            expected_lsn => {
+                let condition = WriterCondition { expected_epoch: None, expected_lsn };
+                database.open_epoch_if(token, condition).await?
+            }
+        };
         // If it ends above `durable_lsn`, the epoch has been fenced, and the commit is refused.
         let changes = database.read_changes(target.lsn, Duration::ZERO).await?;
         let lsn = durable_lsn.next();

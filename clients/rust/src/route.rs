@@ -393,6 +393,7 @@ impl Route {
         let is_unreachable =
             self.state.lock().connection.as_ref().is_none_or(Connection::is_closed);
         let request = ControllerRequest::GetDatabase {
+            is_catalog_only: false,
             database: self.database_id.into(),
             unreachable_server: is_unreachable.then(|| previous_server.id.clone()),
         };

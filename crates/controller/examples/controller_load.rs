@@ -120,10 +120,9 @@ async fn create_database(connection: Connection, index: u32) -> Result<(), ApiEr
 }
 
 async fn delete_database(connection: Connection, index: u32) -> Result<(), ApiError> {
-    let request = ControllerRequest::DeleteDatabase {
-        database: get_database_name(index).into(),
-        mode: Some(DeletionMode::Purge),
-    };
+    let lookup = ControllerRequest::create_lookup(get_database_name(index));
+    let id = connection.call_controller::<DatabaseInfo>(lookup, CALL_TIMEOUT).await?.id;
+    let request = ControllerRequest::create_deletion(id, Some(DeletionMode::Purge));
     connection.call_controller::<DeletionResult>(request, CALL_TIMEOUT).await.map(drop)
 }
 

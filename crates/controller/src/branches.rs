@@ -4,7 +4,7 @@ use pagestore_protocol::control::{DatabaseInfo, DatabaseSelector};
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, PageSize, ServerId, VersionQuery};
 
 use crate::{
-    catalog::{CatalogState, Change, DatabaseRecord, Operation},
+    catalog::{CatalogState, Change, DatabaseRecord, NamingRequest, Operation},
     databases::describe_database,
     leader::Leader,
     placement::Placement,
@@ -68,10 +68,13 @@ impl Leader {
         request_id: u64,
         plan_creation: impl Fn(&CatalogState) -> Result<CreationPlan, ApiError>,
     ) -> Result<DatabaseInfo, ApiError> {
-        let request_key = Some(format!("request {request_id:016x}"));
+        let request = NamingRequest { request_id, name: name.clone() };
+        let request_key = Some(request.to_import_key());
         loop {
             let bind = self.catalog.transact(|transaction| {
-                if let Some(record) = transaction.get_database_by_name(name) {
+                if let Some(record) = transaction.find_named_database(&request)? {
+                    return Ok((record.id, true));
+                } else if let Some(record) = transaction.get_database_by_name(name) {
                     return Ok((record.id, record.import_key == request_key));
                 }
                 let CreationPlan { operation, page_size, preferred_server } =

@@ -2,20 +2,22 @@
 
 use std::sync::Arc;
 
-use pagestore_manifest::read_manifest;
+use pagestore_manifest::Ownership;
 use pagestore_protocol::{
     Principal,
     control::{
         CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState, DatabaseUpdate,
     },
 };
-use pagestore_types::{ApiError, DatabaseId, DatabaseName, ServerId};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, ServerId};
 
 use crate::{
     catalog::{CatalogState, Change, DatabaseRecord, MoveReason, Operation, Transaction},
+    deletions::create_not_found_error,
     leader::Leader,
-    operations::run_move,
+    operations::{begin_delete_of_tombstone, run_move},
     placement::{Placement, check_requested_server},
+    rename::check_rename,
     routes::LookupPermits,
 };
 
@@ -38,22 +40,35 @@ impl Leader {
             )));
         }
         loop {
-            let bind =
-                self.catalog.transact(|transaction| match transaction.get_database_by_name(name) {
-                    Some(record) => Ok((record.id, false)),
-                    None => Ok((self.begin_create(transaction, name, options)?, true)),
-                });
+            let bind = self.catalog.transact(|transaction| {
+                let Some(record) = transaction.get_database_by_name(name) else {
+                    return Ok((self.begin_create(transaction, name, options)?, true));
+                };
+                let id = record.id;
+                if record.is_importing && record.import_key == options.import_key {
+                    // The cleanup of abandoned imports takes a rewritten record for progress.
+                    transaction.edit_database(id, |_| {});
+                }
+                Ok((id, false))
+            });
             let (id, is_new) = bind.await?;
             let state = self.catalog.wait_for_operation(id, Operation::affects_name).await;
             // Without a record, the previous holder of the name has just been deleted.
-            if let Some(record) = state.databases.get(&id) {
-                if !is_new {
-                    self.check_same_settings(record, options).await?;
-                    // The caller may use the route to an existing database, as after a lookup.
-                    let selector = DatabaseSelector { name: Some(name.clone()), id: Some(id) };
-                    return self.get_database(&selector, None).await;
-                }
+            let Some(record) = state.databases.get(&id) else { continue };
+            if is_new {
                 return Ok(describe_database(&state, record));
+            }
+            let lookup = async {
+                self.check_same_settings(record, options).await?;
+                // The caller may use the route to an existing database, as after a lookup.
+                let selector = DatabaseSelector { name: Some(name.clone()), id: Some(id) };
+                self.get_database(&selector, None).await
+            };
+            match lookup.await {
+                // The holder has been deleted or renamed meanwhile.
+                Err(error) if error.code == ErrorCode::DatabaseNotFound => {}
+                Ok(info) if info.state == DatabaseState::Deleting => {}
+                result => return result,
             }
         }
     }
@@ -108,9 +123,13 @@ impl Leader {
         if options.is_protected && !record.is_protected {
             return refuse("without deletion protection".into());
         }
-        if options.retention_s.is_some() {
-            let stored = read_manifest(&self.bucket, record.id).await?;
-            match stored.and_then(|stored| stored.manifest.retention_s) {
+        if options.retention_s.is_some() || options.is_retention_unlimited {
+            let manifest = self.term.read_manifest(record.id).await?;
+            if manifest.ownership == Ownership::Deleted {
+                begin_delete_of_tombstone(&self.catalog, record.id).await?;
+                return Err(DatabaseSelector::from(record.id).to_not_found_error());
+            }
+            match manifest.retention_s {
                 retention_s if retention_s == options.retention_s => {}
                 Some(retention_s) => return refuse(format!("with retention_s {retention_s}")),
                 None => return refuse("with unlimited retention".into()),
@@ -131,6 +150,23 @@ impl Leader {
         }
         let state = self.routes.wait_for_route(selector, permits).await?;
         Ok(describe_database(&state, state.select_database(selector)?))
+    }
+
+    /// Unlike [`Self::get_database`], it needs no server, and finds an unfinished import by name.
+    pub async fn get_catalog_entry(
+        &self,
+        selector: &DatabaseSelector,
+    ) -> Result<DatabaseInfo, ApiError> {
+        let describe = |state: &CatalogState| {
+            let record = state.select_any_database(selector);
+            let record = record.map_err(|_| create_not_found_error(state, selector))?;
+            Ok(describe_database(state, record))
+        };
+        match describe(&self.catalog.get_state()) {
+            // `database_not_found` is final, so only a confirmed leader may answer it.
+            Err(_) => self.catalog.transact(|state| describe(state)).await,
+            result => result,
+        }
     }
 
     pub fn list_databases(
@@ -211,7 +247,15 @@ impl Leader {
         update: &DatabaseUpdate,
     ) -> Result<DatabaseInfo, ApiError> {
         let selector = &match &update.name {
-            Some(new_name) => self.rename_database(selector, new_name).await?.into(),
+            Some(new_name) if update.is_dry_run => {
+                let check = |state: &mut Transaction| {
+                    check_rename(state, selector, new_name, update.request_id)
+                };
+                self.catalog.transact(check).await?.0.id.into()
+            }
+            Some(new_name) => {
+                self.rename_database(selector, new_name, update.request_id).await?.into()
+            }
             None => selector.clone(),
         };
         self.catalog
@@ -219,6 +263,9 @@ impl Leader {
                 let record = transaction.select_database(selector)?;
                 record.ensure_not_being_deleted()?;
                 let id = record.id;
+                if update.is_dry_run {
+                    return Ok(describe_database(transaction, record));
+                }
                 transaction.edit_database(id, |record| {
                     record.is_protected = update.is_protected.unwrap_or(record.is_protected);
                     record.is_pinned = update.is_pinned.unwrap_or(record.is_pinned);

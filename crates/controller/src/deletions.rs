@@ -1,33 +1,57 @@
 //! The requests that delete and purge databases, and list those that can be undeleted.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
 
-use pagestore_manifest::BranchReferences;
+use pagestore_manifest::{
+    BranchReferences, Manifest, ManifestError, get_manifest_key, read_manifest,
+};
 use pagestore_protocol::control::{
     DatabaseSelector, DeletedDatabase, DeletedDatabaseList, DeletionMode, DeletionResult,
 };
-use pagestore_types::{ApiError, DatabaseId, DatabaseName};
-use tokio::time::timeout;
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode};
 
 use crate::{
-    catalog::{Change, Operation, Transaction},
+    catalog::{CatalogState, Change, Operation, Transaction},
     leader::Leader,
     operations::wait_until_idle,
 };
 
 const LIST_LIMIT: usize = 1000;
-/// After this long, a purge names only the direct branches.
-const BRANCH_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// For a name alone, the error has the id of the most recently deleted database of that name.
+pub(crate) fn create_not_found_error(
+    state: &CatalogState,
+    selector: &DatabaseSelector,
+) -> ApiError {
+    let error = selector.to_not_found_error();
+    match state.deleted.select_record(selector).filter(|_| selector.id.is_none()) {
+        Some(deleted) => ApiError::database_not_found(format!(
+            "{}; the deleted database of that name has id {}",
+            error.message, deleted.id
+        )),
+        None => error,
+    }
+}
 
 impl Leader {
     pub async fn delete_database(
         &self,
         selector: &DatabaseSelector,
         mode: DeletionMode,
+        is_retry: bool,
     ) -> Result<DeletionResult, ApiError> {
         let begin =
             self.catalog.transact(|transaction| self.begin_delete(transaction, selector, mode));
-        let id = begin.await?;
+        let id = match (begin.await, selector.id) {
+            (Err(error), Some(id))
+                if error.code == ErrorCode::DatabaseNotFound
+                    && is_retry
+                    && self.is_purged(id).await? =>
+            {
+                id
+            }
+            (result, _) => result?,
+        };
         let state =
             self.reconciler.wait_unless_damaged(id, wait_until_idle(&self.catalog, id)).await?;
         let purge_time = state.deleted.get_record(id).map(|record| record.deletion.purge_time);
@@ -45,29 +69,23 @@ impl Leader {
         selector: &DatabaseSelector,
         mode: DeletionMode,
     ) -> Result<DatabaseId, ApiError> {
-        // An abandoned import can be deleted by name, although lookups do not find it.
-        let record = match (&selector.name, selector.id) {
-            (Some(name), None) => {
-                transaction.get_database_by_name(name).filter(|record| record.is_created())
-            }
-            _ => transaction.select_database(selector).ok(),
-        };
-        let Some(record) = record else {
-            let deleted = transaction.deleted.select_record(selector);
-            let id = deleted.ok_or_else(|| selector.to_not_found_error())?.id;
-            // The retry of a purge by name must not reach an earlier database of that name.
-            if selector.id.is_none() {
-                return Err(ApiError::database_not_found(format!(
-                    "{}; purging the deleted database of that name requires its id {id}",
-                    selector.to_not_found_error().message
-                )));
-            }
+        let Ok(record) = transaction.select_any_database(selector) else {
+            // The retry of a deletion by name must not reach an earlier database of that name.
+            let deleted = selector.id.and(transaction.deleted.select_record(selector));
+            let id = deleted.ok_or_else(|| create_not_found_error(transaction, selector))?.id;
             if mode == DeletionMode::Purge {
                 transaction.ensure_not_undeleting(id)?;
                 transaction.push(Change::RemoveDatabase(id));
             }
             return Ok(id);
         };
+        // A request can be repeated, or arrive late, after the name has been reused.
+        if mode == DeletionMode::Purge && selector.id.is_none() {
+            return Err(ApiError::invalid_argument(format!(
+                "a purge needs the id of the database; {} has id {}",
+                record.name, record.id
+            )));
+        }
         if record.is_protected {
             return Err(ApiError::permission_denied(format!(
                 "database {} has deletion protection; turn it off first",
@@ -88,19 +106,51 @@ impl Leader {
         Ok(id)
     }
 
+    /// Returns whether `id` has existed, and has been purged.
+    async fn is_purged(&self, id: DatabaseId) -> Result<bool, ApiError> {
+        let state = self.catalog.get_state();
+        if state.databases.contains_key(&id) || state.deleted.get_record(id).is_some() {
+            return Ok(false);
+        }
+        // The tombstone of a pending purge may still be recoverable.
+        Ok(state.pending_purges.contains(&id)
+            || read_manifest(&self.bucket, id).await?.is_some_and(|it| it.manifest.is_purged()))
+    }
+
+    /// Returns the databases, direct branches or not, that may have data of a purged one.
+    async fn find_descendants(
+        &self,
+        tombstone: Manifest,
+    ) -> Result<BTreeSet<DatabaseId>, ApiError> {
+        // The branches from before an undelete have the data too.
+        let mut first = tombstone;
+        while let Some(former_id) = first.get_former_id() {
+            first = self.term.read_manifest(former_id).await?;
+        }
+        let is_being_created = |key: &str| {
+            let state = self.catalog.get_state();
+            (state.busy_databases.iter())
+                .any(|&id| !state.databases[&id].is_created() && get_manifest_key(id) == key)
+        };
+        match BranchReferences::load(&self.bucket, &first).await {
+            Err(ManifestError::Corrupt { key, .. }) if is_being_created(&key) => {
+                Err(ApiError::unavailable(format!("the branch of object {key} is being created")))
+            }
+            result => Ok(result?.descendant_ids),
+        }
+    }
+
     /// Makes the tombstone unrecoverable, and returns the names of the branches that have its data.
     async fn finish_purge(&self, id: DatabaseId) -> Result<Vec<DatabaseName>, ApiError> {
         let tombstone = self.term.end_grace_period(id).await?;
         let mut ids = tombstone.branch_ids.clone();
-        let search = async {
-            // The branches from before an undelete have the data too.
-            let mut first = tombstone;
-            while let Some(former_id) = first.get_former_id() {
-                first = self.term.read_manifest(former_id).await?;
-            }
-            Ok::<_, ApiError>(BranchReferences::load(&self.bucket, &first).await?.descendant_ids)
-        };
-        ids.extend(timeout(BRANCH_SEARCH_TIMEOUT, search).await.into_iter().flatten().flatten());
+        ids.extend(self.find_descendants(tombstone).await.map_err(|error| {
+            let message = format!(
+                "database id {id} is purged, but the branches that have its data are unknown: {}",
+                error.message
+            );
+            ApiError { message, ..error }
+        })?);
         let state = self.catalog.get_state();
         let find_name = |id| match state.databases.get(&id) {
             Some(record) => Some(record.name.clone()),

@@ -49,16 +49,17 @@ impl Leader {
         let fleet = Fleet::new(term.clone(), authenticator, config.failure_timeout);
         let budget = StoreBudget::new(term.clone(), fleet.clone());
         let reconciler = Reconciler::new(term.clone(), fleet.clone(), budget.clone());
+        let routes = Routes::new(term.clone(), fleet.clone(), reconciler.clone());
         let log_servers = Arc::<LogServers>::default();
         Arc::new(Self {
             environment: term.environment.clone(),
             bucket: term.bucket.clone(),
             catalog: term.catalog.clone(),
-            routes: Routes::new(term.clone(), fleet.clone(), reconciler.clone()),
             servers: ServerAdministration {
                 term: term.clone(),
                 fleet: fleet.clone(),
                 reconciler: reconciler.clone(),
+                routes: routes.clone(),
                 log_servers: log_servers.clone(),
                 is_rebalance_enabled: config.rebalance,
             },
@@ -70,6 +71,7 @@ impl Leader {
             log_servers,
             budget,
             reconciler,
+            routes,
         })
     }
 
@@ -95,7 +97,7 @@ impl Leader {
             spawn_task(routes, Routes::run_route_checks),
             spawn_task(&logs, LogCleaner::supervise_retired_logs),
             spawn_task(&logs, LogCleaner::run_log_sweeps),
-            spawn_task(&ImportCleaner::new(term.clone()), ImportCleaner::run_scans),
+            spawn_task(&ImportCleaner::new(term.clone(), fleet.clone()), ImportCleaner::run_scans),
             spawn_task(&orphans, OrphanScanner::run_scans),
             spawn_task(&purger, Purger::run_purges),
             spawn_task(&purger, Purger::run_audits),

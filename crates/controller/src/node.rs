@@ -68,11 +68,13 @@ pub struct RouterContext {
 pub struct LocalCatalog(Arc<Node>);
 
 impl LocalCatalog {
-    /// Returns what a `GetDatabase` request would, if that succeeds without waiting. The caller
-    /// must authorize the result.
+    /// Returns what a `GetDatabase` request would, if that succeeds without waiting. It can start
+    /// a recovery, so the caller must authorize `selector` first.
     pub fn find_database(&self, selector: &DatabaseSelector) -> Option<DatabaseInfo> {
         let leader = self.0.get_leader().ok()?;
         leader.catalog.wait_for_lease().now_or_never()?;
+        // The lookup of an absent database would start a write of the catalog.
+        leader.catalog.get_state().select_database(selector).ok()?;
         leader.get_database(selector, None).now_or_never()?.ok()
     }
 }

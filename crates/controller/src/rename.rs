@@ -9,7 +9,7 @@ use pagestore_protocol::control::{DatabaseSelector, ServerRequest};
 use pagestore_types::{ApiError, DatabaseId, DatabaseName};
 
 use crate::{
-    catalog::{CatalogState, DatabaseRecord},
+    catalog::{CatalogState, DatabaseRecord, NamingRequest},
     leader::Leader,
 };
 
@@ -18,9 +18,14 @@ impl Leader {
         &self,
         selector: &DatabaseSelector,
         new_name: &DatabaseName,
+        request_id: Option<u64>,
     ) -> Result<DatabaseId, ApiError> {
-        let record = self.catalog.transact(|state| check_rename(state, selector, new_name)).await?;
-        if record.name == *new_name {
+        let request =
+            request_id.map(|request_id| NamingRequest { request_id, name: new_name.clone() });
+        let plan =
+            self.catalog.transact(|state| check_rename(state, selector, new_name, request_id));
+        let (record, is_needed) = plan.await?;
+        if !is_needed {
             return Ok(record.id);
         }
         self.term.ensure_finalized("a rename")?;
@@ -34,9 +39,8 @@ impl Leader {
         self.term.reach_failpoint("rename.before_catalog", id).await?;
 
         let rename = self.catalog.transact(|transaction| {
-            if check_rename(transaction, &id.into(), new_name)?.counters.name_version
-                >= name_version
-            {
+            let (current, _) = check_rename(transaction, &id.into(), new_name, request_id)?;
+            if current.id != id || current.counters.name_version >= name_version {
                 return Err(ApiError::unavailable(format!(
                     "another request has renamed database id {id}"
                 )));
@@ -44,18 +48,30 @@ impl Leader {
             transaction.edit_database(id, |record| {
                 (record.name, record.counters.name_version) = (new_name.clone(), name_version);
             });
+            if let Some(request) = request {
+                transaction.record_naming_request(request, id);
+            }
             Ok(id)
         });
         rename.await
     }
 }
 
-/// Returns the selected database. One that has `new_name` already matches by its id alone, as in a retry.
-fn check_rename(
+/// Returns the selected database, and whether it has yet to be renamed. One that has `new_name` already
+/// matches by its id alone, as in a retry.
+pub(crate) fn check_rename(
     state: &CatalogState,
     selector: &DatabaseSelector,
     new_name: &DatabaseName,
-) -> Result<Arc<DatabaseRecord>, ApiError> {
+    request_id: Option<u64>,
+) -> Result<(Arc<DatabaseRecord>, bool), ApiError> {
+    if let Some(request_id) = request_id
+        && let Some(record) =
+            state.find_named_database(&NamingRequest { request_id, name: new_name.clone() })?
+        && selector.id.is_none_or(|id| id == record.id)
+    {
+        return Ok((record.clone(), false));
+    }
     let holder = state.get_database_by_name(new_name);
     let record = match holder {
         Some(holder) if selector.id == Some(holder.id) => holder,
@@ -65,5 +81,5 @@ fn check_rename(
     if holder.is_some_and(|holder| holder.id != record.id) {
         return Err(ApiError::already_exists(format!("database {new_name} exists")));
     }
-    Ok(record.clone())
+    Ok((record.clone(), holder.is_none()))
 }

@@ -32,7 +32,7 @@ impl<'a> RequestRecord<'a> {
             CreateBranch { .. } => ("create_branch", true),
             ListDeletedDatabases { .. } => ("list_deleted_databases", false),
             UndeleteDatabase { .. } => ("undelete_database", true),
-            UpdateDatabase { .. } => ("update_database", true),
+            UpdateDatabase { update, .. } => ("update_database", !update.is_dry_run),
             IssueToken { .. } => ("issue_token", true),
             RevokeTokens { .. } => ("revoke_tokens", true),
             ListServers => ("list_servers", false),

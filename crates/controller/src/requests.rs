@@ -94,7 +94,10 @@ impl Node {
             CreateDatabase { name, options } => {
                 encode_result(leader.create_database(&name, &options).await)
             }
-            GetDatabase { database, unreachable_server } => {
+            GetDatabase { database, is_catalog_only: true, .. } => {
+                encode_result(leader.get_catalog_entry(&database).await)
+            }
+            GetDatabase { database, unreachable_server, .. } => {
                 // A lookup can start a recovery, and its errors describe the database, so it is
                 // authorized first. The id keeps the name from being rebound in between.
                 let id = leader.authorize_lookup(principal, &database).await?;
@@ -113,9 +116,9 @@ impl Node {
             CreateBranch { parent, name, version, request_id } => {
                 encode_result(leader.create_branch(&parent, &name, version, request_id).await)
             }
-            DeleteDatabase { database, mode } => {
-                let deletion =
-                    leader.delete_database(&database, mode.unwrap_or(DeletionMode::Recoverable));
+            DeleteDatabase { database, mode, is_retry } => {
+                let selected_mode = mode.unwrap_or(DeletionMode::Recoverable);
+                let deletion = leader.delete_database(&database, selected_mode, is_retry);
                 encode_result(deletion.await.map(|result| mode.and(Some(result))))
             }
             ListDeletedDatabases { cursor } => {

@@ -1,18 +1,18 @@
 //! Answers route lookups, and repairs routes that the manifest contradicts.
 //!
 //! A late request from an aborted task or a former leader can change a manifest behind the
-//! catalog. A client that cannot reach a database looks it up by id, which queues a check.
+//! catalog. A check is queued when a client looks a database up by id, when a server refers the
+//! controller to another one, and when a heartbeat lists a database that is routed elsewhere.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use pagestore_manifest::{Manifest, Ownership};
 use pagestore_protocol::{
     ConnectionLimits,
-    control::{DatabaseSelector, ServerRequest},
+    control::{DatabaseSelector, Heartbeat, ServerRequest},
 };
-use pagestore_types::{ApiError, DatabaseId};
-use parking_lot::Mutex;
+use pagestore_types::{ApiError, DatabaseId, ServerId};
 use serde::de::IgnoredAny;
 use tokio::{
     sync::Semaphore,
@@ -21,7 +21,7 @@ use tokio::{
 
 use crate::{
     catalog::{CatalogState, DatabaseRecord, MoveReason},
-    fleet::Fleet,
+    fleet::{Fleet, FleetView},
     operations::{begin_delete_of_tombstone, begin_move, wait_until_idle},
     reconciler::Reconciler,
     term::Term,
@@ -29,8 +29,6 @@ use crate::{
 
 const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const ROUTE_CHECK_CONCURRENCY: usize = 32;
-/// A check that does not fit is dropped: its client asks again.
-const MAX_QUEUED_ROUTE_CHECK_COUNT: usize = 1024;
 /// How long a lookup waits for a recovery, or for a server's first proof after a takeover.
 const ROUTE_TIMEOUT: Duration = Duration::from_secs(3);
 const LOOKUP_RETRY_AFTER_MS: u32 = 1000;
@@ -46,16 +44,26 @@ impl LookupPermits {
     }
 }
 
+/// Returns the databases in the latest heartbeat of `server` whose route names another one. For a
+/// second after a move, that includes the moved database.
+fn list_misrouted_ids(
+    state: &CatalogState,
+    view: &FleetView,
+    server: &ServerId,
+) -> Vec<DatabaseId> {
+    let is_misrouted = |id: &_| state.databases.get(id).is_some_and(|it| it.server != *server);
+    view.get_condition(server).iter_busiest_ids().filter(is_misrouted).collect()
+}
+
 pub(crate) struct Routes {
     term: Term,
     fleet: Arc<Fleet>,
     reconciler: Arc<Reconciler>,
-    queued_ids: Mutex<BTreeSet<DatabaseId>>,
 }
 
 impl Routes {
     pub fn new(term: Term, fleet: Arc<Fleet>, reconciler: Arc<Reconciler>) -> Arc<Self> {
-        Arc::new(Self { term, fleet, reconciler, queued_ids: Mutex::default() })
+        Arc::new(Self { term, fleet, reconciler })
     }
 
     /// Returns a state whose route to the database may be given to a client. If the database's
@@ -112,10 +120,7 @@ impl Routes {
         if server.is_none() || self.fleet.get_view().get_condition(&record.server).has_fault {
             self.reconciler.request_recovery(record.id);
         } else if is_refresh {
-            let mut queued_ids = self.queued_ids.lock();
-            if queued_ids.len() < MAX_QUEUED_ROUTE_CHECK_COUNT {
-                queued_ids.insert(record.id);
-            }
+            self.fleet.queue_route_check(record.id);
         }
         if let Some(server) = server.filter(|_| is_refresh) {
             self.fleet.record_lookup(server);
@@ -133,7 +138,10 @@ impl Routes {
         }
         let state = self.term.catalog.get_state();
         match state.select_database(selector) {
-            Ok(record) if self.fleet.check_verified(&state.servers[&record.server]).is_ok() => {
+            Ok(record)
+                if (state.servers.get(&record.server))
+                    .is_some_and(|server| self.fleet.check_verified(server).is_ok()) =>
+            {
                 let refusal = refusal.with_owner(Some(state.get_route(record)));
                 ApiError { page_size: Some(record.page_size), ..refusal }
             }
@@ -144,7 +152,12 @@ impl Routes {
     pub async fn run_route_checks(self: Arc<Self>) {
         loop {
             sleep(ROUTE_CHECK_INTERVAL).await;
-            let ids = std::mem::take(&mut *self.queued_ids.lock());
+            let mut ids = self.fleet.take_route_checks();
+            let (state, view) = (self.term.catalog.get_state(), self.fleet.get_view());
+            for server in state.servers.keys().filter(|id| view.get_condition(id).is_ready) {
+                ids.extend(list_misrouted_ids(&state, &view, server));
+            }
+            drop(state);
             let check_route = async |id| {
                 if let Err(error) = self.repair_route(id).await {
                     tracing::debug!(%id, %error, "cannot check a route");
@@ -152,6 +165,32 @@ impl Routes {
             };
             stream::iter(ids).for_each_concurrent(ROUTE_CHECK_CONCURRENCY, check_route).await;
         }
+    }
+
+    /// Returns whether `server` may own a database that the catalog routes elsewhere.
+    pub async fn may_own_misrouted_database(&self, server: &ServerId) -> bool {
+        let (state, view) = (self.term.catalog.get_state(), self.fleet.get_view());
+        let condition = view.get_condition(server);
+        if state.get_live_server(server).is_none() {
+            return false;
+        } else if condition.is_ready
+            && condition.load.attached_database_count > Heartbeat::MAX_DATABASE_COUNT
+        {
+            // The heartbeat does not list all its databases.
+            return true;
+        }
+        let may_own = async |id| {
+            let manifest = self.term.read_manifest(id).await;
+            let owner = manifest.as_ref().map(|manifest| manifest.ownership.get_server());
+            let may_own = owner.map_or(true, |owner| owner.is_some_and(|it| it.id == *server));
+            if may_own {
+                self.fleet.queue_route_check(id);
+            }
+            may_own
+        };
+        let ids = list_misrouted_ids(&state, &view, server);
+        drop(state);
+        join_all(ids.into_iter().map(may_own)).await.contains(&true)
     }
 
     async fn repair_route(&self, id: DatabaseId) -> Result<(), ApiError> {

@@ -14,17 +14,20 @@ use crate::{
     log_servers::LogServers,
     placement::Placement,
     reconciler::Reconciler,
+    routes::Routes,
     term::Term,
 };
 
 /// How many databases are reported for each kind of load.
 const BUSIEST_DATABASE_COUNT: usize = 10;
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const OWNERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct ServerAdministration {
     pub term: Term,
     pub fleet: Arc<Fleet>,
     pub reconciler: Arc<Reconciler>,
+    pub routes: Arc<Routes>,
     pub log_servers: Arc<LogServers>,
     pub is_rebalance_enabled: bool,
 }
@@ -80,8 +83,20 @@ impl ServerAdministration {
             state.count_assigned(id) == 0
                 || state.get_server(id).is_ok_and(|server| !server.is_drained)
         };
-        let state = self.term.catalog.wait_until(is_finished).await;
-        Ok(self.describe_server(&state, state.get_server(id)?))
+        loop {
+            self.term.catalog.wait_until(is_finished).await;
+            let may_own_database = self.routes.may_own_misrouted_database(id).await;
+            let state = self.term.catalog.get_state();
+            let server = state.get_server(id)?;
+            if !server.is_drained {
+                let message = format!("the drain cannot finish: server {id} was activated");
+                return Err(ApiError::invalid_argument(message));
+            } else if !may_own_database && state.count_assigned(id) == 0 {
+                return Ok(self.describe_server(&state, server));
+            }
+            drop(state);
+            sleep(OWNERSHIP_POLL_INTERVAL).await;
+        }
     }
 
     pub async fn activate_server(&self, id: &ServerId) -> Result<ServerInfo, ApiError> {

@@ -10,7 +10,7 @@ use axum::{
     http::{HeaderMap, header, request::Parts},
 };
 use pagestore_client::{Client, ClientConfig, Database, DatabaseInfo, DatabaseSelector};
-use pagestore_protocol::{Authenticator, Principal};
+use pagestore_protocol::{Authenticator, Principal, control::DatabaseState};
 use pagestore_types::ApiError;
 use quick_cache::sync::Cache;
 
@@ -93,8 +93,15 @@ impl Caller {
     }
 
     fn find_local_entry(&self, selector: &DatabaseSelector) -> Option<DatabaseInfo> {
-        (self.local_lookup)(selector)
-            .filter(|info| self.principal.authorize_lookup(info.id).is_ok())
+        // A lookup can start a recovery, so a database token is limited to its own id beforehand.
+        let id = match self.principal {
+            Principal::Database(grant) => Some(selector.id.unwrap_or(grant.database_id)),
+            _ => selector.id,
+        };
+        id.map_or(Ok(()), |id| self.principal.authorize_lookup(id)).ok()?;
+        (self.local_lookup)(&DatabaseSelector { id, ..selector.clone() })
+            // A name alone does not select an unfinished import.
+            .filter(|info| selector.id.is_some() || info.state != DatabaseState::Importing)
             .filter(|info| self.principal.check_revocation(|| info.token_generation).is_ok())
     }
 }

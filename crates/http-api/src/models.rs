@@ -1,15 +1,17 @@
 //! The JSON forms of results. `pagestore --json` prints the same ones.
 
+use std::time::Duration;
+
 use chrono::{DateTime, SecondsFormat};
 use pagestore_client::Client;
 use pagestore_protocol::Access;
 use pagestore_protocol::control::{
-    DatabaseInfo, DatabaseList, DatabaseState, DeletedDatabaseList, DeletionResult, IssuedToken,
-    ServerInfo, ServerLoad, ServerState,
+    CreateOptions, DatabaseInfo, DatabaseList, DatabaseState, DeletedDatabaseList, DeletionResult,
+    IssuedToken, ServerInfo, ServerLoad, ServerState,
 };
 use pagestore_types::{
-    ApiError, CommitInfo, DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName, Secret,
-    ServerId, Timestamp, Zone,
+    ApiError, CommitInfo, DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName, ErrorCode,
+    Secret, ServerId, Timestamp, Zone,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -74,7 +76,31 @@ pub struct DatabaseDetails {
     pub branch_lsn: Option<u64>,
 }
 
+/// How often a create is repeated if its database is deleted before it has reported its state.
+const MAX_CREATE_ATTEMPT_COUNT: u64 = 4;
+
 impl DatabaseDetails {
+    /// Creates a database, or finds the existing one, and fetches its details.
+    pub async fn create_database(
+        client: &Client,
+        name: DatabaseName,
+        options: CreateOptions,
+    ) -> Result<Self, ApiError> {
+        for attempt in 1..=MAX_CREATE_ATTEMPT_COUNT {
+            let info = client.create_database(name.clone(), options.clone()).await?;
+            let id = info.id;
+            match Self::fetch(client, info).await {
+                Err(error) if error.code == ErrorCode::DatabaseNotFound => {
+                    // A lookup by id makes the catalog follow a tombstone that it does not know of.
+                    _ = client.get_database(id).await;
+                    tokio::time::sleep(Duration::from_millis(100 * attempt)).await;
+                }
+                result => return result,
+            }
+        }
+        Err(ApiError::unavailable(format!("database {name} was deleted during its creation")))
+    }
+
     pub async fn fetch(client: &Client, info: DatabaseInfo) -> Result<Self, ApiError> {
         let database = client.open_database_from_info(info.clone());
         let status = database.get_status().await?;

@@ -42,6 +42,18 @@ impl<S: Send + Sync> FromRequestParts<S> for Parameters {
     }
 }
 
+/// Refuses every query parameter, for a call that has none.
+pub(crate) struct NoParameters;
+
+impl<S: Send + Sync> FromRequestParts<S> for NoParameters {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, HttpError> {
+        Parameters::from_request_parts(parts, state).await?.refuse_remaining()?;
+        Ok(Self)
+    }
+}
+
 impl Parameters {
     pub(crate) fn take_optional<T: FromStr<Err: Display>>(
         &mut self,

@@ -21,8 +21,9 @@ pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
 pub use manifest::{Manifest, Ownership, RecoverableDeletion, VersionHold};
 pub use references::{BranchReferences, list_inherited_layers};
 pub use store::{
-    CasOutcome, ManifestError, StoredManifest, create_manifest, list_database_ids, purge_objects,
-    read_existing_manifest, read_manifest, replace_manifest, write_tombstone,
+    CasOutcome, ManifestError, StoredManifest, create_derived_manifest, create_manifest,
+    ensure_not_abandoned, list_database_ids, purge_objects, read_existing_manifest, read_manifest,
+    replace_manifest, write_tombstone,
 };
 
 /// The longest time for which the source of a move serves reads after it has begun to release.

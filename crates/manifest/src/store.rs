@@ -121,6 +121,25 @@ pub async fn create_manifest(
     decode_outcome(manifest, outcome)
 }
 
+/// Stores the first manifest of a branch or an undeleted database, unless another attempt has. Fails
+/// with `already_exists` if that attempt has abandoned the creation.
+pub async fn create_derived_manifest(bucket: &Bucket, manifest: Manifest) -> Result<(), ApiError> {
+    let (CasOutcome::Written(stored) | CasOutcome::Conflict(stored)) =
+        create_manifest(bucket, manifest).await?;
+    ensure_not_abandoned(&stored.manifest)
+}
+
+/// Checks the manifest that a branch or an undelete has found under its new id.
+pub fn ensure_not_abandoned(manifest: &Manifest) -> Result<(), ApiError> {
+    if manifest.ownership == Ownership::Deleted {
+        return Err(ApiError::already_exists(format!(
+            "an earlier attempt has abandoned the creation of database id {}",
+            manifest.database_id
+        )));
+    }
+    Ok(())
+}
+
 /// Replaces `current` by `next`, which gets the next version number. After an error the write may
 /// still take effect.
 pub async fn replace_manifest(

@@ -14,7 +14,19 @@ impl Client {
         name: DatabaseName,
         version: Option<VersionQuery>,
     ) -> Result<DatabaseInfo, ApiError> {
-        let (parent, request_id) = (parent.into(), self.0.config.environment.generate_u64());
+        self.create_branch_once(parent, name, version, None).await
+    }
+
+    /// Like [`Self::create_branch`]. A later call with the same `name` and `request_id` returns the same
+    /// branch.
+    pub async fn create_branch_once(
+        &self,
+        parent: impl Into<DatabaseSelector>,
+        name: DatabaseName,
+        version: Option<VersionQuery>,
+        request_id: Option<u64>,
+    ) -> Result<DatabaseInfo, ApiError> {
+        let (parent, request_id) = (parent.into(), self.ensure_request_id(request_id));
         let request =
             ControllerRequest::CreateBranch { parent: parent.clone(), name, version, request_id };
         let should_retry =

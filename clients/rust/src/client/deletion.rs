@@ -1,11 +1,8 @@
 //! Deletes, purges and undeletes databases.
 
-use pagestore_protocol::{
-    Request,
-    control::{
-        ControllerRequest, DatabaseInfo, DatabaseSelector, DeletedDatabase, DeletedDatabaseList,
-        DeletionMode, DeletionResult,
-    },
+use pagestore_protocol::control::{
+    ControllerRequest, DatabaseInfo, DatabaseSelector, DeletedDatabase, DeletedDatabaseList,
+    DeletionMode, DeletionResult,
 };
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode};
 
@@ -29,39 +26,37 @@ impl Client {
         self.delete_database_with_mode(database, DeletionMode::Purge).await
     }
 
-    /// A name is resolved to an id first, so that a retry cannot delete a recreated database.
+    /// A name is resolved to an id first, so that no retry or delayed request can delete a recreated
+    /// database.
     pub async fn delete_database_with_mode(
         &self,
         database: impl Into<DatabaseSelector>,
         mode: DeletionMode,
     ) -> Result<DeletionResult, ApiError> {
         let (mut database, controller) = (database.into(), &self.0.controller);
-        let mut retry = self.create_retry(self.0.config.request_timeout);
-        match self.get_database(database.clone()).await {
-            Ok(info) => database.id = Some(info.id),
-            // A lookup finds neither a deleted database nor, by name, an unfinished import.
-            Err(error)
-                if error.code == ErrorCode::DatabaseNotFound
-                    && (database.id.is_none() || mode == DeletionMode::Purge) => {}
-            Err(error) => return Err(error),
+        // A purge by id may mean a deleted database, which no lookup finds.
+        if database.id.is_none() || mode == DeletionMode::Recoverable {
+            database.id = Some(self.get_catalog_entry(database.clone()).await?.id);
         }
-        let has_id = database.id.is_some();
-        let request = ControllerRequest::DeleteDatabase { database, mode: Some(mode) };
-        let result = match has_id {
-            true => retry.call_controller(controller, request, ApiError::is_retryable).await,
-            false => retry
-                .try_each_controller(controller, &Request::Controller(request.into()))
-                .await?
-                .decode_json(),
+        let create_request = |is_retry| ControllerRequest::DeleteDatabase {
+            database: database.clone(),
+            mode: Some(mode),
+            is_retry,
         };
-        match result {
+        let mut retry = self.create_retry(self.0.config.request_timeout);
+        let result =
+            retry.call_controller(controller, create_request(false), ApiError::is_retryable).await;
+        let result = match result {
             // An attempt whose response was lost may have purged it.
             Err(error) if error.code == ErrorCode::DatabaseNotFound && retry.failure_count > 0 => {
-                Ok(DeletionResult::default())
+                retry
+                    .call_controller(controller, create_request(true), ApiError::is_retryable)
+                    .await
             }
-            // A controller of release 0.1.0 always purges, and has no result.
-            result => result.map(Option::unwrap_or_default),
-        }
+            result => result,
+        };
+        // A controller of release 0.1.0 always purges, and has no result.
+        result.map(Option::unwrap_or_default)
     }
 
     /// Restores the most recently deleted database of `name`, or the one with `id`, with all its history.
@@ -72,7 +67,19 @@ impl Client {
         id: Option<DatabaseId>,
         new_name: Option<DatabaseName>,
     ) -> Result<DatabaseInfo, ApiError> {
-        let request_id = self.0.config.environment.generate_u64();
+        self.undelete_database_once(name, id, new_name, None).await
+    }
+
+    /// Like [`Self::undelete_database`]. A later call with the same names and `request_id` returns the
+    /// same database.
+    pub async fn undelete_database_once(
+        &self,
+        name: DatabaseName,
+        id: Option<DatabaseId>,
+        new_name: Option<DatabaseName>,
+        request_id: Option<u64>,
+    ) -> Result<DatabaseInfo, ApiError> {
+        let request_id = self.ensure_request_id(request_id);
         self.call_controller(ControllerRequest::UndeleteDatabase { name, id, new_name, request_id })
             .await
     }

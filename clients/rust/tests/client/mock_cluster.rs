@@ -169,6 +169,9 @@ impl Model {
             return Err(ApiError::unavailable("standby"));
         }
         match request {
+            ControllerRequest::DeleteDatabase { is_retry: true, .. } if self.is_deleted => {
+                Ok(Response::encode_json(&()))
+            }
             _ if self.is_deleted => Err(ApiError::database_not_found("deleted")),
             ControllerRequest::GetDatabase { .. } => Ok(Response::encode_json(&DatabaseInfo {
                 name_version: 0,

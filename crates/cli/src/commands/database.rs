@@ -244,8 +244,7 @@ async fn create_database(
         page_size: arguments.page_size.map(PageSize::try_from).transpose()?,
         ..arguments.settings.to_options()
     };
-    let info = client.create_database(arguments.name, options).await?;
-    let details = DatabaseDetails::fetch(client, info).await?;
+    let details = DatabaseDetails::create_database(client, arguments.name, options).await?;
     output.print(&details, |details| format_placement(&details.summary))
 }
 
@@ -265,7 +264,16 @@ async fn update_database(
         retention.is_some() || limits.is_some() || update != DatabaseUpdate::default(),
         "nothing to update; give --retention, --protected, --pinned or a limit"
     );
-    let database = arguments.database.open_database(client).await?;
+    // Unlike a lookup it needs no server, so the protection of an unavailable database can be removed.
+    let dry_run = DatabaseUpdate { is_dry_run: true, ..DatabaseUpdate::default() };
+    let info = client.update_database(arguments.database.to_selector(), dry_run).await?;
+    let database = client.open_database_from_info(info);
+    if let Some(Retention(retention_s)) = retention
+        && arguments.confirmation.is_required()
+    {
+        confirm_retention(&database, &arguments.database.name, retention_s).await?;
+    }
+    let info = client.update_database(database.get_id(), update).await?;
     let limits_text = match limits {
         Some(limits) => {
             format!("\nLimits in force: {}.", format_limits(database.update_limits(limits).await?))
@@ -273,12 +281,8 @@ async fn update_database(
         None => String::new(),
     };
     if let Some(Retention(retention_s)) = retention {
-        if arguments.confirmation.is_required() {
-            confirm_retention(&database, &arguments.database.name, retention_s).await?;
-        }
         database.set_retention(retention_s).await?;
     }
-    let info = client.update_database(database.get_id(), update).await?;
     output.print(&DatabaseDetails::fetch(client, info).await?, |details| {
         let DatabaseSummary { name, is_protected, is_pinned, .. } = &details.summary;
         let retention = format_retention(details.retention_s);

@@ -42,22 +42,16 @@ impl DeleteArguments {
         output.print(&deletion.into(), |deletion| format_deletion(name, deletion))
     }
 
-    /// Unlike a lookup, this also finds an unfinished import and, for a purge, a deleted database.
+    /// For a purge, this also finds a deleted database.
     async fn find_database_id(&self, client: &Client) -> Result<DatabaseId> {
         let DatabaseArgument { name, id } = &self.database;
-        let error = match client.get_database(self.database.to_selector()).await {
-            Err(error) if error.code == ErrorCode::DatabaseNotFound => error,
+        let error = match client.get_catalog_entry(self.database.to_selector()).await {
+            Err(error) if error.code == ErrorCode::DatabaseNotFound && self.purge => error,
             result => return Ok(result?.id),
         };
-        let deleted =
-            if self.purge { client.list_all_deleted_databases().await? } else { Vec::new() };
-        let mut candidates =
-            (client.list_all_databases(true).await?.into_iter().map(|info| (info.name, info.id)))
-                .chain(deleted.into_iter().rev().map(|deleted| (deleted.name, deleted.id)));
-        let found = candidates.find(|(other_name, other_id)| {
-            other_name == name && id.is_none_or(|id| id == *other_id)
-        });
-        Ok(found.ok_or(error)?.1)
+        let found = (client.list_all_deleted_databases().await?.into_iter())
+            .rfind(|deleted| deleted.name == *name && id.is_none_or(|id| id == deleted.id));
+        Ok(found.ok_or(error)?.id)
     }
 }
 

@@ -1,7 +1,7 @@
 //! `pagestore db branch` and `pagestore db rewind`.
 
 use anyhow::{Context, Result};
-use pagestore_client::{Client, DatabaseName};
+use pagestore_client::{Client, DatabaseName, Lsn};
 use pagestore_http_api::models::{DatabaseDetails, DatabaseSummary};
 
 use super::arguments::{DatabaseArgument, VersionArguments};
@@ -36,13 +36,17 @@ pub struct RewindArguments {
     database: DatabaseArgument,
     #[command(flatten)]
     version: VersionArguments,
+    /// Fail unless this is the durable LSN, so that repeating the command undoes no later commit
+    #[arg(long, value_name = "LSN")]
+    expected_lsn: Option<u64>,
 }
 
 impl RewindArguments {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let version = self.version.to_query().context("--lsn or --time is required")?;
         let info = client.get_database(self.database.to_selector()).await?;
-        let lsn = client.open_database_from_info(info.clone()).rewind_to_version(version).await?;
+        let database = client.open_database_from_info(info.clone());
+        let lsn = database.rewind_to_version_if(version, self.expected_lsn.map(Lsn)).await?;
         output.print(&DatabaseDetails::fetch(client, info).await?, |details| {
             let (name, previous_lsn) = (&details.summary.name, lsn.0 - 1);
             format!("Rewound {name} with a commit at LSN {lsn}. A rewind to LSN {previous_lsn} undoes this.")

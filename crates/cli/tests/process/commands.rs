@@ -82,6 +82,8 @@ async fn branch_rewind_rename_and_undelete_work_as_commands_and_as_http_calls() 
 
         let rewound =
             run("db rewind a --lsn 1", "POST /v1/databases/a/rewind", json!({"lsn": 1})).await;
+        let repetition = "db rewind a --lsn 1 --expected-lsn 3";
+        expect_failure(&mut cluster.create_command(repetition), "lsn_conflict").await;
         assert_eq!((&rewound["id"], &rewound["durable_lsn"]), (&parent["id"], &json!(4)));
         let renamed = run("db rename a c", "PATCH /v1/databases/a", json!({"name": "c"})).await;
         assert_eq!(renamed["id"], parent["id"]);
@@ -94,13 +96,18 @@ async fn branch_rewind_rename_and_undelete_work_as_commands_and_as_http_calls() 
         assert_eq!(cluster.read_page("c", 0, 3).await, create_counter_page(3));
         assert_eq!(cluster.read_page("c", 0, 4).await, create_counter_page(1));
 
-        let purge =
-            run("db delete c --purge", "DELETE /v1/databases/c?purge=true", Value::Null).await;
+        let format_purge = |name: &str, database: &Value| {
+            format!(
+                "DELETE /v1/databases/{name}?purge=true&id={}",
+                database["id"].as_str().unwrap()
+            )
+        };
+        let purge = run("db delete c --purge", &format_purge("c", &undeleted), Value::Null).await;
         assert_eq!(purge, json!({"remaining_branches": ["b"]}));
         cluster.increment_counter("b", 3).await;
         cluster.assert_counter("b", 3).await;
         assert_eq!(
-            run("db delete b --purge", "DELETE /v1/databases/b?purge=true", Value::Null).await,
+            run("db delete b --purge", &format_purge("b", &branch), Value::Null).await,
             json!({})
         );
     }
@@ -159,6 +166,10 @@ async fn terminal_user_confirms_a_delete_and_a_shorter_retention() {
             "{arguments}"
         );
     }
+    let expected = cluster.get("/v1/databases/a").await;
+    let update = "db update a --retention 30 --max-reads-per-s 5 --pinned";
+    assert!(!run_on_terminal(&cluster, update, "no").await);
+    assert_eq!(cluster.get("/v1/databases/a").await, expected);
     assert!(run_on_terminal(&cluster, "db delete a", "a").await);
     assert_eq!(cluster.get("/v1/databases").await["databases"], json!([]));
 }

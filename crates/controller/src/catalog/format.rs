@@ -12,6 +12,8 @@ use pagestore_types::{
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::NamingRequest;
+
 pub(crate) const HEAD_KEY: &str = "catalog/head";
 pub(crate) const CHUNK_PREFIX: &str = "catalog/chunks/";
 pub(crate) const BACKUP_PREFIX: &str = "catalog-backup/";
@@ -221,6 +223,8 @@ pub(crate) enum Change {
     /// Removes a branch or an undeleted database that cannot be created, and states the error.
     AbandonCreation(DatabaseId, ErrorCode, String),
     SetDefaults(DatabaseDefaults),
+    /// Since format level 3. The request has bound its name to this database.
+    PutNamingRequest(NamingRequest, DatabaseId),
 }
 
 impl Serialize for Change {

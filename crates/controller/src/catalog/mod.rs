@@ -14,6 +14,7 @@ mod deleted;
 mod election;
 mod error;
 mod format;
+mod naming_requests;
 mod reader;
 mod recovery;
 mod state;
@@ -30,7 +31,8 @@ pub(crate) use format::{
     Change, DatabaseRecord, DeletedRecord, EndedLogState, MoveReason, Operation, ProcessState,
     ServerRecord,
 };
-use pagestore_types::{ApiError, DatabaseId, LogId};
+pub(crate) use naming_requests::NamingRequest;
+use pagestore_types::{ApiError, DatabaseId, LogId, envelope::FormatLevel};
 use parking_lot::Mutex;
 pub use recovery::{CatalogRecovery, CatalogRepair, ManifestSummary};
 pub(crate) use state::CatalogState;
@@ -94,6 +96,15 @@ impl Transaction {
     pub fn push(&mut self, change: Change) {
         self.state.apply(change.clone());
         self.changes.push(change);
+    }
+
+    /// Records that `request` has taken effect. Below format level 3, only this term remembers it.
+    pub fn record_naming_request(&mut self, request: NamingRequest, id: DatabaseId) {
+        let change = Change::PutNamingRequest(request, id);
+        match self.required_level >= FormatLevel::V3 {
+            true => self.push(change),
+            false => self.state.apply(change),
+        }
     }
 
     /// Edits a database that exists.

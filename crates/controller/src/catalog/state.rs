@@ -13,7 +13,8 @@ use pagestore_types::{
 };
 
 use super::{
-    Change, DatabaseRecord, EndedLogState, Operation, ServerRecord, deleted::DeletedDatabases,
+    Change, DatabaseRecord, EndedLogState, NamingRequest, Operation, ServerRecord,
+    deleted::DeletedDatabases, naming_requests::NamingRequests,
 };
 
 /// Covers a restart of every server of a large cluster. The header of an earlier log still shows
@@ -31,6 +32,8 @@ pub(crate) struct CatalogState {
     pub deleted: DeletedDatabases,
     /// Why the most recent abandoned creations have failed. A snapshot omits them.
     pub creation_errors: Vector<(DatabaseId, ApiError)>,
+    /// Below format level 3 they are not stored, and last for one term.
+    pub naming_requests: NamingRequests,
     pub defaults: DatabaseDefaults,
     /// Purged databases whose objects may still exist.
     pub pending_purges: OrdSet<DatabaseId>,
@@ -75,6 +78,9 @@ impl CatalogState {
                 if self.creation_errors.len() > MAX_CREATION_ERROR_COUNT {
                     self.creation_errors.pop_front();
                 }
+            }
+            Change::PutNamingRequest(request, id) => {
+                self.naming_requests.insert_request(request, id)
             }
             Change::SetDefaults(defaults) => self.defaults = defaults,
             Change::FinishPurge(id) => _ = self.pending_purges.remove(&id),
@@ -137,6 +143,8 @@ impl CatalogState {
         let put_log = |state| move |&id| Change::PutEndedLog(id, state);
         let required_level = Some(self.required_level).filter(|level| *level > FormatLevel::V1);
         let defaults = Some(self.defaults).filter(|defaults| *defaults != Default::default());
+        let requests =
+            self.naming_requests.iter_requests().filter(|_| self.required_level >= FormatLevel::V3);
         std::iter::once(Change::SetRebalancePaused(self.is_rebalance_paused))
             .chain(required_level.map(Change::RequireFormatLevel))
             .chain(self.servers.values().cloned().map(Change::PutServer))
@@ -145,6 +153,7 @@ impl CatalogState {
             .chain(self.trimmed_logs.iter().map(put_log(EndedLogState::Trimmed)))
             .chain(self.pending_purges.iter().copied().map(Change::RemoveDatabase))
             .chain(defaults.map(Change::SetDefaults))
+            .chain(requests.map(|(request, id)| Change::PutNamingRequest(request, id)))
             .chain(self.deleted.iter_records_after(None).cloned().map(Change::PutDeletedDatabase))
             .chain(self.databases.values().cloned().map(Change::PutDatabase))
     }
@@ -171,6 +180,30 @@ impl CatalogState {
         }
         .filter(|record| record.is_created())
         .ok_or_else(|| selector.to_not_found_error())
+    }
+
+    /// Like [`Self::select_database`], but a name alone also selects an importing database.
+    pub fn select_any_database(
+        &self,
+        selector: &DatabaseSelector,
+    ) -> Result<&Arc<DatabaseRecord>, ApiError> {
+        let id = selector.id.or_else(|| self.names.get(selector.name.as_ref()?).copied());
+        let result = self.select_database(&DatabaseSelector { id, ..selector.clone() });
+        result.map_err(|_| selector.to_not_found_error())
+    }
+
+    /// Returns the database to which an earlier attempt of `request` has bound its name, if any.
+    pub fn find_named_database(
+        &self,
+        request: &NamingRequest,
+    ) -> Result<Option<&Arc<DatabaseRecord>>, ApiError> {
+        let Some(id) = self.naming_requests.get_database_id(request) else { return Ok(None) };
+        self.databases.get(&id).map(Some).ok_or_else(|| {
+            ApiError::database_not_found(format!(
+                "request_id {} has bound name {} to database id {id}, which has been deleted since",
+                request.request_id, request.name
+            ))
+        })
     }
 
     /// Returns the databases whose names are above `cursor`, in name order.
@@ -223,9 +256,11 @@ impl CatalogState {
         self.get_live_server(id).filter(|server| server.log_id == log_id)
     }
 
-    /// Returns the route of a database. A server that hosts one cannot be removed.
+    /// Returns the route of a database. Its address is empty if release 0.2.0 has stored a route to a
+    /// removed server.
     pub fn get_route(&self, record: &DatabaseRecord) -> ServerAddress {
-        let address = self.servers[&record.server].address.clone();
+        let server = self.servers.get(&record.server);
+        let address = server.map(|server| server.address.clone()).unwrap_or_default();
         ServerAddress { id: record.server.clone(), address }
     }
 

@@ -3,11 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pagestore_manifest::{get_layer_prefix, read_existing_manifest};
-use pagestore_types::{ApiError, CommitInfo, DatabaseId, Timestamp};
+use pagestore_protocol::control::ServerRequest;
+use pagestore_types::{ApiError, CommitInfo, ErrorCode, Lsn, Timestamp, WriterToken};
+use serde::de::IgnoredAny;
 use tokio::time::sleep;
 
 use crate::{
-    catalog::{DatabaseRecord, Operation},
+    catalog::{CatalogState, DatabaseRecord, Operation},
+    fleet::Fleet,
     term::Term,
 };
 
@@ -18,10 +21,15 @@ const RESUMPTION_PERIOD: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) struct ImportCleaner {
     term: Term,
+    fleet: Arc<Fleet>,
 }
 
 fn is_unfinished_import(record: &DatabaseRecord) -> bool {
     record.is_importing && !record.is_protected && record.operation.is_none()
+}
+
+fn is_unchanged(state: &CatalogState, record: &Arc<DatabaseRecord>) -> bool {
+    state.databases.get(&record.id).is_some_and(|current| Arc::ptr_eq(current, record))
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -38,8 +46,8 @@ fn is_abandoned(previous: Option<Progress>, current: Progress, now: Timestamp) -
 }
 
 impl ImportCleaner {
-    pub fn new(term: Term) -> Arc<Self> {
-        Arc::new(Self { term })
+    pub fn new(term: Term, fleet: Arc<Fleet>) -> Arc<Self> {
+        Arc::new(Self { term, fleet })
     }
 
     pub async fn run_scans(self: Arc<Self>) {
@@ -47,12 +55,16 @@ impl ImportCleaner {
         loop {
             let state = self.term.catalog.get_state();
             let records = state.databases.values().filter(|record| is_unfinished_import(record));
-            let ids: Vec<_> = records.map(|record| record.id).collect();
+            let records: Vec<_> = records.cloned().collect();
             drop(state);
             let mut previous_imports = std::mem::take(&mut imports);
-            for id in ids {
-                match self.check_import(id, previous_imports.remove(&id)).await {
-                    Ok(progress) => _ = imports.insert(id, progress),
+            for record in records {
+                let id = record.id;
+                // A create that resumes the import rewrites its record.
+                let previous = (previous_imports.remove(&id))
+                    .filter(|(previous_record, _)| Arc::ptr_eq(previous_record, &record));
+                match self.check_import(&record, previous.map(|(_, progress)| progress)).await {
+                    Ok(progress) => _ = imports.insert(id, (record, progress)),
                     Err(error) => tracing::warn!(%id, %error, "cannot check an unfinished import"),
                 }
             }
@@ -63,19 +75,20 @@ impl ImportCleaner {
     /// Deletes the import if it is abandoned.
     async fn check_import(
         &self,
-        id: DatabaseId,
+        record: &Arc<DatabaseRecord>,
         previous: Option<Progress>,
     ) -> Result<Progress, ApiError> {
-        let Term { bucket, catalog, environment, .. } = &self.term;
+        let (Term { bucket, catalog, environment, .. }, id) = (&self.term, record.id);
         let current = Progress {
             flushed: read_existing_manifest(bucket, id).await?.manifest.flushed,
             object_count: bucket.list(&get_layer_prefix(id)).await?.len(),
         };
-        if is_abandoned(previous, current, environment.get_cluster_time().earliest) {
+        if is_abandoned(previous, current, environment.get_cluster_time().earliest)
+            && is_unchanged(&catalog.get_state(), record)
+            && self.fence_writer(record, current.flushed.lsn).await?
+        {
             let begin_delete = catalog.transact(|transaction| {
-                if let Some(record) =
-                    transaction.databases.get(&id).filter(|it| is_unfinished_import(it))
-                {
+                if is_unchanged(transaction, record) {
                     tracing::warn!(%id, name = %record.name, "deleting an abandoned import");
                     transaction
                         .edit_database(id, |record| record.operation = Some(Operation::Delete));
@@ -86,12 +99,30 @@ impl ImportCleaner {
         }
         Ok(current)
     }
+
+    /// The manifest lacks the commits that are only in the log. Returns `false` if there is one after
+    /// `flushed_lsn`. Otherwise the writer can have no further commit acknowledged.
+    async fn fence_writer(
+        &self,
+        record: &DatabaseRecord,
+        flushed_lsn: Lsn,
+    ) -> Result<bool, ApiError> {
+        let owner = self.term.catalog.get_state().get_live_owner(record)?.clone();
+        let token = WriterToken(self.term.environment.generate_u128());
+        let request = ServerRequest::OpenWriter {
+            token,
+            expected_epoch: None,
+            expected_lsn: Some(flushed_lsn),
+        };
+        match self.fleet.call_server::<IgnoredAny>(&owner, record.id, request).await {
+            Err(error) if error.code == ErrorCode::LsnConflict => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use pagestore_types::Lsn;
-
     use super::*;
 
     #[test]

@@ -142,6 +142,8 @@ impl OrphanScanner {
     async fn sweep_location_records(&self) -> Result<(), ApiError> {
         let Term { bucket, catalog, .. } = &self.term;
         let objects = bucket.list(SERVER_LOCATION_PREFIX).await?;
+        // The catalog of a former leader lacks the servers that have registered since.
+        self.term.check_lease().await?;
         let mut keys: BTreeSet<_> = objects.into_iter().map(|object| object.key).collect();
         for id in catalog.get_state().servers.keys() {
             keys.remove(&format!("{SERVER_LOCATION_PREFIX}{id}"));

@@ -211,8 +211,9 @@ impl Purger {
             .filter_map(|object| {
                 let id =
                     object.key.strip_prefix(DATABASE_PREFIX)?.split('/').next()?.parse().ok()?;
-                let is_known =
-                    state.databases.contains_key(&id) || state.pending_purges.contains(&id);
+                let is_known = state.databases.contains_key(&id)
+                    || state.deleted.get_record(id).is_some()
+                    || state.pending_purges.contains(&id);
                 (!is_known && object.key.starts_with(&get_layer_prefix(id))).then_some(id)
             })
             .collect();

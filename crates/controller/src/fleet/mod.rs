@@ -20,7 +20,7 @@ mod registration;
 mod slowness;
 mod view;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pagestore_protocol::{Authenticator, control::ServerRequest};
 use pagestore_types::{ApiError, DatabaseId, LogId, ServerId, envelope::FormatLevel};
@@ -44,6 +44,8 @@ use crate::{
 
 /// It exceeds the 30 s that the shutdown of an attachment may take.
 const CALL_TIMEOUT: Duration = Duration::from_secs(35);
+/// A check that does not fit is dropped: whatever has caused it recurs.
+const MAX_QUEUED_ROUTE_CHECK_COUNT: usize = 1024;
 
 pub(crate) struct Fleet {
     term: Term,
@@ -51,6 +53,8 @@ pub(crate) struct Fleet {
     health: Mutex<HealthMonitor>,
     /// Runs the failure detector ahead of its next tick.
     exit_signal: Notify,
+    /// The databases whose route may be wrong.
+    route_check_ids: Mutex<BTreeSet<DatabaseId>>,
 }
 
 impl Fleet {
@@ -59,6 +63,7 @@ impl Fleet {
             links: ServerLinks::new(term.environment.clone(), authenticator),
             health: Mutex::new(HealthMonitor::new(failure_timeout)),
             exit_signal: Notify::new(),
+            route_check_ids: Mutex::default(),
             term,
         })
     }
@@ -101,6 +106,18 @@ impl Fleet {
         self.health.lock().record_blocked_request(server.log_id);
     }
 
+    /// Has the route of a database compared with its manifest.
+    pub fn queue_route_check(&self, id: DatabaseId) {
+        let mut ids = self.route_check_ids.lock();
+        if ids.len() < MAX_QUEUED_ROUTE_CHECK_COUNT {
+            ids.insert(id);
+        }
+    }
+
+    pub fn take_route_checks(&self) -> BTreeSet<DatabaseId> {
+        std::mem::take(&mut *self.route_check_ids.lock())
+    }
+
     /// Fails unless `server` has proved that it uses this controller's object store.
     pub fn check_verified(&self, server: &ServerRecord) -> Result<(), ApiError> {
         let health = self.health.lock();
@@ -129,7 +146,15 @@ impl Fleet {
             if connection.get_peer_id().is_none() {
                 self.check_verified(server)?;
             }
-            connection.call_server(database_id, request, CALL_TIMEOUT).await
+            if matches!(request, ServerRequest::Release { .. } | ServerRequest::Attach) {
+                // Otherwise a former leader would move a database behind its successor's catalog.
+                self.term.catalog.wait_for_lease().await;
+            }
+            let result = connection.call_server(database_id, request, CALL_TIMEOUT).await;
+            if result.as_ref().is_err_and(|error| error.owner.is_some()) {
+                self.queue_route_check(database_id);
+            }
+            result
         };
         tokio::select! {
             biased;

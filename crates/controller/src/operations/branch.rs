@@ -4,14 +4,14 @@
 //! a creation that fails still ends with a manifest: a tombstone, which also fences late attempts.
 
 use pagestore_manifest::{
-    CasOutcome, LayerCatalog, Manifest, NewDatabase, create_manifest, generate_first_epoch,
-    read_existing_manifest, replace_manifest,
+    CasOutcome, LayerCatalog, Manifest, NewDatabase, create_derived_manifest, create_manifest,
+    ensure_not_abandoned, generate_first_epoch, read_existing_manifest, replace_manifest,
 };
 use pagestore_protocol::control::{DatabaseSelector, ServerRequest};
-use pagestore_types::{ApiError, DatabaseId, ErrorCode, VersionQuery};
+use pagestore_types::{ApiError, DatabaseId, ErrorCode, VersionQuery, envelope::FormatLevel};
 
 use super::Attempt;
-use crate::catalog::Change;
+use crate::catalog::{Change, NamingRequest};
 
 impl Attempt {
     pub(super) async fn create_branch(
@@ -25,8 +25,14 @@ impl Attempt {
             let (branch_id, server) = (self.record.id, state.get_route(&self.record));
             drop(state);
             let request = ServerRequest::CreateBranch { branch_id, version, server };
-            let result = self.fleet.call_server(&owner, parent_id, request).await;
-            result.inspect_err(|_| self.fleet.record_blocked_request(&owner))
+            let result = self.fleet.call_server::<()>(&owner, parent_id, request).await;
+            result.inspect_err(|_| self.fleet.record_blocked_request(&owner))?;
+            // A server of release 0.2.0 also reports success if it has found a tombstone.
+            let levels = self.fleet.get_format_levels(&owner);
+            if levels.is_none_or(|(supported, _)| supported < FormatLevel::V3) {
+                ensure_not_abandoned(&self.term.read_manifest(branch_id).await?)?;
+            }
+            Ok(())
         };
         self.run_creation(creation, None).await
     }
@@ -57,7 +63,7 @@ impl Attempt {
             let layers = catalog.iter_layers(&tombstone).map(AsRef::as_ref);
             let manifest =
                 tombstone.create_undeleted(NewDatabase { id, server, epoch }, now, layers);
-            Ok(create_manifest(bucket, manifest).await.map(drop)?)
+            create_derived_manifest(bucket, manifest).await
         };
         self.run_creation(creation, Some(deleted_id)).await
     }
@@ -80,13 +86,23 @@ impl Attempt {
             let (CasOutcome::Written(stored) | CasOutcome::Conflict(stored)) =
                 create_manifest(&term.bucket, tombstone).await?;
             if stored.manifest.is_purged() {
-                let change = Change::AbandonCreation(id, error.code, error.message);
+                // The error of the attempt that stored the tombstone is lost, so the client retries.
+                let code = match error.code {
+                    ErrorCode::AlreadyExists => ErrorCode::Unavailable,
+                    code => code,
+                };
+                let change = Change::AbandonCreation(id, code, error.message);
                 return self.transact_if_pending(|transaction| transaction.push(change)).await;
             }
         }
         term.reach_failpoint("create.before_catalog", id).await?;
+        let request = (self.record.import_key.as_ref())
+            .and_then(|key| NamingRequest::from_import_key(key, self.record.name.clone()));
         self.transact_if_pending(|transaction| {
             transaction.edit_database(id, |record| record.operation = None);
+            if let Some(request) = request {
+                transaction.record_naming_request(request, id);
+            }
             replaced_id.inspect(|&id| transaction.push(Change::RemoveDatabase(id)));
         })
         .await

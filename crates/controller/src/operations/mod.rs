@@ -61,23 +61,13 @@ impl Attempt {
         // The id is random, so a conflict means that an earlier attempt succeeded.
         create_manifest(&term.bucket, manifest).await?;
         term.reach_failpoint("create.before_catalog", record.id).await?;
-        self.finish_operation(|_| {}).await
-    }
-
-    /// Clears the operation and applies `edit`, unless another operation has replaced it.
-    async fn finish_operation(
-        &self,
-        edit: impl FnOnce(&mut DatabaseRecord),
-    ) -> Result<(), ApiError> {
         self.transact_if_pending(|transaction| {
-            transaction.edit_database(self.record.id, |record| {
-                record.operation = None;
-                edit(record);
-            });
+            transaction.edit_database(record.id, |record| record.operation = None);
         })
         .await
     }
 
+    /// Runs `body` as a transaction, unless another operation has replaced this one.
     async fn transact_if_pending(
         &self,
         body: impl FnOnce(&mut Transaction),

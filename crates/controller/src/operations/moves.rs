@@ -97,8 +97,8 @@ impl Attempt {
 
     async fn find_ownership(&self) -> Result<Ownership, ApiError> {
         let state = self.term.catalog.get_state();
-        let source = state.get_server(&self.record.server)?;
-        let assumed_ownership = source.is_down().then(|| Ownership::Owned {
+        let source = state.servers.get(&self.record.server).filter(|source| source.is_down());
+        let assumed_ownership = source.map(|source| Ownership::Owned {
             server: state.get_route(&self.record),
             log_id: source.log_id,
         });
@@ -207,9 +207,15 @@ impl Attempt {
         if server != self.record.server {
             self.end_read_period().await;
         }
-        self.finish_operation(|record| {
-            record.home_server.take_if(|home_server| *home_server == server);
-            record.server = server;
+        self.transact_if_pending(|transaction| {
+            // A server that is neither source nor destination can have been removed. The move then
+            // stays pending, and its next attempt decides again.
+            if transaction.servers.contains_key(&server) {
+                transaction.edit_database(self.record.id, |record| {
+                    record.home_server.take_if(|home_server| *home_server == server);
+                    (record.server, record.operation) = (server, None);
+                });
+            }
         })
         .await
     }

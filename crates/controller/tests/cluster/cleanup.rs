@@ -100,3 +100,30 @@ async fn an_import_is_deleted_only_once_it_is_abandoned() {
     }
     assert_eq!(results, [false, true, true]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_import_that_continues_just_before_the_second_scan_is_kept() {
+    let cluster = Cluster::start(1).await;
+    let create_import = async |name| {
+        let options = CreateOptions { import_key: Some("source".into()), ..Default::default() };
+        cluster.client.create_database(parse_name(name), options).await.unwrap().id
+    };
+    let (resumed_id, written_id) = (create_import("resumed").await, create_import("written").await);
+    let idle_id = create_import("idle").await;
+    sleep(Duration::from_secs(20 * 60 - 20)).await;
+    create_import("resumed").await;
+    let database = cluster.client.open_database(written_id).await.unwrap();
+    let epoch = database.open_epoch(WriterToken(1)).await.unwrap().epoch;
+    let commit_at = async |lsn| {
+        let (previous_lsn, lsn) = (Lsn(lsn - 1), Lsn(lsn));
+        database
+            .commit(epoch, Commit { previous_lsn, lsn, page_count: 1, batches: Vec::new() })
+            .await
+    };
+    commit_at(1).await.unwrap();
+
+    sleep(Duration::from_secs(60)).await;
+    assert!(cluster.client.get_database(idle_id).await.is_err());
+    cluster.client.get_database(resumed_id).await.unwrap();
+    commit_at(2).await.unwrap();
+}

@@ -251,10 +251,7 @@ async fn delete_resumes_after_a_crash_at_every_step() {
         let mut counter = cluster.create_counter("orders", 0).await;
         counter.database.flush().await.unwrap();
         let failpoint = cluster.pause_at(step, None);
-        let request = ControllerRequest::DeleteDatabase {
-            database: counter.id.into(),
-            mode: Some(DeletionMode::Purge),
-        };
+        let request = ControllerRequest::create_deletion(counter.id, Some(DeletionMode::Purge));
         if step == "delete.before_purge" {
             cluster.call_controller::<DeletionResult>(CONTROLLER, request).await.unwrap();
             failpoint.wait_until_reached().await;

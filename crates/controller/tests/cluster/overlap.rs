@@ -38,8 +38,7 @@ async fn a_move_and_a_second_delete_end_in_not_found_during_a_delete() {
     let cluster = Cluster::start(2).await;
     let id = cluster.create_counter("orders", 0).await.id;
     let failpoint = cluster.pause_at("delete.before_tombstone", None);
-    let delete =
-        ControllerRequest::DeleteDatabase { database: id.into(), mode: Some(DeletionMode::Purge) };
+    let delete = ControllerRequest::create_deletion(id, Some(DeletionMode::Purge));
     cluster.run_until_failpoint(delete.clone(), &failpoint).await;
     let release = async {
         tokio::time::sleep(20 * STORE_LATENCY).await;
@@ -217,10 +216,7 @@ async fn a_retried_delete_goes_to_the_owner_that_the_manifest_names() {
         cluster.client.create_database(parse_name("orders"), Default::default()).await.unwrap();
     cluster.call_server(1, info.id, ServerRequest::Attach).await.unwrap();
     let failpoint = cluster.panic_at("delete.before_tombstone");
-    let request = ControllerRequest::DeleteDatabase {
-        database: info.id.into(),
-        mode: Some(DeletionMode::Purge),
-    };
+    let request = ControllerRequest::create_deletion(info.id, Some(DeletionMode::Purge));
     cluster.run_until_failpoint(request, &failpoint).await;
     failpoint.release();
     sleep(Duration::from_secs(5)).await;
@@ -260,7 +256,7 @@ async fn a_recoverable_delete_resumes_after_a_crash_at_every_step() {
         let mut cluster = Cluster::start(2).await;
         let counter = cluster.create_counter("orders", 0).await;
         let failpoint = cluster.pause_at(step, None);
-        let request = ControllerRequest::DeleteDatabase { database: counter.id.into(), mode: None };
+        let request = ControllerRequest::create_deletion(counter.id, None);
         cluster.run_until_failpoint(request, &failpoint).await;
         cluster.restart_controller().await;
         cluster.wait_until_settled().await;

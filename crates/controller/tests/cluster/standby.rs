@@ -119,8 +119,7 @@ async fn a_client_of_a_former_leader_does_not_open_a_deleted_database() {
     let id = cluster.create_counter("orders", 0).await.id;
     cluster.store.set_disconnected(CONTROLLER, true);
     cluster.get_controller(STANDBY).wait_until_active().await;
-    let deletion =
-        ControllerRequest::DeleteDatabase { database: id.into(), mode: Some(DeletionMode::Purge) };
+    let deletion = ControllerRequest::create_deletion(id, Some(DeletionMode::Purge));
     cluster.call_controller::<DeletionResult>(STANDBY, deletion).await.unwrap();
     let result = cluster.client.open_database(id).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::DatabaseNotFound));
@@ -157,8 +156,7 @@ async fn a_delayed_response_to_a_takeover_grants_no_lease() {
     sleep(Duration::from_millis(500)).await;
     cluster.start_controller(CONTROLLER).await;
     cluster.get_controller(CONTROLLER).wait_until_active().await;
-    let deletion =
-        ControllerRequest::DeleteDatabase { database: id.into(), mode: Some(DeletionMode::Purge) };
+    let deletion = ControllerRequest::create_deletion(id, Some(DeletionMode::Purge));
     cluster.call_controller::<DeletionResult>(CONTROLLER, deletion).await.unwrap();
 
     stall.release();

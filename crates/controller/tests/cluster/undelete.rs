@@ -37,7 +37,7 @@ async fn an_undeleted_database_has_every_commit_even_if_its_owner_had_crashed() 
             .await
             .unwrap();
         // A client of release 0.1.0 sends no mode.
-        let request = ControllerRequest::DeleteDatabase { database: counter.id.into(), mode: None };
+        let request = ControllerRequest::create_deletion(counter.id, None);
         let pause = cluster.pause_at("delete.before_tombstone", None);
         cluster.run_until_failpoint(request.clone(), &pause).await;
         counter.verify().await;
@@ -114,7 +114,7 @@ async fn a_purge_overrides_a_recoverable_deletion_at_each_step() {
         let cluster = Cluster::start(1).await;
         let id = cluster.create_counter("orders", 0).await.id;
         let pause = cluster.pause_at(failpoint, None);
-        let request = ControllerRequest::DeleteDatabase { database: id.into(), mode: None };
+        let request = ControllerRequest::create_deletion(id, None);
         cluster.run_until_failpoint(request, &pause).await;
         let resume = async {
             sleep(Duration::from_secs(1)).await;

@@ -109,8 +109,7 @@ pub(super) async fn create_database(
     };
     match parameters.into_database()? {
         DatabaseSelector { name: Some(name), id: None } => {
-            let info = caller.client.create_database(name, options).await?;
-            Ok(Json(DatabaseDetails::fetch(&caller.client, info).await?))
+            Ok(Json(DatabaseDetails::create_database(&caller.client, name, options).await?))
         }
         selector => Ok(Json(confirm_settings(&caller, selector, &options).await?)),
     }
@@ -123,8 +122,9 @@ async fn confirm_settings(
     options: &CreateOptions,
 ) -> Result<DatabaseDetails, ApiError> {
     let details = caller.fetch_details(selector).await?;
+    let has_retention = options.retention_s.is_some() || options.is_retention_unlimited;
     if options.page_size.is_none_or(|page_size| u64::from(page_size) == details.summary.page_size)
-        && (options.retention_s.is_none() || options.retention_s == details.retention_s)
+        && (!has_retention || options.retention_s == details.retention_s)
         && (!options.is_protected || details.summary.is_protected)
     {
         return Ok(details);
@@ -157,6 +157,9 @@ pub(super) struct UpdateRequest {
     /// The new name. The id and the tokens stay valid.
     #[schema(value_type = Option<String>)]
     name: Option<DatabaseName>,
+    /// A random number, for a call with `name`. Repeating the call with the same one selects the database
+    /// that it has renamed, and does not rename it again.
+    request_id: Option<u64>,
     /// Null keeps all history.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<u64>)]
@@ -193,21 +196,38 @@ pub(super) async fn update_database(
         max_reads_per_s,
         max_ingest_bytes_per_s,
         name,
+        request_id,
         retention_s,
         is_protected,
         is_pinned,
     } = request;
     let limits = LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s };
     limits.validate_values()?;
-    let update = DatabaseUpdate { name, is_protected, is_pinned, ..DatabaseUpdate::default() };
-    let info = client.update_database(parameters.into_database()?, update).await?;
+    if request_id.is_some() && name.is_none() {
+        let message = "request_id identifies a rename, and needs name; use parameter id instead";
+        return Err(ApiError::invalid_argument(message).into());
+    }
+    let rename = DatabaseUpdate { name, request_id, ..DatabaseUpdate::default() };
+    // It selects the database, and refuses a rename that would fail before anything has changed.
+    let dry_run = DatabaseUpdate { is_dry_run: true, ..rename.clone() };
+    let mut info = client.update_database(parameters.into_database()?, dry_run).await?;
+    let selector = DatabaseSelector { name: Some(info.name.clone()), id: Some(info.id) };
+    let flags = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
+    if flags != DatabaseUpdate::default() {
+        info = client.update_database(selector.clone(), flags).await?;
+    }
     if limits != LimitsUpdate::default() {
         client.open_database_from_info(info.clone()).update_limits(limits).await?;
     }
     if let Some(retention_s) = retention_s {
         client.open_database_from_info(info.clone()).set_retention(retention_s).await?;
     }
-    Ok(Json(DatabaseDetails::fetch(&client, info).await?))
+    let mut details = DatabaseDetails::fetch(&client, info).await?;
+    // The rename is last, so that the retry after any earlier error finds the database.
+    if rename.name.is_some() {
+        details.summary.name = client.update_database(selector, rename).await?.name;
+    }
+    Ok(Json(details))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -267,6 +287,7 @@ pub(super) async fn get_diagnostics(
 pub(super) async fn flush_database(
     caller: Caller,
     parameters: Parameters,
+    _: JsonBody<Empty>,
 ) -> HttpResult<Json<Empty>> {
     open_database(caller, parameters).await?.flush().await?;
     Ok(Json(Empty {}))
@@ -280,6 +301,7 @@ pub(super) async fn flush_database(
 pub(super) async fn compact_database(
     caller: Caller,
     parameters: Parameters,
+    _: JsonBody<Empty>,
 ) -> HttpResult<Json<Empty>> {
     open_database(caller, parameters).await?.compact().await?;
     Ok(Json(Empty {}))
@@ -293,6 +315,7 @@ pub(super) async fn compact_database(
 pub(super) async fn evict_database(
     caller: Caller,
     parameters: Parameters,
+    _: JsonBody<Empty>,
 ) -> HttpResult<Json<Empty>> {
     open_database(caller, parameters).await?.evict().await?;
     Ok(Json(Empty {}))

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use pagestore_protocol::control::DeletionMode;
-use pagestore_types::{DatabaseId, DatabaseName};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -20,7 +20,7 @@ use crate::{
     delete, path = "/v1/databases/{name}",
     params(
         DatabaseParameters,
-        ("purge" = Option<bool>, Query, description = "Skips the grace period, or ends that of the deleted database with `id`"),
+        ("purge" = Option<bool>, Query, description = "Skips the grace period, or ends that of a deleted database. It needs `id`."),
     ),
     responses((status = OK, description = "What remains of the database", body = Deletion))
 )]
@@ -34,7 +34,12 @@ pub(super) async fn delete_database(
         Some(true) => DeletionMode::Purge,
         _ => DeletionMode::Recoverable,
     };
-    Ok(Json(client.delete_database_with_mode(parameters.into_database()?, mode).await?.into()))
+    let database = parameters.into_database()?;
+    if mode == DeletionMode::Purge && database.id.is_none() {
+        let message = "purge=true needs parameter id, so that a retry cannot erase a later database of the name";
+        return Err(ApiError::invalid_argument(message).into());
+    }
+    Ok(Json(client.delete_database_with_mode(database, mode).await?.into()))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -46,6 +51,8 @@ pub(super) struct UndeleteRequest {
     /// The name of the restored database. The default is its former name.
     #[schema(value_type = Option<String>)]
     name: Option<DatabaseName>,
+    /// A random number. Repeating the call with the same one returns the same database.
+    request_id: Option<u64>,
 }
 
 /// Restores a database in its grace period, with all its history and a new id.
@@ -62,7 +69,8 @@ pub(super) async fn undelete_database(
 ) -> HttpResult<Json<DatabaseDetails>> {
     let name = parameters.take_required::<String>("name")?.parse()?;
     parameters.refuse_remaining()?;
-    let info = client.undelete_database(name, request.id, request.name).await?;
+    let info =
+        client.undelete_database_once(name, request.id, request.name, request.request_id).await?;
     Ok(Json(DatabaseDetails::fetch(&client, info).await?))
 }
 

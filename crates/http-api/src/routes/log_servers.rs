@@ -4,7 +4,12 @@ use axum::Json;
 use pagestore_protocol::control::{LogServerInfo, ReplicationInfo};
 
 use super::Empty;
-use crate::{caller::Caller, error::HttpResult, parameters::Parameters};
+use crate::{
+    body::JsonBody,
+    caller::Caller,
+    error::HttpResult,
+    parameters::{NoParameters, Parameters},
+};
 
 /// Lists the log servers, and counts the commit logs that use them.
 #[utoipa::path(
@@ -13,6 +18,7 @@ use crate::{caller::Caller, error::HttpResult, parameters::Parameters};
 )]
 pub(super) async fn list_log_servers(
     Caller { client, .. }: Caller,
+    _: NoParameters,
 ) -> HttpResult<Json<ReplicationInfo>> {
     Ok(Json(client.get_cluster().await?.replication))
 }
@@ -25,6 +31,7 @@ pub(super) async fn list_log_servers(
 pub(super) async fn drain_log_server(
     Caller { client, .. }: Caller,
     parameters: Parameters,
+    _: JsonBody<Empty>,
 ) -> HttpResult<Json<LogServerInfo>> {
     Ok(Json(client.drain_log_server(parameters.into_server()?).await?))
 }
@@ -37,6 +44,7 @@ pub(super) async fn drain_log_server(
 pub(super) async fn activate_log_server(
     Caller { client, .. }: Caller,
     parameters: Parameters,
+    _: JsonBody<Empty>,
 ) -> HttpResult<Json<LogServerInfo>> {
     Ok(Json(client.activate_log_server(parameters.into_server()?).await?))
 }
@@ -49,6 +57,7 @@ pub(super) async fn activate_log_server(
 pub(super) async fn remove_log_server(
     Caller { client, .. }: Caller,
     parameters: Parameters,
+    _: JsonBody<Empty>,
 ) -> HttpResult<Json<Empty>> {
     client.remove_log_server(parameters.into_server()?).await?;
     Ok(Json(Empty {}))

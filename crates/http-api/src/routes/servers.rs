@@ -11,7 +11,7 @@ use crate::{
     caller::Caller,
     error::HttpResult,
     models::{Server, ServerListing},
-    parameters::Parameters,
+    parameters::{NoParameters, Parameters},
 };
 
 /// Lists the page servers.
@@ -19,7 +19,10 @@ use crate::{
     get, path = "/v1/servers",
     responses((status = OK, description = "The servers", body = ServerListing))
 )]
-pub(super) async fn list_servers(Caller { client, .. }: Caller) -> HttpResult<Json<ServerListing>> {
+pub(super) async fn list_servers(
+    Caller { client, .. }: Caller,
+    _: NoParameters,
+) -> HttpResult<Json<ServerListing>> {
     Ok(Json(client.list_servers().await?.into()))
 }
 
@@ -31,6 +34,7 @@ pub(super) async fn list_servers(Caller { client, .. }: Caller) -> HttpResult<Js
 pub(super) async fn drain_server(
     Caller { client, .. }: Caller,
     parameters: Parameters,
+    _: JsonBody<Empty>,
 ) -> HttpResult<Json<Server>> {
     Ok(Json(client.drain_server(parameters.into_server()?).await?.into()))
 }
@@ -43,6 +47,7 @@ pub(super) async fn drain_server(
 pub(super) async fn activate_server(
     Caller { client, .. }: Caller,
     parameters: Parameters,
+    _: JsonBody<Empty>,
 ) -> HttpResult<Json<Server>> {
     Ok(Json(client.activate_server(parameters.into_server()?).await?.into()))
 }
@@ -55,6 +60,7 @@ pub(super) async fn activate_server(
 pub(super) async fn remove_server(
     Caller { client, .. }: Caller,
     parameters: Parameters,
+    _: JsonBody<Empty>,
 ) -> HttpResult<Json<Empty>> {
     client.remove_server(parameters.into_server()?).await?;
     Ok(Json(Empty {}))
@@ -65,7 +71,10 @@ pub(super) async fn remove_server(
     get, path = "/v1/cluster",
     responses((status = OK, description = "The cluster", body = Object))
 )]
-pub(super) async fn get_cluster(Caller { client, .. }: Caller) -> HttpResult<Json<ClusterInfo>> {
+pub(super) async fn get_cluster(
+    Caller { client, .. }: Caller,
+    _: NoParameters,
+) -> HttpResult<Json<ClusterInfo>> {
     Ok(Json(client.get_cluster().await?))
 }
 
@@ -76,6 +85,7 @@ pub(super) async fn get_cluster(Caller { client, .. }: Caller) -> HttpResult<Jso
 )]
 pub(super) async fn finalize_cluster(
     Caller { client, .. }: Caller,
+    _: NoParameters,
     _body: JsonBody<Empty>,
 ) -> HttpResult<Json<FinalizationResult>> {
     Ok(Json(client.finalize_cluster().await?))
@@ -94,6 +104,7 @@ pub(super) struct ClusterUpdate {
 )]
 pub(super) async fn update_cluster(
     Caller { client, .. }: Caller,
+    _: NoParameters,
     JsonBody { value: update, .. }: JsonBody<ClusterUpdate>,
 ) -> HttpResult<Json<ClusterInfo>> {
     Ok(Json(client.set_rebalance_paused(update.is_rebalance_paused).await?))

@@ -7,7 +7,11 @@ use serde::Deserialize;
 use utoipa::ToSchema;
 
 use crate::{
-    body::JsonBody, caller::Caller, error::HttpResult, models::Defaults, parameters::Parameters,
+    body::JsonBody,
+    caller::Caller,
+    error::HttpResult,
+    models::Defaults,
+    parameters::{NoParameters, Parameters},
 };
 
 /// Lists the stored bytes, the reads and the ingested bytes of databases, in name order.
@@ -34,7 +38,10 @@ pub(super) async fn list_usage(
     get, path = "/v1/cluster/defaults",
     responses((status = OK, description = "The defaults", body = Defaults))
 )]
-pub(super) async fn get_defaults(Caller { client, .. }: Caller) -> HttpResult<Json<Defaults>> {
+pub(super) async fn get_defaults(
+    Caller { client, .. }: Caller,
+    _: NoParameters,
+) -> HttpResult<Json<Defaults>> {
     Ok(Json(client.get_cluster().await?.defaults.into()))
 }
 
@@ -67,6 +74,7 @@ pub(super) struct DefaultsRequest {
 )]
 pub(super) async fn update_defaults(
     Caller { client, .. }: Caller,
+    _: NoParameters,
     JsonBody { value: request, .. }: JsonBody<DefaultsRequest>,
 ) -> HttpResult<Json<Defaults>> {
     let DefaultsRequest { retention_s, max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s } =

@@ -31,6 +31,8 @@ pub(super) struct BranchRequest {
     lsn: Option<u64>,
     #[schema(format = DateTime)]
     time: Option<String>,
+    /// A random number. Repeating the call with the same one returns the same branch.
+    request_id: Option<u64>,
 }
 
 /// Creates a copy-on-write branch from the last commit at or before an LSN or a time.
@@ -45,17 +47,20 @@ pub(super) async fn create_branch(
     JsonBody { value: request, .. }: JsonBody<BranchRequest>,
 ) -> HttpResult<Json<DatabaseDetails>> {
     let version = parse_version(request.lsn, request.time.as_deref())?;
-    let info = client.create_branch(parameters.into_database()?, request.name, version).await?;
+    let parent = parameters.into_database()?;
+    let info = client.create_branch_once(parent, request.name, version, request.request_id).await?;
     Ok(Json(DatabaseDetails::fetch(&client, info).await?))
 }
 
-/// Exactly one field is required.
+/// Exactly one of `lsn` and `time` is required.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct RewindRequest {
     lsn: Option<u64>,
     #[schema(format = DateTime)]
     time: Option<String>,
+    /// The call fails with `lsn_conflict` unless this is the durable LSN, so a retry undoes no later commit.
+    expected_lsn: Option<u64>,
 }
 
 /// Restores the last commit at or before an LSN or a time, as a new commit. It fences earlier writers.
@@ -74,6 +79,7 @@ pub(super) async fn rewind_database(
     let version =
         version.ok_or_else(|| ApiError::invalid_argument("the body has neither lsn nor time"))?;
     let info = caller.client.get_database(parameters.into_database()?).await?;
-    caller.client.open_database_from_info(info.clone()).rewind_to_version(version).await?;
+    let database = caller.client.open_database_from_info(info.clone());
+    database.rewind_to_version_if(version, request.expected_lsn.map(Lsn)).await?;
     Ok(Json(DatabaseDetails::fetch(&caller.client, info).await?))
 }

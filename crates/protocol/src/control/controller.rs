@@ -22,6 +22,10 @@ pub enum ControllerRequest {
         /// The server of the client's route, if the client has no connection to it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         unreachable_server: Option<ServerId>,
+        /// Needs the admin token. The lookup does not wait for a usable route, and a name also selects
+        /// an unfinished import. Controllers before release 0.3.0 ignore it.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_catalog_only: bool,
     },
     /// -> [`DatabaseList`], in name order.
     ListDatabases {
@@ -41,11 +45,15 @@ pub enum ControllerRequest {
         request_id: u64,
     },
     /// -> [`DeletionResult`](super::DeletionResult), once the tombstone is durable. Release 0.1.0 sends no
-    /// `mode`, which makes the deletion recoverable and the reply `()`.
+    /// `mode`, which makes the deletion recoverable and the reply `()`. A purge needs the id.
     DeleteDatabase {
         database: DatabaseSelector,
         #[serde(default)]
         mode: Option<DeletionMode>,
+        /// An earlier attempt may have taken effect. If the id has been purged, the reply is then the
+        /// result of that purge, not `database_not_found`.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_retry: bool,
     },
     /// -> [`DeletedDatabaseList`](super::DeletedDatabaseList), in id order.
     ListDeletedDatabases { cursor: Option<DatabaseId> },
@@ -100,7 +108,12 @@ pub enum ControllerRequest {
 
 impl ControllerRequest {
     pub fn create_lookup(database: impl Into<DatabaseSelector>) -> Self {
-        Self::GetDatabase { database: database.into(), unreachable_server: None }
+        let database = database.into();
+        Self::GetDatabase { database, unreachable_server: None, is_catalog_only: false }
+    }
+
+    pub fn create_deletion(id: DatabaseId, mode: Option<DeletionMode>) -> Self {
+        Self::DeleteDatabase { database: id.into(), mode, is_retry: false }
     }
 
     /// The handler of `GetDatabase` must also check [`Principal::authorize_lookup`].
@@ -108,7 +121,7 @@ impl ControllerRequest {
     /// [`Principal::authorize_lookup`]: crate::Principal::authorize_lookup
     pub fn get_required_permission(&self) -> Permission {
         match self {
-            Self::GetDatabase { database, .. } => match database.id {
+            Self::GetDatabase { database, is_catalog_only: false, .. } => match database.id {
                 Some(id) => Permission::Database(id, Access::Read),
                 None => Permission::Authenticated,
             },
@@ -180,6 +193,12 @@ pub struct DatabaseUpdate {
     pub is_pinned: Option<bool>,
     /// Makes an importing database visible.
     pub publish: bool,
+    /// Identifies a rename. Once it has taken effect, the same `request_id` and `name` select the
+    /// renamed database, and do not rename it again.
+    pub request_id: Option<u64>,
+    /// Returns the selected database or the refusal, and changes nothing. Controllers before release
+    /// 0.3.0 ignore it.
+    pub is_dry_run: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

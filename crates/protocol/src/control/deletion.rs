@@ -9,7 +9,7 @@ pub enum DeletionMode {
     /// The database can be undeleted during the cluster's grace period. An unfinished import is
     /// purged instead, and so is every database until the cluster is finalized.
     Recoverable,
-    /// Also selects a deleted database, if no other matches.
+    /// Needs the id, which may be that of a database in its grace period.
     Purge,
 }
 

@@ -14,7 +14,7 @@ use std::{
 };
 
 use pagestore_manifest::{
-    BranchReferences, MAX_BRANCH_COUNT, Manifest, NewDatabase, create_manifest,
+    BranchReferences, MAX_BRANCH_COUNT, Manifest, NewDatabase, create_derived_manifest,
 };
 use pagestore_types::{
     ApiError, CommitInfo, DatabaseId, Lsn, ServerAddress, VersionQuery, envelope::FormatLevel,
@@ -151,8 +151,7 @@ impl Attachment {
         };
         self.store.reach_failpoint("branch.before_manifest").await?;
         let (bucket, _guard) = self.store.enter_bucket(Priority::Handover, "create manifest")?;
-        // A conflict means that another attempt has created or abandoned the branch.
-        let creation = async { Ok(create_manifest(bucket, manifest).await?) };
+        let creation = create_derived_manifest(bucket, manifest);
         tokio::try_join!(biased; creation, self.store_current_copy(Priority::Handover)).map(drop)
     }
 
