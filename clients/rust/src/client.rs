@@ -181,20 +181,26 @@ impl Client {
             .await
     }
 
-    /// Returns the whole catalog, in name order.
+    /// Returns the whole catalog, in name order. It has each database that exists throughout the call
+    /// exactly once, also if that is renamed meanwhile.
     pub async fn list_all_databases(
         &self,
         include_importing: bool,
     ) -> Result<Vec<DatabaseInfo>, ApiError> {
-        let (mut databases, mut cursor) = (Vec::new(), None);
-        loop {
-            let list = self.list_databases(cursor, None, include_importing).await?;
-            databases.extend(list.databases);
-            cursor = list.next_cursor;
-            if cursor.is_none() {
-                return Ok(databases);
+        let deadline = tokio::time::Instant::now() + self.0.config.request_timeout;
+        let mut list = self.list_databases(None, None, include_importing).await?;
+        while let Some(cursor) = list.next_cursor.take() {
+            let page = self.list_databases(Some(cursor), None, include_importing).await?;
+            if page.rename_checksum == list.rename_checksum {
+                list.databases.extend(page.databases);
+                list.next_cursor = page.next_cursor;
+            } else if tokio::time::Instant::now() < deadline {
+                list = self.list_databases(None, None, include_importing).await?;
+            } else {
+                return Err(ApiError::unavailable("renames keep interrupting the listing"));
             }
         }
+        Ok(list.databases)
     }
 
     /// Like [`Self::get_database`], but it needs the admin token and no running server, and finds an

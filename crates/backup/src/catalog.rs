@@ -12,12 +12,13 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use bytes::Bytes;
 use pagestore_bucket::{CLUSTER_KEY, ObjectVersion, WriteOutcome};
 use pagestore_platform::Environment;
 use pagestore_types::{ApiError, ClusterId, Timestamp, envelope::StoredFormat};
 use serde::{Deserialize, Serialize};
 
-use crate::BackupStore;
+use crate::{BackupStore, store::ClusterIdentity};
 
 const CATALOG_KEY: &str = "backup-catalog";
 const CATALOG_COPY_KEY: &str = "backup-catalog-copy";
@@ -28,7 +29,8 @@ pub(crate) fn format_time(time: Timestamp) -> String {
     humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(time.0)).to_string()
 }
 
-/// The time of a backup's first start, followed by random digits. As an argument it may be `latest`.
+/// The time of a backup's first start, random digits, and the checksum of the cluster's location. As
+/// an argument it may be `latest`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BackupId(String);
 
@@ -38,9 +40,16 @@ impl BackupId {
         Self("latest".into())
     }
 
-    pub(crate) fn generate(environment: &Environment) -> Self {
+    pub(crate) fn generate(environment: &Environment, cluster: ClusterIdentity) -> Self {
         let time = format_time(environment.get_wall_time()).replace(['-', ':'], "");
-        Self(format!("{time:.15}Z-{:08x}", environment.generate_u64() as u32))
+        let suffix = cluster.location_checksum.map(|checksum| format!("-{checksum:08x}"));
+        let random_number = environment.generate_u64() as u32;
+        Self(format!("{time:.15}Z-{random_number:08x}{}", suffix.unwrap_or_default()))
+    }
+
+    /// Returns the backup below whose prefix `key` is.
+    pub(crate) fn extract_from_key(key: &str) -> Option<Self> {
+        key.strip_prefix(BACKUP_PREFIX)?.split_once('/')?.0.parse().ok()
     }
 
     pub(crate) fn get_prefix(&self) -> String {
@@ -102,6 +111,12 @@ impl BackupRecord {
     pub fn is_finished(&self) -> bool {
         self.info.state != BackupState::Unfinished
     }
+
+    pub fn get_cluster(&self) -> ClusterIdentity {
+        let suffix = self.info.id.0.split('-').nth(2);
+        let location_checksum = suffix.and_then(|digits| u32::from_str_radix(digits, 16).ok());
+        ClusterIdentity { id: self.info.cluster_id, location_checksum }
+    }
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -129,10 +144,14 @@ impl Catalog {
         let latest = (records.next()).ok_or_else(|| {
             ApiError::invalid_argument("the backup bucket has no complete backup")
         })?;
-        if records.any(|record| record.info.cluster_id != latest.info.cluster_id) {
-            let message =
-                "`latest` is ambiguous, because the bucket has backups of several clusters";
-            return Err(ApiError::invalid_argument(message));
+        if let Some(other) =
+            records.find(|record| !record.get_cluster().may_equal(latest.get_cluster()))
+        {
+            return Err(ApiError::invalid_argument(format!(
+                "`latest` is ambiguous, because the bucket has backups of several clusters, such \
+                 as {} and {}; use an id",
+                latest.info.id, other.info.id
+            )));
         }
         Ok(latest)
     }
@@ -180,18 +199,44 @@ impl BackupStore {
             let mut catalog = current.clone();
             let result = change(&mut catalog)?;
             if catalog == current {
+                self.update_catalog_copy().await?;
                 return Ok(result);
             }
             catalog.version += 1;
             let content = catalog.encode();
-            let outcome = match &object_version {
-                Some(version) => self.bucket.replace(CATALOG_KEY, version, content.clone()).await?,
-                None => self.bucket.create(CATALOG_KEY, content.clone()).await?,
-            };
-            if let WriteOutcome::Written(_) = outcome {
-                self.bucket.put(CATALOG_COPY_KEY, content).await?;
+            if self.try_write_object(CATALOG_KEY, object_version, content).await? {
+                self.update_catalog_copy().await?;
                 return Ok(result);
             }
         }
+    }
+
+    /// The catalog is read after the copy that it replaces, so no delayed write sets the copy back.
+    async fn update_catalog_copy(&self) -> Result<(), ApiError> {
+        loop {
+            let copy = self.bucket.get(CATALOG_COPY_KEY).await?;
+            let (catalog, Some(_)) = self.read_catalog().await? else { return Ok(()) };
+            let content = catalog.encode();
+            if copy.as_ref().is_some_and(|copy| copy.content == content)
+                || (self.try_write_object(CATALOG_COPY_KEY, copy.map(|it| it.version), content))
+                    .await?
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns false if `key` no longer has `expected_version`, where `None` is its absence.
+    async fn try_write_object(
+        &self,
+        key: &str,
+        expected_version: Option<ObjectVersion>,
+        content: Bytes,
+    ) -> Result<bool, ApiError> {
+        let outcome = match &expected_version {
+            Some(version) => self.bucket.replace(key, version, content).await?,
+            None => self.bucket.create(key, content).await?,
+        };
+        Ok(matches!(outcome, WriteOutcome::Written(_)))
     }
 }

@@ -13,8 +13,9 @@ use crate::{
 
 #[derive(Clone, Debug)]
 pub enum DeletionScope {
+    /// It must not be `latest`, which a repeated call would resolve to another backup.
     Backup(BackupId),
-    /// Every backup whose cluster has this many newer complete ones.
+    /// Every backup whose cluster has this many newer complete ones with an intact index.
     AllButNewest(NonZeroUsize),
 }
 
@@ -22,66 +23,117 @@ pub enum DeletionScope {
 pub struct DeletionReport {
     pub deleted_ids: BTreeSet<BackupId>,
     pub freed_bytes: u64,
+    /// The remaining backups whose index is damaged. Every object that they may need is kept.
+    pub damaged_ids: BTreeSet<BackupId>,
 }
 
 impl DeletionScope {
-    fn select_backups(&self, catalog: &Catalog) -> Result<BTreeSet<BackupId>, ApiError> {
-        let kept_count = match self {
-            Self::Backup(id) => return Ok([catalog.find_backup(id)?.info.id.clone()].into()),
-            Self::AllButNewest(count) => count.get(),
+    /// Only the backups in `intact_ids` supersede others.
+    fn select_backups(&self, catalog: &Catalog, intact_ids: &BTreeSet<BackupId>) -> Vec<BackupId> {
+        let is_selected = |&(index, record): &(usize, &BackupRecord)| match self {
+            Self::Backup(id) => record.info.id == *id,
+            Self::AllButNewest(kept_count) => {
+                let newer_backups = catalog.backups[index + 1..].iter().filter(|newer| {
+                    newer.get_cluster() == record.get_cluster()
+                        && intact_ids.contains(&newer.info.id)
+                });
+                newer_backups.count() >= kept_count.get()
+            }
         };
-        let is_superseded = |&(index, record): &(usize, &BackupRecord)| {
-            let newer_backups = catalog.backups[index + 1..].iter().filter(|newer| {
-                newer.info.cluster_id == record.info.cluster_id
-                    && newer.info.state == BackupState::Complete
-            });
-            newer_backups.count() >= kept_count
-        };
-        let records = catalog.backups.iter().enumerate().filter(is_superseded);
-        Ok(records.map(|(_, record)| record.info.id.clone()).collect())
+        let records = catalog.backups.iter().enumerate().filter(is_selected);
+        records.map(|(_, record)| record.info.id.clone()).collect()
     }
 }
 
 impl BackupStore {
     /// Deletes backups. All others stay whole, and a backup may be running meanwhile.
     pub async fn delete_backups(&self, scope: &DeletionScope) -> Result<DeletionReport, ApiError> {
-        let deleted_ids = scope.select_backups(&self.read_catalog().await?.0)?;
+        let earlier_records = self.read_catalog().await?.0.backups;
+        let (mut deleted_ids, mut intact_ids) = (BTreeSet::new(), BTreeSet::new());
+        match scope {
+            DeletionScope::Backup(id) if *id == BackupId::select_latest() => {
+                return Err(ApiError::invalid_argument(
+                    "a deletion needs a backup id, because a retry with `latest` would delete a \
+                     second backup",
+                ));
+            }
+            DeletionScope::Backup(id) => {
+                // An interrupted call may have removed it from the catalog, and left its objects.
+                if !self.bucket.list(&id.get_prefix()).await?.is_empty() {
+                    deleted_ids.insert(id.clone());
+                }
+            }
+            DeletionScope::AllButNewest(_) => {
+                for record in &earlier_records {
+                    if record.info.state == BackupState::Complete
+                        && self.read_intact_index(record).await?.is_some()
+                    {
+                        intact_ids.insert(record.info.id.clone());
+                    }
+                }
+            }
+        }
         self.update_catalog(|catalog| {
-            catalog.backups.retain(|record| !deleted_ids.contains(&record.info.id));
+            let selected_ids = scope.select_backups(catalog, &intact_ids);
+            catalog.backups.retain(|record| !selected_ids.contains(&record.info.id));
             for record in &catalog.backups {
-                if let Some(base_id) = record.base_ids.iter().find(|id| deleted_ids.contains(id)) {
+                if let Some(base_id) = record.base_ids.iter().find(|id| selected_ids.contains(id)) {
                     return Err(ApiError::invalid_argument(format!(
                         "the unfinished backup {} needs backup {base_id}; finish or delete it first",
                         record.info.id
                     )));
                 }
+                deleted_ids.remove(&record.info.id);
             }
+            deleted_ids.extend(selected_ids);
             Ok(())
         })
         .await?;
-        Ok(DeletionReport { deleted_ids, freed_bytes: self.collect_garbage().await? })
+        let report = self.collect_garbage(deleted_ids, &earlier_records).await?;
+        match scope {
+            DeletionScope::Backup(id) if report.deleted_ids.is_empty() => {
+                Err(ApiError::invalid_argument(format!("backup {id} does not exist")))
+            }
+            _ => Ok(report),
+        }
     }
 
-    async fn collect_garbage(&self) -> Result<u64, ApiError> {
+    /// `earlier_records` tell the clusters of backups that have just been deleted.
+    async fn collect_garbage(
+        &self,
+        deleted_ids: BTreeSet<BackupId>,
+        earlier_records: &[BackupRecord],
+    ) -> Result<DeletionReport, ApiError> {
         // In this order, the catalog has the backup of every listed object, unless it is deleted.
         let mut objects = self.bucket.list(BACKUP_PREFIX).await?;
-        for record in self.read_catalog().await?.0.backups {
+        let (records, mut damaged_ids) = (self.read_catalog().await?.0.backups, BTreeSet::new());
+        for record in &records {
             let id = &record.info.id;
             if !record.is_finished() {
                 let prefix = id.get_prefix();
                 objects.retain(|object| !object.key.starts_with(&prefix));
-                continue;
+            } else if let Some(index) = self.read_intact_index(record).await? {
+                let layer_keys =
+                    index.entries.iter().flat_map(DatabaseEntry::iter_files).map(|(key, _)| key);
+                let part_keys = record.index_hashes.iter().map(|&hash| get_part_key(id, hash));
+                let needed_keys: BTreeSet<_> = layer_keys.chain(part_keys).collect();
+                objects.retain(|object| !needed_keys.contains(&object.key));
+            } else {
+                // A backup never refers to the objects of a cluster with another id.
+                let unrelated_ids: BTreeSet<_> = (earlier_records.iter().chain(&records))
+                    .filter(|other| other.info.cluster_id != record.info.cluster_id)
+                    .map(|other| &other.info.id)
+                    .collect();
+                objects.retain(|object| {
+                    BackupId::extract_from_key(&object.key)
+                        .is_some_and(|id| unrelated_ids.contains(&id))
+                });
+                damaged_ids.insert(id.clone());
             }
-            let index = self.read_index(&record).await?;
-            let layer_keys =
-                index.entries.iter().flat_map(DatabaseEntry::iter_files).map(|(key, _)| key);
-            let part_keys = record.index_hashes.iter().map(|&hash| get_part_key(id, hash));
-            let needed_keys: BTreeSet<_> = layer_keys.chain(part_keys).collect();
-            objects.retain(|object| !needed_keys.contains(&object.key));
         }
         let freed_bytes = objects.iter().map(|object| object.byte_count).sum();
         let keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
         self.bucket.delete(&keys).await?;
-        Ok(freed_bytes)
+        Ok(DeletionReport { deleted_ids, freed_bytes, damaged_ids })
     }
 }

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use pagestore_layers::validate_descriptors;
 use pagestore_manifest::Manifest;
 use pagestore_types::{
-    ApiError, DatabaseId, DatabaseName, Lsn,
+    ApiError, DatabaseId, DatabaseName, ErrorCode, Lsn,
     envelope::{FormatError, StoredFormat},
 };
 use serde::{Deserialize, Serialize};
@@ -137,7 +137,18 @@ impl BackupStore {
         Ok((record.info, index))
     }
 
-    pub(crate) async fn read_index(&self, record: &BackupRecord) -> Result<Index, ApiError> {
+    /// Returns `None` if the index is damaged.
+    pub(crate) async fn read_intact_index(
+        &self,
+        record: &BackupRecord,
+    ) -> Result<Option<Index>, ApiError> {
+        match self.read_index(record).await {
+            Err(error) if error.code == ErrorCode::DataCorrupt => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    async fn read_index(&self, record: &BackupRecord) -> Result<Index, ApiError> {
         let (id, mut index) = (&record.info.id, Index::default());
         for &hash in &record.index_hashes {
             let key = get_part_key(id, hash);

@@ -25,7 +25,7 @@ pub struct Progress {
 /// Use each job for one operation. Clones share its progress.
 #[derive(Clone)]
 pub struct Job {
-    concurrency: NonZeroU16,
+    pub(crate) concurrency: NonZeroU16,
     transfer_permits: Arc<Semaphore>,
     progress: Arc<Mutex<Progress>>,
 }

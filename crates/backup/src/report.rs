@@ -3,10 +3,11 @@
 use pagestore_types::{ApiError, DatabaseName, ErrorCode};
 use serde::{Deserialize, Serialize};
 
-use crate::{BackedUpDatabase, BackupInfo, Progress};
+use crate::{BackedUpDatabase, BackupInfo, Job, Progress};
 
-/// More timeouts than this show an outage, in which each further database would cost another.
-const MAX_TIMEOUT_COUNT: usize = 16;
+/// This many more consecutive timeouts than the job has concurrent tasks show an outage. Databases
+/// are processed in a random order, so a part of them causes such a run only if it is nearly all.
+const MAX_TIMEOUT_COUNT: usize = 128;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct BackupReport {
@@ -41,20 +42,32 @@ pub struct DatabaseFailure {
 }
 
 impl DatabaseFailure {
-    /// Adds `error` to `failures`, or returns it if the other databases would fail too.
-    pub(crate) fn record_error(
-        failures: &mut Vec<Self>,
-        name: DatabaseName,
-        error: ApiError,
-    ) -> Result<(), ApiError> {
-        let is_retryable = error.is_retryable();
-        let count_timeouts = || failures.iter().filter(|failure| failure.is_retryable).count();
-        let is_refused =
-            matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::PermissionDenied);
-        if is_refused || (is_retryable && count_timeouts() >= MAX_TIMEOUT_COUNT) {
-            return Err(error);
-        }
-        failures.push(Self { name, message: error.to_string(), is_retryable });
-        Ok(())
+    pub(crate) fn new(name: DatabaseName, error: &ApiError) -> Self {
+        Self { name, message: error.to_string(), is_retryable: error.is_retryable() }
+    }
+}
+
+/// Ends an operation in which each further database would only cost another timeout.
+pub(crate) struct OutageDetector {
+    consecutive_timeout_count: usize,
+    max_timeout_count: usize,
+}
+
+impl OutageDetector {
+    pub fn new(job: &Job) -> Self {
+        let max_timeout_count = MAX_TIMEOUT_COUNT + usize::from(job.concurrency.get());
+        Self { consecutive_timeout_count: 0, max_timeout_count }
+    }
+
+    /// Returns the `error` of one task if the other tasks would fail too.
+    pub fn record_result(&mut self, error: Option<&ApiError>) -> Result<(), ApiError> {
+        let is_timeout = error.is_some_and(ApiError::is_retryable);
+        self.consecutive_timeout_count =
+            if is_timeout { self.consecutive_timeout_count + 1 } else { 0 };
+        let is_fatal = |error: &&ApiError| {
+            matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::PermissionDenied)
+                || self.consecutive_timeout_count > self.max_timeout_count
+        };
+        error.filter(is_fatal).cloned().map_or(Ok(()), Err)
     }
 }

@@ -1,7 +1,8 @@
 //! The two ends of a backup.
 
 use pagestore_bucket::{Bucket, VerificationError};
-use pagestore_client::Client;
+use pagestore_client::{Client, ClusterInfo};
+use pagestore_node::has_process;
 use pagestore_platform::Environment;
 use pagestore_types::{ApiError, ClusterId};
 
@@ -31,12 +32,45 @@ pub struct Cluster {
     pub bucket: Bucket,
 }
 
+/// What tells the backups of one cluster from those of another, including one on a copy of its bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ClusterIdentity {
+    pub id: ClusterId,
+    /// `None` if the command or the controller was of a release before 0.3.0.
+    pub location_checksum: Option<u32>,
+}
+
+impl ClusterIdentity {
+    /// Returns whether nothing shows that the two are different clusters.
+    pub fn may_equal(self, other: Self) -> bool {
+        let checksums = self.location_checksum.zip(other.location_checksum);
+        self.id == other.id && checksums.is_none_or(|(left, right)| left == right)
+    }
+}
+
 impl Cluster {
-    pub(crate) async fn read_id(&self, environment: &Environment) -> Result<ClusterId, ApiError> {
-        match self.bucket.read_cluster_marker(environment).await {
-            Ok(marker) => Ok(marker.cluster_id),
-            Err(VerificationError::Bucket(error)) => Err(error.into()),
-            Err(error) => Err(ApiError::invalid_argument(error.to_string())),
+    /// Fails unless `bucket` is the one that the controller with `info` uses.
+    pub(crate) async fn verify_identity(
+        &self,
+        info: &ClusterInfo,
+        environment: &Environment,
+    ) -> Result<ClusterIdentity, ApiError> {
+        let id = match self.bucket.read_cluster_marker(environment).await {
+            Ok(marker) => marker.cluster_id,
+            Err(VerificationError::Bucket(error)) => return Err(error.into()),
+            Err(error) => return Err(ApiError::invalid_argument(error.to_string())),
+        };
+        for (_, store) in self.bucket.split_into_stores() {
+            if let Some(process_id) = info.process_id
+                && !has_process(&store, process_id).await?
+            {
+                return Err(ApiError::invalid_argument(format!(
+                    "the bucket is not that of the cluster: it belongs to cluster {id} and lacks \
+                     the marker of the controller's process {process_id}; check s3_endpoints and \
+                     s3_bucket"
+                )));
+            }
         }
+        Ok(ClusterIdentity { id, location_checksum: info.location_checksum })
     }
 }

@@ -11,6 +11,7 @@ use crate::{
     BackupId, BackupReport, BackupStore, DatabaseFailure, Job,
     index::DatabaseEntry,
     layers::{LayerFile, create_absence_error},
+    report::OutageDetector,
 };
 
 /// Has an initialized cell for each key that has passed, so that branches share the work.
@@ -25,7 +26,8 @@ impl BackupStore {
         database: Option<&DatabaseName>,
         job: &Job,
     ) -> Result<BackupReport, ApiError> {
-        let (backup, index) = self.open_backup(id, database).await?;
+        let (backup, mut index) = self.open_backup(id, database).await?;
+        index.entries.sort_by_key(|entry| entry.database.id);
         job.update_progress(|progress| progress.database_count = index.entries.len());
         let verified_keys = Arc::<VerifiedKeys>::default();
         let mut results =
@@ -37,10 +39,12 @@ impl BackupStore {
                 }
             });
         let (mut databases, mut failures) = (Vec::new(), index.failures);
+        let mut outage_detector = OutageDetector::new(job);
         while let Some((result, database)) = results.next().await {
+            outage_detector.record_result(result.as_ref().err())?;
             match result {
                 Ok(()) => databases.push(database),
-                Err(error) => DatabaseFailure::record_error(&mut failures, database.name, error)?,
+                Err(error) => failures.push(DatabaseFailure::new(database.name, &error)),
             }
             job.update_progress(|progress| progress.finished_database_count += 1);
         }

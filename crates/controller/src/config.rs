@@ -49,6 +49,10 @@ pub struct ControllerConfig {
     /// Further connections are refused with `throttled`
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_CONNECTIONS)]
     pub max_connections: usize,
+
+    /// The result of [`BucketConfig::describe_location`].
+    #[arg(skip)]
+    pub store_location: Option<String>,
 }
 
 impl ControllerConfig {
@@ -62,6 +66,7 @@ impl ControllerConfig {
             deletion_grace_period: humantime::parse_duration(DEFAULT_DELETION_GRACE_PERIOD)
                 .expect("the default is valid"),
             max_connections: DEFAULT_MAX_CONNECTIONS,
+            store_location: None,
         }
     }
 }

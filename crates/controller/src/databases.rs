@@ -187,7 +187,7 @@ impl Leader {
         let databases: Vec<_> =
             records.by_ref().take(limit).map(|record| describe_database(&state, record)).collect();
         let next_cursor = records.next().and(databases.last()).map(|last| last.name.clone());
-        Ok(DatabaseList { databases, next_cursor })
+        Ok(DatabaseList { databases, next_cursor, rename_checksum: state.rename_checksum })
     }
 
     /// Returns the id with a confirmation that no other controller has rebound the name.
@@ -267,6 +267,10 @@ impl Leader {
                     return Ok(describe_database(transaction, record));
                 }
                 transaction.edit_database(id, |record| {
+                    // A concurrent import or restore may have published it long ago.
+                    if (update.publish || update.if_importing) && !record.is_importing {
+                        return;
+                    }
                     record.is_protected = update.is_protected.unwrap_or(record.is_protected);
                     record.is_pinned = update.is_pinned.unwrap_or(record.is_pinned);
                     record.is_importing &= !update.publish;

@@ -46,6 +46,7 @@ pub(crate) struct Leader {
 
 impl Leader {
     pub fn new(term: Term, config: &ControllerConfig, authenticator: Authenticator) -> Arc<Self> {
+        let process_id = authenticator.get_process_id();
         let fleet = Fleet::new(term.clone(), authenticator, config.failure_timeout);
         let budget = StoreBudget::new(term.clone(), fleet.clone());
         let reconciler = Reconciler::new(term.clone(), fleet.clone(), budget.clone());
@@ -62,6 +63,9 @@ impl Leader {
                 routes: routes.clone(),
                 log_servers: log_servers.clone(),
                 is_rebalance_enabled: config.rebalance,
+                process_id,
+                location_checksum: (config.store_location.as_ref())
+                    .map(|location| pagestore_types::compute_checksum(location.as_bytes())),
             },
             rebalancer: config.rebalance.then(|| Rebalancer::new(term.clone(), fleet.clone())),
             term_ended: CancellationToken::new(),

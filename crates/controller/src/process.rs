@@ -16,7 +16,8 @@ pub fn run(
     options: ControllerOptions,
     create_router: impl FnOnce(RouterContext) -> Router,
 ) -> Result<(), ControllerError> {
-    let ControllerOptions { config, security, bucket } = options;
+    let ControllerOptions { mut config, security, bucket } = options;
+    config.store_location = Some(bucket.describe_location());
     let authenticator = security.load_authenticator()?;
     raise_descriptor_limit()?;
     let reactor_count = RuntimeConfig::default().reactor_count.min(MAX_REACTOR_COUNT);

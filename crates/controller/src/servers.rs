@@ -5,7 +5,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 use pagestore_protocol::control::{
     ClusterInfo, DatabaseRates, DefaultsUpdate, RebalanceState, ServerInfo, ServerState,
 };
-use pagestore_types::{ApiError, LogId, ServerId};
+use pagestore_types::{ApiError, LogId, ProcessId, ServerId};
 use tokio::time::sleep;
 
 use crate::{
@@ -30,6 +30,8 @@ pub(crate) struct ServerAdministration {
     pub routes: Arc<Routes>,
     pub log_servers: Arc<LogServers>,
     pub is_rebalance_enabled: bool,
+    pub process_id: Option<ProcessId>,
+    pub location_checksum: Option<u32>,
 }
 
 impl ServerAdministration {
@@ -177,6 +179,8 @@ impl ServerAdministration {
             defaults: state.defaults,
             replication: self.log_servers.describe_replication(),
             busiest_databases: self.list_busiest_databases(&state),
+            process_id: self.process_id,
+            location_checksum: self.location_checksum,
         }
     }
 

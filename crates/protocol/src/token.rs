@@ -124,7 +124,7 @@ impl Authenticator {
         Self { store_binding: Some(store_binding), ..self }
     }
 
-    pub(crate) fn get_process_id(&self) -> Option<ProcessId> {
+    pub fn get_process_id(&self) -> Option<ProcessId> {
         self.store_binding.as_ref().map(|binding| binding.get_process_id())
     }
 

@@ -9,19 +9,20 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use futures::TryStreamExt;
 use pagestore_bucket::Bucket;
-use pagestore_client::DatabaseInfo;
+use pagestore_client::{Database, DatabaseInfo};
 use pagestore_layers::validate_descriptors;
 use pagestore_manifest::{
     LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, Ownership, get_manifest_key,
     read_existing_manifest,
 };
-use pagestore_types::{ApiError, DatabaseId, ErrorCode};
+use pagestore_types::{ApiError, CommitInfo, DatabaseId, ErrorCode, Lsn, VersionQuery};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, time::sleep};
 
 use crate::{
     BackedUpDatabase, BackupId, BackupStore, Cluster, Job,
@@ -31,14 +32,15 @@ use crate::{
 };
 
 const MAX_ATTEMPT_COUNT: usize = 32;
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
 
 /// The backup that has uploaded a layer, or `None` if the cluster no longer had it.
 type Location = Option<Arc<BackupId>>;
 
 pub(super) struct DatabaseCopier {
-    cluster: Cluster,
+    pub cluster: Cluster,
     backup_bucket: Bucket,
-    job: Job,
+    pub job: Job,
     backup_id: Arc<BackupId>,
     /// The location and size of the objects that this backup may refer to without copying them.
     reusable_layers: BTreeMap<LayerId, (Arc<BackupId>, u64)>,
@@ -57,10 +59,7 @@ impl DatabaseCopier {
         let backup_id = Arc::new(backup_id.clone());
         let mut layers_by_location = BTreeMap::from([(backup_id.clone(), BTreeSet::new())]);
         for base in bases {
-            let index = match store.read_index(base).await {
-                Err(error) if error.code == ErrorCode::DataCorrupt => continue,
-                result => result?,
-            };
+            let Some(index) = store.read_intact_index(base).await? else { continue };
             for entry in index.entries {
                 for (layer, location) in entry.manifest.layers.iter().zip(entry.locations) {
                     layers_by_location.entry(location).or_default().insert(layer.name.id);
@@ -98,6 +97,7 @@ impl DatabaseCopier {
             database.flush().await?;
             manifest = self.read_manifest(info.id).await?;
         }
+        let mut last_error = String::new();
         for _ in 0..MAX_ATTEMPT_COUNT {
             if manifest.flushed.lsn < durable_lsn {
                 return Err(ApiError::unavailable(format!(
@@ -106,6 +106,18 @@ impl DatabaseCopier {
                     get_manifest_key(info.id)
                 )));
             }
+            if !has_commit(&database, manifest.flushed).await? {
+                // It may have expired since, or be a streamed commit that is not acknowledged yet.
+                last_error = format!(
+                    "the database lacks the last commit of object {}; the bucket may be a copy of \
+                     the cluster's",
+                    get_manifest_key(info.id)
+                );
+                sleep(CONFIRMATION_DELAY).await;
+                manifest = self.read_manifest(info.id).await?;
+                continue;
+            }
+            last_error = "compaction replaces the layers faster than they can be copied".into();
             let copies = self.copy_layers(&manifest).await?;
             let locations = manifest.layers.iter().map(|layer| copies[&layer.name.id].clone());
             if let Some(locations) = locations.collect() {
@@ -121,7 +133,7 @@ impl DatabaseCopier {
                 return Err(create_absence_error(&file.get_cluster_key()));
             }
         }
-        Err(ApiError::unavailable("compaction replaces the layers faster than they can be copied"))
+        Err(ApiError::unavailable(last_error))
     }
 
     /// Returns the current manifest with the content of its layer lists in `layers`.
@@ -177,6 +189,17 @@ impl DatabaseCopier {
         };
         self.backup_bucket.put(&file.get_backup_key(&self.backup_id), content).await?;
         Ok(Some(self.backup_id.clone()))
+    }
+}
+
+/// A cluster on a copy of the bucket reaches the same LSNs with other commits, whose times differ.
+async fn has_commit(database: &Database, commit: CommitInfo) -> Result<bool, ApiError> {
+    if commit.lsn == Lsn(0) {
+        return Ok(true);
+    }
+    match database.find_version(VersionQuery::Lsn(commit.lsn)).await {
+        Err(error) if error.code == ErrorCode::LsnExpired => Ok(false),
+        result => Ok(result? == commit),
     }
 }
 

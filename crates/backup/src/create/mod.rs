@@ -1,16 +1,15 @@
 //! Creates a backup, or resumes the unfinished one of the same cluster.
 
 mod database;
+mod passes;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use futures::StreamExt;
-use pagestore_client::{Client, DatabaseInfo};
-use pagestore_types::{ApiError, ErrorCode};
+use pagestore_types::ApiError;
 
-use self::database::DatabaseCopier;
+use self::{database::DatabaseCopier, passes::copy_all_databases};
 use crate::{
-    BackupId, BackupInfo, BackupReport, BackupState, BackupStore, Cluster, DatabaseFailure, Job,
+    BackupId, BackupInfo, BackupReport, BackupState, BackupStore, Cluster, Job,
     catalog::{BackupRecord, Catalog, format_time},
     index::{DatabaseEntry, Index},
 };
@@ -25,34 +24,24 @@ impl BackupStore {
         job: &Job,
     ) -> Result<BackupReport, ApiError> {
         let start_time = format_time(self.environment.get_wall_time());
-        let databases = list_databases(&cluster.client).await?;
+        let cluster_info = cluster.client.get_cluster().await?;
+        let identity = cluster.verify_identity(&cluster_info, &self.environment).await?;
         let mut info = BackupInfo {
-            id: BackupId::generate(&self.environment),
-            cluster_id: cluster.read_id(&self.environment).await?,
+            id: BackupId::generate(&self.environment, identity),
+            cluster_id: identity.id,
             state: BackupState::Unfinished,
             start_time,
             database_count: 0,
             stored_bytes: 0,
         };
-        job.update_progress(|progress| progress.database_count = databases.len());
         let (id, bases) =
             self.update_catalog(|catalog| begin_backup(catalog, &info, is_full)).await?;
         info.id = id;
 
         let copier = Arc::new(DatabaseCopier::load(self, cluster, job, &info.id, &bases).await?);
-        let mut results = job.run_tasks(databases, |database| {
-            let copier = copier.clone();
-            async move { (copier.copy_database(&database).await, database.name) }
-        });
-        let mut index = Index::default();
-        while let Some((result, name)) = results.next().await {
-            match result {
-                Ok(entry) => index.entries.push(entry),
-                Err(error) if error.code == ErrorCode::DatabaseNotFound => {}
-                Err(error) => DatabaseFailure::record_error(&mut index.failures, name, error)?,
-            }
-            job.update_progress(|progress| progress.finished_database_count += 1);
-        }
+        let index = copy_all_databases(&copier).await?;
+        // The address of the controller may have passed to another cluster meanwhile.
+        cluster.verify_identity(&cluster.client.get_cluster().await?, &self.environment).await?;
 
         info.state =
             if index.failures.is_empty() { BackupState::Complete } else { BackupState::Partial };
@@ -65,34 +54,22 @@ impl BackupStore {
     }
 }
 
-/// A rename can take a database past the cursor of a listing, so this merges two of them.
-async fn list_databases(client: &Client) -> Result<Vec<DatabaseInfo>, ApiError> {
-    let earlier_databases = client.list_all_databases(false).await?;
-    let databases = client.list_all_databases(false).await?;
-    let mut databases: BTreeMap<_, _> = databases.into_iter().map(|info| (info.id, info)).collect();
-    for DatabaseInfo { id, .. } in earlier_databases {
-        if databases.contains_key(&id) {
-            continue;
-        }
-        match client.get_database(id).await {
-            Err(error) if error.code == ErrorCode::DatabaseNotFound => {}
-            result => _ = databases.insert(id, result?),
-        }
-    }
-    // Ids are random, so this order spreads the work over the servers.
-    Ok(databases.into_values().collect())
-}
-
 /// Returns the id of the backup to work on, and its bases.
 fn begin_backup(
     catalog: &mut Catalog,
     info: &BackupInfo,
     is_full: bool,
 ) -> Result<(BackupId, Vec<BackupRecord>), ApiError> {
+    let mut new_record =
+        BackupRecord { info: info.clone(), base_ids: Vec::new(), index_hashes: Vec::new() };
+    let cluster = new_record.get_cluster();
     let records =
-        catalog.backups.iter().rev().filter(|record| record.info.cluster_id == info.cluster_id);
-    let is_resumable =
-        |record: &&BackupRecord| !record.is_finished() && (!is_full || record.base_ids.is_empty());
+        catalog.backups.iter().rev().filter(|record| record.get_cluster().may_equal(cluster));
+    let is_resumable = |record: &&BackupRecord| {
+        !record.is_finished()
+            && record.get_cluster() == cluster
+            && (!is_full || record.base_ids.is_empty())
+    };
     let record = match records.clone().next().filter(is_resumable) {
         Some(record) => record.clone(),
         None => {
@@ -101,11 +78,10 @@ fn begin_backup(
             let complete =
                 records.clone().find(|record| record.info.state == BackupState::Complete);
             let bases = [finished, complete].into_iter().flatten().filter(|_| !is_full);
-            let mut base_ids: Vec<_> = bases.map(|base| base.info.id.clone()).collect();
-            base_ids.dedup();
-            let record = BackupRecord { info: info.clone(), base_ids, index_hashes: Vec::new() };
-            catalog.backups.push(record.clone());
-            record
+            new_record.base_ids = bases.map(|base| base.info.id.clone()).collect();
+            new_record.base_ids.dedup();
+            catalog.backups.push(new_record.clone());
+            new_record
         }
     };
     let bases = record.base_ids.iter().map(|id| catalog.find_backup(id).cloned());

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::{StreamExt, TryStreamExt};
 use pagestore_client::{DatabaseInfo, DatabaseState, DatabaseUpdate};
 use pagestore_manifest::{
-    LayerCatalog, LayerDescriptor, LayerEdit, LayerList, LayerOrigin, Manifest,
-    RESTORED_GENERATION, generate_first_epoch,
+    LayerCatalog, LayerDescriptor, LayerEdit, LayerList, LayerOrigin, Manifest, Ownership,
+    RESTORED_GENERATION, generate_first_epoch, read_existing_manifest,
 };
 use pagestore_types::{
     ApiError, BranchPoint, DatabaseId, DatabaseName, WriterEpochStart, WriterToken,
@@ -38,13 +38,16 @@ struct Family {
 
 impl Restorer {
     pub async fn restore_family(self: Arc<Self>, entries: Vec<DatabaseEntry>) -> Vec<Outcome> {
-        let (shared_files, origin_name) =
-            (list_shared_files(&entries), self.derive_origin_name(&entries));
+        let shared_files = list_shared_files(&entries);
         let mut targets = self.job.run_tasks(entries, |entry| {
             let restorer = self.clone();
             async move {
                 let BackedUpDatabase { name, id, .. } = &entry.database;
-                let source = format!("database {id}");
+                // A call with the other option must not take this result for its own.
+                let source = match restorer.keeps_history && entry.manifest.retention_s.is_some() {
+                    true => format!("all history of database {id}"),
+                    false => format!("database {id}"),
+                };
                 (restorer.create_target(name, &source, entry.manifest.page_size).await, entry)
             }
         });
@@ -60,7 +63,7 @@ impl Restorer {
                 Err(error) => outcomes.push((entry.database.name, Err(error))),
             }
         }
-        let errors = self.restore_members(members, shared_files, &origin_name).await;
+        let errors = self.restore_members(members, shared_files).await;
         outcomes.extend(restored_databases.into_iter().map(|database| {
             let error = errors.as_ref().map_or_else(Some, |errors| errors.get(&database.id));
             (database.name.clone(), error.cloned().map_or(Ok(database), Err))
@@ -68,46 +71,27 @@ impl Restorer {
         outcomes
     }
 
-    /// A repeated restore derives the same name, and so resumes.
-    fn derive_origin_name(&self, entries: &[DatabaseEntry]) -> DatabaseName {
-        let names: Vec<_> = entries
-            .iter()
-            .map(|entry| format!("{} {}", entry.database.id, entry.database.name))
-            .collect();
-        let hash = blake3::hash(format!("{} {}", self.backup_id, names.join(" ")).as_bytes());
-        format!("shared-layers-{:.16}", hash.to_hex().as_str()).parse().expect("the name is valid")
-    }
-
     /// Returns the errors of single members by their new ids, or an error that concerns all.
     async fn restore_members(
         self: &Arc<Self>,
         mut members: Vec<Member>,
         shared_files: FileSet,
-        origin_name: &DatabaseName,
     ) -> Result<BTreeMap<DatabaseId, ApiError>, ApiError> {
         let new_ids = members.iter().map(|member| (member.entry.database.id, member.target.id));
         let mut family = Family { new_ids: new_ids.collect(), ..Family::default() };
-        let page_size = members.first().map(|member| member.target.page_size);
         members.retain(|member| member.target.state == DatabaseState::Importing);
-        if let Some(page_size) = page_size.filter(|_| !shared_files.is_empty()) {
-            // Even if all members are restored, an interrupted call may have left it.
-            let origin = self.create_target(origin_name, "shared layers", page_size).await?;
-            family.origin_id = Some(origin.id);
-            if !members.is_empty() {
-                // They wait for each other, and the controller deletes idle imports that are unprotected.
-                let ids =
-                    members.iter().map(|member| member.target.id).chain([origin.id]).collect();
-                self.job
-                    .run_tasks(ids, |id| self.clone().set_protection(id, true))
-                    .try_collect::<()>()
-                    .await?;
-                self.update_manifest(&origin, |manifest| {
-                    manifest.branch_ids.extend(family.new_ids.values())
-                })
+        if let Some(member) = members.first().filter(|_| !shared_files.is_empty()) {
+            let member_ids = family.new_ids.values().copied().collect();
+            let origin_id = self.create_origin(&member_ids, member.target.page_size).await?;
+            // They wait for each other, and the controller deletes idle imports that are unprotected.
+            let ids = members.iter().map(|member| member.target.id).chain([origin_id]).collect();
+            self.job
+                .run_tasks(ids, |id| self.clone().set_protection(id, true))
+                .try_collect::<()>()
                 .await?;
-                family.shared_layers =
-                    self.upload_layers(origin.id, shared_files, &UploadedLayers::new()).await?;
-            }
+            family.origin_id = Some(origin_id);
+            family.shared_layers =
+                self.upload_layers(origin_id, shared_files, &UploadedLayers::new()).await?;
         }
         let family = Arc::new(family);
         let mut results = self.job.run_tasks(members, |member| {
@@ -118,21 +102,7 @@ impl Restorer {
         while let Some((result, id)) = results.next().await {
             errors.extend(result.err().map(|error| (id, error)));
         }
-        if let Some(origin_id) = family.origin_id.filter(|_| errors.is_empty()) {
-            self.clone().set_protection(origin_id, false).await?;
-            self.cluster.client.purge_database(origin_id).await?;
-        }
         Ok(errors)
-    }
-
-    async fn set_protection(
-        self: Arc<Self>,
-        id: DatabaseId,
-        is_protected: bool,
-    ) -> Result<(), ApiError> {
-        let update =
-            DatabaseUpdate { is_protected: Some(is_protected), ..DatabaseUpdate::default() };
-        self.cluster.client.update_database(id, update).await.map(drop)
     }
 
     async fn restore_member(&self, member: &Member, family: &Family) -> Result<(), ApiError> {
@@ -150,9 +120,33 @@ impl Restorer {
             };
             self.update_manifest(target, install_manifest).await?;
         }
+        if let Some(defect) = self.find_defect(member).await?
+            && self.cluster.client.get_database(target.id).await?.state == DatabaseState::Importing
+        {
+            return Err(ApiError::data_corrupt(format!(
+                "the unfinished import with id {} {defect}; delete it, and restore it again",
+                target.id
+            )));
+        }
         let is_protected = Some(entry.database.is_protected);
         let update = DatabaseUpdate { publish: true, is_protected, ..DatabaseUpdate::default() };
         self.cluster.client.update_database(target.id, update).await.map(drop)
+    }
+
+    /// Returns why the manifest of `member` must not be published.
+    async fn find_defect(&self, member: &Member) -> Result<Option<String>, ApiError> {
+        let manifest = self.read_live_manifest(member.target.id).await?.manifest;
+        let (lsn, expected_lsn) = (manifest.flushed.lsn, member.entry.database.lsn);
+        if manifest.flushed != member.entry.manifest.flushed {
+            return Ok(Some(format!(
+                "ends at LSN {lsn}, not with the backup's commit {expected_lsn}"
+            )));
+        }
+        // A purge that has not seen this manifest deletes the layers that it lists.
+        let Some(origin_id) = manifest.origin_id else { return Ok(None) };
+        let origin = read_existing_manifest(&self.cluster.bucket, origin_id).await?.manifest;
+        Ok((origin.ownership == Ownership::Deleted)
+            .then(|| format!("needs the layers of database {origin_id}, which was deleted")))
     }
 
     /// Uploads the layers and layer lists that only `member` has, and returns its manifest.
@@ -176,10 +170,12 @@ impl Restorer {
             }));
         }
         let mut manifest = self.create_member_manifest(member, family);
+        // The content of a list depends on the origin, so its name does too.
+        let name_seed = DatabaseId(id.0 ^ family.origin_id.map_or(0, |origin_id| origin_id.0));
         let mut sequence = edit.added.len();
         let lists = LayerCatalog::default().apply(&mut manifest, &edit, LAYER_LIST_LENGTH, || {
             sequence += 1;
-            create_object_name(id, sequence)
+            create_object_name(name_seed, sequence)
         });
         let upload_list = |list: Arc<LayerList>| {
             let bucket = self.cluster.bucket.clone();
@@ -202,6 +198,7 @@ impl Restorer {
             parent_id: *family.new_ids.get(&point.parent_id).unwrap_or(&point.parent_id),
             ..point
         };
+        let retention_s = source.retention_s.filter(|_| !self.keeps_history);
         let mut manifest = Manifest {
             generation: RESTORED_GENERATION,
             flushed: source.flushed,
@@ -213,7 +210,7 @@ impl Restorer {
             }],
             branch_point: source.branch_point.map(map_parent),
             origin_id: family.origin_id,
-            ..Manifest::new(id, source.page_size, source.retention_s, None)
+            ..Manifest::new(id, source.page_size, retention_s, None)
         };
         manifest.settings.limits = source.settings.limits;
         manifest

@@ -4,6 +4,7 @@
 //! created as an unfinished import, which no client finds by name until it is whole.
 
 mod family;
+mod origin;
 mod target;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -14,6 +15,7 @@ use pagestore_types::{ApiError, DatabaseId, DatabaseName, envelope::FormatLevel}
 use self::target::Restorer;
 use crate::{
     BackupId, BackupReport, BackupStore, Cluster, DatabaseFailure, Job, index::DatabaseEntry,
+    report::OutageDetector,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -39,17 +41,15 @@ impl BackupStore {
         if options.new_name.is_some() && options.database.is_none() {
             return Err(ApiError::invalid_argument("new_name requires database"));
         }
-        if cluster.client.get_cluster().await?.format_level < FormatLevel::V2 {
+        let cluster_info = cluster.client.get_cluster().await?;
+        if cluster_info.format_level < FormatLevel::V2 {
             let message = "a restore needs a finalized cluster; run `pagestore cluster finalize`";
             return Err(ApiError::invalid_argument(message));
         }
-        cluster.read_id(&self.environment).await?;
+        cluster.verify_identity(&cluster_info, &self.environment).await?;
         let (backup, mut index) = self.open_backup(id, options.database.as_ref()).await?;
-        for entry in &mut index.entries {
-            entry.manifest.retention_s.take_if(|_| options.keeps_history);
-            if let Some(name) = &options.new_name {
-                entry.database.name = name.clone();
-            }
+        if let Some(name) = &options.new_name {
+            index.entries.iter_mut().for_each(|entry| entry.database.name = name.clone());
         }
         job.update_progress(|progress| progress.database_count = index.entries.len());
 
@@ -58,20 +58,29 @@ impl BackupStore {
             cluster: cluster.clone(),
             job: job.clone(),
             backup_id: backup.id.clone(),
+            keeps_history: options.keeps_history,
         });
         let mut results = job.run_tasks(group_families(index.entries), |family| {
             restorer.clone().restore_family(family)
         });
         let (mut databases, mut failures) = (Vec::new(), index.failures);
+        let mut outage_detector = OutageDetector::new(job);
         while let Some(outcomes) = results.next().await {
+            let error = outcomes.iter().find_map(|(_, result)| result.as_ref().err());
+            outage_detector.record_result(error)?;
             job.update_progress(|progress| progress.finished_database_count += outcomes.len());
             for (name, result) in outcomes {
                 match result {
                     Ok(database) => databases.push(database),
-                    Err(error) => DatabaseFailure::record_error(&mut failures, name, error)?,
+                    Err(error) => failures.push(DatabaseFailure::new(name, &error)),
                 }
             }
         }
+        // After a failure the report matters more, and the repeated call purges them.
+        restorer.purge_finished_origins().await.or_else(|error| match failures.is_empty() {
+            true => Err(error),
+            false => Ok(()),
+        })?;
         Ok(BackupReport::new(backup, databases, failures, job.get_progress()))
     }
 }

@@ -4,12 +4,13 @@
 //! - A move or a failover may attach the empty database at any time. Its owner ignores the uploads,
 //!   because their names have [`RESTORED_GENERATION`].
 //! - A manifest is replaced only while it is released, so no server has another view of it.
-//! - The name and content of each upload depend only on the backup and the target's id.
+//! - The name and content of each upload depend only on the backup and the ids of the target
+//!   and its origin, so concurrent calls never store different content under one name.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::TryStreamExt;
-use pagestore_client::{CreateOptions, DatabaseInfo};
+use pagestore_client::{CreateOptions, DatabaseInfo, DatabaseState, DatabaseUpdate};
 use pagestore_layers::{BlockAddress, rename_layer_file};
 use pagestore_manifest::{
     CasOutcome, Extent, LayerId, Manifest, ObjectName, Ownership, RESTORED_GENERATION,
@@ -45,11 +46,16 @@ pub(super) fn create_object_name(database_id: DatabaseId, sequence: usize) -> Ob
     ObjectName { generation: RESTORED_GENERATION, id }
 }
 
+fn create_deletion_error(id: DatabaseId) -> ApiError {
+    ApiError::unavailable(format!("database {id} was deleted during the restore"))
+}
+
 pub(super) struct Restorer {
     pub store: BackupStore,
     pub cluster: Cluster,
     pub job: Job,
     pub backup_id: BackupId,
+    pub keeps_history: bool,
 }
 
 impl Restorer {
@@ -65,7 +71,22 @@ impl Restorer {
             import_key: Some(format!("{source} in backup {}", self.backup_id)),
             ..CreateOptions::default()
         };
-        self.cluster.client.create_database(name.clone(), options).await
+        let target = self.cluster.client.create_database(name.clone(), options).await?;
+        match target.state {
+            DatabaseState::Deleting => Err(create_deletion_error(target.id)),
+            _ => Ok(target),
+        }
+    }
+
+    /// Leaves a database unchanged that a concurrent call has published.
+    pub async fn set_protection(
+        self: Arc<Self>,
+        id: DatabaseId,
+        is_protected: bool,
+    ) -> Result<(), ApiError> {
+        let is_protected = Some(is_protected);
+        let update = DatabaseUpdate { is_protected, if_importing: true, ..Default::default() };
+        self.cluster.client.update_database(id, update).await.map(drop)
     }
 
     pub async fn read_live_manifest(&self, id: DatabaseId) -> Result<StoredManifest, ApiError> {
@@ -75,9 +96,7 @@ impl Restorer {
             ))
         })?;
         if stored.manifest.ownership == Ownership::Deleted {
-            return Err(ApiError::unavailable(format!(
-                "database {id} was deleted during the restore"
-            )));
+            return Err(create_deletion_error(id));
         }
         Ok(stored)
     }

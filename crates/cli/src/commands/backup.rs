@@ -10,8 +10,8 @@ use std::{
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pagestore_backup::{
-    BackupBucketConfig, BackupId, BackupInfo, BackupReport, BackupStore, Cluster, DeletionScope,
-    Job, Progress, RestoreOptions,
+    BackupBucketConfig, BackupId, BackupInfo, BackupReport, BackupStore, Cluster, DeletionReport,
+    DeletionScope, Job, Progress, RestoreOptions,
 };
 use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_types::DatabaseName;
@@ -142,15 +142,13 @@ impl BackupOptions {
                 if confirmation.is_required() {
                     ask_for_confirmation("A deleted backup cannot be recovered.", "delete")?;
                 }
-                self.output.print(&store.delete_backups(&scope).await?, |report| {
-                    let lines: String = report
-                        .deleted_ids
-                        .iter()
-                        .map(|id| format!("Deleted backup {id}.\n"))
-                        .collect();
-                    format!("{lines}Freed {}.", format_bytes(report.freed_bytes))
-                })?;
-                Ok(ExitCode::SUCCESS)
+                let report = store.delete_backups(&scope).await?;
+                self.output.print(&report, format_deletion)?;
+                Ok(if report.damaged_ids.is_empty() {
+                    ExitCode::SUCCESS
+                } else {
+                    ExitCode::FAILURE
+                })
             }
         }
     }
@@ -227,6 +225,17 @@ fn format_summary(action: &str, report: &BackupReport) -> String {
     let [transferred, reused] = [report.transferred_bytes, report.reused_bytes].map(format_bytes);
     let (id, failures) = (&report.backup.id, format_failures(report));
     format!("{action} {databases} (backup {id}): {transferred} read, {reused} reused.{failures}")
+}
+
+fn format_deletion(report: &DeletionReport) -> String {
+    let deletions = report.deleted_ids.iter().map(|id| format!("Deleted backup {id}.\n"));
+    let failures = report.damaged_ids.iter().map(|id| {
+        format!(
+            "\nFAILED {id}: its index is damaged, so its cluster's objects stay until it is deleted"
+        )
+    });
+    let summary = format!("Freed {}.", format_bytes(report.freed_bytes));
+    deletions.chain([summary]).chain(failures).collect()
 }
 
 fn format_failures(report: &BackupReport) -> String {

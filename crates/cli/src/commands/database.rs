@@ -170,8 +170,10 @@ impl DatabaseCommand {
             Self::List { deleted: true, .. } => list_deleted_databases(client, output).await,
             Self::List { all, .. } => {
                 let databases = client.list_all_databases(all).await?;
-                output
-                    .print(&DatabaseList { databases, next_cursor: None }.into(), format_databases)
+                output.print(
+                    &DatabaseList { databases, ..DatabaseList::default() }.into(),
+                    format_databases,
+                )
             }
             Self::Usage => list_usage(client, output).await,
             Self::Show(database) => show_database(client, &database, output).await,

@@ -128,7 +128,8 @@ async fn incremental_backup_restores_a_cluster_with_its_branches() {
         list_layer_keys(&bucket, &Value::Null).await.is_empty().then_some(())
     })
     .await;
-    source.call("DELETE /v1/backups/latest", Value::Null).await;
+    let backup_id = second["id"].as_str().unwrap();
+    source.call(&format!("DELETE /v1/backups/{backup_id}"), Value::Null).await;
     assert_eq!(open_bucket(&source, BACKUP_BUCKET).list("backups/").await.unwrap(), []);
 }
 

@@ -20,7 +20,7 @@ use crate::harness::*;
 
 const COPY_CONTROLLER: &str = "copy-controller";
 
-fn copy_store(store: &MemoryStore) -> MemoryStore {
+pub fn copy_store(store: &MemoryStore) -> MemoryStore {
     let copy = MemoryStore::new();
     for key in store.list_keys("") {
         copy.set_object(&key, store.get_object(&key).unwrap());

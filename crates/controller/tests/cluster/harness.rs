@@ -93,6 +93,7 @@ pub struct Cluster {
     pub bucket: Bucket,
     pub client: Client,
     pub is_rebalance_enabled: bool,
+    pub store_location: &'static str,
     controllers: BTreeMap<&'static str, (Controller, Environment)>,
     routers: BTreeMap<&'static str, Router>,
     servers: BTreeMap<usize, ServerProcess>,
@@ -111,6 +112,7 @@ impl Cluster {
             network,
             store,
             is_rebalance_enabled: false,
+            store_location: "store",
             controllers: BTreeMap::new(),
             routers: BTreeMap::new(),
             servers: BTreeMap::new(),
@@ -140,6 +142,7 @@ impl Cluster {
         let environment = Environment::simulated(&self.network, host);
         let config = ControllerConfig {
             rebalance: self.is_rebalance_enabled,
+            store_location: Some(self.store_location.into()),
             ..ControllerConfig::new(format!("{host}:1"))
         };
         let services = ControllerServices {

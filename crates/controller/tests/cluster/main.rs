@@ -1,5 +1,6 @@
 //! The controller with real servers and clients, on a simulated network and a paused clock.
 
+mod backups;
 mod binding;
 mod branches;
 mod cleanup;

@@ -69,7 +69,7 @@ async fn search_databases(
         databases.truncate(limit);
         cursor = databases.last().map(|info| info.name.clone());
     }
-    Ok(DatabaseList { databases, next_cursor: cursor })
+    Ok(DatabaseList { databases, next_cursor: cursor, ..DatabaseList::default() })
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -2,8 +2,8 @@
 
 use pagestore_types::{
     ApiError, DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName, DatabaseUsage,
-    LimitsUpdate, LogId, Lsn, PageSize, ResourceShortage, Secret, ServerAddress, ServerId,
-    Timestamp, VersionQuery, Zone, deserialize_present, envelope::FormatLevel,
+    LimitsUpdate, LogId, Lsn, PageSize, ProcessId, ResourceShortage, Secret, ServerAddress,
+    ServerId, Timestamp, VersionQuery, Zone, deserialize_present, envelope::FormatLevel,
 };
 use serde::{Deserialize, Serialize};
 
@@ -191,7 +191,7 @@ pub struct DatabaseUpdate {
     pub is_protected: Option<bool>,
     /// Rebalancing does not move a pinned database.
     pub is_pinned: Option<bool>,
-    /// Makes an importing database visible.
+    /// Makes an importing database visible. It implies `if_importing`.
     pub publish: bool,
     /// Identifies a rename. Once it has taken effect, the same `request_id` and `name` select the
     /// renamed database, and do not rename it again.
@@ -199,6 +199,8 @@ pub struct DatabaseUpdate {
     /// Returns the selected database or the refusal, and changes nothing. Controllers before release
     /// 0.3.0 ignore it.
     pub is_dry_run: bool,
+    /// Leaves `is_protected` and `is_pinned` of a published database unchanged.
+    pub if_importing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -227,10 +229,13 @@ pub enum DatabaseState {
     Deleting,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatabaseList {
     pub databases: Vec<DatabaseInfo>,
     pub next_cursor: Option<DatabaseName>,
+    /// Differs between two pages if a rename may have taken a database past the cursor.
+    #[serde(default)]
+    pub rename_checksum: u32,
 }
 
 /// Changes to [`DatabaseDefaults`]. `None` keeps a default, and `Some(None)` clears it.
@@ -311,6 +316,12 @@ pub struct ClusterInfo {
     /// The 10 databases with the most reads and the 10 with the most ingest, ordered by reads.
     #[serde(default)]
     pub busiest_databases: Vec<DatabaseRates>,
+    /// The id of the controller's process marker, which is in the cluster's bucket.
+    #[serde(default)]
+    pub process_id: Option<ProcessId>,
+    /// A checksum of the controller's endpoints and bucket names. A cluster on a copy has another.
+    #[serde(default)]
+    pub location_checksum: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

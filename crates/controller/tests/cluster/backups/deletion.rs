@@ -1,0 +1,99 @@
+//! Which backups and objects a deletion removes.
+
+use std::{collections::BTreeSet, num::NonZero, time::Duration};
+
+use pagestore_backup::{BackupId, DeletionScope};
+use pagestore_types::ErrorCode;
+use tokio::time::sleep;
+
+use super::*;
+use crate::binding::copy_store;
+
+const KEEP_ONE: DeletionScope = DeletionScope::AllButNewest(NonZero::<usize>::MIN);
+
+async fn start_cluster() -> (Cluster, Backups) {
+    let cluster = Cluster::start(1).await;
+    cluster.create_counter("orders", 0).await;
+    (cluster, Backups::new())
+}
+
+impl Backups {
+    async fn add_backup(&self, cluster: &Cluster) -> BackupId {
+        self.create_backup(cluster).await.backup.id
+    }
+
+    async fn list_ids(&self) -> Vec<BackupId> {
+        self.store.list_backups().await.unwrap().into_iter().map(|backup| backup.id).collect()
+    }
+
+    fn count_objects(&self, id: &BackupId) -> usize {
+        self.objects.list_keys(&format!("backups/{id}/")).len()
+    }
+
+    fn damage_index(&self, id: &BackupId) {
+        self.objects.corrupt_object(&self.objects.list_keys(&format!("backups/{id}/index/"))[0], 9);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_deletion_finishes_the_first_and_deletes_no_other_backup() {
+    let (cluster, backups) = start_cluster().await;
+    let (kept_id, id) = (backups.add_backup(&cluster).await, backups.add_backup(&cluster).await);
+    let delete_backup = async |id| backups.store.delete_backups(&DeletionScope::Backup(id)).await;
+    let refusal = Some(ErrorCode::InvalidArgument);
+    assert_eq!(get_error_code(delete_backup(BackupId::select_latest()).await), refusal);
+
+    let filter = RequestFilter::new(RequestKind::Delete, "backups/");
+    let stall = backups.objects.intercept_requests(filter, Interception::Stall);
+    interrupt_at_stall(stall, delete_backup(id.clone())).await;
+    assert_eq!(delete_backup(id.clone()).await.unwrap().deleted_ids, BTreeSet::from([id.clone()]));
+    assert_eq!((backups.list_ids().await, backups.count_objects(&id)), (vec![kept_id], 0));
+    assert_eq!(get_error_code(delete_backup(id).await), refusal);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_on_a_copy_of_the_bucket_has_its_own_backups() {
+    let (mut cluster, backups) = start_cluster().await;
+    let copy = start_other_cluster(copy_store(&cluster.store)).await;
+    let (id, copy_id) = (backups.add_backup(&cluster).await, backups.add_backup(&copy).await);
+    backups.store.delete_backups(&KEEP_ONE).await.unwrap();
+    assert_eq!(backups.list_ids().await, [id, copy_id.clone()]);
+    let error = backups.store.describe_backup(&BackupId::select_latest()).await.unwrap_err();
+    assert!(error.message.contains("ambiguous"), "{error}");
+
+    cluster.restart_controller().await;
+    let newer_id = backups.add_backup(&cluster).await;
+    backups.store.delete_backups(&KEEP_ONE).await.unwrap();
+    assert_eq!(backups.list_ids().await, [copy_id, newer_id]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_index_keeps_only_the_backups_and_objects_of_its_cluster() {
+    let (cluster, backups) = start_cluster().await;
+    let other = start_other_cluster(MemoryStore::new()).await;
+    other.create_counter("orders", 0).await;
+    let mut ids = Vec::new();
+    for source in [&cluster, &cluster, &other, &other] {
+        ids.push(backups.add_backup(source).await);
+    }
+    backups.damage_index(&ids[1]);
+    let report = backups.store.delete_backups(&KEEP_ONE).await.unwrap();
+    assert_eq!(report.deleted_ids, BTreeSet::from([ids[2].clone()]));
+    assert_eq!(Vec::from_iter(ids.iter().map(|id| backups.count_objects(id))), [2, 2, 0, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_write_does_not_set_the_catalog_copy_back() {
+    let (cluster, backups) = start_cluster().await;
+    backups.add_backup(&cluster).await;
+    let filter = RequestFilter::new(RequestKind::Put, "catalog-copy").with_max_match_count(1);
+    let stall = backups.objects.intercept_requests(filter, Interception::StallThenApply);
+    backups.add_backup(&cluster).await;
+    backups.store.delete_backups(&KEEP_ONE).await.unwrap();
+    assert_eq!(stall.get_match_count(), 1);
+    drop(stall);
+    sleep(Duration::from_secs(1)).await;
+    let [catalog, copy] =
+        ["backup-catalog", "backup-catalog-copy"].map(|key| backups.objects.get_object(key));
+    assert_eq!(catalog, copy);
+}

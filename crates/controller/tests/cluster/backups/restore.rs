@@ -1,0 +1,197 @@
+//! Restores that overlap, or are interrupted and repeated.
+
+use std::time::Duration;
+
+use pagestore_backup::{BackupId, RestoreOptions};
+use pagestore_client::{CreateOptions, Database, DatabaseUpdate};
+use pagestore_manifest::{Manifest, RESTORED_GENERATION, read_existing_manifest, replace_manifest};
+use tokio::time::sleep;
+
+use super::*;
+use crate::branches::{add_value, create_branch, read_value};
+
+/// Longer than the controller needs to delete the layers that nothing refers to.
+const CLEANUP_DURATION: Duration = Duration::from_secs(120);
+
+impl Backups {
+    async fn restore_databases(
+        &self,
+        cluster: &Cluster,
+        client_name: &str,
+        options: RestoreOptions,
+    ) -> Result<BackupReport, ApiError> {
+        let (id, cluster) = (BackupId::select_latest(), connect_as(cluster, client_name));
+        self.store.restore_backup(&id, &cluster, &options, &Job::default()).await
+    }
+
+    async fn restore_all(&self, cluster: &Cluster, client_name: &str) -> BackupReport {
+        self.restore_databases(cluster, client_name, RestoreOptions::default()).await.unwrap()
+    }
+}
+
+fn select_database(name: &str) -> RestoreOptions {
+    RestoreOptions { database: Some(parse_name(name)), ..RestoreOptions::default() }
+}
+
+async fn open_database(cluster: &Cluster, name: &str) -> Database {
+    cluster.client.open_database(parse_name(name)).await.unwrap()
+}
+
+async fn list_all_names(cluster: &Cluster) -> Vec<String> {
+    let databases = cluster.client.list_all_databases(true).await.unwrap();
+    databases.iter().map(|info| info.name.to_string()).collect()
+}
+
+/// Backs up `orders` with two commits and its branch `test`. Returns an empty cluster.
+async fn back_up_family() -> (Backups, Cluster) {
+    let (source, backups) = (Cluster::start(1).await, Backups::new());
+    let mut counter = source.create_counter("orders", 0).await;
+    counter.increment().await.unwrap();
+    create_branch(&source, counter.id, "test", None).await;
+    backups.create_backup(&source).await;
+    (backups, start_other_cluster(MemoryStore::new()).await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slower_restore_does_not_replace_the_layer_lists_of_a_published_database() {
+    let (mut source, backups) = (Cluster::new().start_nodes(0).await, Backups::new());
+    source.start_server_with(0, |options| {
+        options.settings.storage.compaction.target_layer_bytes = 1024;
+    });
+    sleep(Duration::from_secs(1)).await;
+    let counter = source.create_counter("orders", 0).await;
+    add_value(&counter.database, 0..40_000, 1, 40_000).await;
+    counter.database.compact().await.unwrap();
+    create_branch(&source, counter.id, "test", None).await;
+    backups.create_backup(&source).await;
+
+    let cluster = start_other_cluster(MemoryStore::new()).await;
+    let read_lists = || {
+        let keys = cluster.store.list_keys("databases/").into_iter();
+        let read_list = |key: String| (cluster.store.get_object(&key), key);
+        Vec::from_iter(keys.filter(|key| key.ends_with(".list")).map(read_list))
+    };
+    let mut published_lists = Vec::new();
+    let stall = stall_slow_command(&cluster, RequestKind::Put, ".list");
+    let restore = backups.restore_databases(&cluster, SLOW_COMMAND, select_database("orders"));
+    let report = run_during_stall(stall, restore, async {
+        assert_eq!(backups.restore_all(&cluster, "fast").await.failures, []);
+        published_lists = read_lists();
+    });
+    assert_eq!(report.await.unwrap().failures, []);
+    let lists = read_lists();
+    assert!(!published_lists.is_empty() && published_lists.iter().all(|list| lists.contains(list)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_keeps_the_shared_layers_that_a_concurrent_one_needs() {
+    let (source, backups) = (Cluster::start(1).await, Backups::new());
+    let mut counter = source.create_counter("template", 0).await;
+    create_branch(&source, counter.id, "orders", None).await;
+    counter.increment().await.unwrap();
+    counter.increment().await.unwrap();
+    create_branch(&source, counter.id, "test", Some(2)).await;
+    source.client.delete_database(counter.id).await.unwrap();
+    backups.create_backup(&source).await;
+
+    // The first restore finds the name `test` taken, and ends while the second installs its manifest.
+    let cluster = start_other_cluster(MemoryStore::new()).await;
+    let holder_id = cluster.create_counter("test", 0).await.id;
+    let filter = RequestFilter::new(RequestKind::Put, ".delta").with_client("first");
+    let upload_stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    let second_restore = async {
+        upload_stall.wait_until_reached().await;
+        cluster.client.purge_database(holder_id).await.unwrap();
+        let find_new_id = async {
+            let mut id = None;
+            wait_until(async || {
+                let databases = cluster.client.list_all_databases(true).await.unwrap();
+                id = databases.iter().find(|info| info.name.as_str() == "test").map(|info| info.id);
+                id.is_some()
+            })
+            .await;
+            id.unwrap()
+        };
+        let delay_manifest = async {
+            let key = format!("{}/manifest", find_new_id.await);
+            let manifest_stall = stall_slow_command(&cluster, RequestKind::Put, &key);
+            manifest_stall.wait_until_reached().await;
+            drop(upload_stall);
+            sleep(Duration::from_secs(3)).await;
+        };
+        futures::join!(backups.restore_all(&cluster, SLOW_COMMAND), delay_manifest).0
+    };
+    let (_, report) = futures::join!(backups.restore_all(&cluster, "first"), second_restore);
+    assert_eq!(report.failures, []);
+    sleep(CLEANUP_DURATION).await;
+    assert_eq!(read_value(&open_database(&cluster, "test").await, 2).await, 2);
+    assert_eq!(list_all_names(&cluster).await, ["orders", "test"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slower_restore_leaves_the_protection_of_a_published_database_unchanged() {
+    // It waits before it would turn the protection off, or before it would turn it on.
+    for (key, is_protected) in [(".delta", true), ("/manifest", false)] {
+        let (backups, cluster) = back_up_family().await;
+        let (kind, options) = match is_protected {
+            true => (RequestKind::Put, select_database("orders")),
+            false => (RequestKind::Get, RestoreOptions::default()),
+        };
+        let stall = stall_slow_command(&cluster, kind, key);
+        let restore = backups.restore_databases(&cluster, SLOW_COMMAND, options);
+        _ = run_during_stall(stall, restore, async {
+            backups.restore_all(&cluster, "fast").await;
+            let update = DatabaseUpdate { is_protected: Some(is_protected), ..Default::default() };
+            cluster.client.update_database(parse_name("orders"), update).await.unwrap();
+        })
+        .await;
+        let info = cluster.client.get_database(parse_name("orders")).await.unwrap();
+        assert_eq!(info.is_protected, is_protected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_purges_the_shared_layers_of_an_interrupted_one_with_other_members() {
+    let (backups, cluster) = back_up_family().await;
+    let stall = stall_slow_command(&cluster, RequestKind::Put, ".delta");
+    let restore = backups.restore_all(&cluster, SLOW_COMMAND);
+    interrupt_at_stall(stall, restore).await;
+    for name in ["orders", "test"] {
+        backups.restore_databases(&cluster, "next", select_database(name)).await.unwrap();
+        assert_eq!(read_value(&open_database(&cluster, name).await, 2).await, 2);
+    }
+    assert_eq!(list_all_names(&cluster).await, ["orders", "test"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_restore_does_not_publish_a_manifest_with_other_commits() {
+    let (backups, cluster) = back_up_family().await;
+    let stall = stall_slow_command(&cluster, RequestKind::Put, ".delta");
+    let restore = backups.restore_databases(&cluster, SLOW_COMMAND, select_database("orders"));
+    interrupt_at_stall(stall, restore).await;
+    // `cluster recover` of release 0.2.0 rebuilt such a manifest from the uploaded layers.
+    let id = cluster.client.list_all_databases(true).await.unwrap()[0].id;
+    let stored = read_existing_manifest(&cluster.bucket, id).await.unwrap();
+    let manifest = Manifest { generation: RESTORED_GENERATION, ..stored.manifest.clone() };
+    replace_manifest(&cluster.bucket, &stored, manifest).await.unwrap();
+
+    let report = backups.restore_databases(&cluster, "next", select_database("orders")).await;
+    assert!(report.unwrap().failures[0].message.contains("ends at LSN 0"));
+    assert_eq!(cluster.client.list_all_databases(false).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_with_history_does_not_accept_the_result_of_one_without() {
+    let (source, backups) = (Cluster::start(1).await, Backups::new());
+    let options = CreateOptions { retention_s: Some(60), ..CreateOptions::default() };
+    source.client.create_database(parse_name("limited"), options).await.unwrap();
+    source.create_counter("unlimited", 0).await;
+    backups.create_backup(&source).await;
+
+    let cluster = start_other_cluster(MemoryStore::new()).await;
+    assert_eq!(backups.restore_all(&cluster, "first").await.failures, []);
+    let options = RestoreOptions { keeps_history: true, ..RestoreOptions::default() };
+    let report = backups.restore_databases(&cluster, "second", options).await.unwrap();
+    assert_eq!(list_names(&report), ["unlimited"]);
+    assert!(report.failures[0].message.contains("already_exists"), "{report:?}");
+}
