@@ -87,10 +87,9 @@ impl Leader {
         let id = DatabaseId(self.environment.generate_u128());
         transaction.push(Change::PutDatabase(Arc::new(DatabaseRecord {
             operation: Some(Operation::Create {
-                retention_s: options.retention_s.or(transaction
-                    .defaults
-                    .retention_s
-                    .filter(|_| !options.is_retention_unlimited)),
+                retention_s: options.retention_s.or(transaction.defaults.retention_s.filter(
+                    |_| !options.is_retention_unlimited && !options.ignores_default_retention,
+                )),
             }),
             is_protected: options.is_protected,
             is_importing: options.import_key.is_some(),

@@ -9,7 +9,7 @@ use pagestore_protocol::control::{DatabaseSelector, ServerRequest};
 use pagestore_types::{ApiError, DatabaseId, DatabaseName};
 
 use crate::{
-    catalog::{CatalogState, DatabaseRecord, NamingRequest},
+    catalog::{CatalogState, Change, DatabaseRecord, NamingRequest},
     leader::Leader,
 };
 
@@ -49,7 +49,7 @@ impl Leader {
                 (record.name, record.counters.name_version) = (new_name.clone(), name_version);
             });
             if let Some(request) = request {
-                transaction.record_naming_request(request, id);
+                transaction.push_level_3_change(Change::PutNamingRequest(request, id));
             }
             Ok(id)
         });

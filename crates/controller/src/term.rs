@@ -50,6 +50,8 @@ impl Term {
         while stored.manifest.deletion.is_some() {
             let mut tombstone = stored.manifest.clone();
             tombstone.mark_deleted();
+            // The store may have gone back to the tombstone from before the undelete.
+            tombstone.branch_ids.extend(self.catalog.get_state().undeleted_ids.get(&id));
             let (CasOutcome::Written(next) | CasOutcome::Conflict(next)) =
                 replace_manifest(&self.bucket, &stored, tombstone).await?;
             stored = next;

@@ -225,6 +225,8 @@ pub(crate) enum Change {
     SetDefaults(DatabaseDefaults),
     /// Since format level 3. The request has bound its name to this database.
     PutNamingRequest(NamingRequest, DatabaseId),
+    /// Since format level 3. The first database, whose purge is pending, has been undeleted as the second.
+    PutUndeletedId(DatabaseId, DatabaseId),
 }
 
 impl Serialize for Change {

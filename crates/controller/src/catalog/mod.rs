@@ -98,9 +98,8 @@ impl Transaction {
         self.changes.push(change);
     }
 
-    /// Records that `request` has taken effect. Below format level 3, only this term remembers it.
-    pub fn record_naming_request(&mut self, request: NamingRequest, id: DatabaseId) {
-        let change = Change::PutNamingRequest(request, id);
+    /// Pushes a change of format level 3. Below that level it is not stored, and lasts for this term.
+    pub fn push_level_3_change(&mut self, change: Change) {
         match self.required_level >= FormatLevel::V3 {
             true => self.push(change),
             false => self.state.apply(change),

@@ -37,6 +37,8 @@ pub(crate) struct CatalogState {
     pub defaults: DatabaseDefaults,
     /// Purged databases whose objects may still exist.
     pub pending_purges: OrdSet<DatabaseId>,
+    /// The new ids of those that have been undeleted. Below format level 3 they last for one term.
+    pub undeleted_ids: OrdMap<DatabaseId, DatabaseId>,
     pub retired_logs: OrdSet<LogId>,
     /// The most recently trimmed logs, oldest first.
     pub trimmed_logs: Vector<LogId>,
@@ -90,7 +92,11 @@ impl CatalogState {
                 self.naming_requests.insert_request(request, id)
             }
             Change::SetDefaults(defaults) => self.defaults = defaults,
-            Change::FinishPurge(id) => _ = self.pending_purges.remove(&id),
+            Change::PutUndeletedId(id, new_id) => _ = self.undeleted_ids.insert(id, new_id),
+            Change::FinishPurge(id) => {
+                self.pending_purges.remove(&id);
+                self.undeleted_ids.remove(&id);
+            }
             Change::PutServer(record) => _ = self.servers.insert(record.id.clone(), record),
             Change::RemoveServer(id) => {
                 self.servers.remove(&id);
@@ -152,8 +158,12 @@ impl CatalogState {
         let put_log = |state| move |&id| Change::PutEndedLog(id, state);
         let required_level = Some(self.required_level).filter(|level| *level > FormatLevel::V1);
         let defaults = Some(self.defaults).filter(|defaults| *defaults != Default::default());
-        let requests =
-            self.naming_requests.iter_requests().filter(|_| self.required_level >= FormatLevel::V3);
+        let requests = self.naming_requests.iter_requests();
+        let level_3_changes = (requests.map(|(request, id)| Change::PutNamingRequest(request, id)))
+            .chain(
+                self.undeleted_ids.iter().map(|(&id, &new_id)| Change::PutUndeletedId(id, new_id)),
+            )
+            .filter(|_| self.required_level >= FormatLevel::V3);
         std::iter::once(Change::SetRebalancePaused(self.is_rebalance_paused))
             .chain(required_level.map(Change::RequireFormatLevel))
             .chain(self.servers.values().cloned().map(Change::PutServer))
@@ -162,7 +172,7 @@ impl CatalogState {
             .chain(self.trimmed_logs.iter().map(put_log(EndedLogState::Trimmed)))
             .chain(self.pending_purges.iter().copied().map(Change::RemoveDatabase))
             .chain(defaults.map(Change::SetDefaults))
-            .chain(requests.map(|(request, id)| Change::PutNamingRequest(request, id)))
+            .chain(level_3_changes)
             .chain(self.deleted.iter_records_after(None).cloned().map(Change::PutDeletedDatabase))
             .chain(self.databases.values().cloned().map(Change::PutDatabase))
     }

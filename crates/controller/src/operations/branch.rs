@@ -101,9 +101,12 @@ impl Attempt {
         self.transact_if_pending(|transaction| {
             transaction.edit_database(id, |record| record.operation = None);
             if let Some(request) = request {
-                transaction.record_naming_request(request, id);
+                transaction.push_level_3_change(Change::PutNamingRequest(request, id));
             }
-            replaced_id.inspect(|&id| transaction.push(Change::RemoveDatabase(id)));
+            if let Some(replaced_id) = replaced_id {
+                transaction.push(Change::RemoveDatabase(replaced_id));
+                transaction.push_level_3_change(Change::PutUndeletedId(replaced_id, id));
+            }
         })
         .await
     }

@@ -20,12 +20,19 @@ impl Attempt {
     pub(super) async fn delete_recoverably(&self, grace_period_s: u64) -> Result<(), ApiError> {
         let (term, id) = (&self.term, self.record.id);
         term.reach_failpoint("delete.before_tombstone", id).await?;
+        let mut is_verified = false;
         let Manifest { page_size, deletion, .. } = loop {
             let stored = read_existing_manifest(&term.bucket, id).await?;
             match &stored.manifest.ownership {
                 Ownership::Deleted => break stored.manifest,
                 Ownership::Owned { server, log_id } => {
-                    self.release_database(server, *log_id).await?
+                    self.release_database(Some((server, *log_id))).await?;
+                    is_verified = true;
+                }
+                // Only an attach notices that the store has gone back to an earlier manifest.
+                Ownership::Released { .. } if !is_verified => {
+                    self.release_database(None).await?;
+                    is_verified = true;
                 }
                 Ownership::Released { .. } => {
                     let deletion = Some(self.describe_deletion(grace_period_s));
@@ -60,14 +67,22 @@ impl Attempt {
         RecoverableDeletion { name, deletion_time: now.earliest.max(min_time), purge_time }
     }
 
-    /// Has `owner` flush the database. If its process has ended, another server replays its log first.
-    async fn release_database(&self, owner: &ServerAddress, log_id: LogId) -> Result<(), ApiError> {
+    /// Has `owner` flush the database. Without one, or if its process has ended, another server attaches
+    /// the database first.
+    async fn release_database(
+        &self,
+        owner: Option<(&ServerAddress, LogId)>,
+    ) -> Result<(), ApiError> {
         let (Self { term, fleet, .. }, id) = (self, self.record.id);
-        let process = term.catalog.get_state().get_live_process(&owner.id, log_id).cloned();
+        let process = owner.and_then(|(owner, log_id)| {
+            term.catalog.get_state().get_live_process(&owner.id, log_id).cloned()
+        });
         let server = match process {
             Some(server) => server,
             None => {
-                term.ensure_log_sealed(log_id).await?;
+                if let Some((_, log_id)) = owner {
+                    term.ensure_log_sealed(log_id).await?;
+                }
                 let server = self.select_replaying_server()?;
                 fleet.call_server::<()>(&server, id, ServerRequest::Attach).await?;
                 server

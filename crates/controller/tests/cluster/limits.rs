@@ -175,3 +175,21 @@ async fn usage_listing_is_paged_and_attaches_nothing() {
         assert_eq!(cluster.get_manifest(manifest.database_id).await, manifest);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_null_retention_of_release_0_1_0_overrides_the_default() {
+    let cluster = Cluster::start(1).await;
+    let call = async |method, uri, body| cluster.call_http_api(CONTROLLER, method, uri, body).await;
+    call("PATCH", "/v1/cluster/defaults", r#"{"retention_s": 60}"#).await;
+    call("PUT", "/v1/databases/existing", "").await;
+    for (name, options, expected_retention_s) in [
+        ("first", r#"{"retention_s": null}"#, None),
+        ("existing", r#"{"retention_s": null}"#, Some(60)),
+        ("second", r#"{"retention_s": null, "is_retention_unlimited": false}"#, Some(60)),
+        ("third", "{}", Some(60)),
+    ] {
+        let options = serde_json::from_str(options).unwrap();
+        let id = cluster.client.create_database(parse_name(name), options).await.unwrap().id;
+        assert_eq!(cluster.get_manifest(id).await.retention_s, expected_retention_s, "{name}");
+    }
+}

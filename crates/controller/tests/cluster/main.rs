@@ -16,6 +16,7 @@ mod gray_failures;
 mod harness;
 mod http_input;
 mod limits;
+mod outdated_manifests;
 mod overlap;
 mod purges;
 mod rebalance;

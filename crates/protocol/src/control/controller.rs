@@ -5,7 +5,8 @@ use pagestore_types::{
     LimitsUpdate, LogId, Lsn, PageSize, ProcessId, ResourceShortage, Secret, ServerAddress,
     ServerId, Timestamp, VersionQuery, Zone, deserialize_present, envelope::FormatLevel,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde_json::Value;
 
 use super::{DeletionMode, LogServerRequest, ReplicationInfo};
 use crate::{Access, DatabaseGrant, Permission};
@@ -138,7 +139,7 @@ pub struct IssuedToken {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, remote = "Self")]
 pub struct CreateOptions {
     pub page_size: Option<PageSize>,
     /// `None` selects the cluster default, unless `is_retention_unlimited` is set.
@@ -149,6 +150,32 @@ pub struct CreateOptions {
     /// Hides the database from lookups by name and from lists until it is published. The key
     /// identifies the source: a create with the same key returns the same database.
     pub import_key: Option<String>,
+    /// Encoded as a null `retention_s` without `is_retention_unlimited`. Release 0.1.0 sends that
+    /// both for an unlimited and for an unspecified retention, so a new database keeps all history, and
+    /// an existing one is not compared.
+    #[serde(skip)]
+    pub ignores_default_retention: bool,
+}
+
+impl Serialize for CreateOptions {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut fields =
+            Self::serialize(self, serde_json::value::Serializer).map_err(ser::Error::custom)?;
+        if let Some(fields) = fields.as_object_mut().filter(|_| self.ignores_default_retention) {
+            fields.remove("is_retention_unlimited");
+        }
+        fields.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for CreateOptions {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let fields = Value::deserialize(deserializer)?;
+        let ignores_default_retention = fields.get("retention_s") == Some(&Value::Null)
+            && fields.get("is_retention_unlimited").is_none();
+        let options = Self::deserialize(fields).map_err(de::Error::custom)?;
+        Ok(Self { ignores_default_retention, ..options })
+    }
 }
 
 /// Selects a database by name, by id, or by a name that must still be bound to the id.
