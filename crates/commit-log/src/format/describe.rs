@@ -8,7 +8,7 @@ use pagestore_types::{
 use serde::Serialize;
 
 use super::{
-    ContainerKind, LogHeader,
+    ContainerKind, LogHeader, Watermark,
     container::{CONTAINER_MAGIC, ContainerIndex, IndexEntry, StoredLocation, take_inline_content},
     fragment::{FragmentHeader, decode_fragments},
 };
@@ -22,6 +22,7 @@ pub struct ObjectDescription(Description);
 #[serde(tag = "type", rename_all = "snake_case")]
 enum Description {
     LogHeader(LogHeader),
+    Watermark(Watermark),
     LogContainer { log_id: LogId, kind: ContainerKind, runs: Vec<RunDescription> },
 }
 
@@ -35,13 +36,16 @@ struct RunDescription {
 
 /// Returns whether `content` starts with the magic of a log object.
 pub fn is_log_object(content: &[u8]) -> bool {
-    content.starts_with(&LogHeader::MAGIC) || content.starts_with(&CONTAINER_MAGIC)
+    [LogHeader::MAGIC, Watermark::MAGIC, CONTAINER_MAGIC].iter().any(|it| content.starts_with(it))
 }
 
-/// Decodes a header, segment, seal, pack or checkpoint, and verifies all its checksums.
+/// Decodes a header, watermark, segment, seal, pack or checkpoint, and verifies all its checksums.
 pub fn describe_object(content: &Bytes) -> Result<ObjectDescription, FormatError> {
     if content.starts_with(&LogHeader::MAGIC) {
         return Ok(ObjectDescription(Description::LogHeader(LogHeader::decode(content)?)));
+    }
+    if content.starts_with(&Watermark::MAGIC) {
+        return Ok(ObjectDescription(Description::Watermark(Watermark::decode(content)?)));
     }
     let (ContainerIndex { log_id, kind, entries }, mut data) = ContainerIndex::split(content)?;
     let describe_run = |entry: IndexEntry| {

@@ -17,6 +17,8 @@ pub(crate) enum ObjectName {
     Pack(u64),
     /// By the version of the header that lists it.
     Checkpoint(u64),
+    /// Proves that every segment below this position has been durable.
+    Watermark(u64),
 }
 
 impl ObjectName {
@@ -26,6 +28,7 @@ impl ObjectName {
             Self::Segment(position) => (position, "segment"),
             Self::Pack(sequence) => (sequence, "pack"),
             Self::Checkpoint(version) => (version, "checkpoint"),
+            Self::Watermark(position) => (position, "watermark"),
         };
         format!("{LOG_PREFIX}{log_id}/{number:012}.{extension}")
     }
@@ -40,6 +43,7 @@ impl ObjectName {
             "segment" => Some(Self::Segment(number)),
             "pack" => Some(Self::Pack(number)),
             "checkpoint" => Some(Self::Checkpoint(number)),
+            "watermark" => Some(Self::Watermark(number)),
             _ => None,
         }
     }
@@ -51,7 +55,7 @@ mod tests {
 
     #[test]
     fn names_round_trip() {
-        for name in [Header, Segment(0), Pack(7), Checkpoint(u64::MAX)] {
+        for name in [Header, Segment(0), Pack(7), Checkpoint(u64::MAX), Watermark(3)] {
             assert_eq!(ObjectName::parse(&name.get_key(LogId(1))), Some(name));
         }
         assert_eq!(Segment(5).get_key(LogId(1)), "logs/0000000000000001/000000000005.segment");

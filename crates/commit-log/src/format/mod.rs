@@ -9,6 +9,7 @@ mod keys;
 mod run;
 #[cfg(test)]
 mod tests;
+mod watermark;
 
 pub(crate) use container::{Container, ContainerBuilder, ContainerKind, EncodedContainer};
 pub(crate) use decoder::EntryDecoder;
@@ -18,3 +19,4 @@ pub(crate) use header::{HeaderCas, StoredHeader};
 pub use header::{LogHeader, LogState};
 pub(crate) use keys::{ObjectName, get_log_prefix};
 pub(crate) use run::{ObjectRange, Run, RunBounds, StreamId};
+pub(crate) use watermark::Watermark;

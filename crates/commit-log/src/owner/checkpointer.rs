@@ -241,6 +241,7 @@ async fn delete_trimmed_objects(
         ObjectName::Segment(position) => position < header.trim_position,
         ObjectName::Pack(sequence) => !retained_packs.contains(sequence),
         ObjectName::Checkpoint(version) => version < header.version,
+        ObjectName::Watermark(position) => position <= header.trim_position,
     };
     Ok(delete_garbage(&bucket, header.log_id, is_garbage).await?)
 }

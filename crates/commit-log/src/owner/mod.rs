@@ -20,6 +20,7 @@ mod senders;
 mod shared;
 mod store_check;
 mod ticket;
+mod watermark;
 mod writer;
 
 use std::{
@@ -40,7 +41,7 @@ use tokio::{
 
 use self::{
     checkpointer::run_checkpointer, confirmer::Confirmer, merger::run_merger,
-    replication::run_placement, shared::SharedState, writer::Writer,
+    replication::run_placement, shared::SharedState, watermark::write_watermarks, writer::Writer,
 };
 pub use self::{
     ledger::LogStatistics,
@@ -118,6 +119,7 @@ impl CommitLog {
         tasks.spawn(supervise_task(&shared, run_checkpointer(shared.clone(), header, commands)));
         tasks.spawn(supervise_task(&shared, run_merger(shared.clone())));
         tasks.spawn(supervise_task(&shared, confirmer_task));
+        tasks.spawn(supervise_task(&shared, write_watermarks(shared.clone())));
         Ok(Self(Arc::new(LogHandle { shared, confirmer, recovery, tasks: Mutex::new(tasks) })))
     }
 

@@ -16,6 +16,8 @@ pub(super) struct LogListing {
     /// The size of each segment or seal, by position.
     pub segment_sizes: BTreeMap<u64, u64>,
     pub checkpoints: BTreeSet<u64>,
+    /// Every segment below this position has been durable.
+    pub watermark: u64,
 }
 
 impl LogListing {
@@ -27,6 +29,9 @@ impl LogListing {
                     listing.segment_sizes.insert(position, object.byte_count);
                 }
                 Some(ObjectName::Checkpoint(number)) => _ = listing.checkpoints.insert(number),
+                Some(ObjectName::Watermark(position)) => {
+                    listing.watermark = listing.watermark.max(position);
+                }
                 _ => {}
             }
         }

@@ -200,16 +200,16 @@ async fn skip_stored_segments(
         position += 1;
     }
 
-    // A hole is normally a write that was in flight. If a later segment proves that the position
-    // was stored, the object has been lost. Sealing there would silently discard acknowledged
-    // commits and would not fence the owner, so it stays in the log for readers to report.
+    // A hole is normally a write that was in flight. If a later segment or a watermark proves that
+    // the position was stored, the object has been lost. Sealing there would silently discard
+    // acknowledged commits and would not fence the owner, so it stays for readers to report.
     let later_positions: Vec<u64> = sizes.range(position..).map(|(&later, _)| later).collect();
     let proven_ends: Vec<u64> = stream::iter(later_positions)
         .map(|later| read_proven_end(bucket, log_id, later))
         .buffer_unordered(MAX_CONCURRENT_READS)
         .try_collect()
         .await?;
-    Ok(proven_ends.into_iter().fold(position, u64::max))
+    Ok(proven_ends.into_iter().fold(position.max(listing.watermark), u64::max))
 }
 
 /// Returns the lowest end of the log that the object at `position` allows.

@@ -160,13 +160,14 @@ async fn every_object_can_be_described() {
         serde_json::to_value(describe_object(&content).unwrap()).unwrap()
     };
     let descriptions: Vec<_> = fixture.list_keys("").iter().map(describe).collect();
-    let [pack, checkpoint, segment, seal, header] = descriptions.as_slice() else {
+    let [pack, checkpoint, segment, seal, watermark, header] = descriptions.as_slice() else {
         panic!("unexpected objects: {descriptions:?}");
     };
     assert_eq!(pack["runs"][0]["fragments"][0]["batch"]["commit"]["lsn"], 1);
     assert_eq!(checkpoint["runs"][0]["location"]["pack"]["sequence"], 0);
     assert_eq!(segment["runs"][0]["fragments"][0]["writer_epoch"]["epoch"], 1);
     assert_eq!(seal["kind"]["seal"]["position"], 2);
+    assert_eq!(watermark["position"], 2);
     assert_eq!(header["state"]["sealed"]["end"], 2);
 }
 
@@ -211,4 +212,35 @@ async fn merge_reports_a_missing_pack_only_while_the_log_is_open() {
     assert!(remove_packs_during_merge(false, true).await.contains("corrupt"));
     assert_eq!(remove_packs_during_merge(true, true).await, "");
     assert_eq!(remove_packs_during_merge(true, false).await, "");
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_last_segments_are_reported() {
+    for first_lost_position in [0, 2] {
+        let fixture = Fixture::new().await;
+        let failure = fixture.intercept_owner_puts(".watermark", Interception::Fail);
+        fixture.write_commits(FIRST, 1..=3).await;
+        sleep(Duration::from_secs(1)).await;
+        drop(failure);
+        sleep(Duration::from_millis(300)).await;
+        let keys: Vec<_> = (first_lost_position..3).map(|it| fixture.get_segment_key(it)).collect();
+        keys.iter().for_each(|key| fixture.store.remove_object(key));
+        let result = fixture.recover(FIRST, 0).await;
+        assert!(matches!(&result, Err(LogError::Corrupt { key, .. }) if keys.contains(key)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn watermarks_delay_no_commit_and_are_trimmed() {
+    let fixture = Fixture::new().await;
+    let stall = fixture.intercept_owner_puts(".watermark", Interception::Stall);
+    sleep(Duration::from_secs(1)).await;
+    let write_commits = fixture.write_commits(FIRST, 1..=10);
+    tokio::time::timeout(Duration::from_secs(1), write_commits).await.unwrap();
+    drop(stall);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(fixture.list_keys(".watermark").len(), 2);
+    advance_until_idle().await;
+    assert_eq!(fixture.list_keys(".watermark"), [""; 0]);
+    assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=10));
 }
