@@ -14,7 +14,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// For all logs, in order to forget the sealed ones.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(600);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_CONCURRENT_READS: usize = 32;
+pub(crate) const MAX_CONCURRENT_READS: usize = 32;
 
 pub(crate) async fn refresh_header(node: &Node, log_id: LogId) -> Result<(), ApiError> {
     let header = timeout(READ_TIMEOUT, node.headers.get_header(log_id))

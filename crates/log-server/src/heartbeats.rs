@@ -109,6 +109,7 @@ impl Heartbeats {
             member: node.member.clone(),
             zone: node.settings.zone.clone(),
             is_draining: node.is_draining.load(Relaxed),
+            may_be_member: node.may_be_member.load(Relaxed),
             is_stopping: self.is_stopping.load(Relaxed),
             failure: node.get_failure(),
             load: node.measure_load(),

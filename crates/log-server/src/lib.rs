@@ -14,6 +14,7 @@
 
 mod connection;
 mod disk;
+mod drain;
 mod error;
 mod file_table;
 mod format;

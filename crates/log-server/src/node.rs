@@ -64,6 +64,8 @@ pub(crate) struct Node {
     pub replicas: Mutex<Replicas>,
     pub metrics: Metrics,
     pub is_draining: AtomicBool,
+    /// False only during a drain, while no header of an unsealed log names this log server.
+    pub may_be_member: AtomicBool,
     /// A version that both state files have reached.
     pub state_version: AtomicU64,
     /// Signaled when a record is queued or a spare file may have appeared.

@@ -3,7 +3,6 @@
 
 use std::io;
 
-use pagestore_log_protocol::LogServerRecord;
 use pagestore_types::{
     ClusterId, DiskId, Incarnation, ServerId,
     envelope::{FormatError, StoredFormat},
@@ -23,16 +22,14 @@ use crate::{
 /// back finds this disk reported as lost.
 const MAX_INCARNATION_COUNT: usize = 256;
 
-/// Returns the newest intact state. Without one, the directory gets `new_disk_id`. `records` are what
-/// earlier processes have reported to other nodes.
+/// Returns the newest intact state. Without one, the directory gets `new_disk_id`.
 pub(crate) async fn recover_state(
     disk: &dyn JournalDisk,
-    records: impl Iterator<Item = LogServerRecord>,
     cluster_id: ClusterId,
     server_id: &ServerId,
     new_disk_id: DiskId,
 ) -> Result<DiskState, LogServerError> {
-    let mut state = read_newest_state(disk).await?.unwrap_or_else(|| DiskState {
+    let state = read_newest_state(disk).await?.unwrap_or_else(|| DiskState {
         version: 0,
         cluster_id,
         server_id: server_id.clone(),
@@ -46,16 +43,18 @@ pub(crate) async fn recover_state(
         let DiskState { server_id: id, cluster_id, .. } = state;
         return Err(LogServerError::ForeignDirectory { id, cluster_id });
     }
-    let records = records.filter(|record| record.member.disk_id == state.disk_id);
-    if let Some(state_version) = records.map(|record| record.state_version).max()
-        && state_version > state.version
-    {
-        tracing::warn!(state.version, expected = state_version, "data_dir is an old copy");
+    Ok(state)
+}
+
+/// Forgets all incarnations if `known_version`, which earlier processes have reported to other nodes,
+/// shows that `state` is an old copy.
+pub(crate) fn invalidate_old_copy(state: &mut DiskState, known_version: u64) {
+    if known_version > state.version {
+        tracing::warn!(state.version, expected = known_version, "data_dir is an old copy");
         state.incarnations.clear();
         // Versions must not repeat, and the parity still selects the older file.
-        state.version += (state_version + 1 - state.version).next_multiple_of(2);
+        state.version += (known_version + 1 - state.version).next_multiple_of(2);
     }
-    Ok(state)
 }
 
 async fn read_newest_state(disk: &dyn JournalDisk) -> Result<Option<DiskState>, LogServerError> {

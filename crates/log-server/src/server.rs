@@ -15,6 +15,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use crate::{
     JournalDisk, LogServerError, LogServerSettings,
     connection::serve_connection,
+    drain::watch_drain,
     format::DiskState,
     headers::poll_headers,
     heartbeats::{Heartbeats, fetch_last_report},
@@ -22,12 +23,13 @@ use crate::{
     maintenance::FileManager,
     metrics::Metrics,
     node::Node,
-    publication::{publish_record, publish_records, read_record},
-    recovery::{recover_replicas, recover_state},
+    publication::{find_known_version, publish_record, publish_records, read_record},
+    recovery::{invalidate_old_copy, recover_replicas, recover_state},
 };
 
 /// A log needs two connections, and a sealer one.
 const MAX_CONNECTIONS: usize = 1024;
+const FIRST_PUBLISH_TIMEOUT: Duration = Duration::from_secs(1);
 const FINAL_STATE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct LogServerServices {
@@ -76,6 +78,8 @@ impl LogServer {
         );
         let (node, state) = recover_node(settings, address, incarnation, &link, &services).await?;
         let file_manager = FileManager::start(node.clone(), state).await;
+        // A sealer needs the address. After a failure, `publish_records` repeats the write.
+        let _ = timeout(FIRST_PUBLISH_TIMEOUT, publish_record(&node)).await;
 
         let LogServerServices { environment, authenticator, journal_runtime, .. } = services;
         let heartbeats = Arc::new(Heartbeats::new(node.clone(), link, marker));
@@ -95,6 +99,7 @@ impl LogServer {
         let mut tasks = JoinSet::new();
         tasks.spawn_on(run_journal(node.clone()), &journal_runtime);
         tasks.spawn(poll_headers(node.clone()));
+        tasks.spawn(watch_drain(node.clone()));
         tasks.spawn(publish_records(node.clone()));
         if !node.settings.controller_addresses.is_empty() {
             tasks.spawn(heartbeats.clone().send_heartbeats());
@@ -153,7 +158,9 @@ async fn recover_node(
     let (published, reported) =
         tokio::join!(biased; read_record(bucket, &id), fetch_last_report(link, &id));
     let records = published.into_iter().chain(reported);
-    let mut state = recover_state(&**disk, records, cluster_id, &id, new_disk_id).await?;
+    let mut state = recover_state(&**disk, cluster_id, &id, new_disk_id).await?;
+    let known_version = find_known_version(bucket, &id, state.disk_id, records).await;
+    invalidate_old_copy(&mut state, known_version);
     let replicas = recover_replicas(&**disk, &mut state, incarnation).await?;
     let node = Node {
         settings,
@@ -166,6 +173,7 @@ async fn recover_node(
         replicas: Mutex::new(replicas),
         metrics: Metrics::new(),
         is_draining: state.is_draining.into(),
+        may_be_member: true.into(),
         state_version: state.version.saturating_sub(1).into(),
         journal_wakeup: Notify::new(),
         file_manager_wakeup: Notify::new(),

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use pagestore_bucket::Bucket;
+use pagestore_bucket::{Bucket, WriteOutcome};
 use pagestore_node::SERVER_LOCATION_PREFIX;
 use pagestore_types::ApiError;
 use tokio::{sync::watch, time::sleep};
@@ -53,18 +53,18 @@ impl LocationCheck {
     /// Compares the record with the configuration, and updates it once a controller has accepted that.
     pub async fn update_record(&self) {
         let Self { bucket, key, location: Some(location), .. } = self else { return };
-        let record = loop {
+        let mut record = loop {
             match bucket.get(key).await {
-                Ok(object) => break object.map(|object| object.content),
+                Ok(object) => break object,
                 Err(_) => sleep(RETRY_INTERVAL).await,
             }
         };
-        if record.as_deref() == Some(location.as_bytes()) {
+        if record.as_ref().is_some_and(|record| record.content == *location) {
             self.outcome.send_replace(Some(Ok(())));
             return;
         }
-        if let Some(record) = record {
-            let previous = String::from_utf8_lossy(&record);
+        if let Some(record) = &record {
+            let previous = String::from_utf8_lossy(&record.content);
             tracing::warn!(%previous, location, "the store's location has changed, so serving waits for a controller");
         }
         let refusal = ApiError::unavailable(
@@ -73,9 +73,50 @@ impl LocationCheck {
         );
         self.outcome.send_modify(|outcome| _ = outcome.get_or_insert(Err(refusal)));
         self.accepted.cancelled().await;
-        while let Err(error) = bucket.put(key, location.clone().into_bytes()).await {
-            tracing::warn!(%error, "cannot record the location of the store");
-            sleep(RETRY_INTERVAL).await;
+        loop {
+            // The condition keeps a delayed write from replacing the record of a later process.
+            let content = location.clone().into_bytes();
+            let outcome = match &record {
+                Some(record) => bucket.replace(key, &record.version, content).await,
+                None => bucket.create(key, content).await,
+            };
+            match outcome {
+                Ok(WriteOutcome::Written(_)) => return,
+                Ok(WriteOutcome::Conflict(current)) => record = current,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot record the location of the store");
+                    sleep(RETRY_INTERVAL).await;
+                }
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_bucket::{Interception, MemoryStore, RequestFilter, RequestKind};
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn delayed_write_does_not_replace_the_record_of_a_later_process() {
+        let store = MemoryStore::new();
+        let filter = RequestFilter::new(RequestKind::Put, "key").with_max_match_count(1);
+        let stall = store.intercept_requests(filter, Interception::StallThenApply);
+        for location in ["former", "current"] {
+            let check = LocationCheck {
+                bucket: store.connect(),
+                key: "key".into(),
+                location: Some(location.into()),
+                accepted: CancellationToken::new(),
+                outcome: watch::Sender::new(None),
+            };
+            check.record_acceptance();
+            _ = timeout(RETRY_INTERVAL, check.update_record()).await;
+        }
+        drop(stall);
+        sleep(RETRY_INTERVAL).await;
+        assert_eq!(store.get_object("key").unwrap(), "current");
     }
 }

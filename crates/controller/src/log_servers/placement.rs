@@ -2,7 +2,8 @@
 //!
 //! Two members never share a zone, even if that leaves a faulty member in the ensemble: they would
 //! form a quorum, and the loss of their zone would lose acknowledged commits. A log server without
-//! a zone is a failure domain of its own.
+//! a zone is a failure domain of its own. A member that has sent this controller no heartbeat may be
+//! in any zone, so no log server is added beside it.
 
 use pagestore_types::{ENSEMBLE_SIZE, EnsembleMembers, LogMember, QUORUM_SIZE, Zone};
 
@@ -17,6 +18,8 @@ pub(super) enum MemberCondition {
 
 pub(super) struct CurrentMember<'a> {
     pub member: &'a LogMember,
+    /// If it is false, `zone` is unknown.
+    pub is_registered: bool,
     pub zone: Option<&'a Zone>,
     pub condition: MemberCondition,
 }
@@ -61,7 +64,22 @@ impl<'a> Selection<'a> {
 
 /// Returns the members that the log should have, or `None` for object storage.
 pub(super) fn choose_members(
-    current: Vec<CurrentMember<'_>>,
+    mut current: Vec<CurrentMember<'_>>,
+    candidates: Vec<Candidate<'_>>,
+) -> Option<EnsembleMembers> {
+    if current.iter().all(|current| current.is_registered) {
+        return select_members(&current, candidates);
+    }
+    let unchanged = select_members(&current, Vec::new());
+    if unchanged.is_some() && current.iter().all(|it| it.condition == MemberCondition::Healthy) {
+        return unchanged;
+    }
+    current.retain(|current| current.is_registered);
+    select_members(&current, candidates).or(unchanged)
+}
+
+fn select_members(
+    current: &[CurrentMember<'_>],
     mut candidates: Vec<Candidate<'_>>,
 ) -> Option<EnsembleMembers> {
     let list_members =

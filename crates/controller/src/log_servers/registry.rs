@@ -113,12 +113,13 @@ impl Registry {
         }
         let current = request.current.iter().flatten().map(|member| CurrentMember {
             member,
+            is_registered: self.servers.contains_key(&member.id),
             zone: self.servers.get(&member.id).and_then(|server| server.heartbeat.zone.as_ref()),
             condition: self.assess_member(member, &request),
         });
         // The zone of a member that has not reported yet is unknown.
         let awaits_heartbeat = now - self.start_time < STARTUP_PERIOD
-            && current.clone().any(|current| !self.servers.contains_key(&current.member.id));
+            && current.clone().any(|current| !current.is_registered);
         let advised = match awaits_heartbeat {
             true => request.current.clone(),
             false => choose_members(current.collect(), self.list_candidates(&request)),
@@ -196,7 +197,9 @@ impl Registry {
         } else if is_stopping {
             LogServerState::Stopping
         } else if server.is_draining {
+            // The assignments omit the logs of owners that have failed or cannot ask.
             let is_drained = is_draining
+                && !server.heartbeat.may_be_member
                 && load.stored_log_count == 0
                 && self.start_time.elapsed() >= STARTUP_PERIOD
                 && !(self.list_assignments()).any(|log| {

@@ -20,6 +20,7 @@ fn create_heartbeat(id: &str) -> LogServerHeartbeat {
         },
         zone: Some(id[..1].parse().unwrap()),
         is_draining: false,
+        may_be_member: false,
         is_stopping: false,
         failure: None,
         state_version: 0,
@@ -151,4 +152,22 @@ async fn second_log_server_with_the_same_id_is_refused() {
     let mut duplicate = create_heartbeat("b1");
     duplicate.member.id = "a1".parse().unwrap();
     assert_eq!(registry.record_heartbeat(duplicate).unwrap_err().code, ErrorCode::AlreadyExists);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_log_server_is_added_beside_a_member_of_unknown_zone() {
+    let current = place_log(&mut create_registry(&["a1", "b1", "c1"]), 0, &None, &[]);
+    let mut registry = Registry::default();
+    advance(Duration::from_secs(60)).await;
+    register_servers(&mut registry, &["a2", "c1", "c2"]);
+    assert_eq!(place_log(&mut registry, 0, &current, &["b1"]), current);
+    register_servers(&mut registry, &["b1", "b2"]);
+    assert_eq!(list_ids(&place_log(&mut registry, 0, &current, &["b1"])), ["a2", "b2", "c1"]);
+
+    // Balancing would replace b1 or c1 by the idle a2.
+    for log_number in 1..4 {
+        assert_eq!(place_log(&mut registry, log_number, &current, &[]), current);
+    }
+    registry.set_draining(&"b1".parse().unwrap(), true).unwrap();
+    assert_eq!(list_ids(&place_log(&mut registry, 0, &current, &[])), ["a2", "b2", "c1"]);
 }

@@ -1,12 +1,21 @@
 //! Drain, planned restart, refill and removal.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use pagestore_bucket::MemoryFaults;
-use pagestore_protocol::control::{ControllerRequest, CreateOptions, ServerState};
-use pagestore_types::ErrorCode;
-use tokio::time::{Instant, sleep};
+use pagestore_commit_log::{LogHeader, LogState};
+use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
+use pagestore_platform::Environment;
+use pagestore_protocol::{
+    Authenticator,
+    control::{
+        ControllerRequest, CreateOptions, LogServerInfo, LogServerRequest, LogServerState,
+        ServerState,
+    },
+};
+use pagestore_types::{Ensemble, ErrorCode, Incarnation, LogId, LogMember, envelope::StoredFormat};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{databases::MOVE_FAILPOINTS, harness::*};
 
@@ -160,5 +169,52 @@ async fn no_read_waits_for_the_store_during_a_planned_restart() {
     tokio::select! {
         _ = check_reads => {}
         () = restart => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_server_drain_waits_for_an_unsealed_log_whose_owner_has_failed() {
+    let cluster = Cluster::start(0).await;
+    let settings = LogServerSettings {
+        controller_addresses: vec![format!("{CONTROLLER}:1")],
+        ..LogServerSettings::new("log-server".parse().unwrap(), "log-server:1")
+    };
+    let services = LogServerServices {
+        environment: Environment::simulated(&cluster.network, "log-server"),
+        authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
+        bucket: cluster.store.connect(),
+        disk: Arc::new(SimulatedJournalDisk::default()),
+        journal_runtime: tokio::runtime::Handle::current(),
+    };
+    let log_server = LogServer::start(settings, services).await.unwrap();
+    let member = LogMember { incarnation: Incarnation(1), ..log_server.get_member().clone() };
+    let create_member = |id: &str| LogMember { id: id.parse().unwrap(), ..member.clone() };
+    let store_header = |log_id: LogId, state, ids: [&str; 3]| {
+        let header = LogHeader {
+            log_id,
+            version: 1,
+            server_id: "owner".parse().unwrap(),
+            state,
+            trim_position: 0,
+            checkpoint: None,
+            ensemble: Some(Ensemble { epoch: 1, members: ids.map(create_member) }),
+        };
+        cluster.store.set_object(&format!("logs/{log_id}/header"), header.encode());
+    };
+    let drain = async || {
+        let request = LogServerRequest::Drain { server: member.id.clone() };
+        let call = cluster.call_controller(CONTROLLER, ControllerRequest::LogServer(request));
+        let info: LogServerInfo = timeout(Duration::from_secs(4), call).await.ok()?.ok()?;
+        Some(info.state)
+    };
+    sleep(Duration::from_secs(1)).await;
+    store_header(LogId(1), LogState::Open, ["first", "second", "third"]);
+    for (state, expected) in [
+        (LogState::Open, None),
+        (LogState::Sealing, None),
+        (LogState::Sealed { end: 0 }, Some(LogServerState::Drained)),
+    ] {
+        store_header(LogId(2), state, ["first", "second", "log-server"]);
+        assert_eq!(drain().await, expected, "{state:?}");
     }
 }

@@ -331,3 +331,24 @@ async fn trimmed_segments_are_erased_within_a_minute() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn old_copy_is_reported_after_starts_on_empty_disks() {
+    for is_old_copy in [true, false] {
+        let mut fixture = Fixture::start().await;
+        fixture.append_batches(0..1).await;
+        let old_disk = fixture.disk.create_snapshot();
+        fixture.append_batches(1..300).await;
+        let disk = if is_old_copy { old_disk } else { fixture.disk.create_snapshot() };
+        for _ in 0..2 {
+            fixture.restart_on(SimulatedJournalDisk::default()).await.unwrap();
+            sleep(Duration::from_secs(10)).await;
+        }
+        fixture.restart_on(disk).await.unwrap();
+        let summary = fixture.fence_log().await;
+        match is_old_copy {
+            true => assert_data_lost(&summary, "old copy"),
+            false => assert_eq!(summary.standing, Standing::Restarted),
+        }
+    }
+}

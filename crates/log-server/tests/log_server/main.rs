@@ -3,3 +3,4 @@
 mod disk_faults;
 mod fixture;
 mod protocol;
+mod record;

@@ -37,6 +37,9 @@ pub struct LogServerHeartbeat {
     pub zone: Option<Zone>,
     /// The value in the last reply, which the log server keeps on its disk for later controllers.
     pub is_draining: bool,
+    /// False only if a draining log server has found no unsealed log whose header names it.
+    #[serde(default)]
+    pub may_be_member: bool,
     pub is_stopping: bool,
     /// Why the log server accepts no appends.
     pub failure: Option<String>,
