@@ -7,10 +7,12 @@
 //!   sent may still be applied.
 //! - A conditional write reports a conflict only after a read has shown that the key holds other
 //!   bytes and that the precondition is false.
+//! - Once the cluster is known, no result comes from a store that lacks its data; see `identity`.
 
 use std::{
     fmt,
     ops::Range,
+    pin::pin,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -27,12 +29,13 @@ use tokio::time::Instant;
 use crate::{
     BucketError, BucketStatistics, ListedObject, ObjectVersion, Payload, RequestKind, Result,
     RetryPolicy, StorePosition, StoredObject, WriteOutcome,
-    backend::{Backend, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
+    backend::{ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
     cluster::BucketPairing,
     memory::OverlayBackend,
-    request_context::CLUSTER_ID,
-    routing::Routes,
+    request_context::REQUEST_TARGET,
+    routing::{Endpoint, Routes},
     statistics::BucketCounters,
+    store_check::SEQUENCE_KEY,
     upload_timeout::UploadTimer,
 };
 
@@ -42,9 +45,9 @@ const DATE_UNCERTAINTY: Duration = Duration::from_secs(2);
 /// A handle to the object storage of a cluster. Clones share connections and counters.
 #[derive(Clone)]
 pub struct Bucket {
-    routes: Arc<Routes>,
+    pub(crate) routes: Arc<Routes>,
     counters: Arc<BucketCounters>,
-    retry_policy: RetryPolicy,
+    pub(crate) retry_policy: RetryPolicy,
     upload_timer: Arc<UploadTimer>,
     list_page_size: usize,
     /// Receives the time of the store from each GET response.
@@ -80,10 +83,12 @@ impl Bucket {
     }
 
     /// Returns this handle with the format level of `other`, another handle to the same cluster.
-    /// From then on, raising the level of either, or binding it to the cluster, applies to both.
+    /// From then on, raising the level of either, or binding it to the cluster, applies to both,
+    /// and so does what either learns about the identity and the write sequence of a store.
     #[must_use]
     pub fn with_format_level_of(self, other: &Self) -> Self {
         Self {
+            routes: Arc::new(self.routes.share_identities_with(&other.routes)),
             format_level: other.format_level.clone(),
             cluster_id: other.cluster_id.clone(),
             ..self
@@ -128,8 +133,8 @@ impl Bucket {
     /// request that timed out can be applied after a later one.
     pub async fn put(&self, key: &str, content: impl Into<Payload>) -> Result<()> {
         let content = content.into();
-        let backend = self.routes.find_backend(key);
-        let attempt = || self.send_put(backend, key, &content, &Precondition::None);
+        let endpoint = self.routes.find_backend(key);
+        let attempt = || self.send_put(endpoint, key, &content, &Precondition::None);
         self.retry_policy.run_with_retries(RequestKind::Put, key, attempt).await.map(drop)
     }
 
@@ -160,7 +165,7 @@ impl Bucket {
             keys_by_backend[self.routes.find_backend_index(key)].push(key.as_str());
         }
         let deletions = (backends.iter().zip(&keys_by_backend))
-            .map(|(backend, keys)| self.delete_from_backend(backend.as_ref(), keys));
+            .map(|(backend, keys)| self.delete_from_backend(backend, keys));
         try_join_all(deletions).await.map(drop)
     }
 
@@ -212,17 +217,17 @@ impl Bucket {
     }
 
     pub(crate) fn get_main_bucket_name(&self) -> Option<&str> {
-        self.routes.get_backends()[0].get_bucket_name()
+        self.routes.get_backends()[0].backend.get_bucket_name()
     }
 
     pub(crate) fn retains_deleted_objects(&self) -> bool {
-        self.routes.get_backends().iter().any(|backend| backend.retains_deleted_objects())
+        self.routes.get_backends().iter().any(|endpoint| endpoint.backend.retains_deleted_objects())
     }
 
     /// Returns one handle per store, which sends all keys to that store.
     pub fn split_into_stores(&self) -> impl Iterator<Item = (StorePosition, Self)> {
         self.routes.get_backends().iter().enumerate().map(|(index, backend)| {
-            let routes = Arc::new(Routes::new(vec![backend.clone()], Vec::new()));
+            let routes = Arc::new(Routes::from_endpoint(backend.clone()));
             (self.routes.get_position(index), Self { routes, ..self.clone() })
         })
     }
@@ -233,14 +238,14 @@ impl Bucket {
         content: &Payload,
         precondition: &Precondition,
     ) -> Result<WriteOutcome> {
-        let backend = self.routes.find_backend(key);
+        let endpoint = self.routes.find_backend(key);
         // After a lost response the retry fails its precondition, and the read finds `content`.
         let attempt = || async move {
-            match self.send_put(backend, key, content, precondition).await {
+            match self.send_put(endpoint, key, content, precondition).await {
                 Err(RequestError::PreconditionFailed) => {}
                 result => return result.map(WriteOutcome::Written),
             }
-            let current = self.send_get(backend, key, None).await?;
+            let current = self.send_get(endpoint, key, None).await?;
             match current {
                 Some(object) if content.is_equal_to(&object.content) => {
                     Ok(WriteOutcome::Written(object.version))
@@ -256,11 +261,11 @@ impl Bucket {
         self.retry_policy.run_with_retries(RequestKind::Put, key, attempt).await
     }
 
-    async fn delete_from_backend(&self, backend: &dyn Backend, keys: &[&str]) -> Result<()> {
+    async fn delete_from_backend(&self, endpoint: &Endpoint, keys: &[&str]) -> Result<()> {
         for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
             let attempt = || {
-                let request = self.retry_policy.run_with_timeout(backend.delete(batch));
-                self.count_request(RequestKind::Delete, request)
+                let request = self.retry_policy.run_with_timeout(endpoint.backend.delete(batch));
+                self.send_verified(endpoint, RequestKind::Delete, request)
             };
             self.retry_policy.run_with_retries(RequestKind::Delete, batch[0], attempt).await?;
         }
@@ -273,13 +278,13 @@ impl Bucket {
         is_delimited: bool,
     ) -> Result<impl Iterator<Item = ListPage> + use<>> {
         let listings = (self.routes.find_backends_for_prefix(prefix).iter())
-            .map(|backend| self.list_backend(backend.as_ref(), prefix, is_delimited));
+            .map(|backend| self.list_backend(backend, prefix, is_delimited));
         Ok(try_join_all(listings).await?.into_iter().flatten())
     }
 
     async fn list_backend(
         &self,
-        backend: &dyn Backend,
+        endpoint: &Endpoint,
         prefix: &str,
         is_delimited: bool,
     ) -> Result<Vec<ListPage>> {
@@ -293,8 +298,8 @@ impl Bucket {
                 cursor: cursor.as_ref(),
             };
             let attempt = || {
-                let request = self.retry_policy.run_with_timeout(backend.list(request));
-                self.count_request(RequestKind::List, request)
+                let request = self.retry_policy.run_with_timeout(endpoint.backend.list(request));
+                self.send_verified(endpoint, RequestKind::List, request)
             };
             let mut page =
                 self.retry_policy.run_with_retries(RequestKind::List, prefix, attempt).await?;
@@ -313,55 +318,93 @@ impl Bucket {
 
     async fn send_get(
         &self,
-        backend: &dyn Backend,
+        endpoint: &Endpoint,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<StoredObject>, RequestError> {
+        // Ranges are read from immutable objects with checksums, so only an absence needs evidence.
+        if range.is_some() {
+            let download = self.download_object(endpoint, key, range.clone());
+            let object = self.count_request(endpoint, RequestKind::Get, download).await?;
+            if object.is_some() || !endpoint.identity.needs_check() {
+                return Ok(object);
+            }
+        }
+        self.send_verified(endpoint, RequestKind::Get, self.download_object(endpoint, key, range))
+            .await
+    }
+
+    pub(crate) async fn download_object(
+        &self,
+        endpoint: &Endpoint,
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<StoredObject>, RequestError> {
         let (policy, start_time) = (&self.retry_policy, Instant::now());
-        self.count_request(RequestKind::Get, async {
-            let Some(download) = policy.run_with_timeout(backend.get(key, range)).await? else {
-                return Ok(None);
-            };
-            if let Some((environment, time)) = self.clock_observer.get().zip(download.store_time) {
-                let uncertainty = start_time.elapsed() + DATE_UNCERTAINTY;
-                let reading =
-                    ClockReading { time: time.into(), arrival_time: Instant::now(), uncertainty };
-                environment.record_clock_reading(ClockSource::ObjectStore, reading);
-            }
-            let content = policy.receive_body(download.byte_count, download.body).await?;
-            self.count_bytes(RequestKind::Get, download.byte_count);
-            Ok(Some(StoredObject { content, version: download.version }))
-        })
-        .await
+        let Some(download) = policy.run_with_timeout(endpoint.backend.get(key, range)).await?
+        else {
+            return Ok(None);
+        };
+        if let Some((environment, time)) = self.clock_observer.get().zip(download.store_time) {
+            let uncertainty = start_time.elapsed() + DATE_UNCERTAINTY;
+            let reading =
+                ClockReading { time: time.into(), arrival_time: Instant::now(), uncertainty };
+            environment.record_clock_reading(ClockSource::ObjectStore, reading);
+        }
+        let content = policy.receive_body(download.byte_count, download.body).await?;
+        self.count_bytes(RequestKind::Get, download.byte_count);
+        Ok(Some(StoredObject { content, version: download.version }))
     }
 
     async fn send_put(
         &self,
-        backend: &dyn Backend,
+        endpoint: &Endpoint,
         key: &str,
         content: &Payload,
         precondition: &Precondition,
     ) -> Result<ObjectVersion, RequestError> {
         let byte_count = content.get_byte_count();
-        let upload = backend.put(key, content, precondition);
+        let upload = endpoint.backend.put(key, content, precondition);
         let request = self.upload_timer.run_upload(self.retry_policy.request_timeout, upload);
-        let version = self.count_request(RequestKind::Put, request).await?;
+        let version = self.send_verified(endpoint, RequestKind::Put, request).await?;
         self.count_bytes(RequestKind::Put, byte_count);
+        if key != SEQUENCE_KEY {
+            endpoint.identity.record_write();
+        }
         Ok(version)
     }
 
-    async fn count_request<T>(
+    async fn send_verified<T>(
         &self,
+        endpoint: &Endpoint,
+        kind: RequestKind,
+        request: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        let request = pin!(request);
+        let request = self.count_request(endpoint, kind, request);
+        match self.get_cluster_id() {
+            Some(id) => {
+                endpoint.identity.run_verified(request, || self.verify_store(endpoint, id)).await
+            }
+            None => request.await,
+        }
+    }
+
+    pub(crate) async fn count_request<T>(
+        &self,
+        endpoint: &Endpoint,
         kind: RequestKind,
         request: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
         let counters = self.counters.get_counters(kind);
         counters.request_count.fetch_add(1, Relaxed);
         let start_time = Instant::now();
-        let result = CLUSTER_ID.scope(self.cluster_id.get().copied(), request).await;
+        let target = (self.get_cluster_id(), endpoint.identity.clone());
+        let result = REQUEST_TARGET.scope(target, request).await;
         counters.duration_us.fetch_add(start_time.elapsed().as_micros() as u64, Relaxed);
         if matches!(result, Err(RequestError::Transient(_) | RequestError::Permanent(_))) {
             counters.failure_count.fetch_add(1, Relaxed);
+            endpoint.identity.record_failure();
         }
         result
     }

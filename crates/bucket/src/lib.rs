@@ -9,6 +9,7 @@ mod bucket;
 mod cluster;
 mod config;
 mod error;
+mod identity;
 mod memory;
 mod object;
 mod request_context;
@@ -16,6 +17,7 @@ mod retry;
 mod routing;
 mod s3;
 mod statistics;
+mod store_check;
 mod upload_timeout;
 
 pub use backend::RequestKind;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use pagestore_types::ClusterId;
 
-use crate::upload_timeout::UploadProgress;
+use crate::{identity::StoreIdentity, upload_timeout::UploadProgress};
 
 /// In a request to the object server: the cluster that the bucket must belong to.
 pub const CLUSTER_ID_HEADER: &str = "x-pagestore-cluster-id";
@@ -15,8 +15,8 @@ pub const CLUSTER_ID_HEADER: &str = "x-pagestore-cluster-id";
 pub const WRITE_SEQUENCE_HEADER: &str = "x-pagestore-write-sequence";
 
 tokio::task_local! {
-    /// `None` until the start-up check has identified the cluster.
-    pub(crate) static CLUSTER_ID: Option<ClusterId>;
+    /// The cluster id is `None` until the start-up check has identified the cluster.
+    pub(crate) static REQUEST_TARGET: (Option<ClusterId>, Arc<StoreIdentity>);
     /// Set during a PUT.
     pub(crate) static UPLOAD_PROGRESS: Arc<UploadProgress>;
 }

@@ -4,15 +4,22 @@ use std::sync::Arc;
 
 use pagestore_types::compute_checksum;
 
-use crate::{StorePosition, backend::Backend};
+use crate::{StorePosition, backend::Backend, identity::StoreIdentity};
 
 /// Keys with this prefix are stored in the log bucket, if one is configured.
 pub const LOG_PREFIX: &str = "logs/";
 
+/// The connections to one store, and what the process knows about that store.
+#[derive(Clone)]
+pub(crate) struct Endpoint {
+    pub backend: Arc<dyn Backend>,
+    pub identity: Arc<StoreIdentity>,
+}
+
 /// The mapping is part of the storage format: a change makes existing objects unreachable.
 pub(crate) struct Routes {
     /// The endpoints of the main bucket, followed by those of the log bucket.
-    backends: Vec<Arc<dyn Backend>>,
+    backends: Vec<Endpoint>,
     main_backend_count: usize,
 }
 
@@ -20,14 +27,31 @@ impl Routes {
     /// `main_backends` must not be empty.
     pub fn new(main_backends: Vec<Arc<dyn Backend>>, log_backends: Vec<Arc<dyn Backend>>) -> Self {
         let main_backend_count = main_backends.len();
-        Self { backends: [main_backends, log_backends].concat(), main_backend_count }
+        let backends = (main_backends.into_iter().chain(log_backends))
+            .map(|backend| Endpoint { backend, identity: Arc::default() });
+        Self { backends: backends.collect(), main_backend_count }
+    }
+
+    pub fn from_endpoint(endpoint: Endpoint) -> Self {
+        Self { backends: vec![endpoint], main_backend_count: 1 }
+    }
+
+    /// `other` must have the same stores in the same order.
+    pub fn share_identities_with(&self, other: &Self) -> Self {
+        let mut backends = self.backends.clone();
+        for (endpoint, other_endpoint) in backends.iter_mut().zip(&other.backends) {
+            endpoint.identity = other_endpoint.identity.clone();
+        }
+        Self { backends, ..*self }
     }
 
     pub fn map_backends(&self, map: impl Fn(Arc<dyn Backend>) -> Arc<dyn Backend>) -> Self {
-        Self { backends: self.backends.iter().cloned().map(map).collect(), ..*self }
+        let map_endpoint =
+            |Endpoint { backend, identity }| Endpoint { backend: map(backend), identity };
+        Self { backends: self.backends.iter().cloned().map(map_endpoint).collect(), ..*self }
     }
 
-    pub fn get_backends(&self) -> &[Arc<dyn Backend>] {
+    pub fn get_backends(&self) -> &[Endpoint] {
         &self.backends
     }
 
@@ -37,8 +61,8 @@ impl Routes {
         StorePosition { index, main_store_count, log_store_count }
     }
 
-    pub fn find_backend(&self, key: &str) -> &dyn Backend {
-        self.backends[self.find_backend_index(key)].as_ref()
+    pub fn find_backend(&self, key: &str) -> &Endpoint {
+        &self.backends[self.find_backend_index(key)]
     }
 
     pub fn find_backend_index(&self, key: &str) -> usize {
@@ -53,7 +77,7 @@ impl Routes {
     }
 
     /// Returns the backends that can hold a key that starts with `prefix`.
-    pub fn find_backends_for_prefix(&self, prefix: &str) -> &[Arc<dyn Backend>] {
+    pub fn find_backends_for_prefix(&self, prefix: &str) -> &[Endpoint] {
         let (main_backends, log_backends) = self.backends.split_at(self.main_backend_count);
         if prefix.starts_with(LOG_PREFIX) && !log_backends.is_empty() {
             log_backends

@@ -34,6 +34,11 @@ impl UploadProgress {
         UPLOAD_PROGRESS.try_with(Arc::clone).ok()
     }
 
+    /// Extends the timeout of the upload that the current task is sending.
+    pub fn record_activity() {
+        _ = UPLOAD_PROGRESS.try_with(|progress| progress.record_bytes(0));
+    }
+
     pub fn record_bytes(&self, byte_count: u64) {
         let mut state = self.0.lock();
         *state = (state.0 + byte_count, Instant::now());

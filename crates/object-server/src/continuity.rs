@@ -3,10 +3,18 @@
 //! A node names its cluster and the highest write sequence number that it has seen. If the data
 //! directory is empty, is another cluster's or is an older copy, the node gets the errors of an
 //! outage. It therefore acknowledges nothing, and takes no missing object for a deleted one.
+//!
+//! When a process first serves a node, its sequence skips to the current time. Two directories with
+//! a common origin therefore never use the same number, and each lacks the writes of the other.
 
 use std::{
     collections::HashMap,
-    time::{Duration, Instant},
+    ops::Range,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::{Duration, Instant, SystemTime},
 };
 
 use hyper::HeaderMap;
@@ -22,9 +30,17 @@ use crate::{
 /// After one node has proved that writes are missing, all nodes are refused for this long, because
 /// an idle one may not have seen those writes. It is ten times the longest retry delay of a node.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
+/// After a start, requests of nodes wait for this long, so that a proof arrives before any is
+/// executed. It is twice the longest retry delay, and twice the interval of a server's probes.
+const STARTUP_PERIOD: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub(crate) struct ContinuityCheck {
+    startup_end_time: Instant,
+    /// No node has received a higher sequence number from this directory. Writes of other clients,
+    /// such as the start-up check, do not raise it, so they cannot hide missing ones.
+    reported_sequence: AtomicU64,
+    /// The numbers that this process has skipped, which only another directory can have reported.
+    skipped_sequences: OnceLock<Range<u64>>,
     /// The decoded marker of each bucket. The id is `None` if this release cannot decode it.
     markers: RwLock<HashMap<String, (Version, Option<ClusterId>)>>,
     /// When a node last reported a sequence number above that of the store, and that number.
@@ -32,20 +48,49 @@ pub(crate) struct ContinuityCheck {
 }
 
 impl ContinuityCheck {
+    pub fn new(store: &Store) -> Self {
+        // An empty directory has no marker, so it refuses the nodes of an earlier cluster anyway.
+        let is_empty = store.get_usage().object_count == 0;
+        Self {
+            startup_end_time: Instant::now()
+                + if is_empty { Duration::ZERO } else { STARTUP_PERIOD },
+            reported_sequence: store.get_write_sequence().into(),
+            skipped_sequences: OnceLock::new(),
+            markers: RwLock::default(),
+            missing_write: RwLock::default(),
+        }
+    }
+
     /// Accepts every request that names no cluster, such as those of other S3 clients.
-    pub fn check_request(
+    pub async fn check_request(
         &self,
         store: &Store,
         bucket: &str,
         headers: &HeaderMap,
     ) -> Result<(), S3Error> {
-        let get_header = |name| headers.get(name).and_then(|value| value.to_str().ok());
-        let Some(cluster_id) = get_header(CLUSTER_ID_HEADER).and_then(|id| id.parse().ok()) else {
-            return Ok(());
-        };
+        let Some(cluster_id) = parse_header(headers, CLUSTER_ID_HEADER) else { return Ok(()) };
         self.check_cluster_id(store, bucket, cluster_id)?;
-        let sequence = get_header(WRITE_SEQUENCE_HEADER).and_then(|text| text.parse().ok());
-        self.check_sequence(store.get_write_sequence(), sequence.unwrap_or(0))
+        let seen_sequence = parse_header(headers, WRITE_SEQUENCE_HEADER).unwrap_or(0);
+        self.check_sequence(seen_sequence)?;
+        if Instant::now() < self.startup_end_time {
+            tokio::time::sleep_until(self.startup_end_time.into()).await;
+            self.check_sequence(seen_sequence)?;
+        }
+        self.skipped_sequences.get_or_init(|| {
+            let time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+            store.skip_sequences(time.as_micros() as u64)
+        });
+        Ok(())
+    }
+
+    /// Returns the write sequence for the response to a request that [`Self::check_request`] has
+    /// accepted.
+    pub fn report_sequence(&self, store: &Store, headers: &HeaderMap) -> u64 {
+        let sequence = store.get_write_sequence();
+        if headers.contains_key(CLUSTER_ID_HEADER) {
+            self.reported_sequence.fetch_max(sequence, SeqCst);
+        }
+        sequence
     }
 
     fn check_cluster_id(
@@ -78,19 +123,25 @@ impl ContinuityCheck {
         }
     }
 
-    fn check_sequence(&self, stored_sequence: u64, seen_sequence: u64) -> Result<(), S3Error> {
-        if seen_sequence > stored_sequence {
+    fn check_sequence(&self, seen_sequence: u64) -> Result<(), S3Error> {
+        let stored_sequence = self.reported_sequence.load(SeqCst);
+        let is_skipped = self.skipped_sequences.get().is_some_and(|it| it.contains(&seen_sequence));
+        if seen_sequence > stored_sequence || is_skipped {
             *self.missing_write.write() = Some((Instant::now(), seen_sequence));
         }
         match *self.missing_write.read() {
             Some((report_time, sequence)) if report_time.elapsed() < REFUSAL_PERIOD => {
                 Err(S3Error::ClusterDataMissing(format!(
-                    "it ends at write {stored_sequence}, but a node has seen write {sequence}"
+                    "it ends at write {stored_sequence}, but a node has seen write {sequence}, which it lacks"
                 )))
             }
             _ => Ok(()),
         }
     }
+}
+
+fn parse_header<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T> {
+    headers.get(name)?.to_str().ok()?.parse().ok()
 }
 
 #[cfg(test)]
@@ -99,9 +150,11 @@ mod tests {
 
     #[test]
     fn refusal_ends_when_no_node_reports_a_missing_write() {
-        let check = ContinuityCheck::default();
-        check.check_sequence(5, 6).unwrap_err();
+        let directory = tempfile::tempdir().unwrap();
+        let check = ContinuityCheck::new(&Store::open(directory.path(), 1).unwrap());
+        check.reported_sequence.store(5, SeqCst);
+        check.check_sequence(6).unwrap_err();
         check.missing_write.write().as_mut().unwrap().0 -= REFUSAL_PERIOD;
-        check.check_sequence(5, 5).unwrap();
+        check.check_sequence(5).unwrap();
     }
 }

@@ -24,6 +24,6 @@ pub use faults::{FaultAction, FaultRule, Faults};
 pub use metrics::Statistics;
 pub use request_log::RequestLogEntry;
 pub use run::run;
-pub use s3::OperationKind;
+pub use s3::{Credentials, OperationKind};
 pub use server::{ObjectServer, StartError};
 pub use store::{StoredObjectFile, list_stored_objects};

@@ -72,8 +72,8 @@ impl Service {
             },
             bucket_names: config.buckets.clone(),
             executor: Executor {
+                continuity: ContinuityCheck::new(&store),
                 store,
-                continuity: ContinuityCheck::default(),
                 max_object_size: config.max_object_size.as_u64(),
             },
             faults,

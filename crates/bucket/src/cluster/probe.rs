@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use futures::try_join;
 use pagestore_platform::Environment;
 
-use crate::{Bucket, BucketError, WriteOutcome};
+use crate::{Bucket, BucketError, WriteOutcome, s3::RangeIgnored};
 
 /// The prefix of the objects of all probes. They contain no data of the cluster.
 const PROBE_PREFIX: &str = "probes/";
@@ -62,6 +62,11 @@ impl From<StoreDefect> for ProbeError {
 impl From<BucketError> for ProbeError {
     fn from(error: BucketError) -> Self {
         match error {
+            BucketError::Unavailable { reason, .. }
+                if reason.contains(&RangeIgnored.to_string()) =>
+            {
+                StoreDefect::WrongRange.into()
+            }
             BucketError::Unavailable { .. } => Self::Unavailable(error),
             BucketError::Rejected { .. } => StoreDefect::Rejection(error).into(),
             BucketError::NotFound { .. } => StoreDefect::StaleRead("PUT of a new key").into(),
@@ -122,15 +127,18 @@ async fn probe_writes_and_reads(
     let WriteOutcome::Written(_) = store.create(key, "created").await? else {
         return Err(StoreDefect::FalseConflict("If-None-Match").into());
     };
-    let (object, range, listed_keys, directories) = try_join!(
+    let (object, inner_range, whole_range, clamped_range, listed_keys, directories) = try_join!(
         store.get(key),
         store.get_range(other_key, 2..5),
+        store.get_range(other_key, 0..10),
+        store.get_range(other_key, 7..20),
         list_keys(&paged_store, prefix),
         paged_store.list_directories(prefix),
     )?;
     let object = object.filter(|object| object.content == "created");
     let object = object.ok_or(StoreDefect::StaleRead("PUT of a new key"))?;
-    check_condition(range == "234", StoreDefect::WrongRange)?;
+    let ranges = [inner_range, whole_range, clamped_range];
+    check_condition(ranges == ["234", "0123456789", "789"], StoreDefect::WrongRange)?;
     check_listing(listed_keys, keys.to_vec())?;
     check_listing(directories, DIRECTORY_NAMES.map(String::from).into())?;
 

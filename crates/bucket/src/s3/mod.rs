@@ -2,6 +2,8 @@
 
 mod credentials;
 mod errors;
+mod integrity;
+mod range;
 mod transport;
 
 use std::{
@@ -16,15 +18,17 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use httpdate::HttpDate;
 use object_store::{
-    GetOptions, ObjectStore, PutMode, PutResult, RetryConfig, UpdateVersion,
+    GetOptions, ObjectStore, PutMode, PutOptions, PutResult, RetryConfig, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 
+pub(crate) use self::range::RangeIgnored;
 use self::{
     credentials::create_credential_provider,
     errors::{classify_error, classify_list_error, find_error_response},
+    integrity::ContentDigest,
     transport::{ChecksumConfirmed, ListingRequest, ListingStatus, SharedTransport},
 };
 use crate::{
@@ -32,10 +36,13 @@ use crate::{
     backend::{Backend, Download, ListCursor, ListPage, ListRequest, Precondition, RequestError},
     cluster::BucketPairing,
     routing::Routes,
+    upload_timeout::UploadProgress,
 };
 
 /// The progress of an upload is measured in frames of at most this size.
 const MAX_FRAME_BYTES: usize = 256 << 10;
+/// How often one request is sent to a store that accepts altered content.
+const MAX_UPLOAD_COUNT: usize = 4;
 
 impl Bucket {
     /// Creates an independent connection pool, without sending a request.
@@ -95,6 +102,7 @@ fn create_backend(
         client: builder.clone().with_unsigned_payload(true).build()?,
         payload_signing_client: builder.build()?,
         bucket_name: bucket_name.to_owned(),
+        is_directory_bucket,
         allows_versioning: config.s3_allow_versioning,
         verifies_crc: AtomicBool::new(false),
         has_versioning: AtomicBool::new(false),
@@ -103,9 +111,10 @@ fn create_backend(
 
 struct S3Backend {
     client: AmazonS3,
-    /// Also sends the SHA-256 of an upload, which every store verifies but which is much slower.
+    /// Also sends the SHA-256 of an upload, which most stores verify but which is much slower.
     payload_signing_client: AmazonS3,
     bucket_name: String,
+    is_directory_bucket: bool,
     allows_versioning: bool,
     /// The response to the last upload has confirmed its CRC-64.
     verifies_crc: AtomicBool,
@@ -113,7 +122,59 @@ struct S3Backend {
     has_versioning: AtomicBool,
 }
 
+enum UploadOutcome {
+    Intact(ObjectVersion),
+    /// The store has accepted other bytes than were sent.
+    Altered(ObjectVersion),
+}
+
 impl S3Backend {
+    async fn send_upload(
+        &self,
+        key: &str,
+        content: &Payload,
+        precondition: &Precondition,
+    ) -> Result<UploadOutcome, RequestError> {
+        let mut options = PutOptions::from(match precondition {
+            Precondition::None => PutMode::Overwrite,
+            Precondition::Absent => PutMode::Create,
+            Precondition::Version(ObjectVersion(etag)) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(etag.to_string()), version: None })
+            }
+        });
+        let frames = content
+            .get_chunks()
+            .iter()
+            .flat_map(|chunk| chunk.chunks(MAX_FRAME_BYTES).map(|frame| chunk.slice_ref(frame)));
+        let verifies_crc = self.verifies_crc.load(Relaxed);
+        let client = if verifies_crc { &self.client } else { &self.payload_signing_client };
+        // A directory bucket verifies the CRC-64, and does not support `Content-MD5`.
+        let digest = (!verifies_crc && !self.is_directory_bucket)
+            .then(|| ContentDigest::from_payload(content))
+            .inspect(|digest| _ = options.extensions.insert(*digest));
+        let response = client.put_opts(&parse_key(key)?, frames.collect(), options).await;
+        let response = response.map_err(classify_error)?;
+        self.record_store_properties(&response);
+        let version = parse_version(response.e_tag)?;
+        if response.extensions.get::<ChecksumConfirmed>().is_some() {
+            return Ok(UploadOutcome::Intact(version));
+        }
+        let digest = digest.unwrap_or_else(|| ContentDigest::from_payload(content));
+        if digest.matches_version(&version) {
+            return Ok(UploadOutcome::Intact(version));
+        }
+        UploadProgress::record_activity();
+        // An object that has been replaced or deleted since is no longer needed.
+        let download = self.get(key, None).await?.filter(|download| download.version == version);
+        Ok(match download {
+            Some(download) => match ContentDigest::from_download(download).await? == digest {
+                true => UploadOutcome::Intact(version),
+                false => UploadOutcome::Altered(version),
+            },
+            None => UploadOutcome::Intact(version),
+        })
+    }
+
     fn record_store_properties(&self, response: &PutResult) {
         self.verifies_crc.store(response.extensions.get::<ChecksumConfirmed>().is_some(), Relaxed);
         // A bucket whose versioning is suspended reports the version id "null".
@@ -163,25 +224,18 @@ impl Backend for S3Backend {
         content: &Payload,
         precondition: &Precondition,
     ) -> Result<ObjectVersion, RequestError> {
-        let mode = match precondition {
-            Precondition::None => PutMode::Overwrite,
-            Precondition::Absent => PutMode::Create,
-            Precondition::Version(ObjectVersion(etag)) => {
-                PutMode::Update(UpdateVersion { e_tag: Some(etag.to_string()), version: None })
-            }
-        };
-        let frames = content
-            .get_chunks()
-            .iter()
-            .flat_map(|chunk| chunk.chunks(MAX_FRAME_BYTES).map(|frame| chunk.slice_ref(frame)));
-        let client = match self.verifies_crc.load(Relaxed) {
-            true => &self.client,
-            false => &self.payload_signing_client,
-        };
-        let response = client.put_opts(&parse_key(key)?, frames.collect(), mode.into()).await;
-        let response = response.map_err(classify_error)?;
-        self.record_store_properties(&response);
-        parse_version(response.e_tag)
+        let mut precondition = precondition.clone();
+        for _ in 0..MAX_UPLOAD_COUNT {
+            let version = match self.send_upload(key, content, &precondition).await? {
+                UploadOutcome::Intact(version) => return Ok(version),
+                UploadOutcome::Altered(version) => version,
+            };
+            tracing::warn!(key, "the store has accepted an altered upload, which is replaced");
+            // The original precondition no longer holds, and the key has no other writer's content.
+            precondition = Precondition::Version(version);
+        }
+        let reason = format!("the store has altered the content in {MAX_UPLOAD_COUNT} uploads");
+        Err(RequestError::Transient(reason))
     }
 
     async fn delete(&self, keys: &[&str]) -> Result<(), RequestError> {

@@ -1,15 +1,12 @@
 //! The HTTP transport under the S3 library. It sees what the library hides: redirects, cached
 //! responses, the progress of an upload, and whether a listing is complete.
 
-use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::Duration,
-};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use http::{
     HeaderMap, HeaderValue, Method, StatusCode,
-    header::{AGE, CACHE_CONTROL, DATE, LOCATION},
+    header::{AGE, CACHE_CONTROL, DATE, LOCATION, RANGE},
 };
 use http_body_util::BodyExt;
 use httpdate::HttpDate;
@@ -25,8 +22,9 @@ use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use serde::Deserialize;
 use url::{Host, Url};
 
+use super::{integrity::ContentDigest, range::normalize_range_response};
 use crate::{
-    request_context::{CLUSTER_ID, CLUSTER_ID_HEADER, WRITE_SEQUENCE_HEADER},
+    request_context::{CLUSTER_ID_HEADER, REQUEST_TARGET, WRITE_SEQUENCE_HEADER},
     upload_timeout::UploadProgress,
 };
 
@@ -35,6 +33,7 @@ use crate::{
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_IDLE_CONNECTIONS: usize = 256;
 const CHECKSUM_HEADER: &str = "x-amz-checksum-crc64nvme";
+const CONTENT_MD5_HEADER: &str = "content-md5";
 
 /// A response extension: the store has computed the same CRC-64 as the client.
 #[derive(Clone, Copy)]
@@ -94,8 +93,7 @@ impl SharedTransport {
         if is_loopback(endpoint) {
             builder = builder.no_proxy();
         }
-        let transport = Transport { client: builder.build()?, write_sequence: AtomicU64::new(0) };
-        Ok(Self(HttpClient::new(transport)))
+        Ok(Self(HttpClient::new(Transport { client: builder.build()? })))
     }
 }
 
@@ -130,13 +128,11 @@ impl Resolve for ShufflingResolver {
 #[derive(Debug)]
 struct Transport {
     client: reqwest::Client,
-    /// The highest value of [`WRITE_SEQUENCE_HEADER`] that the store of the cluster has sent.
-    write_sequence: AtomicU64,
 }
 
 impl Transport {
     async fn send_request(&self, mut request: HttpRequest) -> reqwest::Result<reqwest::Response> {
-        let cluster_id = CLUSTER_ID.try_with(|cluster_id| *cluster_id).ok().flatten();
+        let (cluster_id, identity) = REQUEST_TARGET.try_with(Clone::clone).unwrap_or_default();
         if request.method() == Method::GET {
             request.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
         }
@@ -144,7 +140,10 @@ impl Transport {
             let cluster_id = cluster_id.to_string().try_into().expect("an id is hexadecimal");
             let headers = request.headers_mut();
             headers.insert(CLUSTER_ID_HEADER, cluster_id);
-            headers.insert(WRITE_SEQUENCE_HEADER, self.write_sequence.load(Relaxed).into());
+            headers.insert(WRITE_SEQUENCE_HEADER, identity.get_write_sequence().into());
+        }
+        if let Some(digest) = request.extensions().get::<ContentDigest>().copied() {
+            request.headers_mut().insert(CONTENT_MD5_HEADER, digest.format_header());
         }
         let progress = UploadProgress::get_current();
         let request = request.map(|body| {
@@ -159,11 +158,12 @@ impl Transport {
             }))
         });
         let response = self.client.execute(request.try_into()?).await?;
-        if cluster_id.is_some()
-            && response.status().is_success()
-            && let Some(text) = get_header(response.headers(), WRITE_SEQUENCE_HEADER)
-        {
-            self.write_sequence.fetch_max(text.parse().unwrap_or(0), Relaxed);
+        if matches!(response.status().as_u16(), 200..300 | 404 | 412) {
+            let write_sequence = get_header(response.headers(), WRITE_SEQUENCE_HEADER);
+            identity.set_needs_check(write_sequence.is_none());
+            if let Some(text) = write_sequence.filter(|_| cluster_id.is_some()) {
+                identity.raise_write_sequence(text.parse().unwrap_or(0));
+            }
         }
         Ok(response)
     }
@@ -174,9 +174,13 @@ impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.extensions().get::<ListingRequest>().is_some();
         let sent_checksum = request.headers().get(CHECKSUM_HEADER).cloned();
+        let range = request.headers().get(RANGE).cloned();
         let response = self.send_request(request).await.map_err(wrap_transport_error)?;
         let (mut head, body) = http::Response::from(response).into_parts();
         check_response_source(head.status, &head.headers).map_err(wrap_error)?;
+        if let Some(range) = range {
+            normalize_range_response(&range, &mut head).map_err(wrap_error)?;
+        }
         match sent_checksum.zip(head.headers.get(CHECKSUM_HEADER)) {
             Some((sent, stored)) if sent == stored => _ = head.extensions.insert(ChecksumConfirmed),
             Some(_) => return Err(wrap_error(ChecksumMismatch)),
@@ -213,7 +217,7 @@ fn check_response_source(status: StatusCode, headers: &HeaderMap) -> Result<(), 
     }
 }
 
-fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+pub(super) fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name)?.to_str().ok()
 }
 

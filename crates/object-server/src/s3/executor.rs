@@ -35,9 +35,9 @@ impl Executor {
         body: &mut RequestBody<'_>,
     ) -> Result<Response, S3Error> {
         if let Some(bucket) = operation.get_bucket_name() {
-            self.continuity.check_request(&self.store, bucket, headers)?;
+            self.continuity.check_request(&self.store, bucket, headers).await?;
         }
-        let mut response = match operation {
+        let result = match operation {
             Operation::CheckBucket { .. } => Ok(create_empty_response(StatusCode::OK)),
             Operation::Get { key, range, precondition } => {
                 self.get_object(&key, range, precondition)
@@ -51,10 +51,16 @@ impl Executor {
             }
             Operation::DeleteMany { keys, is_quiet } => self.delete_objects(&keys, is_quiet),
             Operation::List(query) => Ok(self.list_objects(&query)),
-        }?;
-        response
-            .headers_mut()
-            .insert(WRITE_SEQUENCE_HEADER, self.store.get_write_sequence().into());
+        };
+        // The probes of an idle node get these errors, and must keep its write sequence current.
+        let mut response = match result {
+            Err(error @ (S3Error::NoSuchKey | S3Error::PreconditionFailed)) => {
+                error.into_response()
+            }
+            result => result?,
+        };
+        let sequence = self.continuity.report_sequence(&self.store, headers);
+        response.headers_mut().insert(WRITE_SEQUENCE_HEADER, sequence.into());
         Ok(response)
     }
 

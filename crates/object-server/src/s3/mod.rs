@@ -10,4 +10,4 @@ pub(crate) use error::S3Error;
 pub(crate) use executor::Executor;
 pub(crate) use operation::Operation;
 pub use operation::OperationKind;
-pub(crate) use signature::Credentials;
+pub use signature::Credentials;

@@ -23,8 +23,9 @@ const QUERY_ESCAPES: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 const PATH_ESCAPES: &AsciiSet = &QUERY_ESCAPES.remove(b'/');
 
+/// An access key, which signs requests.
 #[derive(Clone)]
-pub(crate) struct Credentials {
+pub struct Credentials {
     pub access_key_id: String,
     pub secret_access_key: Secret,
 }
@@ -55,7 +56,7 @@ impl<'a> Authorization<'a> {
 
 impl Credentials {
     /// Checks the signature. Returns the SHA-256 that the body must have, if it is signed.
-    pub fn verify_request(
+    pub(crate) fn verify_request(
         &self,
         request: &Parts,
         now: SystemTime,

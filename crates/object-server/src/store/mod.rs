@@ -1,7 +1,8 @@
 //! A durable map from keys to objects, with one file per object.
 //!
 //! The key is in the header of the file and not in its name. A write therefore takes a spare file
-//! whose directory entry is already durable, and costs one `pwrite` and one `fdatasync`.
+//! whose directory entry is already durable, and costs one `pwrite` and one `fdatasync`, besides its
+//! entry in the inventory.
 //!
 //! Invariants:
 //! - The index changes only after the change is durable, and under the lock of the key.
@@ -164,6 +165,15 @@ impl Store {
         self.write_sequence.load(SeqCst)
     }
 
+    /// Gives later writes a sequence number of at least `min_sequence`. Returns the values that
+    /// [`Self::get_write_sequence`] will therefore never have.
+    pub fn skip_sequences(&self, min_sequence: u64) -> Range<u64> {
+        let sequences = &mut *self.sequences.lock();
+        let first_skipped = sequences.next + 1;
+        sequences.next = sequences.next.max(min_sequence);
+        first_skipped..sequences.next + 1
+    }
+
     pub fn find_object(&self, key: &str) -> Option<Arc<Object>> {
         self.index.read().find_object(key)
     }
@@ -230,13 +240,17 @@ impl Store {
         self.sequences.lock().pending.remove(&sequence);
         result?;
         self.write_sequence.fetch_max(sequence + 1, SeqCst);
+        // Without a durable entry, damage to the file would look like an interrupted write.
+        self.inventory.record_entry(&key, &header);
+        if let Err(error) = self.inventory.sync_entries(0) {
+            tracing::warn!(%error, key, "cannot sync an inventory entry");
+        }
 
         let object = Arc::new(upload.into_object(metadata));
         self.index.write().insert_object(key.clone(), object);
         if let Some((lease, file)) = previous_file {
             self.disable_writes_on_error(lease.erase_header(&file))?;
         }
-        self.inventory.record_entry(&key, &header);
         Ok(metadata.version)
     }
 
@@ -245,7 +259,7 @@ impl Store {
         let _key_guard = self.lock_key(key)?;
         let Some(object) = self.find_object(key) else { return Ok(()) };
         if object.metadata.version != cleared_version {
-            self.inventory.clear_entry(key)?;
+            self.inventory.clear_entry(key);
             self.inventory.sync_entries(self.get_write_sequence())?;
         }
         if let Some((lease, file)) = object.open_file()? {
@@ -263,7 +277,7 @@ impl Store {
         let mut objects = Vec::new();
         for key in keys {
             let _key_guard = self.lock_key(key)?;
-            self.inventory.clear_entry(key)?;
+            self.inventory.clear_entry(key);
             objects.extend(self.find_object(key).map(|object| (&**key, object.metadata.version)));
         }
         if !objects.is_empty() {

@@ -9,11 +9,11 @@ use super::{buffer::BLOCK_SIZE, *};
 
 const LARGE_SIZE: usize = MAX_SMALL_TRANSFER_SIZE as usize + 1;
 
-fn open_store(directory: &TempDir) -> Store {
+pub(super) fn open_store(directory: &TempDir) -> Store {
     Store::open(directory.path(), 1).unwrap()
 }
 
-fn put_object(store: &Store, key: &str, content: &[u8]) -> Version {
+pub(super) fn put_object(store: &Store, key: &str, content: &[u8]) -> Version {
     let mut upload = store.start_upload(content.len() as u64).unwrap();
     block_on(upload.append_chunk(content)).unwrap();
     let upload = block_on(upload.finish_content()).unwrap();
@@ -29,7 +29,7 @@ fn read_content(store: &Store, object: Arc<Object>) -> Vec<u8> {
     block_on(store.read_object(object, range).try_collect::<Vec<_>>()).unwrap().concat()
 }
 
-fn get_object(store: &Store, key: &str) -> Option<Vec<u8>> {
+pub(super) fn get_object(store: &Store, key: &str) -> Option<Vec<u8>> {
     store.find_object(key).map(|object| read_content(store, object))
 }
 

@@ -1,6 +1,10 @@
 //! An object server that lacks the data of a cluster refuses the nodes of that cluster.
 
-use std::{path::Path, process::Command, time::Duration};
+use std::{
+    path::Path,
+    process::Command,
+    time::{Duration, Instant},
+};
 
 use pagestore_bucket::{Bucket, BucketError, CLUSTER_KEY, RetryPolicy, verify_cluster};
 use pagestore_object_server::ObjectServer;
@@ -21,6 +25,11 @@ async fn switch_directory(
     prepare(directory.path());
     let server = ObjectServer::start(config.clone(), &Environment::system()).await.unwrap();
     TestServer { server, config, directory }
+}
+
+fn copy_directory(path: &Path) {
+    let status = Command::new("cp").args(["-r", "data", "copy"]).current_dir(path).status();
+    assert!(status.unwrap().success());
 }
 
 async fn connect_node(server: &TestServer) -> Bucket {
@@ -59,10 +68,6 @@ async fn empty_or_foreign_directory_is_an_outage() {
 async fn older_copy_of_the_directory_is_an_outage() {
     let server = TestServer::start().await;
     let (bucket, idle_bucket) = (connect_node(&server).await, connect_node(&server).await);
-    let copy_directory = |path: &Path| {
-        let status = Command::new("cp").args(["-r", "data", "copy"]).current_dir(path).status();
-        assert!(status.unwrap().success());
-    };
     let server = switch_directory(server, "data", copy_directory).await;
     bucket.put("key", "content").await.unwrap();
     let server = switch_directory(server, "copy", |_| {}).await;
@@ -80,4 +85,57 @@ async fn marker_of_another_cluster_is_an_outage_without_a_restart() {
     let other_marker = other_bucket.get(CLUSTER_KEY).await.unwrap().unwrap();
     server.connect().put(CLUSTER_KEY, other_marker.content).await.unwrap();
     assert_unavailable(&bucket, "belongs to cluster").await;
+}
+
+/// Returns a server with a cluster, whose directory has the copy "copy", and a node.
+async fn start_with_copy() -> (TestServer, Bucket) {
+    let server = TestServer::start().await;
+    let bucket = connect_node(&server).await;
+    (switch_directory(server, "data", copy_directory).await, bucket)
+}
+
+#[tokio::test]
+async fn idle_node_learns_the_write_sequence_for_all_its_connection_pools() {
+    let (server, bucket) = start_with_copy().await;
+    let other_pool = server.connect().with_format_level_of(&bucket);
+    server.connect().put("key", "content").await.unwrap();
+    assert_eq!(bucket.get("missing").await, Ok(None));
+    let _server = switch_directory(server, "copy", |_| {}).await;
+    assert_unavailable(&other_pool, "a node has seen write").await;
+}
+
+#[tokio::test]
+async fn no_request_of_a_node_is_executed_in_the_first_second() {
+    let (server, bucket) = start_with_copy().await;
+    let start_time = Instant::now();
+    let _server = switch_directory(server, "copy", |_| {}).await;
+    bucket.put("key", "content").await.unwrap();
+    assert!(start_time.elapsed() >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn writes_to_another_directory_do_not_hide_missing_ones() {
+    for is_writer_a_node in [false, true] {
+        let (server, bucket) = start_with_copy().await;
+        bucket.put("key", "content").await.unwrap();
+        let server = switch_directory(server, "copy", |_| {}).await;
+        let writer = if is_writer_a_node { connect_node(&server).await } else { server.connect() };
+        for _ in 0..10 {
+            writer.put("key", "other content").await.unwrap();
+        }
+        assert_unavailable(&bucket, "a node has seen write").await;
+    }
+}
+
+#[tokio::test]
+async fn abandoned_directory_is_an_outage_although_it_has_more_writes() {
+    let (server, former_node) = start_with_copy().await;
+    for _ in 0..20 {
+        former_node.put("key", "abandoned").await.unwrap();
+    }
+    let server = switch_directory(server, "copy", |_| {}).await;
+    let bucket = connect_node(&server).await;
+    bucket.put("key", "content").await.unwrap();
+    let _server = switch_directory(server, "data", |_| {}).await;
+    assert_unavailable(&bucket, "a node has seen write").await;
 }

@@ -1,5 +1,8 @@
 //! Defective gateways and misconfigured endpoints give right results, or a refusal at start-up.
 
+mod identity;
+mod integrity;
+
 use std::{
     collections::HashMap,
     sync::{

@@ -1,26 +1,39 @@
 //! An HTTP gateway in front of an object server, whose defects a test defines.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, client, server, service::service_fn};
 use hyper_util::rt::TokioIo;
 use pagestore_bucket::BucketConfig;
+use pagestore_object_server::Credentials;
 use tokio::net::{TcpListener, TcpStream};
 
-use super::TestServer;
+use super::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer};
 
 pub type Response = hyper::Response<Bytes>;
 
 pub struct Exchange {
     pub request: hyper::Request<Bytes>,
-    server_address: String,
+    pub server_address: String,
 }
 
 impl Exchange {
     pub fn is_listing(&self) -> bool {
         self.request.uri().query().is_some_and(|query| query.contains("list-type"))
+    }
+
+    /// Signs the request again, with its current body and without the header `name`.
+    pub fn remove_signed_header(&mut self, name: &str) {
+        let (mut head, body) = std::mem::take(&mut self.request).into_parts();
+        head.headers.remove(name);
+        let credentials = Credentials {
+            access_key_id: ACCESS_KEY_ID.into(),
+            secret_access_key: SECRET_ACCESS_KEY.into(),
+        };
+        credentials.sign_request(&mut head, &body, SystemTime::now()).unwrap();
+        self.request = hyper::Request::from_parts(head, body);
     }
 
     pub async fn forward_request(self) -> Response {

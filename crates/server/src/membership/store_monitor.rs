@@ -74,8 +74,13 @@ impl StoreMonitor {
         *self.probe_latency.lock()
     }
 
-    /// Never returns. A latency counts from the probe's due time, so it includes any wait for a CPU.
+    /// Never returns.
     pub async fn run_latency_probes(&self) {
+        tokio::join!(biased; self.measure_latencies(), self.bucket.maintain_write_sequences());
+    }
+
+    /// A latency counts from the probe's due time, so it includes any wait for a CPU.
+    async fn measure_latencies(&self) {
         let mut due_time = Instant::now();
         loop {
             _ = timeout(REQUEST_TIMEOUT, self.bucket.get(LATENCY_PROBE_KEY)).await;

@@ -1,0 +1,42 @@
+//! Evidence that a store without CRC-64 support holds the bytes that were sent.
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use futures::TryStreamExt;
+use http::HeaderValue;
+use md5::{Digest, Md5};
+
+use crate::{
+    ObjectVersion, Payload,
+    backend::{Download, RequestError},
+    upload_timeout::UploadProgress,
+};
+
+/// The MD5 of an object. As a request extension, it is sent as `Content-MD5`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct ContentDigest([u8; 16]);
+
+impl ContentDigest {
+    pub fn from_payload(content: &Payload) -> Self {
+        Self(content.get_chunks().iter().fold(Md5::new(), Md5::chain_update).finalize().into())
+    }
+
+    /// The download counts as progress of the current upload.
+    pub async fn from_download(mut download: Download) -> Result<Self, RequestError> {
+        let mut hasher = Md5::new();
+        while let Some(chunk) = download.body.try_next().await? {
+            hasher.update(&chunk);
+            UploadProgress::record_activity();
+        }
+        Ok(Self(hasher.finalize().into()))
+    }
+
+    pub fn format_header(self) -> HeaderValue {
+        STANDARD.encode(self.0).try_into().expect("Base64 is ASCII")
+    }
+
+    /// Most stores derive the ETag from the MD5 of what they have received. Another ETag proves
+    /// nothing.
+    pub fn matches_version(self, ObjectVersion(etag): &ObjectVersion) -> bool {
+        etag.trim_matches('"').eq_ignore_ascii_case(&hex::encode(self.0))
+    }
+}

@@ -1,0 +1,103 @@
+//! Stores that verify fewer digests, or answer ranges differently, than the object server does.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::SeqCst},
+};
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use hyper::{
+    Method, StatusCode,
+    header::{CONTENT_RANGE, RANGE},
+};
+use md5::{Digest, Md5};
+use pagestore_bucket::{Bucket, verify_cluster};
+use pagestore_platform::Environment;
+
+use super::assert_startup_refused;
+use crate::support::{
+    TestServer, expect_written,
+    gateway::{Exchange, create_response, start_gateway},
+    generate_content,
+};
+
+const CRC_HEADER: &str = "x-amz-checksum-crc64nvme";
+
+#[tokio::test]
+async fn altered_upload_is_replaced_on_a_store_without_crc_and_sha256() {
+    for verifies_md5 in [true, false] {
+        let (server, put_count) = (TestServer::start().await, AtomicUsize::new(0));
+        let refusal_count = Arc::new(AtomicUsize::new(0));
+        let counter = refusal_count.clone();
+        let config = start_gateway(&server, move |mut exchange| {
+            let request = &mut exchange.request;
+            let mut is_refused = false;
+            if request.method() == Method::PUT {
+                if put_count.fetch_add(1, SeqCst) % 2 == 0 {
+                    *request.body_mut() = [&[0; 50], &request.body()[50..]].concat().into();
+                }
+                let digest = STANDARD.encode(Md5::digest(request.body()));
+                let sent_digest = request.headers().get("content-md5");
+                is_refused = verifies_md5 && sent_digest.is_some_and(|sent| *sent != digest);
+                counter.fetch_add(is_refused.into(), SeqCst);
+                exchange.remove_signed_header(CRC_HEADER);
+            }
+            async move {
+                if is_refused {
+                    return create_response(400, "<Error><Code>BadDigest</Code></Error>");
+                }
+                let mut response = exchange.forward_request().await;
+                response.headers_mut().remove(CRC_HEADER);
+                response
+            }
+        });
+        let bucket = Bucket::connect(&config.await).unwrap();
+        let [first, second, third] = [100, 100, 3 << 20].map(generate_content);
+        let read_content = async || bucket.get("key").await.unwrap().unwrap().content;
+        let version = expect_written(bucket.create("key", first.clone()).await);
+        assert!(read_content().await == first);
+        expect_written(bucket.replace("key", &version, second.clone()).await);
+        assert!(read_content().await == second);
+        bucket.put("key", third.clone()).await.unwrap();
+        assert!(read_content().await == third);
+        assert_eq!(refusal_count.load(SeqCst), if verifies_md5 { 3 } else { 0 });
+    }
+}
+
+#[tokio::test]
+async fn whole_object_with_status_200_answers_a_range_that_covers_it() {
+    for has_content_range in [true, false] {
+        let server = TestServer::start().await;
+        let config = start_gateway(&server, move |exchange: Exchange| async move {
+            let mut response = exchange.forward_request().await;
+            let size = response.body().len();
+            let whole_range = format!("bytes 0-{}/{size}", size.saturating_sub(1));
+            if response.headers().get(CONTENT_RANGE).is_some_and(|range| *range == whole_range) {
+                *response.status_mut() = StatusCode::OK;
+                if !has_content_range {
+                    response.headers_mut().remove(CONTENT_RANGE);
+                }
+            }
+            response
+        });
+        let bucket = Bucket::connect(&config.await).unwrap();
+        verify_cluster(&bucket, &Environment::system()).await.unwrap();
+        bucket.put("key", "content").await.unwrap();
+        for (range, expected) in [(0..7, "content"), (0..99, "content"), (3..7, "tent"), (7..9, "")]
+        {
+            assert_eq!(bucket.get_range("key", range).await.unwrap(), expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn store_that_ignores_ranges_is_refused() {
+    let server = TestServer::start().await;
+    let config = start_gateway(&server, |mut exchange: Exchange| {
+        if exchange.request.headers().contains_key(RANGE) {
+            exchange.remove_signed_header(RANGE.as_str());
+        }
+        exchange.forward_request()
+    });
+    assert_startup_refused(&config.await, "a store that supports ranges").await;
+}
