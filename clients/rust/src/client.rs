@@ -170,6 +170,25 @@ impl Client {
         self.call_controller(ControllerRequest::create_lookup(database)).await
     }
 
+    /// Like [`Self::get_database`], but it refuses an unfinished import, which its id alone selects.
+    pub async fn get_published_database(
+        &self,
+        database: impl Into<DatabaseSelector>,
+    ) -> Result<DatabaseInfo, ApiError> {
+        let info = self.get_database(database).await?;
+        match info.state {
+            DatabaseState::Importing => Err(ApiError::database_not_found(format!(
+                "database {} is an unfinished import",
+                info.name
+            ))),
+            DatabaseState::Deleting => Err(ApiError::database_not_found(format!(
+                "database {} is being deleted",
+                info.name
+            ))),
+            DatabaseState::Active | DatabaseState::Moving => Ok(info),
+        }
+    }
+
     /// Returns one page of the catalog, in name order. `cursor` is the previous `next_cursor`.
     pub async fn list_databases(
         &self,

@@ -7,13 +7,15 @@
 //! - The partial versions expire before publication, so no read at an LSN or a time finds one.
 //! - A loader commits only if the database was still hidden after its writer was opened. A writer
 //!   of the published database is opened later, and fences it.
+//! - A loader fences only an epoch that it has read before it found the database hidden.
 
 use std::collections::VecDeque;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_client::{
-    Client, CreateOptions, Database, DatabaseId, DatabaseName, DatabaseState, DatabaseUpdate, Lsn,
-    Operation, PageSize, RecordBatch, RecordBatchBuilder, VersionQuery,
+    ApiError, Client, CreateOptions, Database, DatabaseId, DatabaseInfo, DatabaseName,
+    DatabaseState, DatabaseUpdate, ErrorCode, Lsn, Operation, PageSize, RecordBatch,
+    RecordBatchBuilder, VersionQuery, Writer, WriterCondition,
 };
 use serde::Serialize;
 
@@ -65,11 +67,11 @@ pub async fn load_database(
     };
     let info = client.create_database(name.clone(), options).await?;
     let id = info.id;
-    let outcome = match info.state {
-        DatabaseState::Importing => {
+    let outcome = match is_importing(&info)? {
+        true => {
             append_pages(client, &client.open_database_from_info(info), source, progress).await?
         }
-        _ => LoadOutcome::AlreadyLoaded,
+        false => LoadOutcome::AlreadyLoaded,
     };
     if outcome != LoadOutcome::AlreadyLoaded {
         source.check_unchanged().await?;
@@ -80,6 +82,38 @@ pub async fn load_database(
     Ok(LoadReport { name, id, page_size, page_count: source.get_page_count(), outcome })
 }
 
+/// Returns false if the database is published. One that is being deleted may never have been.
+fn is_importing(info: &DatabaseInfo) -> Result<bool, ApiError> {
+    match info.state {
+        DatabaseState::Importing => Ok(true),
+        DatabaseState::Active | DatabaseState::Moving => Ok(false),
+        DatabaseState::Deleting => {
+            Err(ApiError::database_not_found(format!("database {} is being deleted", info.name)))
+        }
+    }
+}
+
+/// Returns `None` if another call has published the database.
+async fn open_import_writer(client: &Client, database: &Database) -> Result<Option<Writer>> {
+    let is_hidden = async || is_importing(&client.get_database(database.get_id()).await?);
+    loop {
+        let expected_epoch = Some(database.get_status().await?.writer_epoch);
+        if !is_hidden().await? {
+            return Ok(None);
+        }
+        let condition = WriterCondition { expected_epoch, expected_lsn: None };
+        let writer = match database.open_writer_if(condition).await {
+            Err(error) if error.code == ErrorCode::WriterFenced => continue,
+            // A server of release 0.1.0 does not know that request.
+            Err(error) if error.code == ErrorCode::InvalidArgument => {
+                database.open_writer().await?
+            }
+            result => result?,
+        };
+        return Ok(is_hidden().await?.then_some(writer));
+    }
+}
+
 /// Commits the pages that `database` lacks, and returns once they are durable.
 async fn append_pages(
     client: &Client,
@@ -87,10 +121,9 @@ async fn append_pages(
     source: &impl PageSource,
     progress: Progress<'_>,
 ) -> Result<LoadOutcome> {
-    let writer = database.open_writer().await?;
-    if client.get_database(database.get_id()).await?.state != DatabaseState::Importing {
+    let Some(writer) = open_import_writer(client, database).await? else {
         return Ok(LoadOutcome::AlreadyLoaded);
-    }
+    };
     let query = VersionQuery::Lsn(writer.get_durable_lsn());
     let first_page = database.find_version(query).await?.page_count;
     let report_progress = |page_count| progress(page_count * u64::from(source.get_page_size()));

@@ -18,7 +18,9 @@ use pagestore_client::PageSize;
 use crate::{
     PageSource, Result, TransferError,
     source::{CHUNK_BYTES, MAX_CONCURRENT_CHUNKS, run_blocking},
-    sqlite_file::{AUXILIARY_SUFFIXES, acquire_shared_lock, find_pending_log, read_header},
+    sqlite_file::{
+        AUXILIARY_SUFFIXES, SqliteHeader, acquire_shared_lock, find_pending_log, read_header,
+    },
 };
 
 /// An open file whose size is a whole number of pages.
@@ -41,6 +43,26 @@ impl PageFile {
     /// Closing any descriptor of a file releases the process's POSIX locks on it, so the calling
     /// process must not have the file open in SQLite.
     pub async fn open(path: &Path, page_size: Option<PageSize>) -> Result<Self> {
+        Self::open_file(path, |header_size| match (header_size, page_size) {
+            (Some(actual), Some(expected)) if actual != expected => {
+                Err(format!("has SQLite page size {actual}; expected {expected}"))
+            }
+            (actual, expected) => Ok(actual.or(expected).unwrap_or_default()),
+        })
+        .await
+    }
+
+    /// Like [`Self::open`], but for a comparison with a database of `page_size`. SQLite may use pages
+    /// of another size in it.
+    pub async fn open_for_comparison(path: &Path, page_size: PageSize) -> Result<Self> {
+        Self::open_file(path, |_| Ok(page_size)).await
+    }
+
+    /// `select_page_size` gets the page size of the SQLite header, and may return a refusal.
+    async fn open_file(
+        path: &Path,
+        select_page_size: impl FnOnce(Option<PageSize>) -> Result<PageSize, String>,
+    ) -> Result<Self> {
         let refuse = |reason: String| Err(TransferError::refuse_file(path, reason));
         let to_error = TransferError::wrap_io("open", path);
         // Opening a FIFO would block.
@@ -60,12 +82,8 @@ impl PageFile {
             ));
         }
         let header = read_header(&file, path)?;
-        let page_size = match (header.as_ref().map(|header| header.page_size), page_size) {
-            (Some(actual), Some(expected)) if actual != expected => {
-                return refuse(format!("has SQLite page size {actual}; expected {expected}"));
-            }
-            (actual, expected) => actual.or(expected).unwrap_or_default(),
-        };
+        let page_size = select_page_size(header.as_ref().map(|header| header.page_size))
+            .map_err(|reason| TransferError::refuse_file(path, reason))?;
         if !metadata.len().is_multiple_of(page_size.into()) {
             return refuse(format!(
                 "has {} bytes, which is not a multiple of page_size {page_size}",
@@ -73,7 +91,8 @@ impl PageFile {
             ));
         }
         let page_count = metadata.len() / u64::from(page_size);
-        if let Some(expected_count) = header.and_then(|header| header.page_count)
+        if let Some(SqliteHeader { page_size, page_count: Some(expected_count) }) = header
+            && let page_count = metadata.len() / u64::from(page_size)
             && expected_count > page_count
         {
             return refuse(format!(

@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{self, Read},
+    ops::Range,
     os::{fd::AsRawFd, unix::fs::FileExt},
     path::{Path, PathBuf},
 };
@@ -16,9 +17,10 @@ pub(crate) const AUXILIARY_SUFFIXES: [&str; 3] = ["-wal", "-journal", "-shm"];
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
 const HEADER_BYTES: usize = 100;
-/// `SHARED_FIRST` and `SHARED_SIZE` in SQLite's `os.h`.
-const SHARED_LOCK_OFFSET: libc::off_t = 0x4000_0002;
-const SHARED_LOCK_LENGTH: libc::off_t = 510;
+/// `PENDING_BYTE` and `RESERVED_BYTE` in SQLite's `os.h`. A write transaction locks one of them.
+const WRITER_LOCK_BYTES: Range<libc::off_t> = 0x4000_0000..0x4000_0002;
+/// `SHARED_SIZE` bytes from `SHARED_FIRST` on.
+const SHARED_LOCK_BYTES: Range<libc::off_t> = 0x4000_0002..0x4000_0200;
 
 pub(crate) struct SqliteHeader {
     pub page_size: PageSize,
@@ -52,24 +54,31 @@ pub(crate) fn read_header(file: &File, path: &Path) -> Result<Option<SqliteHeade
 }
 
 /// Takes SQLite's SHARED lock until `file` is closed. With a rollback journal, no process can then
-/// write to the file. A WAL checkpoint still can.
+/// write to the file. A WAL checkpoint still can. An open write transaction, whose commit that lock
+/// would fail, is refused.
 pub(crate) fn acquire_shared_lock(file: &File, path: &Path) -> Result<()> {
-    let lock = describe_lock(libc::F_RDLCK);
+    let lock = describe_lock(libc::F_RDLCK, SHARED_LOCK_BYTES);
     // SAFETY: the descriptor is open, and `lock` is a valid `flock` that outlives the call.
-    if unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const lock) } == 0 {
-        return Ok(());
+    let has_writer =
+        match unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const lock) } {
+            0 => has_conflicting_lock(file, describe_lock(libc::F_RDLCK, WRITER_LOCK_BYTES)),
+            _ => match io::Error::last_os_error() {
+                error if error.kind() == io::ErrorKind::WouldBlock => Ok(true),
+                error => Err(error),
+            },
+        };
+    match has_writer.map_err(TransferError::wrap_io("lock", path))? {
+        true => Err(TransferError::refuse_file(path, "is locked by an SQLite writer")),
+        false => Ok(()),
     }
-    Err(match io::Error::last_os_error() {
-        error if error.kind() == io::ErrorKind::WouldBlock => {
-            TransferError::refuse_file(path, "is locked by an SQLite writer")
-        }
-        error => TransferError::wrap_io("lock", path)(error),
-    })
 }
 
 /// Returns whether an SQLite connection holds a lock on `path`. One in WAL mode always does.
 pub(crate) fn is_locked(path: &Path) -> io::Result<bool> {
-    let (file, mut lock) = (File::open(path)?, describe_lock(libc::F_WRLCK));
+    has_conflicting_lock(&File::open(path)?, describe_lock(libc::F_WRLCK, SHARED_LOCK_BYTES))
+}
+
+fn has_conflicting_lock(file: &File, mut lock: libc::flock) -> io::Result<bool> {
     // SAFETY: the descriptor is open, and `lock` is a valid `flock` that outlives the call.
     if unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_GETLK, &raw mut lock) } != 0 {
         return Err(io::Error::last_os_error());
@@ -77,12 +86,12 @@ pub(crate) fn is_locked(path: &Path) -> io::Result<bool> {
     Ok(libc::c_int::from(lock.l_type) != libc::F_UNLCK)
 }
 
-fn describe_lock(lock_type: libc::c_int) -> libc::flock {
+fn describe_lock(lock_type: libc::c_int, bytes: Range<libc::off_t>) -> libc::flock {
     libc::flock {
         l_type: lock_type as _,
         l_whence: libc::SEEK_SET as _,
-        l_start: SHARED_LOCK_OFFSET,
-        l_len: SHARED_LOCK_LENGTH,
+        l_start: bytes.start,
+        l_len: bytes.end - bytes.start,
         l_pid: 0,
     }
 }

@@ -1,6 +1,6 @@
 //! The two ends of a backup.
 
-use pagestore_bucket::{Bucket, VerificationError};
+use pagestore_bucket::{Bucket, VerificationError, rejoin_cluster};
 use pagestore_client::{Client, ClusterInfo};
 use pagestore_node::has_process;
 use pagestore_platform::Environment;
@@ -55,11 +55,14 @@ impl Cluster {
         info: &ClusterInfo,
         environment: &Environment,
     ) -> Result<ClusterIdentity, ApiError> {
-        let id = match self.bucket.read_cluster_marker(environment).await {
-            Ok(marker) => marker.cluster_id,
-            Err(VerificationError::Bucket(error)) => return Err(error.into()),
-            Err(error) => return Err(ApiError::invalid_argument(error.to_string())),
+        let verify_markers = async {
+            let id = self.bucket.read_cluster_marker(environment).await?.cluster_id;
+            rejoin_cluster(&self.bucket, environment, id).await
         };
+        let id = verify_markers.await.map_err(|error| match error {
+            VerificationError::Bucket(error) => error.into(),
+            error => ApiError::invalid_argument(error.to_string()),
+        })?;
         for (_, store) in self.bucket.split_into_stores() {
             if let Some(process_id) = info.process_id
                 && !has_process(&store, process_id).await?
@@ -71,6 +74,7 @@ impl Cluster {
                 )));
             }
         }
+        self.bucket.bind_to_cluster(id);
         Ok(ClusterIdentity { id, location_checksum: info.location_checksum })
     }
 }

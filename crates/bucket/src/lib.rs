@@ -24,7 +24,7 @@ pub use backend::RequestKind;
 pub use bucket::Bucket;
 pub use cluster::{
     CLUSTER_KEY, ClusterMarker, StoreDefect, StorePosition, VerificationError,
-    create_cluster_at_level, verify_cluster, wait_for_cluster,
+    create_cluster_at_level, rejoin_cluster, verify_cluster, wait_for_cluster,
 };
 pub use config::{BucketConfig, ConfigError, CredentialSource};
 pub use error::{BucketError, Result};

@@ -27,6 +27,10 @@ impl Leader {
         self.term.ensure_finalized("a branch")?;
         self.create_database_once(name, request_id, |state| {
             let parent = state.select_database(parent)?;
+            if parent.is_importing {
+                let message = format!("database {} is an unfinished import", parent.name);
+                return Err(ApiError::database_not_found(message));
+            }
             if state.get_live_owner(parent).is_err() {
                 self.reconciler.request_recovery(parent.id);
             }

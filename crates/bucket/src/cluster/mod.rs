@@ -199,7 +199,7 @@ pub async fn wait_for_cluster(bucket: &Bucket, environment: &Environment) -> Res
 }
 
 /// Checks that every store still belongs to the cluster `expected`, and learns its format level.
-async fn rejoin_cluster(
+pub async fn rejoin_cluster(
     bucket: &Bucket,
     environment: &Environment,
     expected: ClusterId,

@@ -96,7 +96,8 @@ impl SourceArguments {
         client: &Client,
         operation: impl AsyncFnOnce(&HeldVersion, Progress<'_>) -> Result<T>,
     ) -> Result<(T, VersionReport)> {
-        let database = self.database.open_database(client).await?;
+        let info = client.get_published_database(self.database.to_selector()).await?;
+        let database = client.open_database_from_info(info);
         let version = HeldVersion::acquire(&database, self.version.to_query())
             .await
             .map_err(convert_error)?;
@@ -175,7 +176,8 @@ impl TransferCommand {
             }
             Self::Verify { source, file, cold, no_hash } => {
                 let verification = source.run_with_version(client, async |version, progress| {
-                    let open_file = |path| PageFile::open(path, Some(version.get_page_size()));
+                    let open_file =
+                        |path| PageFile::open_for_comparison(path, version.get_page_size());
                     let expected_file =
                         OptionFuture::from(file.as_deref().map(open_file)).await.transpose()?;
                     if cold {

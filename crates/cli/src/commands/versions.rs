@@ -44,7 +44,7 @@ pub struct RewindArguments {
 impl RewindArguments {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let version = self.version.to_query().context("--lsn or --time is required")?;
-        let info = client.get_database(self.database.to_selector()).await?;
+        let info = client.get_published_database(self.database.to_selector()).await?;
         let database = client.open_database_from_info(info.clone());
         let lsn = database.rewind_to_version_if(version, self.expected_lsn.map(Lsn)).await?;
         output.print(&DatabaseDetails::fetch(client, info).await?, |details| {

@@ -230,3 +230,21 @@ async fn restore_of_one_database_resumes_the_failed_restore_of_its_family() {
         }
     }
 }
+
+#[tokio::test]
+async fn restore_refuses_swapped_endpoints() {
+    let cluster = TestCluster::start_with(1, |config| {
+        config.has_backup_bucket = true;
+        config.object_servers.resize_with(3, Default::default);
+    })
+    .await;
+    create_counter(&cluster, "a", 1).await;
+    cluster.call("POST /v1/backups", Value::Null).await;
+    let urls =
+        [0, 2, 1].map(|index| cluster.processes.get_node(Role::ObjectServer, index).get_url());
+    let mut command =
+        create_backup_command(&cluster, &cluster, "restore latest --database a --new-name b");
+    command.args(["--s3-endpoints", &urls[1..].join(",")]);
+    expect_failure(&mut command, "differ from those the cluster was created with").await;
+    assert_eq!(cluster.run_json_command("db list --all").await["databases"][1], Value::Null);
+}

@@ -236,6 +236,45 @@ async fn unfinished_import_is_invisible_and_resumes_after_a_server_kill() {
 }
 
 #[tokio::test]
+async fn id_of_an_unfinished_import_yields_no_partial_copy() {
+    let fixture = Fixture::start(1).await;
+    fixture.create_file("input", 4 * MIB);
+    fixture.abandon_import("input", CreateOptions::default()).await;
+    let id = fixture.client.list_all_databases(true).await.unwrap()[0].id;
+    for command in [
+        "export input output",
+        "restore input copy",
+        "branch input copy",
+        "verify input",
+        "rewind input --lsn 1",
+    ] {
+        fixture.expect_failure(&format!("{command} --id {id}"), "unfinished import").await;
+    }
+    let rewind = format!("POST /v1/databases/input/rewind?id={id}");
+    fixture
+        .cluster
+        .send(&rewind, &json!({"lsn": 1}))
+        .await
+        .expect_error(ErrorCode::DatabaseNotFound);
+    assert_eq!(fixture.list_names("--all").await, ["input"]);
+}
+
+#[tokio::test]
+async fn verify_accepts_an_export_whose_sqlite_page_size_differs_from_the_stored_one() {
+    let fixture = Fixture::start(1).await;
+    create_sqlite_file(&fixture.get_path("input"), "PRAGMA page_size = 16384");
+    let content = fs::read(fixture.get_path("input")).unwrap();
+    fixture.run_command("create notes --page-size 4096").await;
+    let mut records = RecordBatchBuilder::default();
+    (0..)
+        .zip(content.chunks(4096))
+        .for_each(|(page, data)| records.push(page, Operation::Image { data }));
+    let writer = fixture.open_database("notes").await.open_writer().await.unwrap();
+    writer.submit(Lsn(1), content.len() as u64 / 4096, records.finish()).unwrap().await.unwrap();
+    fixture.run_command("verify notes input").await;
+}
+
+#[tokio::test]
 async fn import_never_mixes_two_versions_of_a_file() {
     let fixture = Fixture::start(1).await;
     let mut content = fixture.create_file("input", 4 * MIB);
@@ -370,7 +409,10 @@ async fn sqlite_file_with_a_pending_wal_or_journal_is_refused() {
     // The small cache makes the open transaction write to the file. The copy is what a crash leaves.
     let connection = create_sqlite_file(&fixture.get_path("b"), "PRAGMA journal_mode = PERSIST");
     fixture.run_command("import b").await;
-    let update = "PRAGMA cache_size = 1; BEGIN; UPDATE items SET value = randomblob(200000)";
+    connection.execute_batch("BEGIN IMMEDIATE").unwrap();
+    fixture.expect_failure("import other b", "locked by an SQLite writer").await;
+    let update =
+        "ROLLBACK; PRAGMA cache_size = 1; BEGIN; UPDATE items SET value = randomblob(200000)";
     connection.execute_batch(update).unwrap();
     fixture.expect_failure("import other b", "locked by an SQLite writer").await;
     fs::copy(fixture.get_path("b"), fixture.get_path("c")).unwrap();

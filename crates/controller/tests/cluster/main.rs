@@ -15,6 +15,7 @@ mod fleet;
 mod gray_failures;
 mod harness;
 mod http_input;
+mod imports;
 mod limits;
 mod outdated_manifests;
 mod overlap;

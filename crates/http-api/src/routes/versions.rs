@@ -78,7 +78,7 @@ pub(super) async fn rewind_database(
     let version = parse_version(request.lsn, request.time.as_deref())?;
     let version =
         version.ok_or_else(|| ApiError::invalid_argument("the body has neither lsn nor time"))?;
-    let info = caller.client.get_database(parameters.into_database()?).await?;
+    let info = caller.client.get_published_database(parameters.into_database()?).await?;
     let database = caller.client.open_database_from_info(info.clone());
     database.rewind_to_version_if(version, request.expected_lsn.map(Lsn)).await?;
     Ok(Json(DatabaseDetails::fetch(&caller.client, info).await?))
