@@ -1,7 +1,8 @@
 //! The commits of one writer that are not known to be durable.
 //!
 //! Invariants:
-//! - The entries form one `previous_lsn` chain from `durable_lsn` to `submitted_lsn`.
+//! - The entries form one `previous_lsn` chain from `durable_lsn` to `queued_lsn`. Only a streamed
+//!   commit, which has no entry, can follow them.
 //! - An entry leaves the queue only as durable, or because the writer has failed permanently. A
 //!   timeout or a dropped acknowledgement leaves it in place, because its successors depend on it.
 //! - `durable_lsn` only takes LSNs of this writer's own commits, so another writer's progress
@@ -94,11 +95,21 @@ impl Entry {
     }
 }
 
+pub(crate) enum PendingStream {
+    InProgress,
+    /// It is not resent, so no commit can follow it. The entries before it are still sent.
+    Failed(ApiError),
+}
+
 pub(crate) struct CommitQueue {
     entries: VecDeque<Entry>,
     buffered_bytes: usize,
     pub durable_lsn: Lsn,
     pub submitted_lsn: Lsn,
+    /// The last commit that was submitted as an entry.
+    pub queued_lsn: Lsn,
+    /// The streamed commit at `submitted_lsn`, unless that is durable.
+    pub stream: Option<PendingStream>,
     /// The error that ended the writer.
     pub failure: Option<ApiError>,
     /// The token that a server refused last, and its error.
@@ -116,6 +127,8 @@ impl CommitQueue {
             buffered_bytes: 0,
             durable_lsn,
             submitted_lsn: durable_lsn,
+            queued_lsn: durable_lsn,
+            stream: None,
             failure: None,
             token_refusal: None,
             last_error: None,
@@ -132,6 +145,25 @@ impl CommitQueue {
         self.entries.get(index).map(|entry| &entry.commit)
     }
 
+    pub fn check_stream_failure(&self) -> Result<(), ApiError> {
+        match &self.stream {
+            Some(PendingStream::Failed(error)) => Err(error.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if a streamed commit keeps others from being submitted.
+    pub fn check_no_stream(&self) -> Result<(), ApiError> {
+        self.check_stream_failure()?;
+        match self.stream {
+            Some(_) => Err(ApiError::lsn_conflict(format!(
+                "the streamed commit at lsn {} is in progress",
+                self.submitted_lsn
+            ))),
+            None => Ok(()),
+        }
+    }
+
     pub fn push_commit(&mut self, commit: Commit) -> Result<CommitAcknowledgement, ApiError> {
         if commit.previous_lsn != self.submitted_lsn {
             return Err(ApiError::lsn_conflict(format!(
@@ -140,7 +172,7 @@ impl CommitQueue {
             )));
         }
         let (sender, receiver) = oneshot::channel();
-        self.submitted_lsn = commit.lsn;
+        (self.submitted_lsn, self.queued_lsn) = (commit.lsn, commit.lsn);
         self.buffered_bytes += commit.get_byte_count() + ENTRY_OVERHEAD_BYTES;
         let submit_time = Instant::now();
         self.entries.push_back(Entry { commit, submit_time, acknowledgement: Some(sender) });

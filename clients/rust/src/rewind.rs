@@ -151,10 +151,8 @@ impl Rewind {
         let changes = database.read_changes(target.lsn, Duration::ZERO).await?;
         let lsn = durable_lsn.next();
         let header = CommitHeader { previous_lsn: durable_lsn, lsn, page_count: target.page_count };
-        match database.commit_stream(epoch, header, || self.read_records(&changes).boxed()).await {
-            Err(error) if error.final_lsn < Some(lsn) => Err(error),
-            _ => Ok(lsn),
-        }
+        let read_records = || self.read_records(&changes).boxed();
+        database.send_stream(epoch, header, read_records, true).await.map(|_| lsn)
     }
 
     fn read_records<'a>(

@@ -8,8 +8,9 @@ use pagestore_types::{ApiError, Commit, CommitHeader, ErrorCode, Lsn, RecordBatc
 
 use crate::{
     CommitAcknowledgement, Database,
-    commit_queue::{CommitQueue, MAX_BATCH_BYTES, prepare_commit},
+    commit_queue::{CommitQueue, MAX_BATCH_BYTES, PendingStream, prepare_commit},
     commit_sender::CommitSender,
+    retry::describe_timeout,
 };
 
 /// Leaves 600 ms of a second for the confirmation, which can take two object store requests.
@@ -43,6 +44,12 @@ impl Writer {
         self.0.queue.lock().submitted_lsn
     }
 
+    /// Returns the LSN of the last commit of [`Self::submit_commit`], or else that at which the epoch
+    /// began. Through it, the writer resends its commits by itself.
+    pub fn get_queued_lsn(&self) -> Lsn {
+        self.0.queue.lock().queued_lsn
+    }
+
     /// Returns the memory that unacknowledged commits hold.
     pub fn get_buffered_bytes(&self) -> usize {
         self.0.queue.lock().get_buffered_bytes()
@@ -67,6 +74,7 @@ impl Writer {
         commit.validate_lsns()?;
         let commit = prepare_commit(commit, self.0.database.get_page_size(), MAX_BATCH_BYTES)?;
         let mut queue = self.0.queue.lock();
+        queue.check_no_stream()?;
         self.0.check_usable(&queue)?;
         if !self.has_capacity(&queue) {
             return Err(ApiError::throttled(format!(
@@ -84,8 +92,8 @@ impl Writer {
     /// Sends a commit of any size after the submitted ones, and returns once it is durable. See
     /// [`Database::commit_stream`].
     ///
-    /// Other commits are refused meanwhile. An error or a cancellation ends the writer, since the commit
-    /// may be stored.
+    /// Other commits are refused meanwhile. After an error or a cancellation the commit may be stored,
+    /// and is not resent. That ends the writer, and a wait for `lsn` gets an error that is not retryable.
     pub async fn commit_stream<Records>(
         &self,
         lsn: Lsn,
@@ -95,45 +103,58 @@ impl Writer {
     where
         Records: Stream<Item = Result<Vec<RecordBatch>, ApiError>>,
     {
-        let header = CommitHeader { previous_lsn: self.get_submitted_lsn(), lsn, page_count };
-        header.with_batches(Vec::new()).validate_lsns()?;
-        self.wait_until(|queue| {
-            queue.failure.is_none() && queue.durable_lsn >= header.previous_lsn
-        })
-        .await?;
-        match &mut *self.0.queue.lock() {
-            queue if queue.failure.is_none() && queue.submitted_lsn == header.previous_lsn => {
-                let message = "a streamed commit of this writer is in progress or was cancelled";
-                queue.failure = Some(ApiError::unavailable(message));
-            }
-            queue => {
-                self.0.check_usable(queue)?;
-                let message = format!("a concurrent commit follows lsn {}", header.previous_lsn);
-                return Err(ApiError::lsn_conflict(message));
-            }
+        let header = {
+            let mut queue = self.0.queue.lock();
+            queue.check_no_stream()?;
+            let header = CommitHeader { previous_lsn: queue.submitted_lsn, lsn, page_count };
+            header.with_batches(Vec::new()).validate_lsns()?;
+            (queue.submitted_lsn, queue.stream) = (lsn, Some(PendingStream::InProgress));
+            header
+        };
+        let cancellation = Err(ApiError::unavailable("the call was cancelled"));
+        let mut outcome = StreamOutcome { sender: &self.0, result: cancellation };
+        let send = async {
+            self.wait_for_earlier_commits(header.previous_lsn).await?;
+            self.0.database.send_stream(self.0.epoch, header, read_records, true).await.map(drop)
+        };
+        outcome.result = send.await;
+        outcome.result.clone()
+    }
+
+    /// Fails after `request_timeout` without an acknowledgement.
+    async fn wait_for_earlier_commits(&self, lsn: Lsn) -> Result<(), ApiError> {
+        let timeout = self.0.database.get_config().request_timeout;
+        while let durable_lsn = self.get_durable_lsn()
+            && durable_lsn < lsn
+        {
+            let progress = self.wait_until_durable(durable_lsn.next());
+            tokio::time::timeout(timeout, progress).await.map_err(|_| {
+                let cause =
+                    format!("lsn {lsn}, which precedes the streamed commit, is not durable");
+                describe_timeout(timeout, &ApiError::unavailable(cause))
+            })??;
         }
-        let result = self.0.database.commit_stream(self.0.epoch, header, read_records).await;
-        // In both cases the log has passed `lsn` in this epoch, so the commit is stored.
-        let is_stored =
-            |error: &ApiError| error.code == ErrorCode::LsnExpired || error.final_lsn == Some(lsn);
-        let failure = result.err().filter(|error| !is_stored(error));
-        self.0.update_queue(|queue| {
-            queue.failure.clone_from(&failure);
-            if failure.is_none() {
-                (queue.submitted_lsn, queue.durable_lsn) = (lsn, lsn);
-            }
-        });
-        failure.map_or(Ok(()), Err)
+        self.0.check_usable(&self.0.queue.lock())
     }
 
     /// Waits, without a timeout, until the writer accepts another commit or has failed.
     pub async fn wait_for_capacity(&self) -> Result<(), ApiError> {
-        self.wait_until(|queue| queue.failure.is_none() && self.has_capacity(queue)).await
+        self.wait_until(|queue| {
+            queue.check_stream_failure()?;
+            Ok(queue.failure.is_none() && queue.stream.is_none() && self.has_capacity(queue))
+        })
+        .await
     }
 
     /// Waits, without a timeout, until `lsn` is durable or the writer has failed.
     pub async fn wait_until_durable(&self, lsn: Lsn) -> Result<(), ApiError> {
-        self.wait_until(|queue| queue.durable_lsn >= lsn).await
+        self.wait_until(|queue| {
+            if lsn > queue.queued_lsn.max(queue.durable_lsn) {
+                queue.check_stream_failure()?;
+            }
+            Ok(queue.durable_lsn >= lsn)
+        })
+        .await
     }
 
     /// Succeeds if no later writer had been opened when the call started, so that everything this
@@ -174,18 +195,47 @@ impl Writer {
         queue.get_buffered_bytes() < self.0.database.get_config().max_writer_buffer_bytes.max(1)
     }
 
-    async fn wait_until(&self, condition: impl Fn(&CommitQueue) -> bool) -> Result<(), ApiError> {
+    async fn wait_until(
+        &self,
+        condition: impl Fn(&CommitQueue) -> Result<bool, ApiError>,
+    ) -> Result<(), ApiError> {
         loop {
             let progress = self.0.progress_signal.notified();
             {
                 let queue = self.0.queue.lock();
-                if condition(&queue) {
+                if condition(&queue)? {
                     return Ok(());
                 }
                 self.0.check_usable(&queue)?;
             }
             progress.await;
         }
+    }
+}
+
+/// Records the outcome of the streamed commit when it is dropped, so also after a cancellation.
+struct StreamOutcome<'a> {
+    sender: &'a CommitSender,
+    result: Result<(), ApiError>,
+}
+
+impl Drop for StreamOutcome<'_> {
+    fn drop(&mut self) {
+        self.sender.update_queue(|queue| {
+            let lsn = queue.submitted_lsn;
+            let error = match &self.result {
+                Ok(()) => return (queue.durable_lsn, queue.stream) = (lsn, None),
+                // These would say that the commit is still being resent.
+                Err(error) if error.is_retryable() || error.code == ErrorCode::Unauthenticated => {
+                    ApiError::lsn_conflict(format!(
+                        "the writer has ended, because its streamed commit at lsn {lsn} failed and \
+                         may be stored; open a new writer. The cause was {error}"
+                    ))
+                }
+                Err(error) => error.clone(),
+            };
+            queue.stream = Some(PendingStream::Failed(error));
+        });
     }
 }
 

@@ -4,4 +4,5 @@ mod administration;
 mod mock_cluster;
 mod overload;
 mod routing;
+mod streaming;
 mod writing;

@@ -12,9 +12,11 @@ use pagestore_client::*;
 use pagestore_platform::{AcceptedConnection, Environment, SimulatedNetwork};
 use pagestore_protocol::{
     Authenticator, CommitRequest, ConnectionLimits, DetectedProtocol, ReadRequest, Request,
-    Response, accept_handshake, control::ControllerRequest, detect_protocol, serve_requests,
+    Response, accept_handshake,
+    control::{ControllerRequest, ServerRequest},
+    detect_protocol, serve_requests,
 };
-use pagestore_types::{Generation, ServerAddress};
+use pagestore_types::{Generation, ServerAddress, StreamState};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -53,6 +55,8 @@ pub struct Model {
     pub last_read_end: Option<Instant>,
     /// How many of the next reads get `throttled`.
     pub throttled_read_count: usize,
+    /// The answers to the next requests that begin or finish a stream. Later ones get `Open`.
+    pub stream_answers: VecDeque<Result<StreamState, ApiError>>,
 }
 
 impl Model {
@@ -103,6 +107,16 @@ impl Model {
                 let is_pipelined = request.is_pipelined;
                 self.apply_fault(|model| model.store_commit(request))
                     .map_err(|error| CommitRequest::convert_refusal(is_pipelined, error))
+            }
+            Request::StreamPart { .. } => Ok(Response::encode_json(&StreamState::Open)),
+            Request::Server { request, .. }
+                if matches!(
+                    *request,
+                    ServerRequest::BeginStream { .. } | ServerRequest::FinishStream { .. }
+                ) =>
+            {
+                let state = self.stream_answers.pop_front().unwrap_or(Ok(StreamState::Open))?;
+                Ok(Response::encode_json(&state))
             }
             Request::GetStatus { .. } => Ok(Response::encode_json(&DatabaseStatus {
                 branch_point: None,
