@@ -36,7 +36,8 @@ struct Entry {
 pub enum CommitPhase {
     /// SQLite can still roll back, so any error can be reported, `SQLITE_BUSY` included.
     First,
-    /// Another file's first phase may still fail, and must not do so after the commit.
+    /// Another file's first phase may still fail, and must not do so after the commit. Databases in
+    /// memory and temporary ones that precede this file commit even if it fails.
     Second,
 }
 
@@ -51,6 +52,8 @@ struct Inner {
     write_journals: Vec<Option<JournalHandle>>,
     /// Is alive while a transaction is between the two commit phases.
     prepared_commit: Weak<()>,
+    /// Is alive from a durable commit until SQLite unlocks its file.
+    stored_commit: Weak<()>,
 }
 
 pub struct ConnectionState {
@@ -112,6 +115,18 @@ impl ConnectionState {
         connection.observe_local_files(Arc::<Self>::downgrade(self));
     }
 
+    pub fn inspect_local_files(self: &Arc<Self>, connection: Connection) {
+        connection.inspect_local_files(Arc::<Self>::downgrade(self));
+    }
+
+    /// Until the result is dropped, a failed write of another file does not deny the commit.
+    pub fn register_stored_commit(self: &Arc<Self>, connection: Connection) -> Arc<()> {
+        connection.observe_temporary_files(Arc::<Self>::downgrade(self));
+        let registration = Arc::default();
+        self.inner.lock().stored_commit = Arc::downgrade(&registration);
+        registration
+    }
+
     pub fn register_read(self: &Arc<Self>) -> ReadRegistration {
         self.inner.lock().read_transaction_count += 1;
         ReadRegistration(self.clone())
@@ -134,9 +149,10 @@ impl ConnectionState {
                 (Some(path.as_str()) == main_path).then(|| (*connection, entry.state.clone()))
             })
             .ok_or(Error::SeveralDatabases)?;
-        let others = connection.list_write_locked_databases();
+        let others =
+            Vec::from_iter(connection.list_write_locked_databases().into_iter().map(|it| it.0));
         let changed_count = others.iter().filter(|other| **other == OtherDatabase::Changed).count()
-            + usize::from(connection.find_journal().is_none_or(JournalHandle::is_open));
+            + usize::from(connection.has_journaled_changes());
         if changed_count > 1 || (changed_count > 0 && others.contains(&OtherDatabase::Wal)) {
             return Err(Error::SeveralDatabases);
         }
@@ -155,20 +171,29 @@ impl WriteRegistration {
     ) -> Result<CommitPhase> {
         self.state.observe_local_files(connection);
         let others = connection.list_write_locked_databases();
+        let is_main = connection.is_main_database();
         let mut inner = self.state.inner.lock();
-        let may_have_changed = |other: &OtherDatabase| match other {
+        let may_have_changed = |&(other, _): &(OtherDatabase, bool)| match other {
             OtherDatabase::Temporary => false,
             OtherDatabase::Unjournaled => inner.may_lack_journal,
+            // A super-journal takes two databases that have a journal.
+            OtherDatabase::UnknownJournalMode => {
+                inner.may_lack_journal || !has_super_journal || others.len() > 1
+            }
             OtherDatabase::Changed | OtherDatabase::Wal => true,
         };
         // With a super-journal, SQLite ignores errors in the second phase.
-        if others.contains(&OtherDatabase::Changed)
+        if others.iter().any(|(other, _)| *other == OtherDatabase::Changed)
             || (self.prepared_commit.is_none() && inner.prepared_commit.strong_count() > 0)
             || (has_super_journal && others.iter().any(may_have_changed))
         {
             return Err(Error::SeveralDatabases);
         }
-        if self.prepared_commit.is_none() && (has_super_journal || others.is_empty()) {
+        // Nothing precedes the main database, so it can wait for a temporary one at no cost.
+        let must_wait = |entry @ &(other, is_later): &(OtherDatabase, bool)| {
+            is_later && (may_have_changed(entry) || (is_main && other == OtherDatabase::Temporary))
+        };
+        if self.prepared_commit.is_none() && (has_super_journal || !others.iter().any(must_wait)) {
             return Ok(CommitPhase::First);
         }
         inner.prepared_commit = Arc::downgrade(self.prepared_commit.get_or_insert_default());
@@ -201,6 +226,10 @@ impl LocalFileObserver for ConnectionState {
             return Err(Error::ExclusiveLocking);
         }
         Ok(())
+    }
+
+    fn has_stored_commit(&self) -> bool {
+        self.inner.lock().stored_commit.strong_count() > 0
     }
 }
 

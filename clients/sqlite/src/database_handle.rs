@@ -3,7 +3,8 @@
 //! Invariants:
 //! - The latest snapshot has every commit that was acknowledged before `confirmation_time`.
 //! - Handles with different tokens share cached pages, but never a confirmation or a request, so a
-//!   server authorizes each transaction's own token.
+//!   server authorizes each transaction's own token. Within `max_lag`, it has done so for the same
+//!   version.
 //! - A page from a new network connection is used only once its history is known to be current.
 //! - No lock is held during a request.
 
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 
 use crate::{
     error::{Error, Result},
-    page_cache::{CacheState, Page, PageStore, Snapshot},
+    page_cache::{CacheState, History, Page, PageStore, Snapshot},
     runtime::{BackgroundTask, Runtime},
     snapshot_holds::SnapshotHolds,
 };
@@ -51,6 +52,8 @@ pub struct SharedDatabase {
     cache: Mutex<CacheState>,
     pub writer_id: u64,
     pub owned_epoch: Mutex<Option<OwnedEpoch>>,
+    /// The holder that got the write lock last. It is accessed under the lock of `owned_epoch`.
+    pub last_holder_id: AtomicU64,
     /// Is also shared with handles that name the cluster differently.
     last_commit: Arc<LastCommit>,
 }
@@ -70,6 +73,7 @@ impl SharedDatabase {
             cache: Mutex::new(cache),
             writer_id: Environment::system().generate_u64(),
             owned_epoch: Mutex::default(),
+            last_holder_id: AtomicU64::default(),
             last_commit,
         }
     }
@@ -91,6 +95,8 @@ pub struct DatabaseHandle {
     /// Keeps the client available for other databases with the same credentials.
     _client: Arc<Client>,
     confirmation_time: Mutex<Option<Instant>>,
+    /// The latest version that a server has reported to this token.
+    authorized_version: Mutex<(History, Lsn)>,
     /// The connection count of `remote` when a server last reported changes.
     verified_connection_count: AtomicU64,
     feed_follower: Mutex<Weak<BackgroundTask>>,
@@ -105,6 +111,7 @@ impl DatabaseHandle {
             remote,
             _client: client,
             confirmation_time: Mutex::default(),
+            authorized_version: Mutex::default(),
             feed_follower: Mutex::default(),
         })
     }
@@ -142,7 +149,13 @@ impl DatabaseHandle {
         let has_last_commit = last_commit.is_none_or(|((epoch, lsn), time)| {
             time < confirmation_time || (epoch <= cache.get_epoch() && lsn <= snapshot.lsn)
         });
-        has_last_commit.then_some(snapshot)
+        let is_authorized = (snapshot.history, snapshot.lsn) <= *self.authorized_version.lock();
+        (has_last_commit && is_authorized).then_some(snapshot)
+    }
+
+    fn record_authorized_version(&self, base: Snapshot, changes: &ChangeSet) {
+        let mut version = self.authorized_version.lock();
+        *version = (base.history, changes.lsn).max(*version);
     }
 
     /// Returns a snapshot with every commit that was acknowledged before the call.
@@ -181,6 +194,7 @@ impl DatabaseHandle {
         let diverged = may_be_restored.then(|| ChangeSet { is_diverged: true, ..changes.clone() });
         cache.apply_changes(self.get_store(), base.snapshot, diverged.as_ref().unwrap_or(changes));
         drop(cache);
+        self.record_authorized_version(base.snapshot, changes);
         self.verified_connection_count.store(self.remote.get_connection_count(), Relaxed);
         if is_confirmed {
             let mut confirmation_time = self.confirmation_time.lock();
@@ -221,6 +235,7 @@ impl DatabaseHandle {
         let version = last_commit.map(|(version, _)| version).max(Some((writer_epoch, lsn)));
         *last_commit = version.zip(Some(Instant::now()));
         drop(last_commit);
+        self.record_authorized_version(base, changes);
         let mut cache = self.shared.cache.lock();
         cache.apply_changes(store, base, changes);
         match cache.get_latest_snapshot().history == base.history {

@@ -23,6 +23,11 @@ pub enum Error {
     DiscardedSnapshot(Lsn),
     #[error("interrupted")]
     Interrupted,
+    /// [`Self::Interrupted`], at a point where SQLite must discard the transaction.
+    #[error("the transaction is not stored: a write was interrupted")]
+    InterruptedWithRollback,
+    #[error("the transaction is stored, but a later write of COMMIT failed with result code {0}")]
+    FailedWriteAfterCommit(c_int),
     #[error("the transaction may or may not be stored as LSN {lsn}: {cause}")]
     UnknownCommitOutcome { lsn: Lsn, cause: ApiError },
     #[error("the transaction is not stored: its changes exceed max_commit_bytes {0}")]
@@ -78,6 +83,16 @@ impl Error {
         if matches!(self, Self::Interrupted) { self } else { Self::Open(Box::new(self)) }
     }
 
+    /// Converts an error of a write. Only `IOERR` and `FULL` make SQLite discard its changed pages;
+    /// after another code it would keep those that a rollback has not restored yet.
+    pub fn require_rollback(self) -> Self {
+        match self {
+            Self::Fenced(lsn) => Self::FencedWithRollback(lsn),
+            Self::Interrupted => Self::InterruptedWithRollback,
+            error => error,
+        }
+    }
+
     pub fn has_code(&self, code: ErrorCode) -> bool {
         matches!(self, Self::Api(error) if error.code == code)
     }
@@ -90,7 +105,9 @@ impl Error {
             Self::FencedWithRollback(_) => ffi::SQLITE_IOERR_LOCK,
             Self::Interrupted => ffi::SQLITE_INTERRUPT,
             Self::Open(_) => ffi::SQLITE_CANTOPEN,
-            Self::UnknownCommitOutcome { .. } => ffi::SQLITE_IOERR_FSYNC,
+            Self::UnknownCommitOutcome { .. } | Self::FailedWriteAfterCommit(_) => {
+                ffi::SQLITE_IOERR_FSYNC
+            }
             Self::CommitTooLarge(_) | Self::CommitRefusedAsTooLarge(_) => ffi::SQLITE_FULL,
             Self::SeveralDatabases => ffi::SQLITE_IOERR_COMMIT_ATOMIC,
             Self::Io(error) if error.kind() == io::ErrorKind::StorageFull => ffi::SQLITE_FULL,

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::page_cache::Snapshot;
+use crate::{page_cache::Snapshot, schema_hash::SchemaHash};
 
 pub const DEFAULT_PAGE_SIZE: u64 = 4096;
 pub const HEADER_BYTES: usize = 100;
@@ -45,12 +45,21 @@ pub fn get_database_size(header: &[u8]) -> u64 {
     u64::from(read_field(header, PAGE_COUNT_OFFSET)) * get_page_size(header)
 }
 
+/// Returns a database without tables: the header, and an empty leaf page for the schema table.
+pub fn create_empty_file() -> Vec<u8> {
+    let mut file = b"SQLite format 3\0\x10\0\x01\x01\0\x40\x20\x20\0\0\0\0\0\0\0\x01".to_vec();
+    file.resize(HEADER_BYTES, 0);
+    file.extend(b"\x0d\0\0\0\0\x10");
+    file.resize(DEFAULT_PAGE_SIZE as usize, 0);
+    file
+}
+
 #[derive(Clone, Copy)]
 struct SchemaVersion {
     snapshot: Snapshot,
     cookie: u32,
-    /// `None` if the schema table could not be read.
-    hash: Option<u64>,
+    /// `None` if the schema table could not be read, or the database has been empty since.
+    hash: Option<SchemaHash>,
 }
 
 /// Makes SQLite discard what it has cached of other versions.
@@ -69,7 +78,12 @@ impl HeaderAdapter {
     }
 
     /// Is called with the first page of each version before SQLite sees it.
-    pub fn record_version(&mut self, snapshot: Snapshot, first_page: &[u8], schema_hash: u64) {
+    pub fn record_version(
+        &mut self,
+        snapshot: Snapshot,
+        first_page: &[u8],
+        schema_hash: SchemaHash,
+    ) {
         let (cookie, hash) = (read_field(first_page, SCHEMA_COOKIE_OFFSET), Some(schema_hash));
         let previous = self.schema_version.replace(SchemaVersion { snapshot, cookie, hash });
         // SQLite may not look at a lower cookie before it has risen again.
@@ -82,15 +96,24 @@ impl HeaderAdapter {
         }
     }
 
+    /// Is called for a version without pages, after which SQLite counts its cookie from zero.
+    pub fn record_empty_version(&mut self) {
+        if let Some(version) = &mut self.schema_version {
+            version.hash = None;
+        }
+    }
+
     /// Is called with the first page of a version that SQLite has written itself.
     pub fn record_own_version(
         &mut self,
         snapshot: Snapshot,
         first_page: &[u8],
-        compute_schema_hash: impl FnOnce() -> Option<u64>,
+        compute_schema_hash: impl FnOnce() -> Option<SchemaHash>,
     ) {
         let cookie = read_field(first_page, SCHEMA_COOKIE_OFFSET);
-        let unchanged = self.schema_version.filter(|previous| previous.cookie == cookie);
+        let unchanged = self.schema_version.filter(|previous| {
+            previous.cookie == cookie && previous.hash.is_some_and(|hash| !hash.has_fts5_settings)
+        });
         let hash = unchanged.map_or_else(compute_schema_hash, |previous| previous.hash);
         self.schema_version = Some(SchemaVersion { snapshot, cookie, hash });
     }

@@ -31,7 +31,7 @@ pub type Page = Arc<[u8]>;
 struct Generation(u64);
 
 /// Counts the restores of the cluster that have discarded a known version of the database.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct History(u64);
 
 /// One version of a database. The default is an empty database.

@@ -2,8 +2,8 @@
 //!
 //! Invariants:
 //! - A handle is registered only after the cluster has accepted its token for its database.
-//! - The registry is a cache: a name may have been deleted or reused since, which the first
-//!   transaction of a connection detects.
+//! - The registry is a cache: a name may have been deleted or reused since, which the open
+//!   of a connection detects.
 //! - No lock is held during a request.
 
 use std::{
@@ -130,6 +130,7 @@ impl DatabaseLocator {
                     if error.has_code(ErrorCode::DatabaseNotFound)
                         || error.has_code(ErrorCode::Unauthenticated)
                         || error.has_code(ErrorCode::PermissionDenied) => {}
+                Ok(handle) if handle.remote.is_renamed() => self.forget_handle(),
                 result => return result,
             }
         }

@@ -1,4 +1,7 @@
 //! A hash of every page of the schema table. After a rewind, two schemas can have the same cookie.
+//!
+//! It covers the settings of FTS5 tables too. A connection caches them under a cookie of their own,
+//! which can repeat in the same way, and drops them with the schema.
 
 use std::{collections::BTreeSet, hash::Hasher};
 
@@ -9,12 +12,23 @@ use crate::{
     header::{HEADER_BYTES, get_page_size},
 };
 
-const INTERIOR_PAGE_TYPE: u8 = 5;
-const LEAF_PAGE_TYPE: u8 = 13;
+const INDEX_INTERIOR_PAGE_TYPE: u8 = 2;
+const TABLE_INTERIOR_PAGE_TYPE: u8 = 5;
+const INDEX_LEAF_PAGE_TYPE: u8 = 10;
+const TABLE_LEAF_PAGE_TYPE: u8 = 13;
+/// FTS5 keeps the settings of the table `x` in `x_config`, whose `CREATE TABLE` ends like this.
+const FTS5_SETTINGS_COLUMNS: &[u8] = b"(k PRIMARY KEY, v) WITHOUT ROWID";
 const RESERVED_BYTES_OFFSET: usize = 20;
 const MIN_PAGE_SIZE: u64 = 512;
 
-/// A page of the table. SQLite counts pages from 1.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct SchemaHash {
+    value: u64,
+    /// If so, the hash can change without the schema cookie.
+    pub has_fts5_settings: bool,
+}
+
+/// A page of a hashed table. SQLite counts pages from 1.
 #[derive(Clone, Copy)]
 struct PageReference {
     number: u32,
@@ -27,12 +41,13 @@ pub fn compute_schema_hash(
     header: &[u8],
     file_size: u64,
     mut read_at: impl FnMut(&mut [u8], u64) -> Result<()>,
-) -> Result<u64> {
+) -> Result<SchemaHash> {
     let page_size = get_page_size(header).max(MIN_PAGE_SIZE);
     let usable_size = page_size as usize - usize::from(header[RESERVED_BYTES_OFFSET]);
     let (mut hasher, mut visited, mut page) =
         (FxHasher::default(), BTreeSet::new(), vec![0; page_size as usize]);
     let mut pending = vec![PageReference { number: 1, is_overflow: false }];
+    let mut has_fts5_settings = false;
     while let Some(PageReference { number, is_overflow }) = pending.pop() {
         if !(1..=file_size / page_size).contains(&number.into()) || !visited.insert(number) {
             continue;
@@ -43,45 +58,68 @@ pub fn compute_schema_hash(
         if is_overflow {
             pending.extend(read_reference(&page, 0, true));
         } else {
+            has_fts5_settings |= page[start] == INDEX_LEAF_PAGE_TYPE;
             list_references(&page[..usable_size], start, &mut pending);
         }
     }
-    Ok(hasher.finish())
+    Ok(SchemaHash { value: hasher.finish(), has_fts5_settings })
 }
 
-/// Adds the children or the first overflow pages of the B-tree page whose header is at `start`.
+/// Adds the children, the first overflow pages and the FTS5 settings tables that the B-tree page with
+/// its header at `start` refers to. The formulas are those of SQLite's file format.
 fn list_references(page: &[u8], start: usize, references: &mut Vec<PageReference>) -> Option<()> {
     let read_u16 =
         |offset| Some(usize::from(u16::from_be_bytes(*page.get(offset..)?.first_chunk()?)));
-    let cell_count = read_u16(start + 3)?;
-    match page[start] {
-        INTERIOR_PAGE_TYPE => {
-            references.push(read_reference(page, start + 8, false)?);
-            for index in 0..cell_count {
-                references.push(read_reference(page, read_u16(start + 12 + 2 * index)?, false)?);
+    let (is_interior, is_table) = match page[start] {
+        INDEX_INTERIOR_PAGE_TYPE => (true, false),
+        TABLE_INTERIOR_PAGE_TYPE => (true, true),
+        INDEX_LEAF_PAGE_TYPE => (false, false),
+        TABLE_LEAF_PAGE_TYPE => (false, true),
+        _ => return None,
+    };
+    if is_interior {
+        references.push(read_reference(page, start + 8, false)?);
+    }
+    let usable_size = page.len();
+    let min_local_bytes = (usable_size - 12) * 32 / 255 - 23;
+    let max_local_bytes =
+        if is_table { usable_size - 35 } else { (usable_size - 12) * 64 / 255 - 23 };
+    for index in 0..read_u16(start + 3)? {
+        let header_bytes = if is_interior { 12 } else { 8 };
+        let mut cell = page.get(read_u16(start + header_bytes + 2 * index)?..)?;
+        if is_interior {
+            references.push(read_reference(cell.split_off(..4)?, 0, false)?);
+            if is_table {
+                continue;
             }
         }
-        LEAF_PAGE_TYPE => {
-            for index in 0..cell_count {
-                let cell = page.get(read_u16(start + 8 + 2 * index)?..)?;
-                references.extend(find_overflow_page(cell, page.len()));
-            }
+        let payload_bytes = read_varint(&mut cell)?;
+        if is_table {
+            let _row_id = read_varint(&mut cell)?;
         }
-        _ => {}
+        if payload_bytes > max_local_bytes {
+            let bytes = min_local_bytes + (payload_bytes - min_local_bytes) % (usable_size - 4);
+            let local_bytes = if bytes <= max_local_bytes { bytes } else { min_local_bytes };
+            references.extend(read_reference(cell, local_bytes, true));
+        } else if is_table {
+            references.extend(cell.get(..payload_bytes).and_then(find_fts5_settings));
+        }
     }
     Some(())
 }
 
-/// The formulas are those of SQLite's file format, for the cell of a table leaf.
-fn find_overflow_page(mut cell: &[u8], usable_size: usize) -> Option<PageReference> {
-    let (payload_bytes, _row_id) = (read_varint(&mut cell)?, read_varint(&mut cell)?);
-    let (max_local_bytes, min_local_bytes) = (usable_size - 35, (usable_size - 12) * 32 / 255 - 23);
-    if payload_bytes <= max_local_bytes {
-        return None;
+/// Returns the root page of the table that `row` of the schema table defines, if it has FTS5 settings.
+fn find_fts5_settings(row: &[u8]) -> Option<PageReference> {
+    row.strip_suffix(FTS5_SETTINGS_COLUMNS)?.split_last()?.1.strip_suffix(b"_config")?;
+    let mut header = row;
+    let mut offset = read_varint(&mut header)?;
+    // The texts `type`, `name` and `tbl_name` precede the integer `rootpage`.
+    for _ in 0..3 {
+        offset = offset.checked_add(read_varint(&mut header)?.checked_sub(13)? / 2)?;
     }
-    let local_bytes = min_local_bytes + (payload_bytes - min_local_bytes) % (usable_size - 4);
-    let local_bytes = if local_bytes <= max_local_bytes { local_bytes } else { min_local_bytes };
-    read_reference(cell, local_bytes, true)
+    let bytes = row.get(offset..)?.get(..read_varint(&mut header)?)?;
+    let number = bytes.iter().fold(0, |number, &byte| number << 8 | u32::from(byte));
+    Some(PageReference { number, is_overflow: false })
 }
 
 /// Removes a varint from the front of `input`. The value is exact below 2^56.

@@ -3,11 +3,12 @@
 //! Invariants:
 //! - A task runs while any transaction is registered. It sends nothing until one has lasted for
 //!   `CHECK_INTERVAL`, and takes a hold only if the database has a retention that could end soon.
-//! - One hold, at the lowest registered LSN, covers all transactions, since it keeps later versions.
+//! - One hold, at the lowest LSN of those that have lasted that long and have not expired, covers them
+//!   all, since it keeps later versions.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use pagestore_client::{ApiError, Database, Lsn};
+use pagestore_client::{ApiError, Database, ErrorCode, Lsn};
 use pagestore_platform::Environment;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -80,12 +81,15 @@ impl SnapshotHolds {
         let (mut is_held, mut last_check) = (false, None);
         loop {
             sleep(CHECK_INTERVAL).await;
-            let oldest_reader = {
+            let (has_readers, oldest_reader) = {
                 let mut state = self.state.lock();
                 state.is_task_running = !state.readers.is_empty();
-                state.readers.values().min_by_key(|reader| (reader.lsn, reader.start_time)).copied()
+                let long_readers =
+                    state.readers.values().filter(|it| it.start_time.elapsed() >= CHECK_INTERVAL);
+                let oldest_reader = long_readers.min_by_key(|it| (it.lsn, it.start_time));
+                (state.is_task_running, oldest_reader.copied())
             };
-            match oldest_reader.filter(|reader| reader.start_time.elapsed() >= CHECK_INTERVAL) {
+            match oldest_reader {
                 Some(reader) => {
                     if last_check
                         .is_some_and(|(lsn, due)| lsn == reader.lsn && Instant::now() < due)
@@ -93,8 +97,11 @@ impl SnapshotHolds {
                         continue;
                     }
                     // A failure is repeated. If the version expires meanwhile, a read reports it.
-                    let is_renewed =
-                        self.renew_hold(hold_id, reader, is_held).await.unwrap_or(false);
+                    let result = self.renew_hold(hold_id, reader, is_held).await;
+                    if result.as_ref().is_err_and(|error| error.code == ErrorCode::LsnExpired) {
+                        self.state.lock().readers.retain(|_, other| other.lsn > reader.lsn);
+                    }
+                    let is_renewed = result.unwrap_or(false);
                     let age = reader.start_time.elapsed();
                     let delay =
                         if is_renewed { RENEWAL_INTERVAL } else { RENEWAL_INTERVAL.min(age / 4) };
@@ -108,7 +115,7 @@ impl SnapshotHolds {
                 }
                 None => {}
             }
-            if oldest_reader.is_none() {
+            if !has_readers {
                 return;
             }
         }

@@ -62,6 +62,12 @@ impl Transaction {
         self.pages.page_offsets.contains_key(&page)
     }
 
+    pub fn has_changes(&self) -> bool {
+        !self.pages.page_offsets.is_empty()
+            || self.pages.min_page_count != self.snapshot.page_count
+            || self.get_page_count() != self.snapshot.page_count
+    }
+
     pub fn get_size(&self) -> u64 {
         self.size
     }
@@ -154,15 +160,19 @@ impl Transaction {
         candidates: &[u64],
     ) -> Result<Option<(RecordBatchBuilder, Vec<u64>)>> {
         let (mut records, mut pages) = (RecordBatchBuilder::default(), Vec::new());
+        let mut record_count = 0;
         for &page in candidates {
-            if self.pages.encode_page(&self.database, self.snapshot, page, &mut records)? {
-                pages.push(page);
-            }
-            if self.lock.is_stream_needed(records.get_byte_count() as u64)? {
+            let count =
+                self.pages.encode_page(&self.database, self.snapshot, page, &mut records)?;
+            pages.extend((count > 0).then_some(page));
+            record_count += count;
+            if self.lock.is_stream_needed(records.get_byte_count() as u64, 0)? {
                 return Ok(None);
             }
         }
-        Ok(Some((records, pages)))
+        let is_stream_needed =
+            self.lock.is_stream_needed(records.get_byte_count() as u64, record_count)?;
+        Ok((!is_stream_needed).then_some((records, pages)))
     }
 
     /// The sending task requests the records from an index of `candidates` on, and this thread
@@ -228,14 +238,14 @@ impl ChangedPages {
         Ok(true)
     }
 
-    /// Adds the records that change `page` from its content in `snapshot`. Returns whether there are any.
+    /// Adds the records that change `page` from its content in `snapshot`. Returns their number.
     fn encode_page(
         &mut self,
         database: &DatabaseHandle,
         snapshot: Snapshot,
         page: u64,
         records: &mut RecordBatchBuilder,
-    ) -> Result<bool> {
+    ) -> Result<u64> {
         let mut content = vec![0; database.get_page_size()];
         self.read_page(page, 0, &mut content)?;
         let old_content =
@@ -245,6 +255,6 @@ impl ChangedPages {
             None => vec![Operation::Image { data: &content }],
         };
         operations.iter().for_each(|&operation| records.push(page, operation));
-        Ok(!operations.is_empty())
+        Ok(operations.len() as u64)
     }
 }

@@ -5,7 +5,6 @@ use crate::error::Result;
 pub enum PragmaResult {
     /// SQLite must execute the pragma.
     NotHandled,
-    NoRow,
     Value(String),
 }
 
@@ -21,6 +20,11 @@ pub trait VirtualFile {
     fn truncate(&mut self, size: u64) -> Result<()>;
 
     fn begin_read(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Precedes the use of a page other than the first, cached or not, if `mmap_size` is not zero.
+    fn check_page_access(&mut self) -> Result<()> {
         Ok(())
     }
 

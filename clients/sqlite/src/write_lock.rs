@@ -6,8 +6,14 @@
 //! - The server takes a commit with a stored epoch and LSN for a resend, and acknowledges it. A
 //!   commit therefore first claims its LSN in `SharedDatabase::owned_epoch`. No two transactions are
 //!   sent with the same epoch and LSN.
+//! - A transaction that has lost the lock cannot commit once another has it, which may rely on the
+//!   snapshot to change another database. A new epoch ensures that between processes, and
+//!   `SharedDatabase::last_holder_id` within one.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use pagestore_client::{
     ApiError, CommitHeader, Database, ErrorCode, Lsn, ReservationRequest, TransactionStart,
@@ -31,6 +37,8 @@ const MAX_QUEUE_WAIT: Duration = Duration::from_secs(60);
 
 /// A larger commit is streamed, which bounds the memory that it needs here and on the server.
 const MAX_BUFFERED_COMMIT_BYTES: u64 = 32 << 20;
+/// At least what the server's index needs for a record of a commit that is not streamed.
+const INDEX_BYTES_PER_RECORD: u64 = 96;
 
 #[derive(Clone)]
 struct Holder {
@@ -151,6 +159,25 @@ impl Drop for Reservation {
 pub struct WriteLock(Reservation);
 
 impl WriteLock {
+    /// Supersedes the process's earlier lock. If the commit of that one may be in flight, it repeats
+    /// the request without the epoch. The server then opens another, which settles the outcome.
+    fn acquire_lock(
+        mut request_reservation: impl FnMut() -> Result<Option<Reservation>>,
+    ) -> Result<Option<Self>> {
+        while let Some(lock) = request_reservation()?.map(Self) {
+            let Reservation { holder, epoch, previous_lsn, .. } = &lock.0;
+            let mut owned_epoch = holder.database.shared.owned_epoch.lock();
+            holder.database.shared.last_holder_id.store(holder.id, Relaxed);
+            let unsettled_epoch = owned_epoch
+                .take_if(|owned| owned.epoch == *epoch && owned.sent_lsn > *previous_lsn);
+            drop(owned_epoch);
+            if unsettled_epoch.is_none() {
+                return Ok(Some(lock));
+            }
+        }
+        Ok(None)
+    }
+
     /// Locks `snapshot`, which the transaction may have read. Like SQLite, it does not wait: the
     /// other writer's commit would make the snapshot stale.
     pub fn lock_snapshot(
@@ -158,9 +185,11 @@ impl WriteLock {
         snapshot: Snapshot,
         connection: Connection,
     ) -> Result<Self> {
-        let request = Holder::new(database).request_reservation(Some(snapshot), Duration::ZERO);
-        let pending = database.get_runtime().spawn_task(request)?;
-        connection.wait_interruptibly(pending)??.map(Self).ok_or(Error::Locked)
+        let lock = Self::acquire_lock(|| {
+            let request = Holder::new(database).request_reservation(Some(snapshot), Duration::ZERO);
+            connection.wait_interruptibly(database.get_runtime().spawn_task(request)?)?
+        });
+        lock?.ok_or(Error::Locked)
     }
 
     /// Locks the latest version, and waits for as long as the connection's busy handler allows. The
@@ -169,6 +198,13 @@ impl WriteLock {
         database: &Arc<DatabaseHandle>,
         connection: Connection,
     ) -> Result<Option<Self>> {
+        Self::acquire_lock(|| Self::wait_for_reservation(database, connection))
+    }
+
+    fn wait_for_reservation(
+        database: &Arc<DatabaseHandle>,
+        connection: Connection,
+    ) -> Result<Option<Reservation>> {
         let holder = Holder::new(database);
         let start_request = |max_wait| {
             database.get_runtime().spawn_task(holder.clone().request_reservation(None, max_wait))
@@ -190,7 +226,7 @@ impl WriteLock {
             }
             reservation = pending.wait_for_result()??;
         }
-        Ok(reservation.map(Self))
+        Ok(reservation)
     }
 
     pub fn get_database(&self) -> &Arc<DatabaseHandle> {
@@ -204,15 +240,16 @@ impl WriteLock {
         *renewal = renewal.take().map(|_| holder.start_renewal(*previous_lsn));
     }
 
-    /// Returns whether a commit of `byte_count` bytes is sent as a stream.
-    pub fn is_stream_needed(&self, byte_count: u64) -> Result<bool> {
+    /// Returns whether a commit with `record_count` records of `byte_count` bytes is sent as a stream.
+    pub fn is_stream_needed(&self, byte_count: u64, record_count: u64) -> Result<bool> {
         let Reservation { max_commit_bytes, max_streamed_commit_bytes, .. } = self.0;
         let max_bytes = max_commit_bytes.max(max_streamed_commit_bytes);
         if byte_count > max_bytes {
             return Err(Error::CommitTooLarge(max_bytes));
         }
         Ok(max_streamed_commit_bytes > 0
-            && byte_count > max_commit_bytes.min(MAX_BUFFERED_COMMIT_BYTES))
+            && (byte_count > MAX_BUFFERED_COMMIT_BYTES
+                || byte_count + record_count * INDEX_BYTES_PER_RECORD > max_commit_bytes))
     }
 
     /// Runs `send` in the runtime and `supply_records` on this thread. Returns the epoch of the commit
@@ -266,13 +303,18 @@ impl WriteLock {
     /// Returns an epoch in which no other commit has been or will be sent with `lsn`.
     fn claim_lsn(&self, previous_lsn: Lsn, lsn: Lsn) -> Result<WriterEpoch> {
         let database = self.get_database();
-        if let Some(owned) = &mut *database.shared.owned_epoch.lock()
+        let mut owned_epoch = database.shared.owned_epoch.lock();
+        if database.shared.last_holder_id.load(Relaxed) != self.0.holder.id {
+            return Err(Error::Fenced(previous_lsn));
+        }
+        if let Some(owned) = &mut *owned_epoch
             && owned.epoch == self.0.epoch
             && owned.sent_lsn <= previous_lsn
         {
             owned.sent_lsn = lsn;
             return Ok(owned.epoch);
         }
+        drop(owned_epoch);
         let (remote, token) = (database.remote.clone(), generate_writer_token(database));
         let condition = WriterCondition {
             expected_epoch: Some(self.0.epoch),

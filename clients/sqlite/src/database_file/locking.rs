@@ -1,5 +1,7 @@
 //! The start and the end of transactions.
 
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
 use pagestore_client::ErrorCode;
 
 use super::{DatabaseFile, WriteState, split_at_pages};
@@ -9,12 +11,15 @@ use crate::{
     header::{self, HEADER_BYTES},
     page_cache::Snapshot,
     prefetch::SnapshotReader,
-    schema_hash::compute_schema_hash,
+    schema_hash::{SchemaHash, compute_schema_hash},
     transaction::Transaction,
     virtual_file::VirtualFile,
     write_lock::WriteLock,
     write_prediction::starts_with_keyword,
 };
+
+/// After a replacement of the token, the new one has this long to take its own hold.
+const HOLD_OVERLAP: Duration = Duration::from_secs(60);
 
 impl DatabaseFile {
     /// In exclusive mode SQLite never unlocks, so it would read one snapshot forever. An attached
@@ -28,16 +33,17 @@ impl DatabaseFile {
             return Err(Error::ExclusiveLocking);
         }
         // No pragma can run during a transaction that only loads the schema.
-        if !self.is_main
-            && !is_repeated_write
+        self.requires_authorizer = !self.is_main
             && !self.connection.has_main_file()
             && self
                 .connection
                 .list_running_statements()
-                .any(|(sql, _)| !starts_with_keyword(sql, "attach"))
-            && self.connection.lacks_authorizer()
-        {
-            return Err(Error::UnobservedPragmas);
+                .any(|(sql, _)| !starts_with_keyword(sql, "attach"));
+        if self.requires_authorizer && !is_repeated_write {
+            self.check_page_access()?;
+            // The authorizer can be replaced during the transaction, after which SQLite might never
+            // lock this file again.
+            self.connection.report_page_accesses();
         }
         self.has_checked_locking_mode = true;
         Ok(())
@@ -50,7 +56,7 @@ impl DatabaseFile {
             self.look_up_database()?;
         }
         let mut snapshot = self.request_snapshot();
-        if !self.has_confirmed_snapshot
+        if !self.is_name_confirmed.load(Relaxed)
             && (snapshot.as_ref().is_err_and(|error| error.has_code(ErrorCode::DatabaseNotFound))
                 || self.reader.as_ref().is_some_and(|reader| reader.database.remote.is_renamed()))
         {
@@ -62,6 +68,7 @@ impl DatabaseFile {
         }
         let snapshot = snapshot?;
         self.has_confirmed_snapshot = true;
+        self.is_name_confirmed.store(true, Relaxed);
         if let (Some(reader), Some(snapshot)) = (&mut self.reader, snapshot) {
             reader.reset(snapshot);
             if !self.header.has_seen_version(snapshot) {
@@ -73,6 +80,8 @@ impl DatabaseFile {
                     let first_page = reader.read_page(0)?;
                     let schema_hash = hash_schema(reader, &first_page)?;
                     self.header.record_version(snapshot, &first_page, schema_hash);
+                } else {
+                    self.header.record_empty_version();
                 }
             }
         }
@@ -89,6 +98,7 @@ impl DatabaseFile {
             return self.run_request(database.open_version(query)).map(Some);
         }
         if !self.write_predictor.was_refused
+            && self.is_name_confirmed.load(Relaxed)
             && let Some(snapshot) = database.find_recent_snapshot(self.options.max_lag)
         {
             return Ok(Some(snapshot));
@@ -114,7 +124,14 @@ impl DatabaseFile {
             let runtime = reader.database.get_runtime();
             reader.database.holds.hold_snapshot(runtime, reader.snapshot.lsn, is_past_version)
         });
-        self.read_transaction = Some((self.connection_state.register_read(), hold));
+        let registration = (self.connection_state.register_read(), hold);
+        if let Some((_, Some(replaced_hold))) = self.read_transaction.replace(registration) {
+            self.replaced_holds.retain(|task| !task.is_finished());
+            self.replaced_holds.push(self.locator.process.runtime.spawn_background_task(async {
+                tokio::time::sleep(HOLD_OVERLAP).await;
+                drop(replaced_hold);
+            }));
+        }
     }
 
     pub(super) fn start_transaction(&mut self) -> Result<()> {
@@ -153,11 +170,17 @@ impl DatabaseFile {
         let mut new_header = [0; HEADER_BYTES];
         self.read_page(0, 0, &mut new_header)?;
         let reader = self.get_reader()?;
-        let old_page = (reader.snapshot.page_count > 0).then(|| reader.read_page(0)).transpose()?;
+        let old_page = (reader.snapshot.page_count > 0).then(|| reader.read_page(0));
+        let old_page = old_page.transpose().map_err(Error::require_rollback)?;
         // A commit has incremented the counter, and a rollback has restored it.
         let change_counter = header::get_change_counter(&new_header);
         if old_page.as_deref().map(header::get_change_counter) == Some(change_counter) {
             return Ok(());
+        }
+        // While it keeps its lock, SQLite counts on unused pages that an earlier commit has dropped.
+        let new_size = header::get_database_size(&new_header);
+        if new_size > self.get_size() {
+            self.truncate(new_size).map_err(Error::require_rollback)?;
         }
         let connection = self.connection;
         let transaction = self.get_transaction()?;
@@ -167,11 +190,10 @@ impl DatabaseFile {
         }
         // SQLite itself shrinks the file only in the second phase.
         let old_size = old_page.as_deref().map_or(0, header::get_database_size);
-        let new_size = header::get_database_size(&new_header);
         if (1..old_size.max(transaction.written_size).min(transaction.get_size()))
             .contains(&new_size)
         {
-            self.truncate(new_size)?;
+            self.truncate(new_size).map_err(Error::require_rollback)?;
         }
         self.send_commit()
     }
@@ -182,7 +204,8 @@ impl DatabaseFile {
         let transaction = self.get_transaction()?;
         let has_first_page = transaction.read_page(0, 0, &mut first_page)?;
         let snapshot = transaction.commit()?;
-        self.write_state = WriteState::Committed;
+        let _registration = self.connection_state.register_stored_commit(self.connection);
+        self.write_state = WriteState::Committed { _registration };
         self.get_reader()?.reset(snapshot);
         if has_first_page && let Some(reader) = &mut self.reader {
             // The commit is durable, so a failed read must not be reported.
@@ -194,7 +217,7 @@ impl DatabaseFile {
     }
 }
 
-fn hash_schema(reader: &mut SnapshotReader, first_page: &[u8]) -> Result<u64> {
+fn hash_schema(reader: &mut SnapshotReader, first_page: &[u8]) -> Result<SchemaHash> {
     let page_size = first_page.len();
     let file_size = reader.snapshot.page_count.saturating_mul(page_size as u64);
     compute_schema_hash(first_page, file_size, |buffer, offset| {

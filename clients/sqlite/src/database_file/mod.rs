@@ -13,14 +13,17 @@ mod locking;
 mod opening;
 mod pragmas;
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use pagestore_client::PageSize;
 
 use crate::{
     connection_state::{ConnectionState, ReadRegistration},
     error::{Error, Result},
-    header::HeaderAdapter,
+    header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
     interface::Connection,
     options::OpenOptions,
     prefetch::SnapshotReader,
@@ -43,7 +46,9 @@ enum WriteState {
     Requested(Option<WriteLock>),
     Writing(Box<Transaction>),
     /// The commit is durable, and SQLite is finishing the transaction.
-    Committed,
+    Committed {
+        _registration: Arc<()>,
+    },
 }
 
 pub struct DatabaseFile {
@@ -59,9 +64,14 @@ pub struct DatabaseFile {
     feed_follower: Option<Arc<BackgroundTask>>,
     /// The argument of `PRAGMA page_size`, for the creation of the database.
     requested_page_size: Option<PageSize>,
-    /// Until then, the database and its snapshot are only what the process knew of the name.
+    /// Whether the database is known to have had the name since the file was opened. From then on, the
+    /// file stays with it through a rename or a deletion.
+    is_name_confirmed: Arc<AtomicBool>,
+    /// Until then, the snapshot is only the latest that the process knew.
     has_confirmed_snapshot: bool,
     has_checked_locking_mode: bool,
+    /// Whether only the authorizer can keep the current transaction from becoming exclusive.
+    requires_authorizer: bool,
     /// Whether the next read transaction only shows SQLite the page size.
     is_header_read: bool,
     /// Whether a prepared statement may have the result of a pragma.
@@ -69,6 +79,8 @@ pub struct DatabaseFile {
     header: HeaderAdapter,
     write_predictor: WritePredictor,
     read_transaction: Option<(ReadRegistration, Option<SnapshotHold>)>,
+    /// Each keeps the hold of a replaced token for a while.
+    replaced_holds: Vec<BackgroundTask>,
     write_state: WriteState,
 }
 
@@ -80,9 +92,19 @@ impl DatabaseFile {
     fn get_transaction(&mut self) -> Result<&mut Transaction> {
         match &mut self.write_state {
             WriteState::Writing(transaction) => Ok(transaction),
+            // SQLite is rolling back, and must discard the pages that it restores.
+            WriteState::Committed { .. } => {
+                Err(Error::Unsupported("the transaction is stored, and cannot be rolled back"))
+            }
             // Only that mode writes without a `RESERVED` lock.
             _ => Err(Error::ExclusiveLocking),
         }
+    }
+
+    /// SQLite has assumed a size for an immutable file, so it would refuse one without a header.
+    fn is_empty_and_immutable(&self) -> bool {
+        self.options.is_immutable
+            && self.reader.as_ref().is_none_or(|reader| reader.snapshot.page_count == 0)
     }
 
     fn run_request<T: Send + 'static>(
@@ -122,6 +144,7 @@ fn split_at_pages(
 impl VirtualFile for DatabaseFile {
     fn get_size(&self) -> u64 {
         match (&self.write_state, &self.reader) {
+            _ if self.is_empty_and_immutable() => DEFAULT_PAGE_SIZE,
             (WriteState::Writing(transaction), _) => transaction.get_size(),
             (_, Some(SnapshotReader { database, snapshot, .. })) => {
                 snapshot.page_count.saturating_mul(database.get_page_size() as u64)
@@ -131,6 +154,10 @@ impl VirtualFile for DatabaseFile {
     }
 
     fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        if self.is_empty_and_immutable() {
+            buffer.copy_from_slice(&header::create_empty_file()[offset as usize..][..buffer.len()]);
+            return Ok(());
+        }
         self.inherit_credentials()?;
         let page_size = self.get_reader()?.database.get_page_size();
         for (page, page_offset, range) in split_at_pages(offset, buffer.len(), page_size) {
@@ -141,6 +168,13 @@ impl VirtualFile for DatabaseFile {
     }
 
     fn write_at(&mut self, data: &[u8], offset: u64) -> Result<()> {
+        // SQLite restores the unused pages at the end of the file, which the commit has dropped.
+        if matches!(self.write_state, WriteState::Committed { .. })
+            && offset >= self.get_size()
+            && data.iter().all(|&byte| byte == 0)
+        {
+            return Ok(());
+        }
         let adjusted_data = self.header.adjust_write(data, offset);
         let data = adjusted_data.as_deref().unwrap_or(data);
         let page_size = self.get_reader()?.database.get_page_size();
@@ -160,8 +194,8 @@ impl VirtualFile for DatabaseFile {
     }
 
     fn truncate(&mut self, size: u64) -> Result<()> {
-        // The first commit phase has done this already.
-        if matches!(self.write_state, WriteState::Committed) {
+        // The first commit phase has done this already. Only a rollback empties the file.
+        if matches!(self.write_state, WriteState::Committed { .. }) && size > 0 {
             return Ok(());
         }
         let page_size = self.get_reader()?.database.get_page_size() as u64;
@@ -178,6 +212,7 @@ impl VirtualFile for DatabaseFile {
         self.expire_prepared_pragmas();
         self.check_locking_mode()?;
         if !self.options.is_read_only {
+            self.connection_state.inspect_local_files(self.connection);
             self.write_state = WriteState::Predictable;
         }
         let result = self.select_snapshot();
@@ -188,9 +223,20 @@ impl VirtualFile for DatabaseFile {
         result.map(|()| self.register_read_transaction())
     }
 
+    fn check_page_access(&mut self) -> Result<()> {
+        match self.requires_authorizer && self.connection.lacks_authorizer() {
+            true => Err(Error::UnobservedPragmas),
+            false => Ok(()),
+        }
+    }
+
     fn begin_write(&mut self) -> Result<()> {
         match self.write_state {
-            WriteState::Writing(_) => Ok(()),
+            // The `EXCLUSIVE` lock precedes the first commit phase of every database.
+            WriteState::Writing(_) => {
+                self.connection_state.observe_local_files(self.connection);
+                Ok(())
+            }
             _ => self.start_transaction(),
         }
     }
@@ -201,18 +247,17 @@ impl VirtualFile for DatabaseFile {
     }
 
     fn commit(&mut self) -> Result<()> {
-        if !matches!(self.write_state, WriteState::Writing(_)) {
-            return Ok(());
+        match &self.write_state {
+            WriteState::Writing(transaction) if transaction.has_changes() => self.send_commit(),
+            // Nothing may fail here, since another database may have stored the transaction.
+            _ => Ok(()),
         }
-        // SQLite has discarded its journal by now. Only `IOERR` and `FULL` make it discard the
-        // changed pages too.
-        self.send_commit().map_err(|error| match error {
-            Error::Fenced(lsn) => Error::FencedWithRollback(lsn),
-            error => error,
-        })
     }
 
     fn end_write(&mut self) {
+        // SQLite's cache still has the discarded pages if its rollback has failed.
+        self.header.is_page_cache_stale |=
+            matches!(&self.write_state, WriteState::Writing(it) if it.has_changes());
         self.write_state = WriteState::Unlocked;
     }
 
@@ -220,6 +265,7 @@ impl VirtualFile for DatabaseFile {
         self.is_header_read = false;
         if !self.options.is_immutable {
             self.read_transaction = None;
+            self.replaced_holds.clear();
         }
         if let Some(reader) = &mut self.reader {
             reader.reset(reader.snapshot);

@@ -1,6 +1,9 @@
 //! Binds a file to a database and a token.
 
-use std::sync::Arc;
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use pagestore_client::{ErrorCode, PageSize};
 
@@ -16,8 +19,11 @@ use crate::{
     process::{DatabaseLocator, Process},
 };
 
+/// How long an open waits for the server of a known database, which can be unavailable.
+const NAME_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+
 impl DatabaseFile {
-    /// Sends no request for a database that the process knows.
+    /// Needs no controller for a database that the process knows.
     pub fn open(
         options: OpenOptions,
         connection: Connection,
@@ -41,17 +47,21 @@ impl DatabaseFile {
             reader: None,
             feed_follower: None,
             requested_page_size: None,
+            is_name_confirmed: Arc::default(),
             has_confirmed_snapshot: false,
             has_checked_locking_mode: false,
+            requires_authorizer: false,
             is_header_read: false,
             has_prepared_pragma: false,
             header: Default::default(),
             write_predictor: Default::default(),
             read_transaction: None,
+            replaced_holds: Vec::new(),
             write_state: Default::default(),
         };
         match file.locator.find_known_handle() {
-            Some(database) => file.set_database(database),
+            Some(database) if file.options.has_fixed_version() => file.set_database(database),
+            Some(database) => file.confirm_name(database)?,
             None => file.look_up_database()?,
         }
         if file.options.has_fixed_version() {
@@ -63,12 +73,33 @@ impl DatabaseFile {
         Ok(file)
     }
 
+    /// Uses a known database if it still has the name. A later check could not tell a rename before
+    /// the open from one after it. Without an answer, the first transaction checks the name.
+    fn confirm_name(&mut self, database: Arc<DatabaseHandle>) -> Result<()> {
+        let (handle, is_confirmed) = (database.clone(), self.is_name_confirmed.clone());
+        let name_loss = self.locator.process.runtime.spawn_task(async move {
+            let result = handle.clone().confirm_snapshot().await;
+            let is_renamed = handle.remote.is_renamed();
+            is_confirmed.fetch_or(result.is_ok() && !is_renamed, Relaxed);
+            is_renamed || result.is_err_and(|error| error.has_code(ErrorCode::DatabaseNotFound))
+        })?;
+        if name_loss.completion.wait_for(NAME_CONFIRMATION_TIMEOUT)
+            && name_loss.wait_for_result()?
+        {
+            self.locator.forget_handle();
+            return self.look_up_database();
+        }
+        self.set_database(database);
+        Ok(())
+    }
+
     pub(super) fn look_up_database(&mut self) -> Result<()> {
         match self.run_request(self.locator.clone().open_database()) {
             Err(error)
                 if self.options.may_create && error.has_code(ErrorCode::DatabaseNotFound) => {}
             result => self.set_database(result?),
         }
+        self.is_name_confirmed.store(true, Relaxed);
         Ok(())
     }
 

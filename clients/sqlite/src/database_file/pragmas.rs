@@ -38,7 +38,8 @@ impl DatabaseFile {
                 if self.is_main {
                     self.connection_state.set_credentials(credentials);
                 }
-                return Ok(PragmaResult::NoRow);
+                // SQLite names the column after the value, and drivers refuse a column without a name.
+                return Ok(PragmaResult::Value("ok".to_owned()));
             }
             _ if name.starts_with("pagestore_") => {
                 let usage = if argument.is_some() { "with" } else { "without" };

@@ -1,7 +1,8 @@
 //! What a file can learn about its connection: the running statement and the other databases.
 //!
-//! These calls are made inside SQLite's callbacks. A statement that runs there must neither read a
-//! database nor need the schema, or its end would also end the caller's transaction.
+//! These calls are made inside SQLite's callbacks. Unless the caller is a running statement, one that
+//! runs there must neither read a database nor need the schema, or its end would also end the
+//! caller's transaction.
 
 use std::{
     ffi::{CStr, c_int},
@@ -17,7 +18,10 @@ use super::{
     ffi,
     host::{Host, copy_string, create_c_string},
     io_methods::OpenFile,
-    local_files::{FileRole, LocalFileObserver, is_wal_database, observe_file},
+    local_files::{
+        FileRole, LocalFileObserver, is_journal_mode_known, is_wal_database,
+        mark_journal_mode_known, observe_file,
+    },
     vfs::{LOCK_COMPLETION, VFS_NAME},
 };
 use crate::{
@@ -25,6 +29,8 @@ use crate::{
     runtime::{Completion, PendingResult},
     virtual_file::VirtualFile,
 };
+
+const JOURNAL_HEADER_BYTES: usize = 28;
 
 /// A connection, as seen from one of its files. It is valid during that file's callbacks.
 #[derive(Clone, Copy)]
@@ -43,13 +49,31 @@ unsafe impl Send for Connection {}
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct JournalHandle(*mut ffi::File);
 
-// SAFETY: the only access is the atomic load in `is_open`.
+// SAFETY: the only access from another thread is the atomic load in `is_open`.
 unsafe impl Send for JournalHandle {}
 
 impl JournalHandle {
     pub fn is_open(self) -> bool {
         // SAFETY: the structure is part of the pager, and its first member is an aligned pointer.
         !unsafe { AtomicPtr::<ffi::IoMethods>::from_ptr(self.0.cast()) }.load(Relaxed).is_null()
+    }
+
+    /// Returns whether the current transaction has changed a page. A journal that stays open between
+    /// transactions is truncated, or its header is overwritten with zeros.
+    fn has_header(self) -> bool {
+        let mut header = [0_u8; JOURNAL_HEADER_BYTES];
+        // SAFETY: the journal is open, belongs to the calling thread's connection, and fills `header`.
+        let mut read_header = || unsafe {
+            ((*(*self.0).methods).read)(
+                self.0,
+                header.as_mut_ptr().cast(),
+                header.len() as c_int,
+                0,
+            )
+        };
+        self.is_open()
+            && (!matches!(read_header(), ffi::SQLITE_OK | ffi::SQLITE_IOERR_SHORT_READ)
+                || header != [0; JOURNAL_HEADER_BYTES])
     }
 }
 
@@ -59,6 +83,8 @@ pub enum OtherDatabase {
     Temporary,
     /// It has no journal, so it is unchanged unless its `journal_mode` is `OFF`.
     Unjournaled,
+    /// Like `Unjournaled`, for a local file whose `journal_mode` may have been set unobserved.
+    UnknownJournalMode,
     Changed,
     /// It is in WAL mode, where changes show only once they are written.
     Wal,
@@ -194,7 +220,15 @@ impl Connection {
     pub fn lacks_authorizer(self) -> bool {
         take_pragma_observation();
         // While a schema is being loaded, SQLite calls no authorizer and refuses the schema name.
-        self.query_text("PRAGMA main.locking_mode").is_some() && !take_pragma_observation()
+        self.prepare_statement(c"PRAGMA main.locking_mode").result_code == ffi::SQLITE_OK
+            && !take_pragma_observation()
+    }
+
+    /// Makes SQLite call [`VirtualFile::check_page_access`] for this file.
+    pub fn report_page_accesses(self) {
+        if let Some(schema) = self.find_own_schema() {
+            self.query_pragma(schema, "mmap_size = 1");
+        }
     }
 
     fn is_write_locked(self, schema: &CStr) -> bool {
@@ -211,19 +245,35 @@ impl Connection {
         self.find_own_schema().map(|schema| JournalHandle(self.get_journal_file(schema)))
     }
 
-    pub fn list_write_locked_databases(self) -> Vec<OtherDatabase> {
+    pub fn has_journaled_changes(self) -> bool {
+        self.find_journal().is_none_or(JournalHandle::has_header)
+    }
+
+    /// Returns whether SQLite commits `file` after this file.
+    fn is_later_file(self, file: *mut ffi::File) -> bool {
+        (self.list_databases().skip_while(|&(_, other)| !ptr::eq(other, self.file)))
+            .any(|(_, other)| other == file)
+    }
+
+    /// Returns the state of each, and whether SQLite commits it after this file.
+    pub fn list_write_locked_databases(self) -> Vec<(OtherDatabase, bool)> {
         let classify_file = |(schema, file)| {
             // SAFETY: the file is an open database of this connection.
-            let is_wal = || unsafe { OpenFile::downcast(file).is_none() && is_wal_database(file) };
-            match JournalHandle(self.get_journal_file(schema)).is_open() {
+            let is_local = unsafe { OpenFile::downcast(file).is_none() };
+            let journal = JournalHandle(self.get_journal_file(schema));
+            match journal.is_open() {
                 _ if self.is_temporary(schema) => OtherDatabase::Temporary,
-                false => OtherDatabase::Unjournaled,
-                true if is_wal() => OtherDatabase::Wal,
-                true => OtherDatabase::Changed,
+                // SAFETY: as above.
+                true if is_local && unsafe { is_wal_database(file) } => OtherDatabase::Wal,
+                true if journal.has_header() => OtherDatabase::Changed,
+                false if is_local && self.is_later_file(file) && !is_journal_mode_known(file) => {
+                    OtherDatabase::UnknownJournalMode
+                }
+                _ => OtherDatabase::Unjournaled,
             }
         };
         (self.list_other_files().filter(|(schema, _)| self.is_write_locked(schema)))
-            .map(classify_file)
+            .map(|(schema, file)| (classify_file((schema, file)), self.is_later_file(file)))
             .collect()
     }
 
@@ -243,6 +293,55 @@ impl Connection {
                 if is_wal {
                     observe_file(self.host, journal.0, FileRole::Wal, &observer);
                 }
+            }
+        }
+    }
+
+    /// Reports the failed writes of the temporary databases, until they are closed.
+    pub fn observe_temporary_files(self, observer: Weak<dyn LocalFileObserver>) {
+        for (schema, file) in self.list_other_files().filter(|(it, _)| self.is_temporary(it)) {
+            let journal = JournalHandle(self.get_journal_file(schema));
+            // SAFETY: both files belong to this connection.
+            unsafe {
+                observe_file(self.host, file, FileRole::Temporary, &observer);
+                if journal.is_open() {
+                    observe_file(self.host, journal.0, FileRole::Temporary, &observer);
+                }
+            }
+        }
+    }
+
+    /// Is called when this file is about to get its `SHARED` lock. It makes up for what no callback
+    /// of the local databases reports:
+    ///
+    /// - One that commits before this file must be refused by its WAL. SQLite opens that at the first
+    ///   read after `journal_mode=WAL`, which this makes.
+    /// - One that commits after this file can have had its `journal_mode` set before it was observed.
+    pub fn inspect_local_files(self, observer: Weak<dyn LocalFileObserver>) {
+        // Only a running statement keeps the end of another from ending the transaction.
+        if self.list_local_files().next().is_none()
+            || self.list_running_statements().next().is_none()
+        {
+            return;
+        }
+        self.observe_local_files(observer.clone());
+        for (schema, file) in self.list_local_files() {
+            if !self.is_later_file(file) {
+                let is_journal_open = JournalHandle(self.get_journal_file(schema)).is_open();
+                // SAFETY: the file is an open database of this connection.
+                if !is_journal_open && unsafe { is_wal_database(file) } {
+                    // `ATTACH` is loading a schema, which refuses a schema name.
+                    match schema == c"main" {
+                        true => self.query_text("PRAGMA schema_version"),
+                        false => self.query_pragma(schema, "schema_version"),
+                    };
+                }
+            } else if !is_journal_mode_known(file)
+                && let Some(mode) = self.query_pragma(schema, "journal_mode")
+                && let Some(observer) = observer.upgrade()
+                && observer.check_local_pragma("journal_mode", &mode).is_ok()
+            {
+                mark_journal_mode_known(file);
             }
         }
     }
@@ -306,16 +405,28 @@ impl Connection {
         }
     }
 
-    /// Runs `sql` up to its first row.
-    fn start_statement(self, sql: &str) -> OwnedStatement {
-        let (api, sql, mut pointer) = (self.host.api, create_c_string(sql), ptr::null_mut());
-        // SAFETY: `sql` is NUL-terminated, and `pointer` is stepped only if it is a statement.
+    fn prepare_statement(self, sql: &CStr) -> OwnedStatement {
+        let (api, mut pointer) = (self.host.api, ptr::null_mut());
+        // SAFETY: `sql` is NUL-terminated.
         let result_code = unsafe {
-            let result_code =
-                api.prepare_v2()(self.pointer, sql.as_ptr(), -1, &mut pointer, ptr::null_mut());
-            if pointer.is_null() { result_code } else { api.step()(pointer) }
+            api.prepare_v2()(self.pointer, sql.as_ptr(), -1, &mut pointer, ptr::null_mut())
         };
         OwnedStatement { api, pointer, result_code }
+    }
+
+    /// Runs `sql` up to its first row.
+    fn start_statement(self, sql: &str) -> OwnedStatement {
+        let mut statement = self.prepare_statement(&create_c_string(sql));
+        if !statement.pointer.is_null() {
+            // SAFETY: the pointer is a statement.
+            statement.result_code = unsafe { statement.api.step()(statement.pointer) };
+        }
+        statement
+    }
+
+    fn query_pragma(self, schema: &CStr, pragma: &str) -> Option<String> {
+        let schema = schema.to_string_lossy().replace('"', "\"\"");
+        self.query_text(&format!("PRAGMA \"{schema}\".{pragma}"))
     }
 
     pub(super) fn query_text(self, sql: &str) -> Option<String> {
@@ -328,10 +439,7 @@ impl Connection {
 
     /// Like every statement, this restarts the count of the busy handler.
     pub fn has_exclusive_locking_mode(self) -> bool {
-        let query_own_mode = |schema: &CStr| {
-            let schema = schema.to_string_lossy().replace('"', "\"\"");
-            self.query_text(&format!("PRAGMA \"{schema}\".locking_mode"))
-        };
+        let query_own_mode = |schema| self.query_pragma(schema, "locking_mode");
         // The connection's default decides while a schema is being loaded, which refuses a name.
         self.query_text("PRAGMA locking_mode").is_some_and(|mode| mode == "exclusive")
             && self.find_own_schema().and_then(query_own_mode).is_none_or(|mode| mode != "normal")

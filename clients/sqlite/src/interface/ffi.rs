@@ -224,9 +224,11 @@ pub struct IoMethods {
     pub device_characteristics: unsafe extern "C" fn(*mut File) -> c_int,
 }
 
-/// `sqlite3_io_methods`, version 3. Version 2 ends after four of the later functions.
+/// `sqlite3_io_methods`, version 3. Version 2 ends before `fetch`.
 #[repr(C)]
 pub struct ExtendedIoMethods {
     pub base: IoMethods,
-    pub later_functions: [OpaqueFunction; 6],
+    pub shared_memory_functions: [OpaqueFunction; 4],
+    pub fetch: Option<unsafe extern "C" fn(*mut File, i64, c_int, *mut *mut c_void) -> c_int>,
+    pub unfetch: Option<unsafe extern "C" fn(*mut File, i64, *mut c_void) -> c_int>,
 }

@@ -43,7 +43,7 @@ impl OpenFile {
     /// `file` must be valid for `'a`, and the calling thread must be using its connection.
     pub unsafe fn downcast<'a>(file: *mut ffi::File) -> Option<&'a Self> {
         // SAFETY: only `initialize_file` installs these methods.
-        unsafe { ptr::eq((*file).methods, &IO_METHODS).then(|| &*file.cast()) }
+        unsafe { ptr::eq((*file).methods, get_io_methods()).then(|| &*file.cast()) }
     }
 
     #[inline]
@@ -72,9 +72,16 @@ impl OpenFile {
 
 pub const FILE_STRUCT_SIZE: usize = size_of::<OpenFile>();
 
-/// Version 1 has no shared memory, so SQLite declines to enter WAL mode.
-static IO_METHODS: ffi::IoMethods = ffi::IoMethods {
-    version: 1,
+/// Without shared memory, SQLite declines to enter WAL mode.
+static IO_METHODS: ffi::ExtendedIoMethods = ffi::ExtendedIoMethods {
+    base: BASE_METHODS,
+    shared_memory_functions: [None; 4],
+    fetch: Some(fetch_page),
+    unfetch: Some(release_page),
+};
+
+const BASE_METHODS: ffi::IoMethods = ffi::IoMethods {
+    version: 3,
     close: close_file,
     read: read_file,
     write: write_file,
@@ -89,12 +96,16 @@ static IO_METHODS: ffi::IoMethods = ffi::IoMethods {
     device_characteristics: get_device_characteristics,
 };
 
+fn get_io_methods() -> *const ffi::IoMethods {
+    ptr::from_ref(&IO_METHODS).cast()
+}
+
 /// # Safety
 ///
 /// `file` must point to [`FILE_STRUCT_SIZE`] writable bytes with the alignment of a pointer.
 pub unsafe fn initialize_file(file: *mut ffi::File, host: &'static Host, content: Content) {
     let open_file = OpenFile {
-        base: ffi::File { methods: &IO_METHODS },
+        base: ffi::File { methods: get_io_methods() },
         host,
         connection: Cell::new(ptr::null_mut()),
         busy_handler: Cell::new(None),
@@ -144,6 +155,25 @@ unsafe extern "C" fn read_file(
     })
 }
 
+/// With a nonzero `mmap_size`, SQLite calls this before it looks a page up in its cache. No page is
+/// mapped, so it then continues as usual.
+unsafe extern "C" fn fetch_page(
+    file: *mut ffi::File,
+    _offset: i64,
+    _length: c_int,
+    page: *mut *mut c_void,
+) -> c_int {
+    // SAFETY: SQLite passes a writable pointer.
+    unsafe { *page = ptr::null_mut() };
+    run_method(file, ffi::SQLITE_IOERR_READ, |file| {
+        file.check_page_access().map(|()| ffi::SQLITE_OK)
+    })
+}
+
+extern "C" fn release_page(_: *mut ffi::File, _offset: i64, _page: *mut c_void) -> c_int {
+    ffi::SQLITE_OK
+}
+
 unsafe extern "C" fn write_file(
     file: *mut ffi::File,
     data: *const c_void,
@@ -153,13 +183,13 @@ unsafe extern "C" fn write_file(
     run_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
         // SAFETY: `data` has `length` readable bytes.
         let data = unsafe { slice::from_raw_parts(data.cast(), length as usize) };
-        file.write_at(data, offset as u64).map(|()| ffi::SQLITE_OK)
+        file.write_at(data, offset as u64).map(|()| ffi::SQLITE_OK).map_err(Error::require_rollback)
     })
 }
 
 unsafe extern "C" fn truncate_file(file: *mut ffi::File, size: i64) -> c_int {
     run_method(file, ffi::SQLITE_IOERR_TRUNCATE, |file| {
-        file.truncate(size as u64).map(|()| ffi::SQLITE_OK)
+        file.truncate(size as u64).map(|()| ffi::SQLITE_OK).map_err(Error::require_rollback)
     })
 }
 
@@ -225,7 +255,7 @@ unsafe extern "C" fn control_file(
             }
             ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
                 return run_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
-                    file.commit().map(|()| ffi::SQLITE_OK)
+                    file.commit().map(|()| ffi::SQLITE_OK).map_err(Error::require_rollback)
                 });
             }
             // While the content is borrowed, the pragma is one that the VFS itself runs.
@@ -250,7 +280,6 @@ fn execute_pragma(
         let (result_code, text) =
             match file.use_content(|content| content.execute_pragma(name, argument)) {
                 Ok(PragmaResult::NotHandled) => return Ok(ffi::SQLITE_NOTFOUND),
-                Ok(PragmaResult::NoRow) => return Ok(ffi::SQLITE_OK),
                 Ok(PragmaResult::Value(value)) => (ffi::SQLITE_OK, value),
                 Err(error) => (error.get_result_code(ffi::SQLITE_ERROR), error.to_string()),
             };

@@ -2,7 +2,8 @@
 //!
 //! A database in WAL mode commits in SQLite's first phase, possibly before this VFS is called at
 //! all, and no interface tells whether it has changes. Its files therefore get a copy of their
-//! method table, in which `xWrite`, `xFileControl` and `xClose` pass through this module.
+//! method table, in which `xWrite`, `xFileControl` and `xClose` pass through this module. So do those
+//! of a temporary database, whose writes can fail after the commit is stored.
 //!
 //! Invariants:
 //! - A file has a replaced table exactly while `OBSERVED_FILES` has an entry for it.
@@ -21,13 +22,20 @@ use super::{
     ffi,
     host::{Host, copy_string},
 };
-use crate::{error::Result, header::WAL_VERSION_OFFSET, journal::omit_super_journal_record};
+use crate::{
+    error::{Error, Result},
+    header::WAL_VERSION_OFFSET,
+    journal::omit_super_journal_record,
+};
 
 pub trait LocalFileObserver: Send + Sync {
     /// Is called before a write that SQLite cannot roll back.
     fn check_irreversible_write(&self) -> Result<()>;
 
     fn check_local_pragma(&self, name: &str, argument: &str) -> Result<()>;
+
+    /// Returns whether SQLite is finishing a transaction whose commit is durable.
+    fn has_stored_commit(&self) -> bool;
 }
 
 #[derive(Clone, Copy)]
@@ -37,6 +45,8 @@ pub enum FileRole {
     Wal,
     /// A rollback journal that must not name a super-journal.
     Journal,
+    /// A temporary database or its journal.
+    Temporary,
 }
 
 #[derive(Clone)]
@@ -45,6 +55,8 @@ struct Observation {
     original_methods: &'static ffi::IoMethods,
     role: FileRole,
     observer: Weak<dyn LocalFileObserver>,
+    /// Whether `observer` knows of a `journal_mode` that was set before the observation began.
+    is_journal_mode_known: bool,
 }
 
 /// By the address of the file, with the table that it points to.
@@ -74,6 +86,7 @@ pub unsafe fn observe_file(
 ) {
     let (mut files, observer) = (OBSERVED_FILES.lock(), observer.clone());
     if let Some((observation, _)) = files.get_mut(&file.addr()) {
+        observation.is_journal_mode_known &= observation.observer.ptr_eq(&observer);
         (observation.role, observation.observer) = (role, observer);
         return;
     }
@@ -91,13 +104,35 @@ pub unsafe fn observe_file(
             file_control: control_file,
             ..*original
         };
-        let mut methods = Box::new(ffi::ExtendedIoMethods { base, later_functions: [None; 6] });
+        let mut methods = Box::new(ffi::ExtendedIoMethods {
+            base,
+            shared_memory_functions: [None; 4],
+            fetch: None,
+            unfetch: None,
+        });
         let later_function_count = [0, 0, 4, 6][base.version as usize];
-        let later_functions = methods.later_functions.as_mut_ptr();
+        let later_functions: *mut ffi::OpaqueFunction =
+            ptr::from_mut(&mut *methods).cast::<ffi::IoMethods>().add(1).cast();
         ptr::copy_nonoverlapping(original.add(1).cast(), later_functions, later_function_count);
-        let observation = Observation { host, original_methods: &*original, role, observer };
+        let observation = Observation {
+            host,
+            original_methods: &*original,
+            role,
+            observer,
+            is_journal_mode_known: false,
+        };
         let (_, methods) = files.entry(file.addr()).or_insert((observation, methods));
         (*file).methods = ptr::from_ref(&**methods).cast();
+    }
+}
+
+pub fn is_journal_mode_known(file: *mut ffi::File) -> bool {
+    OBSERVED_FILES.lock().get(&file.addr()).is_some_and(|(it, _)| it.is_journal_mode_known)
+}
+
+pub fn mark_journal_mode_known(file: *mut ffi::File) {
+    if let Some((observation, _)) = OBSERVED_FILES.lock().get_mut(&file.addr()) {
+        observation.is_journal_mode_known = true;
     }
 }
 
@@ -121,13 +156,14 @@ unsafe extern "C" fn write_file(
     length: c_int,
     offset: i64,
 ) -> c_int {
-    let Observation { host, original_methods, role, observer } = get_observation(file);
+    let Observation { host, original_methods, role, observer, .. } = get_observation(file);
     host.run_callback(ffi::SQLITE_IOERR_WRITE, || {
         // SAFETY: `data` has `length` readable bytes.
         let mut data = unsafe { slice::from_raw_parts(data.cast(), length as usize) };
         let is_irreversible = match role {
             FileRole::Database(journal) => journal.is_some_and(|journal| !journal.is_open()),
             FileRole::Wal => true,
+            FileRole::Temporary => false,
             FileRole::Journal => {
                 data = omit_super_journal_record(data);
                 false
@@ -137,7 +173,12 @@ unsafe extern "C" fn write_file(
             observer.check_irreversible_write()?;
         }
         // SAFETY: `data` still has `length` bytes.
-        Ok(unsafe { (original_methods.write)(file, data.as_ptr().cast(), length, offset) })
+        let code = unsafe { (original_methods.write)(file, data.as_ptr().cast(), length, offset) };
+        // `FULL` and `IOERR_WRITE` would tell the application that the transaction is not stored.
+        if code != ffi::SQLITE_OK && observer.upgrade().is_some_and(|it| it.has_stored_commit()) {
+            return Err(Error::FailedWriteAfterCommit(code));
+        }
+        Ok(code)
     })
 }
 

@@ -171,6 +171,21 @@ fn a_connection_whose_pragmas_cannot_be_observed_is_refused() {
 }
 
 #[test]
+fn an_authorizer_that_is_replaced_in_a_transaction_gives_no_stale_rows() {
+    let cluster = TestCluster::start(1);
+    for main_uri in [":memory:", ""] {
+        let connection = open_pair(main_uri, &cluster.create_uri("first", ""));
+        connection.execute_batch("BEGIN; SELECT * FROM other.items").unwrap();
+        // SAFETY: the connection is open, and a null callback removes the authorizer.
+        unsafe { sqlite3_set_authorizer(connection.handle(), None, std::ptr::null_mut()) };
+        connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; COMMIT").unwrap();
+        cluster.open_connection("first", "").execute_batch("INSERT INTO items VALUES (1)").unwrap();
+        assert_failure(&connection, "SELECT * FROM other.items", SQLITE_IOERR_READ);
+        assert_last_error(&connection, "has no authorizer");
+    }
+}
+
+#[test]
 fn only_a_uri_that_names_the_vfs_creates_another_database() {
     let cluster = TestCluster::start(1);
     let connection = cluster.open_connection("first", "");

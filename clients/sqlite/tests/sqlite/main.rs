@@ -4,6 +4,7 @@
 //! `python3`, so they are ignored by default; `scripts/test` runs them.
 
 mod attachments;
+mod commit_outcomes;
 mod concurrency;
 mod failover;
 mod large_transactions;

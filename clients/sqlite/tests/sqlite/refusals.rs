@@ -59,6 +59,19 @@ fn a_database_token_allows_only_its_access() {
 }
 
 #[test]
+fn a_revoked_token_sees_no_later_commit_of_its_process() {
+    let cluster = TestCluster::start(1);
+    let writer = cluster.open_connection("shared", "");
+    writer.execute_batch("CREATE TABLE items(value)").unwrap();
+    let reader = cluster.open_connection_with_access("shared", Access::Read, "&max_lag_ms=3600000");
+    assert_eq!(query_value::<i64>(&reader, "SELECT count(*) FROM items"), 0);
+    let id = cluster.open_database("shared").get_id();
+    cluster.runtime.block_on(cluster.client.revoke_tokens(id)).unwrap();
+    writer.execute_batch("INSERT INTO items VALUES (1)").unwrap();
+    assert_failure(&reader, "SELECT * FROM items", SQLITE_IOERR_READ);
+}
+
+#[test]
 fn wal_and_exclusive_locking_are_declined() {
     let cluster = TestCluster::start(1);
     let connection = cluster.open_connection("modes", "");
@@ -134,6 +147,21 @@ fn a_connection_does_not_reach_a_recreated_database() {
     assert_failure(&old_connection, "DELETE FROM items", SQLITE_IOERR_READ);
     assert_last_error(&connection, "database_not_found");
     assert_eq!(query_value::<String>(&connection, "SELECT value FROM items"), "new");
+}
+
+#[test]
+fn a_recreated_database_has_its_own_page_size() {
+    let cluster = TestCluster::start(1);
+    let sql = "PRAGMA page_size = 8192; CREATE TABLE items(value)";
+    cluster.open_connection("reused", "").execute_batch(sql).unwrap();
+    let id = cluster.open_database("reused").get_id();
+    cluster.runtime.block_on(cluster.client.delete_database(id)).unwrap();
+    // An open waits only briefly for a slow server.
+    wait_until("an open shows no header of the deleted database", || {
+        let connection = Connection::open(cluster.create_uri("reused", "")).unwrap();
+        connection.execute_batch("PRAGMA page_size = 16384").unwrap();
+        query_value::<i64>(&connection, "PRAGMA page_size") == 16384
+    });
 }
 
 #[test]

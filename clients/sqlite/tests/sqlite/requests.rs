@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use pagestore_client::Access;
+use pagestore_client::{Access, Lsn};
 use pagestore_local_cluster::Role;
 use parking_lot::Mutex;
 use rusqlite::{Connection, ffi::*};
@@ -25,6 +25,8 @@ const UPDATE: &str = "UPDATE items SET value = value + 1";
 #[derive(Default)]
 struct Proxy {
     requests: Mutex<Vec<&'static str>>,
+    /// The payloads of the requests that take or release a version hold.
+    hold_requests: Mutex<Vec<String>>,
     /// Makes the next commit lose its response, and sets `is_partitioned`.
     loses_commit_response: AtomicBool,
     is_partitioned: AtomicBool,
@@ -95,6 +97,9 @@ impl Proxy {
                 _ => Some("other"),
             };
             self.requests.lock().extend(name);
+            if name.is_some() && payload.contains("hold_version") {
+                self.hold_requests.lock().push(payload.to_string());
+            }
             if name == Some("commit") && self.loses_commit_response.swap(false, SeqCst) {
                 self.is_partitioned.store(true, SeqCst);
                 client.shutdown(Shutdown::Write)?;
@@ -109,7 +114,7 @@ impl Proxy {
 }
 
 #[test]
-fn a_read_takes_one_round_trip_a_write_two_and_a_new_connection_none() {
+fn a_read_takes_one_round_trip_a_write_two_and_a_new_connection_one() {
     let (cluster, proxy) = Proxy::start_cluster();
     let [uri, other_uri] = [3600, 3601].map(|ttl_s| {
         cluster.create_uri_with_token(
@@ -130,6 +135,8 @@ fn a_read_takes_one_round_trip_a_write_two_and_a_new_connection_none() {
         assert_eq!(proxy.take_requests(), expected_requests, "{sql}");
     };
     let select = "SELECT * FROM items WHERE value < 0";
+    wait_until("the open confirms the name", || !proxy.requests.lock().is_empty());
+    assert_eq!(proxy.take_requests(), ["changes"]);
     assert_requests("PRAGMA foreign_keys = ON", &[]);
     // SQLite reads the schema in a transaction of its own.
     assert_requests(select, &["changes", "changes"]);
@@ -194,4 +201,43 @@ fn a_commit_whose_response_was_lost_finds_its_outcome_after_many_other_writers()
     proxy.is_partitioned.store(false, SeqCst);
     commit.join().unwrap().unwrap();
     assert_eq!(get_value(), 81);
+}
+
+#[test]
+fn a_transaction_cannot_commit_after_its_process_has_given_its_lock_to_another() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    let former_holder = cluster.open_connection_with_access("items", Access::Write, "");
+    former_holder.execute_batch(&format!("BEGIN IMMEDIATE; {UPDATE}")).unwrap();
+    proxy.is_partitioned.store(true, SeqCst);
+    let holder = cluster.open_connection("items", "");
+    holder.busy_timeout(Duration::from_secs(120)).unwrap();
+    holder.execute_batch("BEGIN IMMEDIATE").unwrap();
+    proxy.is_partitioned.store(false, SeqCst);
+    assert_failure(&former_holder, "COMMIT", SQLITE_BUSY);
+    holder.execute_batch(&format!("{UPDATE}; COMMIT")).unwrap();
+}
+
+#[test]
+fn a_snapshot_is_held_beside_an_expired_one_and_through_a_change_of_the_token() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    let [token, new_token] =
+        [3600, 3601].map(|ttl_s| cluster.issue_token("items", Access::Read, ttl_s));
+    let open_version = |lsn: u64| {
+        let parameters = format!("&lsn={lsn}&immutable=1");
+        Connection::open(cluster.create_uri_with_token("items", &token, &parameters)).unwrap()
+    };
+    // Without a retention, it takes no hold.
+    let _expired_reader = open_version(1);
+    cluster.open_isolated_connection("items", "").execute_batch(UPDATE).unwrap();
+    let database = cluster.open_database("items");
+    cluster.runtime.block_on(database.expire_versions(Lsn(2))).unwrap();
+    cluster.runtime.block_on(database.set_retention(Some(3600))).unwrap();
+
+    let reader = open_version(2);
+    let count_requests =
+        |text: &str| proxy.hold_requests.lock().iter().filter(|it| it.contains(text)).count();
+    wait_until("LSN 2 is held", || count_requests(r#""lsn":2"#) >= 1);
+    reader.execute_batch(&format!("PRAGMA pagestore_token = '{new_token}'")).unwrap();
+    wait_until("the new token holds LSN 2", || count_requests(r#""lsn":2"#) >= 2);
+    assert_eq!(count_requests(r#""duration_s":0"#), 0);
 }

@@ -182,6 +182,21 @@ pub fn create_command(cluster: &ClusterAccess, program: &str) -> Command {
     command
 }
 
+/// Runs the calling test in a process of its own with `variables`, unless this is that process.
+/// Returns whether it has done so.
+pub fn run_in_child_process(variables: &[(&str, &str)]) -> bool {
+    const MARKER: &str = "PAGESTORE_TEST_IS_CHILD";
+    if env::var_os(MARKER).is_some() {
+        return false;
+    }
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.args(["--exact", thread::current().name().unwrap()]).env(MARKER, "1");
+    let output = command.envs(variables.iter().copied()).output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && report.contains("1 passed"), "{report}");
+    true
+}
+
 #[track_caller]
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let is_met = |_| {

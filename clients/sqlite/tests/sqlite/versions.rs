@@ -148,3 +148,74 @@ fn an_idle_connection_sees_another_schema_with_the_same_cookie_after_a_rewind() 
         assert_eq!(query_value::<i64>(&idle, "SELECT a FROM items"), 1, "{name}");
     }
 }
+
+fn rewind_to_lsn(cluster: &TestCluster, name: &str, lsn: u64) {
+    let version = VersionQuery::Lsn(Lsn(lsn));
+    cluster.runtime.block_on(cluster.open_database(name).rewind_to_version(version)).unwrap();
+}
+
+#[test]
+fn a_connection_reloads_its_schema_after_a_rewind_to_an_empty_database_is_undone() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("items", "");
+    connection.execute_batch("CREATE TABLE items AS SELECT 1 AS a, 2 AS b").unwrap();
+    rewind_to_lsn(&cluster, "items", 0);
+    connection.execute_batch("CREATE TABLE items(b, a)").unwrap();
+    rewind_to_lsn(&cluster, "items", 1);
+    assert_eq!(query_value::<i64>(&connection, "SELECT a FROM items"), 1);
+}
+
+#[test]
+fn a_connection_drops_fts5_settings_that_a_rewind_has_undone() {
+    let cluster = TestCluster::start(1);
+    let query = "SELECT rowid FROM texts WHERE texts MATCH 'term' ORDER BY rank LIMIT 1";
+    // The two settings differ only in their B-tree page, or only in an overflow page.
+    for (name, space_count) in [("leaf", 0), ("overflow", 6000)] {
+        let [idle, other] = [(); 2].map(|()| cluster.open_isolated_connection(name, ""));
+        let sql = "CREATE VIRTUAL TABLE texts USING fts5(title, body);
+                   INSERT INTO texts VALUES ('term', 'other'), ('other', 'term')";
+        idle.execute_batch(sql).unwrap();
+        let lsn = get_lsn(&idle);
+        let set_rank = |connection: &Connection, weights: &str| {
+            let rank = format!("bm25({}{weights})", " ".repeat(space_count));
+            connection
+                .execute("INSERT INTO texts(texts, rank) VALUES ('rank', ?)", [rank])
+                .unwrap();
+        };
+        set_rank(&idle, "9.0, 1.0");
+        assert_eq!(query_value::<i64>(&idle, query), 1);
+        rewind_to_lsn(&cluster, name, lsn);
+        set_rank(&other, "1.0, 9.0");
+        assert_eq!(query_value::<i64>(&idle, query), 2, "{name}");
+    }
+}
+
+#[test]
+fn a_connection_that_is_opened_before_a_rename_keeps_its_database() {
+    let cluster = TestCluster::start(1);
+    cluster.open_connection("orders", "").execute_batch("CREATE TABLE items(value)").unwrap();
+    // The process knows the database of the first, and looks that of the second up.
+    let known = cluster.open_connection("orders", "");
+    // An open waits only briefly for a slow server, whose answers keep their order.
+    get_lsn(&cluster.open_connection("orders", ""));
+    let connections = [known, cluster.open_isolated_connection("orders", "")];
+    let id = cluster.open_database("orders").get_id();
+    cluster.runtime.block_on(cluster.client.rename_database(id, "sales".parse().unwrap())).unwrap();
+    for connection in connections {
+        connection.execute_batch("INSERT INTO items VALUES (1)").unwrap();
+    }
+    let sql = "SELECT count(*) FROM items";
+    assert_eq!(query_value::<i64>(&cluster.open_connection("sales", ""), sql), 2);
+    let sql = "SELECT count(*) FROM sqlite_schema";
+    assert_eq!(query_value::<i64>(&cluster.open_connection("orders", ""), sql), 0);
+}
+
+#[test]
+fn an_immutable_connection_opens_an_empty_database() {
+    let cluster = TestCluster::start(1);
+    let creation = cluster.client.create_database("empty".parse().unwrap(), Default::default());
+    cluster.runtime.block_on(creation).unwrap();
+    let connection = cluster.open_connection("empty", "&immutable=1");
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM sqlite_schema"), 0);
+    assert_integrity(&connection);
+}

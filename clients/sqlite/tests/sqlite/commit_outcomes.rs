@@ -1,0 +1,239 @@
+//! A transaction is stored whole or not at all, and its result code says which.
+
+use std::{fs, thread, time::Duration};
+
+use pagestore_client::{CreateOptions, LimitsUpdate, Lsn, Operation, RecordBatchBuilder};
+use pagestore_local_cluster::Signal;
+use rusqlite::{Connection, backup::Backup, ffi::*};
+
+use crate::support::*;
+
+const COUNT_ITEMS: &str = "SELECT count(*) FROM items";
+
+fn create_rows(row_count: u32, columns: &str) -> String {
+    format!(
+        "WITH RECURSIVE numbers(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM numbers WHERE id < {row_count})
+         SELECT {columns} FROM numbers"
+    )
+}
+
+#[test]
+fn an_interrupted_rollback_leaves_nothing_for_the_next_commit() {
+    if run_in_child_process(&[("PAGESTORE_SQLITE_CACHE_SIZE", "64KiB")]) {
+        return;
+    }
+    let cluster = TestCluster::start(1);
+    for (name, interrupted_sql) in [
+        ("statement", "UPDATE items SET value = 0 WHERE rowid > 1900"),
+        ("savepoint", "ROLLBACK TO a"),
+    ] {
+        // Each stored page has two of SQLite's, so a write of one first reads it.
+        let creation =
+            cluster.client.create_database(name.parse().unwrap(), CreateOptions::default());
+        cluster.runtime.block_on(creation).unwrap();
+        let rows = create_rows(2000, "0 AS value, zeroblob(3000)");
+        let setup = format!("CREATE TABLE events(value); CREATE TABLE items AS {rows}");
+        cluster.open_isolated_connection(name, "").execute_batch(&setup).unwrap();
+        let connection = cluster.open_isolated_connection(name, "");
+        connection.busy_timeout(Duration::from_secs(120)).unwrap();
+        connection.execute_batch("PRAGMA cache_size = 100; BEGIN; SAVEPOINT a").unwrap();
+        // No scan prefetches the pages that the rollback needs.
+        for index in 0..150 {
+            let sql = "UPDATE items SET value = 1 WHERE rowid = ?";
+            connection.execute(sql, [1 + index * 677 % 1800]).unwrap();
+        }
+
+        cluster.processes.get_server(0).send_signal(Signal::STOP).unwrap();
+        let interrupt_handle = connection.get_interrupt_handle();
+        let statement = thread::spawn(move || {
+            connection.execute_batch(interrupted_sql).expect_err(name);
+            connection
+        });
+        wait_until("the statement ends", || {
+            thread::sleep(Duration::from_millis(100));
+            interrupt_handle.interrupt();
+            statement.is_finished()
+        });
+        cluster.processes.get_server(0).send_signal(Signal::CONT).unwrap();
+        let connection = statement.join().unwrap();
+        // An interrupt that comes before `ROLLBACK TO` has begun leaves the transaction whole.
+        if !connection.is_autocommit() {
+            assert_eq!(query_value::<i64>(&connection, "SELECT sum(value) FROM items"), 150);
+            connection.execute_batch("ROLLBACK").unwrap();
+        }
+        connection.execute_batch("INSERT INTO events VALUES (1)").unwrap();
+        for reader in [connection, cluster.open_isolated_connection(name, "")] {
+            assert_eq!(query_value::<i64>(&reader, "SELECT sum(value) FROM items"), 0, "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_commit_succeeds_in_a_file_that_is_longer_than_its_header_says() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("padded", "");
+    connection.execute_batch("CREATE TABLE items AS SELECT 1 AS value").unwrap();
+    let database = cluster.open_database("padded");
+    cluster.runtime.block_on(async {
+        let mut records = RecordBatchBuilder::default();
+        records.push(255, Operation::Add { offset: 0, value: 0 });
+        let writer = database.open_writer().await.unwrap();
+        writer.submit(Lsn(2), 256, records.finish()).unwrap().await.unwrap();
+    });
+    // This keeps the `SHARED` lock, and with it SQLite's page count, between the transactions.
+    let mut statement = connection.prepare("SELECT * FROM items").unwrap();
+    let mut rows = statement.query([]).unwrap();
+    rows.next().unwrap();
+    let sql = "BEGIN; INSERT INTO items VALUES (2);
+               SAVEPOINT a; INSERT INTO items VALUES (zeroblob(5000000)); ROLLBACK TO a; COMMIT;
+               PRAGMA secure_delete = OFF;
+               BEGIN; INSERT INTO items VALUES (zeroblob(50000)); DELETE FROM items WHERE rowid > 2; COMMIT";
+    connection.execute_batch(sql).unwrap();
+    let reader = cluster.open_isolated_connection("padded", "");
+    assert_eq!(query_value::<i64>(&reader, COUNT_ITEMS), 2);
+    assert_integrity(&reader);
+}
+
+#[test]
+fn an_empty_database_with_larger_pages_can_be_restored() {
+    let cluster = TestCluster::start(1);
+    let mut connection = cluster.open_connection("items", "");
+    connection.execute_batch("CREATE TABLE items AS SELECT zeroblob(60000)").unwrap();
+    let source = Connection::open_in_memory().unwrap();
+    source.execute_batch("PRAGMA page_size = 8192").unwrap();
+    Backup::new(&source, &mut connection).unwrap().step(-1).unwrap();
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM sqlite_schema"), 0);
+}
+
+fn open_with_unchanged_attachment(cluster: &TestCluster) -> Connection {
+    let connection = cluster.open_connection("items", "");
+    let sql = "CREATE TABLE items(value); ATTACH 'file:archive?vfs=pagestore' AS archive;
+               CREATE TABLE archive.old_items(value)";
+    connection.execute_batch(sql).unwrap();
+    connection
+}
+
+#[test]
+fn an_unchanged_database_does_not_fail_a_stored_commit() {
+    let cluster = TestCluster::start(1);
+    let connection = open_with_unchanged_attachment(&cluster);
+    let token = cluster.issue_token("items", pagestore_client::Access::Write, 3600);
+    let sql = format!(
+        "PRAGMA synchronous = OFF; BEGIN IMMEDIATE; INSERT INTO items VALUES (1);
+         PRAGMA pagestore_token = '{token}'; COMMIT"
+    );
+    connection.execute_batch(&sql).unwrap();
+    assert_eq!(query_value::<i64>(&cluster.open_connection("items", ""), COUNT_ITEMS), 1);
+}
+
+#[test]
+fn a_temporary_file_that_fails_after_the_commit_does_not_deny_it() {
+    extern "C" fn refuse_write(
+        _: *mut sqlite3_file,
+        _: *const std::ffi::c_void,
+        _: i32,
+        _: i64,
+    ) -> i32 {
+        SQLITE_FULL
+    }
+    let cluster = TestCluster::start(1);
+    let connection = open_with_unchanged_attachment(&cluster);
+    let sql = "PRAGMA temp_store = FILE; CREATE TEMP TABLE staging(value); BEGIN IMMEDIATE;
+               INSERT INTO items VALUES (1); INSERT INTO staging VALUES (zeroblob(3000000))";
+    connection.execute_batch(sql).unwrap();
+    // SAFETY: the temporary database has spilled to a file, whose new method table is never freed.
+    unsafe {
+        let mut file: *mut sqlite3_file = std::ptr::null_mut();
+        let (handle, output) = (connection.handle(), (&raw mut file).cast());
+        sqlite3_file_control(handle, c"temp".as_ptr(), SQLITE_FCNTL_FILE_POINTER, output);
+        let methods = sqlite3_io_methods { xWrite: Some(refuse_write), ..*(*file).pMethods };
+        (*file).pMethods = Box::leak(Box::new(methods));
+    }
+    assert_failure(&connection, "COMMIT", SQLITE_IOERR_FSYNC);
+    for reader in [connection, cluster.open_isolated_connection("items", "")] {
+        assert_eq!(query_value::<i64>(&reader, COUNT_ITEMS), 1);
+    }
+}
+
+#[test]
+fn a_refused_commit_of_an_attached_database_rolls_back_a_temporary_table() {
+    let cluster = TestCluster::start(1);
+    cluster.open_connection("items", "").execute_batch("CREATE TABLE items(value)").unwrap();
+    let update = LimitsUpdate { max_size_bytes: Some(Some(100_000)), ..Default::default() };
+    cluster.runtime.block_on(cluster.open_database("items").update_limits(update)).unwrap();
+    let connection = Connection::open_in_memory().unwrap();
+    let sql = format!(
+        "PRAGMA temp_store = FILE; ATTACH '{}' AS other; CREATE TEMP TABLE staging AS {};
+         BEGIN; INSERT INTO items SELECT * FROM staging; DELETE FROM staging",
+        cluster.create_uri("items", ""),
+        create_rows(1500, "zeroblob(3000)")
+    );
+    connection.execute_batch(&sql).unwrap();
+    assert_failure(&connection, "COMMIT", SQLITE_FULL);
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM staging"), 1500);
+}
+
+#[test]
+fn a_local_database_whose_mode_was_set_unobserved_does_not_commit_with_another() {
+    let cluster = TestCluster::start(1);
+    drop(open_with_unchanged_attachment(&cluster));
+    let path = cluster.directory.path().join("local.db");
+    let (uri, local_uri) =
+        (cluster.create_uri("items", ""), format!("file:{}?vfs=unix", path.display()));
+    let wal = format!("PRAGMA main.journal_mode = WAL; ATTACH '{uri}' AS other; BEGIN");
+    let later_wal = format!("ATTACH '{uri}' AS other; PRAGMA main.journal_mode = WAL; BEGIN");
+    let no_journal = format!(
+        "ATTACH 'archive' AS archive; ATTACH '{local_uri}' AS local;
+         PRAGMA local.journal_mode = OFF; BEGIN IMMEDIATE"
+    );
+    for (main_uri, setup) in [(&local_uri, wal), (&local_uri, later_wal), (&uri, no_journal)] {
+        // The larger transaction has its `EXCLUSIVE` lock before the local database is written.
+        for byte_count in [1, 5_000_000] {
+            Connection::open(&path).unwrap().execute_batch("CREATE TABLE outbox(value)").unwrap();
+            let connection = Connection::open(main_uri).unwrap();
+            let sql = format!(
+                "{setup}; INSERT INTO items VALUES (zeroblob({byte_count})); INSERT INTO outbox VALUES (1)"
+            );
+            connection.execute_batch(&sql).unwrap();
+            assert_failure(&connection, "COMMIT", SQLITE_IOERR_COMMIT_ATOMIC);
+            for table in ["items", "outbox"] {
+                let sql = format!("SELECT count(*) FROM {table}");
+                assert_eq!(query_value::<i64>(&connection, &sql), 0, "{table} after {setup}");
+            }
+            drop(connection);
+            fs::remove_file(&path).unwrap();
+        }
+    }
+}
+
+#[test]
+fn unchanged_local_databases_do_not_get_a_commit_refused() {
+    let cluster = TestCluster::start(1);
+    let connection = open_with_unchanged_attachment(&cluster);
+    let path = cluster.directory.path().join("local.db");
+    Connection::open(&path).unwrap().execute_batch("CREATE TABLE outbox(value)").unwrap();
+    let insert = "BEGIN IMMEDIATE; INSERT INTO items VALUES (1); COMMIT";
+    // In exclusive mode, the journal stays open after a transaction.
+    let sql = format!(
+        "ATTACH 'file:{}?vfs=unix' AS local; {insert};
+         PRAGMA local.locking_mode = EXCLUSIVE; INSERT INTO outbox VALUES (1); {insert}",
+        path.display()
+    );
+    connection.execute_batch(&sql).unwrap();
+    assert_eq!(query_value::<i64>(&connection, COUNT_ITEMS), 2);
+}
+
+#[test]
+fn a_commit_of_many_small_changes_is_not_refused_as_too_large() {
+    let cluster = TestCluster::start_with(1, |config| {
+        config.servers[0].extra_arguments.push("--max-commit-size=8MiB".to_owned());
+    });
+    let connection = cluster.open_connection("items", "");
+    let rows = create_rows(75_000, "2 AS value, zeroblob(80)");
+    let sql = format!("CREATE TABLE items AS {rows}; INSERT INTO items SELECT * FROM items");
+    connection.execute_batch(&sql).unwrap();
+    assert_eq!(query_value::<i64>(&connection, "SELECT sum(value) FROM items"), 300_000);
+    connection.execute_batch("UPDATE items SET value = 3").unwrap();
+    let reader = cluster.open_isolated_connection("items", "");
+    assert_eq!(query_value::<i64>(&reader, "SELECT sum(value) FROM items"), 450_000);
+}

@@ -1,0 +1,17 @@
+# An application that replaced the authorizer kept an attached snapshot forever
+
+Found by a tester of the known issues, a model.
+
+**Symptom.** With a main database in memory, a transaction read an attached database, replaced the authorizer and ran `PRAGMA locking_mode=EXCLUSIVE`.
+Every later transaction read the old snapshot.
+
+**Cause.** Only the authorizer sees that pragma, and its presence was checked at each lock. In exclusive mode SQLite takes no further lock, and reads from its cache.
+
+**Fix.** With a nonzero `mmap_size`, SQLite calls `xFetch` before it looks a page up in its cache. Such a connection now sets `mmap_size=1`. `xFetch` maps nothing,
+and fails if the authorizer is gone. Giving the main database a method table would see the pragma itself, but SQLite assumes that a database in memory has no open file.
+
+**Cost.** Only with a main database in memory or a temporary one: one `sqlite3_prepare` of a pragma for each page access of an attached pagestore database.
+
+**Test.** `attachments::an_authorizer_that_is_replaced_in_a_transaction_gives_no_stale_rows`.
+
+**Open.** SQLite never fetches the first page, so a statement that reads only that one still sees the old snapshot. So does any, if the application also resets `mmap_size`.
