@@ -55,7 +55,7 @@ def connect(
 def set_token(connection: sqlite3.Connection, token: str) -> None:
     """Replace the token of an open connection, also within a transaction."""
     literal = token.replace("'", "''")
-    connection.execute(f"PRAGMA pagestore_token = '{literal}'")
+    connection.execute(f"PRAGMA pagestore_token = '{literal}'").close()
 
 
 @functools.cache

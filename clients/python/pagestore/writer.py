@@ -1,47 +1,35 @@
 """Commits of one writer epoch."""
 
-import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 
 from . import _native
+from ._finalizer import Finalizer
 from ._native import Records
-
-
-class _Finalizer:
-    """Waits for the commits that the program submitted and never waited for."""
-
-    def __init__(self, writer: _native.Writer) -> None:
-        self._writer = writer
-        self._process_id = os.getpid()
-        self.awaited_lsn = writer.get_submitted_lsn()
-
-    def wait_for_commits(self) -> None:
-        if os.getpid() == self._process_id and self._writer.get_submitted_lsn() > self.awaited_lsn:
-            self._writer.wait_until_durable(self._writer.get_submitted_lsn())
+from .errors import PagestoreError
 
 
 class Writer:
     """The only writer of a database, until a later one is opened.
 
     Commits become durable in call order, and are resent through moves and failovers. Leaving a
-    `with` block without an exception waits until all of them are durable. So does the garbage
-    collection of the writer, or the interpreter's exit, for commits that nothing has waited for.
+    `with` block normally or by `sys.exit` waits until all of them are durable. So does the garbage
+    collection of the writer, or the exit of the process, for commits that nothing has waited for.
     """
 
     def __init__(self, writer: _native.Writer) -> None:
         self._writer = writer
-        self._finalizer = _Finalizer(writer)
-        weakref.finalize(self, self._finalizer.wait_for_commits)
+        self._finalizer = Finalizer(writer)
+        weakref.finalize(self, self._finalizer.finalize_writer).atexit = False
 
     def __enter__(self) -> "Writer":
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        if exception_type is None:
-            self.wait_until_durable()
-        else:
-            self._finalizer.awaited_lsn = self.submitted_lsn
+        is_exit = exception_type is SystemExit and not self._finalizer.is_inherited()
+        if exception_type is None or is_exit:
+            # `commit_stream` has returned or raised the result of a later commit.
+            self.wait_until_durable(self._writer.get_queued_lsn())
 
     @property
     def epoch(self) -> int:
@@ -65,7 +53,7 @@ class Writer:
         `submitted_lsn` has advanced. Then call `wait_until_durable`, because a repeated `commit`
         would apply `records` twice.
         """
-        lsn = self.submit_commit(records, page_count=page_count, lsn=lsn)
+        lsn = self._writer.submit_commit(records, page_count, lsn)
         self.wait_until_durable(lsn)
         return lsn
 
@@ -73,9 +61,12 @@ class Writer:
         """Queue an atomic commit and return its LSN, by default `submitted_lsn + 1`.
 
         `page_count` is the size of the database after the commit; a lower count truncates it. The
-        call blocks only while 256 MiB are unacknowledged. After an error, nothing has been queued.
+        call blocks only while 256 MiB are unacknowledged. After a `PagestoreError`, nothing has
+        been queued.
         """
-        return self._writer.submit_commit(records, page_count, lsn)
+        lsn = self._writer.submit_commit(records, page_count, lsn)
+        self._finalizer.record_submission()
+        return lsn
 
     def commit_stream(
         self,
@@ -87,7 +78,8 @@ class Writer:
         """Send one atomic commit that need not fit in memory, and return its durable LSN.
 
         `read_records`, such as a generator function, returns all the records in order. It is called
-        again if a move or a failure interrupts the transfer. An error ends the writer.
+        again if a move or a failure interrupts the transfer. After an error the commit may be
+        stored, and is not resent. That ends the writer, so `wait_until_durable` raises too.
         """
         last_iterator: Iterator[Records] | None = None
 
@@ -98,17 +90,17 @@ class Writer:
                 raise ValueError("read_records must return a new iterator on each call")
             return last_iterator
 
-        lsn = self._writer.commit_stream(start_attempt, page_count, lsn)
-        self._finalizer.awaited_lsn = lsn
-        return lsn
+        return self._writer.commit_stream(start_attempt, page_count, lsn)
 
     def wait_until_durable(self, lsn: int | None = None) -> None:
         """Wait until `lsn`, by default `submitted_lsn`, is durable."""
-        submitted_lsn = self.submitted_lsn
-        lsn = submitted_lsn if lsn is None else lsn
-        if self._finalizer.awaited_lsn < lsn <= submitted_lsn:
-            self._finalizer.awaited_lsn = lsn
-        self._writer.wait_until_durable(lsn)
+        lsn = self.submitted_lsn if lsn is None else lsn
+        try:
+            self._writer.wait_until_durable(lsn)
+        except (PagestoreError, KeyboardInterrupt):
+            if self._finalizer.awaited_lsn < lsn <= self._writer.get_queued_lsn():
+                self._finalizer.awaited_lsn = lsn
+            raise
 
     def check_epoch(self) -> None:
         """Raise `WriterFencedError` if a later writer was opened before the call."""

@@ -9,7 +9,7 @@ use serde::Serialize;
 use crate::{
     database::Database,
     error::{Result, decode_json, encode_json},
-    executor::Executor,
+    executor::{Executor, ProcessOwned},
 };
 
 /// A database's name, and the id to which it must be bound.
@@ -21,9 +21,9 @@ pub type Version = (u64, bool);
 /// Two Rust clients: one for reads on the calling thread, and one for everything else.
 #[pyclass(frozen, module = "pagestore._native")]
 pub struct Client {
-    pub client: api::Client,
+    pub client: ProcessOwned<api::Client>,
     pub executor: Arc<Executor>,
-    pub read_client: api::Client,
+    pub read_client: ProcessOwned<api::Client>,
     pub read_executor: Arc<Executor>,
     pub request_timeout: Duration,
 }
@@ -43,21 +43,24 @@ impl Client {
         let config = config.with_optional_ca_file(ca_file)?;
         let executor = Executor::get_background().map_err(PyErr::from)?;
         Ok(Self {
-            client: executor.run_future(python, api::Client::connect(config.clone()))?,
+            client: executor.run_future(python, api::Client::connect(config.clone()))?.into(),
             executor,
             // No timer runs between its calls, so it cannot close a connection later.
             read_client: api::Client::new(api::ClientConfig {
                 controller_idle_timeout: Duration::ZERO,
                 ..config
-            })?,
+            })?
+            .into(),
             read_executor: Executor::create_inline().map_err(PyErr::from)?,
             request_timeout,
         })
     }
 
-    fn set_token(&self, token: &str) {
+    fn set_token(&self, token: &str) -> PyResult<()> {
+        self.executor.get_runtime()?;
         self.client.set_token(token.into());
         self.read_client.set_token(token.into());
+        Ok(())
     }
 
     fn open_database(&self, python: Python<'_>, database: Selector) -> Result<Database> {

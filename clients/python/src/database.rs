@@ -11,7 +11,7 @@ use pyo3::{prelude::*, types::PyBytes};
 use crate::{
     client::{Client, Version, parse_duration, parse_version},
     error::{Result, decode_json, encode_json},
-    executor::Executor,
+    executor::{Executor, ProcessOwned},
     writer::Writer,
 };
 
@@ -19,9 +19,9 @@ const MAX_CONCURRENT_READS: usize = 8;
 
 #[pyclass(frozen, module = "pagestore._native")]
 pub struct Database {
-    database: api::Database,
+    database: ProcessOwned<api::Database>,
     executor: Arc<Executor>,
-    read_database: api::Database,
+    read_database: ProcessOwned<api::Database>,
     read_executor: Arc<Executor>,
     request_timeout: Duration,
 }
@@ -29,8 +29,8 @@ pub struct Database {
 impl Database {
     pub fn new(client: &Client, database: api::Database) -> Self {
         Self {
-            read_database: client.read_client.reopen_database(&database),
-            database,
+            read_database: client.read_client.reopen_database(&database).into(),
+            database: database.into(),
             executor: client.executor.clone(),
             read_executor: client.read_executor.clone(),
             request_timeout: client.request_timeout,

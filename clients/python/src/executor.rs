@@ -5,7 +5,7 @@
 //!   and shares its sockets and epoll instance with the parent, so the child leaks it.
 //! - A Rust client is used with one executor only, because its tasks stay on the first one.
 
-use std::{io, pin::pin, process, sync::Arc, time::Duration};
+use std::{io, ops::Deref, pin::pin, process, sync::Arc, time::Duration};
 
 use pagestore_client::ApiError;
 use parking_lot::Mutex;
@@ -76,6 +76,36 @@ impl Executor {
             if let Ok(result) = python.detach(|| runtime.block_on(interval)) {
                 return Ok(result?);
             }
+        }
+    }
+}
+
+/// An object of the Rust client, which a forked child leaks. Its `drop` takes locks that another
+/// thread may have held at the fork.
+pub struct ProcessOwned<T> {
+    /// `None` only during `drop`.
+    value: Option<T>,
+    process_id: u32,
+}
+
+impl<T> From<T> for ProcessOwned<T> {
+    fn from(value: T) -> Self {
+        Self { value: Some(value), process_id: process::id() }
+    }
+}
+
+impl<T> Deref for ProcessOwned<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.value.as_ref().expect("the value is taken only by drop")
+    }
+}
+
+impl<T> Drop for ProcessOwned<T> {
+    fn drop(&mut self) {
+        if self.process_id != process::id() {
+            std::mem::forget(self.value.take());
         }
     }
 }

@@ -7,18 +7,28 @@ use pagestore_client::{self as api, ApiError, ErrorCode, Lsn, RecordBatch, Recor
 use parking_lot::Mutex;
 use pyo3::{prelude::*, types::PyIterator};
 
-use crate::{client::parse_duration, error::Result, executor::Executor, records::Records};
+use crate::{
+    client::parse_duration,
+    error::Result,
+    executor::{Executor, ProcessOwned},
+    records::Records,
+};
 
 #[pyclass(frozen, module = "pagestore._native")]
 pub struct Writer {
-    writer: api::Writer,
+    writer: ProcessOwned<api::Writer>,
     executor: Arc<Executor>,
     request_timeout: Duration,
 }
 
 impl Writer {
     pub fn new(writer: api::Writer, executor: Arc<Executor>, request_timeout: Duration) -> Self {
-        Self { writer, executor, request_timeout }
+        Self { writer: writer.into(), executor, request_timeout }
+    }
+
+    /// Fails in a forked child, in which the writer's lock can be held forever.
+    fn get_writer(&self) -> PyResult<&api::Writer> {
+        self.executor.get_runtime().map(|_| &*self.writer)
     }
 
     /// Limits a wait of the Rust writer, which has no timeout of its own.
@@ -60,12 +70,16 @@ impl Writer {
         self.writer.get_epoch().0
     }
 
-    fn get_durable_lsn(&self) -> u64 {
-        self.writer.get_durable_lsn().0
+    fn get_durable_lsn(&self) -> PyResult<u64> {
+        Ok(self.get_writer()?.get_durable_lsn().0)
     }
 
-    fn get_submitted_lsn(&self) -> u64 {
-        self.writer.get_submitted_lsn().0
+    fn get_submitted_lsn(&self) -> PyResult<u64> {
+        Ok(self.get_writer()?.get_submitted_lsn().0)
+    }
+
+    fn get_queued_lsn(&self) -> PyResult<u64> {
+        Ok(self.get_writer()?.get_queued_lsn().0)
     }
 
     fn submit_commit(
@@ -95,7 +109,7 @@ impl Writer {
         page_count: u64,
         lsn: Option<u64>,
     ) -> Result<u64> {
-        let lsn = lsn.map_or_else(|| self.writer.get_submitted_lsn().next(), Lsn);
+        let lsn = lsn.map_or(self.get_writer()?.get_submitted_lsn().next(), Lsn);
         let (read_records, exception) = (&read_records, &Mutex::new(None));
         let read_batches = move || {
             let mut iterator = None;
@@ -139,7 +153,7 @@ impl Writer {
     }
 
     fn wait_until_durable(&self, python: Python<'_>, lsn: u64) -> Result<()> {
-        let submitted_lsn = self.get_submitted_lsn();
+        let submitted_lsn = self.get_submitted_lsn()?;
         if lsn > submitted_lsn {
             let message = format!("lsn {lsn} is above submitted_lsn {submitted_lsn}");
             return Err(ApiError::invalid_argument(message).into());

@@ -10,7 +10,7 @@ from datetime import datetime, timedelta
 
 import pytest
 
-from pagestore import Client, Records, errors
+from pagestore import Client, Database, Records, errors
 
 INCREMENT = Records().add_integer(page=0, offset=0, value=1)
 
@@ -249,3 +249,15 @@ def test_streamed_commit_is_not_stored_after_an_exception(database):
     with pytest.raises(KeyError, match="source"):
         database.open_writer().commit_stream(read_records, page_count=1)
     assert database.open_writer().durable_lsn == 0
+
+
+def test_failed_stream_is_not_reported_as_durable(database: Database) -> None:
+    def read_records() -> list[Records]:
+        raise KeyboardInterrupt
+
+    with database.open_writer() as writer:
+        with pytest.raises(KeyboardInterrupt):
+            writer.commit_stream(read_records, page_count=1)
+        with pytest.raises(errors.PagestoreError) as failure:
+            writer.wait_until_durable()
+        assert not failure.value.is_retryable

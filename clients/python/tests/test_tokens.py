@@ -1,5 +1,8 @@
+import sqlite3
+
 import pytest
 
+import pagestore
 from pagestore import Client, Database, Records, errors
 
 
@@ -20,3 +23,12 @@ def test_token_excludes_history_and_ends_with_its_revocation(
         tenant_database.read_page(0, lsn=lsn)
     tenant.set_token(client.issue_token(database))
     assert tenant_database.read_page(0, lsn=lsn - 1)[0] == 1
+
+
+def test_token_of_an_sqlite_connection_can_be_replaced(client: Client, name: str) -> None:
+    connection = pagestore.sqlite.connect(name, isolation_level=None)
+    connection.execute("CREATE TABLE items(value)")
+    pagestore.sqlite.set_token(connection, client.issue_token(name, can_write=False))
+    with pytest.raises(sqlite3.OperationalError, match="readonly"):
+        connection.execute("INSERT INTO items VALUES (1)")
+    connection.close()

@@ -1,0 +1,91 @@
+"""Waits for the commits that a program has submitted and never waited for."""
+
+import atexit
+import os
+import sys
+import traceback
+from typing import TYPE_CHECKING
+
+from . import _native
+
+if TYPE_CHECKING:
+    from multiprocessing.util import Finalize
+
+_finalizers: set["Finalizer"] = set()
+_worker_exit_hook: "Finalize | None" = None
+_exiting_process_id: int | None = None
+
+
+class Finalizer:
+    """Runs when its writer is garbage collected, or else when the process exits."""
+
+    def __init__(self, writer: _native.Writer) -> None:
+        self._writer = writer
+        self._process_id = os.getpid()
+        # A wait for this LSN has reported its failure to the program.
+        self.awaited_lsn = writer.get_submitted_lsn()
+        _finalizers.add(self)
+
+    def is_inherited(self) -> bool:
+        """Return whether this process is a fork of the one that has the writer."""
+        return os.getpid() != self._process_id
+
+    def record_submission(self) -> None:
+        """Make sure that the process does not exit before the commit that was just queued."""
+        if _exiting_process_id == self._process_id:  # No hook is left to run.
+            self.wait_for_commits()
+        else:
+            _register_worker_exit_hook()
+
+    def wait_for_commits(self) -> None:
+        """Wait for the commits above `awaited_lsn`, and print a failure to standard error."""
+        if self.is_inherited():
+            return
+        lsn = self._writer.get_queued_lsn()
+        if lsn <= max(self.awaited_lsn, self._writer.get_durable_lsn()):
+            return
+        self.awaited_lsn = lsn
+        try:
+            self._writer.wait_until_durable(lsn)
+        except BaseException as error:
+            print(
+                f"pagestore: the commits after LSN {self._writer.get_durable_lsn()} through LSN "
+                f"{lsn} may not be stored:",
+                *traceback.format_exception_only(error),
+                end="",
+                file=sys.stderr,
+            )
+            if not isinstance(error, Exception):
+                raise
+
+    def finalize_writer(self) -> None:
+        """Wait for the commits of a writer that has been garbage collected."""
+        try:
+            self.wait_for_commits()
+        finally:
+            _finalizers.discard(self)
+
+
+def _wait_for_all_commits() -> None:
+    global _exiting_process_id
+    _exiting_process_id = os.getpid()
+    for finalizer in list(_finalizers):
+        finalizer.wait_for_commits()
+
+
+def _register_worker_exit_hook() -> None:
+    """A `multiprocessing` worker starts without hooks, and ends with `os._exit`."""
+    global _worker_exit_hook
+    if "multiprocessing.util" in sys.modules and not (
+        _worker_exit_hook and _worker_exit_hook.still_active()
+    ):
+        import multiprocessing.util
+
+        if multiprocessing.parent_process() is not None:
+            _worker_exit_hook = multiprocessing.util.Finalize(
+                None, _wait_for_all_commits, exitpriority=-sys.maxsize
+            )
+
+
+# Handlers run in reverse order, so this one follows those that the program registers later.
+atexit.register(_wait_for_all_commits)
