@@ -5,8 +5,8 @@ use std::{pin::pin, time::Duration};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pagestore_protocol::{Request, control::ServerRequest};
 use pagestore_types::{
-    ApiError, CommitHeader, ErrorCode, Lsn, MAX_STREAM_PART_BYTES, RecordBatch, StreamId,
-    StreamState, WriterEpoch,
+    ApiError, CommitHasher, CommitHeader, ErrorCode, Lsn, MAX_STREAM_PART_BYTES, RecordBatch,
+    StreamId, StreamState, WriterEpoch,
 };
 
 use tokio::time::Instant;
@@ -31,7 +31,7 @@ impl Database {
     /// server. Its latency is several object store requests, so it suits commits of many megabytes.
     ///
     /// `read_records` returns all the records in order. It is called again if the server loses
-    /// the stream, and the records must then have the same effect. Its errors are returned too,
+    /// the stream, and the records must then be the same. Its errors are returned too,
     /// without a `final_lsn`.
     pub async fn commit_stream<Records>(
         &self,
@@ -62,19 +62,23 @@ impl Database {
         let has_reached_lsn = |error: &ApiError| {
             error.code == ErrorCode::LsnExpired || error.final_lsn == Some(header.lsn)
         };
-        let mut may_be_stored = false;
+        // The digest of the last attempt that may be stored.
+        let mut digest = None;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let stream_id = StreamId(self.get_config().environment.generate_u128());
             let mut state =
-                match call_server(ServerRequest::BeginStream { stream_id, epoch, header }).await {
-                    Err(error) if is_only_writer && may_be_stored && has_reached_lsn(&error) => {
+                match call_server(ServerRequest::BeginStream { stream_id, epoch, header, digest })
+                    .await
+                {
+                    Err(error) if is_only_writer && digest.is_some() && has_reached_lsn(&error) => {
                         StreamState::Committed { durable_lsn: header.lsn }
                     }
                     result => result?,
                 };
-            let mut sent_parts = SentParts::default();
+            let (mut sent_parts, mut hasher) = (SentParts::default(), CommitHasher::new(header));
             if state == StreamState::Open {
-                (state, sent_parts) = self.send_parts(stream_id, header, read_records()).await?;
+                (state, sent_parts) =
+                    self.send_parts(stream_id, header, read_records(), &mut hasher).await?;
             }
             let (SentParts { part_count, byte_count }, start_time) = (sent_parts, Instant::now());
             let merge_time = Duration::from_secs(byte_count / MIN_MERGE_BYTES_PER_S);
@@ -86,7 +90,7 @@ impl Database {
                     ));
                     return Err(describe_timeout(start_time.elapsed(), &cause));
                 }
-                may_be_stored = true;
+                digest = Some(hasher.compute_digest().hash);
                 state = call_server(ServerRequest::FinishStream { stream_id, part_count }).await?;
             }
             if let StreamState::Committed { durable_lsn } = state {
@@ -106,6 +110,7 @@ impl Database {
         stream_id: StreamId,
         header: CommitHeader,
         records: impl Stream<Item = Result<Vec<RecordBatch>, ApiError>>,
+        hasher: &mut CommitHasher,
     ) -> Result<(StreamState, SentParts), ApiError> {
         let split_batches = |batches: Result<_, ApiError>| {
             // A `final_lsn` would be taken for the outcome of this commit.
@@ -124,7 +129,8 @@ impl Database {
             let state = self.send_request(&request).await?.decode_json::<StreamState>();
             state.map(|state| (state, byte_count))
         };
-        let batches = records.map(split_batches).try_flatten();
+        let batches =
+            records.map(split_batches).try_flatten().inspect_ok(|batch| hasher.add_batch(batch));
         let mut states = pin!(batches.enumerate().map(send_part).buffered(MAX_PARTS_IN_FLIGHT));
         let mut sent_parts = SentParts::default();
         while let Some((state, byte_count)) = states.try_next().await? {

@@ -3,10 +3,16 @@
 //! Any bytes that end with their own CRC-32C have the same CRC-32C. That holds for every summary,
 //! and for the pages of some database engines, so since version 2 those blocks use XXH3.
 
+use pagestore_manifest::LayerDescriptor;
 use pagestore_types::compute_checksum;
 
 /// The CRC-32C of all bytes that end with the CRC-32C of the bytes before it.
 pub(crate) const CRC_RESIDUE: u32 = 0x4867_4bc7;
+
+/// One file of version 2 in 2^32 passes too.
+pub(crate) fn is_version_1(layer: &LayerDescriptor) -> bool {
+    layer.summary.checksum == CRC_RESIDUE
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChecksumKind {

@@ -44,6 +44,8 @@ pub enum CompactionJob<L> {
     Merge { inputs: Vec<Arc<L>>, is_partitioned: bool },
     /// Add an image of one partition.
     Image { pages: RangeInclusive<u64>, lsn: Lsn },
+    /// Replace `input` by a file with the same content in the current format.
+    Rewrite { input: Arc<L> },
 }
 
 impl<L: LayerHandle> CompactionJob<L> {
@@ -51,6 +53,7 @@ impl<L: LayerHandle> CompactionJob<L> {
     pub fn estimate_bytes(&self, map: &LayerMap<L>) -> u64 {
         match self {
             Self::Merge { inputs, .. } => sum_bytes(inputs),
+            Self::Rewrite { input } => input.get_descriptor().byte_count,
             Self::Image { pages, lsn } => {
                 let inputs = map.list_visible_files(pages, *lsn);
                 sum_bytes(&inputs)

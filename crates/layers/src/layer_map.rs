@@ -19,6 +19,7 @@ use pagestore_types::{CommitInfo, Lsn, PageSize};
 
 use crate::{
     MemoryLayer, Summary,
+    checksum::is_version_1,
     partition::{Partition, overlaps},
 };
 
@@ -77,6 +78,7 @@ pub struct LayerMap<L> {
     /// Keyed by end LSN, which is the order in which they expire.
     pub(crate) files: OrdMap<(Lsn, LayerId), Arc<L>>,
     stored_bytes: u64,
+    version_1_file_count: usize,
 }
 
 impl<L> Clone for LayerMap<L> {
@@ -113,11 +115,18 @@ impl<L: LayerHandle> LayerMap<L> {
             provisional_layers: Vec::new(),
             files: OrdMap::new(),
             stored_bytes: 0,
+            version_1_file_count: 0,
         }
     }
 
     pub fn iter_files(&self) -> impl ExactSizeIterator<Item = &Arc<L>> {
         self.files.values()
+    }
+
+    /// Returns the files whose checksums do not tell all pages apart, newest first.
+    pub fn iter_version_1_files(&self) -> impl Iterator<Item = &Arc<L>> {
+        let files = self.files.values().rev().filter(|layer| is_version_1(layer.get_descriptor()));
+        files.take(self.version_1_file_count)
     }
 
     pub fn get_stored_bytes(&self) -> u64 {
@@ -174,6 +183,7 @@ impl<L: LayerHandle> LayerMap<L> {
             }
         }
         self.stored_bytes += descriptor.byte_count;
+        self.version_1_file_count += usize::from(is_version_1(descriptor));
         self.collected_lsn = self.collected_lsn.min(Lsn(descriptor.end_lsn.0.saturating_sub(1)));
         let replaced = self.files.insert((descriptor.end_lsn, descriptor.name.id), layer.clone());
         assert!(replaced.is_none(), "layer name {} is reused", descriptor.name);
@@ -206,6 +216,7 @@ impl<L: LayerHandle> LayerMap<L> {
             self.provisional_layers.retain(|other| !Arc::ptr_eq(other, &layer));
         }
         self.stored_bytes -= descriptor.byte_count;
+        self.version_1_file_count -= usize::from(is_version_1(descriptor));
         Some(layer)
     }
 

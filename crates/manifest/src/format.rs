@@ -1,23 +1,24 @@
 //! The stored versions of manifests and layer lists.
 //!
-//! A value is stored in version 1 whenever that loses nothing. So release 0.1.0 can read every
+//! A value is stored in the earliest version that loses nothing. So an earlier release can read every
 //! object until a feature is used that needs a finalized cluster.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use pagestore_types::{
-    CommitInfo, DatabaseId, Generation, Lsn, PageSize, WriterEpochStart,
+    BranchPoint, CommitInfo, DatabaseId, DatabaseSettings, Generation, Lsn, PageSize,
+    UsageCounters, WriterEpochStart,
     envelope::{FormatError, StoredFormat, decode_body, encode_envelope},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     CommitRange, Extent, LayerDescriptor, LayerKind, LayerList, Manifest, ObjectName, Ownership,
-    VersionHold,
+    RecoverableDeletion, VersionHold,
 };
 
-/// Converts between a field of version 1 and its current type.
+/// Converts between a field of an earlier version and its current type.
 trait Convert<T> {
     fn convert(&self) -> T;
 }
@@ -40,8 +41,8 @@ impl Convert<Vec<Arc<LayerDescriptor>>> for Vec<LayerDescriptorV1> {
     }
 }
 
-/// Defines the struct of version 1. The fields that version 2 `adds` get their default values.
-macro_rules! define_version_1 {
+/// Defines the struct of an earlier version. The fields that the current one `adds` get their default values.
+macro_rules! define_earlier_version {
     ($earlier:ident for $current:ident { $($field:ident: $type:ty,)* } adds { $($added:ident),* }) => {
         #[derive(Serialize, Deserialize)]
         struct $earlier {
@@ -62,7 +63,7 @@ macro_rules! define_version_1 {
     };
 }
 
-define_version_1! {
+define_earlier_version! {
     LayerDescriptorV1 for LayerDescriptor {
         name: ObjectName,
         kind: LayerKind,
@@ -78,14 +79,14 @@ define_version_1! {
     } adds { origin }
 }
 
-define_version_1! {
+define_earlier_version! {
     LayerListV1 for LayerList {
         name: ObjectName,
         layers: Vec<LayerDescriptorV1>,
     } adds {}
 }
 
-define_version_1! {
+define_earlier_version! {
     ManifestV1 for Manifest {
         database_id: DatabaseId,
         version: u64,
@@ -100,45 +101,77 @@ define_version_1! {
         may_have_orphans: bool,
         layer_lists: Vec<ObjectName>,
         layers: Vec<LayerDescriptorV1>,
-    } adds { branch_point, branch_ids, origin_id, deletion, name_version, settings, usage }
+    } adds { branch_point, branch_ids, origin_id, deletion, name_version, settings, usage, commit_digests }
+}
+
+define_earlier_version! {
+    ManifestV2 for Manifest {
+        database_id: DatabaseId,
+        version: u64,
+        generation: Generation,
+        ownership: Ownership,
+        page_size: PageSize,
+        retention_s: Option<u64>,
+        flushed: CommitInfo,
+        oldest_lsn: Lsn,
+        writer_epochs: Vec<WriterEpochStart>,
+        version_holds: Vec<VersionHold>,
+        may_have_orphans: bool,
+        layer_lists: Vec<ObjectName>,
+        layers: Vec<Arc<LayerDescriptor>>,
+        branch_point: Option<BranchPoint>,
+        branch_ids: BTreeSet<DatabaseId>,
+        origin_id: Option<DatabaseId>,
+        deletion: Option<RecoverableDeletion>,
+        name_version: u64,
+        settings: DatabaseSettings,
+        usage: UsageCounters,
+    } adds { commit_digests }
 }
 
 macro_rules! implement_stored_format {
-    ($current:ident, $earlier:ident, $magic:literal) => {
+    ($current:ident, $magic:literal, $version:literal, $($earlier_version:literal: $earlier:ident),*) => {
         impl StoredFormat for $current {
             const MAGIC: [u8; 4] = *$magic;
-            const FORMAT_VERSION: u32 = 2;
+            const FORMAT_VERSION: u32 = $version;
 
             fn encode(&self) -> Bytes {
-                let earlier = $earlier::from(self);
-                match Self::from(&earlier) == *self {
-                    true => encode_envelope(Self::MAGIC, 1, &earlier),
-                    false => encode_envelope(Self::MAGIC, Self::FORMAT_VERSION, self),
-                }
+                $(
+                    let earlier = $earlier::from(self);
+                    if Self::from(&earlier) == *self {
+                        return encode_envelope(Self::MAGIC, $earlier_version, &earlier);
+                    }
+                )*
+                encode_envelope(Self::MAGIC, Self::FORMAT_VERSION, self)
             }
 
             fn decode_earlier_version(
                 version: u32,
                 body: &[u8],
             ) -> Option<Result<Self, FormatError>> {
-                (version == 1).then(|| decode_body(body).map(|it: $earlier| Self::from(&it)))
+                match version {
+                    $($earlier_version => Some(decode_body(body).map(|it: $earlier| Self::from(&it))),)*
+                    _ => None,
+                }
             }
         }
     };
 }
 
-implement_stored_format!(Manifest, ManifestV1, b"PSMF");
-implement_stored_format!(LayerList, LayerListV1, b"PSLL");
+implement_stored_format!(Manifest, b"PSMF", 3, 1: ManifestV1, 2: ManifestV2);
+implement_stored_format!(LayerList, b"PSLL", 2, 1: LayerListV1);
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn version_2_is_written_only_if_one_of_its_fields_is_set() {
+    fn a_later_version_is_written_only_if_one_of_its_fields_is_set() {
         let plain = Manifest::new(DatabaseId(1), PageSize::DEFAULT, Some(5), None);
         let branched = Manifest { branch_ids: [DatabaseId(2)].into(), ..plain.clone() };
-        for (manifest, expected_version) in [(plain, 1), (branched, 2)] {
+        let commit_digests = vec![pagestore_types::CommitDigest { lsn: Lsn(1), hash: 2 }];
+        let committed = Manifest { commit_digests, ..plain.clone() };
+        for (manifest, expected_version) in [(plain, 1), (branched, 2), (committed, 3)] {
             let encoded = manifest.encode();
             assert_eq!(encoded[4], expected_version);
             assert_eq!(Manifest::decode(&encoded), Ok(manifest));

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use pagestore_types::{
-    BranchPoint, CommitInfo, DatabaseId, DatabaseName, DatabaseSettings, Generation, LogId, Lsn,
-    PageSize, ServerAddress, Timestamp, UsageCounters, WriterEpoch, WriterEpochStart,
+    BranchPoint, CommitDigest, CommitInfo, DatabaseId, DatabaseName, DatabaseSettings, Generation,
+    LogId, Lsn, PageSize, ServerAddress, Timestamp, UsageCounters, WriterEpoch, WriterEpochStart,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +78,8 @@ pub struct Manifest {
     pub name_version: u64,
     pub settings: DatabaseSettings,
     pub usage: UsageCounters,
+    /// The last flushed commits of the current epoch, in ascending order. Empty below format level 3.
+    pub commit_digests: Vec<CommitDigest>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +119,7 @@ impl Manifest {
             name_version: 0,
             settings: DatabaseSettings::default(),
             usage: UsageCounters::default(),
+            commit_digests: Vec::new(),
         }
     }
 

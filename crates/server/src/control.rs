@@ -189,8 +189,11 @@ async fn execute_request(
         ServerRequest::ExpireVersions { lsn } => {
             encode_result(get_attachment().await?.expire_versions(lsn).await)
         }
-        ServerRequest::BeginStream { stream_id, epoch, header } => {
-            encode_result(get_attachment().await?.begin_stream(stream_id, epoch, header).await)
+        ServerRequest::BeginStream { stream_id, epoch, header, digest } => {
+            let attachment = get_attachment().await?;
+            encode_result(
+                attachment.begin_stream_with_digest(stream_id, epoch, header, digest).await,
+            )
         }
         ServerRequest::FinishStream { stream_id, part_count } => {
             encode_result(get_attachment().await?.finish_stream(stream_id, part_count).await)

@@ -12,6 +12,7 @@ mod error;
 mod failpoint_control;
 mod membership;
 mod metrics;
+mod ownership_lease;
 mod process;
 mod reactor;
 mod reservations;

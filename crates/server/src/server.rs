@@ -29,6 +29,7 @@ use crate::{
     failpoint_control::FailpointControl,
     membership::{LoadReport, Membership, sample_load},
     metrics::{MetricSources, RequestMetrics, encode_metrics},
+    ownership_lease::OwnershipLease,
     reactor::start_reactors,
     reservations::Reservations,
     resources::FrontEndResources,
@@ -127,7 +128,8 @@ impl Server {
                 ..ConnectionLimits::default()
             },
             resources: FrontEndResources::new(&scheduler, &settings, disk_time.clone()),
-            suspension_monitor: SuspensionMonitor::new(),
+            ownership_lease: OwnershipLease::new(membership.has_controllers()),
+            suspension_monitor: SuspensionMonitor::new(environment.clone()),
             failpoint_control: FailpointControl::new(failpoints),
             reservations: Reservations::new(
                 environment.clone(),
@@ -152,8 +154,10 @@ impl Server {
 
         tasks.spawn_on(sample_load(state.clone(), report_sender), state.foreground.get_runtime());
         tasks.spawn_on(lend_unused_descriptors(state.clone()), state.foreground.get_runtime());
-        tasks.spawn(state.suspension_monitor.clone().watch_clock(log.clone()));
+        let lease = &state.ownership_lease;
+        tasks.spawn(state.suspension_monitor.clone().watch_clock(log.clone(), lease.clone()));
         if membership.has_controllers() {
+            tasks.spawn(lease.clone().run_renewals(log.clone()));
             let (location, task_location) = (location.clone(), location.clone());
             let update_record = async move { task_location.update_record().await };
             tasks.spawn_on(update_record, state.foreground.get_runtime());
@@ -169,6 +173,7 @@ impl Server {
             tasks.spawn(membership.clone().send_heartbeats(
                 state.environment.clone(),
                 reports,
+                lease.clone(),
                 handle_acceptance,
                 move |limits| engine.set_default_limits(limits),
             ));

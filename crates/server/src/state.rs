@@ -10,8 +10,8 @@ use tokio::{sync::watch, time::timeout};
 
 use crate::{
     ServerSettings, failpoint_control::FailpointControl, membership::LoadReport,
-    metrics::RequestMetrics, reactor::Reactor, reservations::Reservations,
-    resources::FrontEndResources, suspension::SuspensionMonitor,
+    metrics::RequestMetrics, ownership_lease::OwnershipLease, reactor::Reactor,
+    reservations::Reservations, resources::FrontEndResources, suspension::SuspensionMonitor,
 };
 
 /// How long a request without a timeout of its own waits for its database to attach.
@@ -47,6 +47,7 @@ pub(crate) struct ServerState {
     pub token_revocations: watch::Sender<()>,
     pub reactors: Vec<Reactor>,
     pub request_metrics: RequestMetrics,
+    pub ownership_lease: Arc<OwnershipLease>,
     pub suspension_monitor: Arc<SuspensionMonitor>,
 }
 

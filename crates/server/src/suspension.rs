@@ -7,7 +7,9 @@
 //!   log that began after the last gap.
 //! - A connection compares the deadline with a time that it took after reading the requests. So no
 //!   request that arrived during a gap is answered before that check, whichever thread resumes first.
-//! - If the store does not answer, the server is partitioned from it, and serves as in any outage.
+//! - If the store does not answer, the server is partitioned from it, and serves as in any outage
+//!   while its lease lasts.
+//! - The monotonic clock stops while the machine is suspended, so a gap in the wall clock counts too.
 
 use std::{
     sync::{
@@ -20,10 +22,14 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use pagestore_commit_log::CommitLog;
+use pagestore_platform::Environment;
+use pagestore_types::Timestamp;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
 };
+
+use crate::ownership_lease::OwnershipLease;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// No failover is faster than this.
@@ -31,44 +37,75 @@ const MAX_GAP: Duration = Duration::from_millis(500);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct SuspensionMonitor {
+    environment: Environment,
     start_time: Instant,
     /// Responses may be sent until this long after `start_time`.
     deadline_ms: AtomicU64,
+    /// The same deadline on the wall clock.
+    wall_deadline_us: AtomicU64,
     deadline_signal: Notify,
 }
 
-/// Calls `handle_tick` with the time of each tick, and returns at the first that is late.
-async fn wait_for_gap(mut last_time: Instant, mut handle_tick: impl FnMut(Instant)) {
-    loop {
-        handle_tick(last_time);
-        sleep(TICK_INTERVAL).await;
-        let now = Instant::now();
-        if now - std::mem::replace(&mut last_time, now) >= MAX_GAP {
-            return;
-        }
-    }
+#[derive(Clone, Copy)]
+struct Tick {
+    time: Instant,
+    wall_time: Timestamp,
 }
 
 impl SuspensionMonitor {
-    pub fn new() -> Arc<Self> {
+    pub fn new(environment: Environment) -> Arc<Self> {
         Arc::new(Self {
+            environment,
             start_time: Instant::now(),
             deadline_ms: 0.into(),
+            wall_deadline_us: 0.into(),
             deadline_signal: Notify::new(),
         })
     }
 
-    /// Returns if the log was sealed during a suspension. No response is sent from then on.
-    pub async fn watch_clock(self: Arc<Self>, log: CommitLog) {
-        let mut tick_time = self.start_time;
+    fn read_clocks(&self) -> Tick {
+        Tick { time: Instant::now(), wall_time: self.environment.get_wall_time() }
+    }
+
+    /// Calls `handle_tick` with each tick, and returns at the first that is late.
+    async fn wait_for_gap(
+        &self,
+        lease: &OwnershipLease,
+        mut last_tick: Tick,
+        mut handle_tick: impl FnMut(Tick),
+    ) {
         loop {
-            wait_for_gap(tick_time, |time| self.extend_deadline(time)).await;
+            handle_tick(last_tick);
+            sleep(TICK_INTERVAL).await;
+            let tick = self.read_clocks();
+            let gap = tick.time - last_tick.time;
+            let wall_gap =
+                Duration::from_micros(tick.wall_time.0.saturating_sub(last_tick.wall_time.0));
+            if gap.max(wall_gap) >= MAX_GAP {
+                return lease.shorten_lease(wall_gap.saturating_sub(gap));
+            }
+            last_tick = tick;
+        }
+    }
+
+    /// Returns if the log was sealed during a suspension. No response is sent from then on.
+    pub async fn watch_clock(self: Arc<Self>, log: CommitLog, lease: Arc<OwnershipLease>) {
+        let mut last_tick = self.read_clocks();
+        loop {
+            self.wait_for_gap(&lease, last_tick, |tick| self.extend_deadline(tick)).await;
             tracing::warn!("the process was suspended, so responses wait for a check of the log");
             loop {
+                let confirm = async {
+                    _ = timeout(CONFIRMATION_TIMEOUT, lease.renew_from_log(&log)).await;
+                    // The waiting responses may have been made before the lease was shortened.
+                    while !lease.is_valid_at(Instant::now()) && !log.is_fenced() {
+                        sleep(TICK_INTERVAL).await;
+                    }
+                };
                 tokio::select! {
                     biased;
-                    () = wait_for_gap(Instant::now(), |time| tick_time = time) => {}
-                    _ = timeout(CONFIRMATION_TIMEOUT, log.confirm_ownership()) => break,
+                    () = self.wait_for_gap(&lease, self.read_clocks(), |tick| last_tick = tick) => {}
+                    () = confirm => break,
                 }
             }
             if log.is_fenced() {
@@ -77,14 +114,16 @@ impl SuspensionMonitor {
         }
     }
 
-    fn extend_deadline(&self, tick_time: Instant) {
-        self.deadline_ms.store((tick_time + MAX_GAP - self.start_time).as_millis() as u64, Relaxed);
+    fn extend_deadline(&self, Tick { time, wall_time }: Tick) {
+        self.deadline_ms.store((time + MAX_GAP - self.start_time).as_millis() as u64, Relaxed);
+        self.wall_deadline_us.store(wall_time.saturating_add(MAX_GAP).0, Relaxed);
         self.deadline_signal.notify_waiters();
     }
 
     #[inline]
     fn may_respond(&self) -> bool {
         self.start_time.elapsed() < Duration::from_millis(self.deadline_ms.load(Relaxed))
+            && self.environment.get_wall_time().0 < self.wall_deadline_us.load(Relaxed)
     }
 
     async fn wait_for_deadline(self: Arc<Self>) {

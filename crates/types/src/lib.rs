@@ -1,6 +1,7 @@
 //! The data model of pagestore: identifiers, records, commits and client-visible errors.
 
 mod commit;
+mod commit_digest;
 mod commit_stream;
 mod ensemble;
 pub mod envelope;
@@ -15,6 +16,7 @@ mod status;
 pub mod varint;
 
 pub use commit::{Commit, CommitInfo, RecordBatch, RecordBatchBuilder, WriterEpochStart};
+pub use commit_digest::{CommitDigest, CommitHasher};
 pub use commit_stream::{CommitHeader, MAX_STREAM_PART_BYTES, StreamState};
 pub use ensemble::{ENSEMBLE_SIZE, Ensemble, EnsembleMembers, LogMember, QUORUM_SIZE};
 pub use error::{ApiError, ErrorCode, ServerAddress};

@@ -9,7 +9,9 @@ use pagestore_platform::Environment;
 use pagestore_protocol::{
     Authenticator, CommitRequest, Connection, DatabaseGrant, ReadRequest, Request,
 };
-use pagestore_types::{DatabaseName, RecordBatch, Timestamp, WriterToken};
+use pagestore_types::{
+    DatabaseName, Operation, RecordBatch, RecordBatchBuilder, Timestamp, WriterToken,
+};
 use serde_json::{Value, from_value, json};
 
 use crate::{
@@ -160,7 +162,11 @@ fn list_server_messages(database_id: DatabaseId, epoch: WriterEpoch) -> Vec<(Pri
     };
     // With two batches, a `CommitPart` frame precedes the `Commit` frame.
     let create_commit = |batch_count| {
-        let batches = vec![RecordBatch::default(); batch_count];
+        // It is a resend of the stored commit.
+        let mut records = RecordBatchBuilder::default();
+        records.push(0, Operation::Add { offset: 0, value: 1 });
+        let mut batches = records.finish();
+        batches.resize(batch_count, RecordBatch::default());
         let commit = Commit { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 1, batches };
         Request::Commit(CommitRequest {
             database_id,

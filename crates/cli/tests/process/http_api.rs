@@ -44,7 +44,7 @@ pub fn list_database_calls(epoch: u64) -> Vec<(&'static str, Value)> {
         ("GET /v1/databases/a?", Value::Null),
         ("POST /v1/databases/a/writers?", json!({"token": "1"})),
         ("POST /v1/databases/a/commits?", create_increment(epoch, 1)),
-        (format!("POST /v1/databases/a/streamed-commits?epoch={epoch}&previous_lsn=0&lsn=1&page_count=1&").leak(), json!({"record_count": 0})),
+        (format!("POST /v1/databases/a/streamed-commits?epoch={epoch}&previous_lsn=0&lsn=1&page_count=1&").leak(), json!([create_increment(epoch, 1)["records"][0], {"record_count": 1}])),
         ("GET /v1/databases/a/pages/0?lsn=1&", Value::Null),
         ("GET /v1/databases/a/version?lsn=1&", Value::Null),
         ("GET /v1/databases/a/diagnostics?", Value::Null),

@@ -193,8 +193,14 @@ impl Api {
 
     /// Sends a request once. A null `body` is sent as an empty one.
     pub async fn send(&self, request_line: &str, body: &Value) -> Reply {
-        self.send_raw(request_line, if body.is_null() { String::new() } else { body.to_string() })
-            .await
+        let body = match body {
+            Value::Null => String::new(),
+            Value::Array(lines) if request_line.contains("/streamed-commits") => {
+                lines.iter().map(|line| line.to_string() + "\n").collect()
+            }
+            _ => body.to_string(),
+        };
+        self.send_raw(request_line, body).await
     }
 
     /// Sends a request until the reply is not a retryable error.

@@ -122,6 +122,10 @@ pub enum ServerRequest {
         epoch: WriterEpoch,
         #[serde(flatten)]
         header: CommitHeader,
+        /// The hash of the `CommitDigest` of an earlier attempt. If the stored commit has it, no part
+        /// has to be sent again. A server of release 0.2.0 ignores it.
+        #[serde(default)]
+        digest: Option<u64>,
     },
     /// Commits a stream. It is repeated while its result, a `StreamState`, is `open`.
     FinishStream {

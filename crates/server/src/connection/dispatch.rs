@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use pagestore_protocol::{Frame, Permission, Principal, Request, RequestId, Response};
+use pagestore_protocol::{Access, Frame, Permission, Principal, Request, RequestId, Response};
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_types::{ApiError, DatabaseId};
 
@@ -31,8 +31,11 @@ impl Connection {
             _ => OTHER_REQUEST_COST_BYTES + RECORD_COST_FACTOR * frame.payload.len(),
         };
         let result = request.and_then(|request| {
-            self.principal
-                .authorize(request.get_required_permission(), &self.server.environment)?;
+            let permission = request.get_required_permission();
+            self.principal.authorize(permission, &self.server.environment)?;
+            if matches!(permission, Permission::Database(_, Access::Read)) {
+                self.server.ownership_lease.check_lease(self.turn.start_time)?;
+            }
             self.dispatch_request(frame.request_id, request)
         });
         if let Err(error) = result {

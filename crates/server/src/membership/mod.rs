@@ -36,6 +36,7 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::load::{LoadReport, sample_load};
 use self::store_monitor::StoreMonitor;
+use crate::ownership_lease::OwnershipLease;
 
 /// Applies until a controller states its own interval.
 const INITIAL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -165,6 +166,7 @@ impl Membership {
         self: Arc<Self>,
         environment: Environment,
         mut reports: watch::Receiver<LoadReport>,
+        lease: Arc<OwnershipLease>,
         handle_acceptance: impl Fn(),
         set_default_limits: impl Fn(DatabaseLimits),
     ) {
@@ -183,6 +185,7 @@ impl Membership {
             match result {
                 Ok(reply) if reply.is_fenced => return self.fenced.cancel(),
                 Ok(reply) => {
+                    lease.renew_lease(start_time);
                     interval = Duration::from_millis(reply.interval_ms);
                     self.takeover_memory_bytes.send_replace(reply.takeover_memory_bytes);
                     self.bucket.raise_format_level(reply.format_level);

@@ -8,7 +8,7 @@ use pagestore_protocol::{
     CommitRequest, Request, Response,
     control::{ControllerRequest, CreateOptions, DatabaseInfo, ServerInfo, ServerState},
 };
-use pagestore_types::DatabaseId;
+use pagestore_types::{DatabaseId, ErrorCode};
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
@@ -155,4 +155,63 @@ async fn idle_server_learns_from_the_store_that_it_is_fenced() {
     };
     timeout(Duration::from_secs(30), wait_for_failover).await.unwrap();
     timeout(Duration::from_secs(10), nodes[0].server.wait_until_fenced()).await.unwrap();
+}
+
+/// Returns a server that the controller has accepted, with a database and a client of it.
+async fn start_owner(cluster: &Cluster) -> (TestServer, DatabaseId, TestClient) {
+    let node = cluster.start_server("server-0").await;
+    wait_until_healthy(&node).await;
+    let (id, client) = (cluster.create_database(&node).await, node.connect().await);
+    (node, id, client)
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_refuses_reads_only_while_nobody_has_confirmed_it_for_30_seconds() {
+    for (reaches_store, reaches_controller) in [(false, false), (true, false), (false, true)] {
+        let cluster = Cluster::new();
+        let controller = cluster.start_controller().await;
+        let (_node, id, mut client) = start_owner(&cluster).await;
+        let _controller = reaches_controller.then_some(controller);
+        cluster.store.set_disconnected("server-0", !reaches_store);
+        for elapsed_s in 0..100 {
+            let outcome = client.call(create_read(id, 1, [0])).await;
+            match elapsed_s {
+                29..=30 => {}
+                31.. if !reaches_store && !reaches_controller => {
+                    assert_error(outcome, ErrorCode::Unavailable, "confirmed");
+                }
+                _ => assert_pages(outcome, 1, [0]),
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+        cluster.store.set_disconnected("server-0", false);
+        sleep(Duration::from_secs(10)).await;
+        assert_pages(client.call(create_read(id, 1, [0])).await, 1, [0]);
+    }
+}
+
+/// During a suspension of the machine, only the wall clock advances.
+#[tokio::test(start_paused = true)]
+async fn server_answers_after_a_suspension_of_its_machine_only_once_it_is_confirmed() {
+    let cluster = Cluster::new();
+    let controller = cluster.start_controller().await;
+    let (_node, id, mut client) = start_owner(&cluster).await;
+    drop(controller);
+    sleep(Duration::from_secs(1)).await;
+    cluster.store.set_disconnected("server-0", true);
+    cluster.network.shift_wall_clock("server-0", 60_000);
+    let request_id = client.send(create_read(id, 1, [0])).await;
+    let outcome = timeout(Duration::from_secs(20), client.receive(request_id)).await;
+    assert!(!matches!(outcome, Ok(Ok(_))), "the server has returned a page");
+
+    cluster.store.set_disconnected("server-0", false);
+    sleep(Duration::from_secs(10)).await;
+    assert_pages(client.call(create_read(id, 1, [0])).await, 1, [0]);
+    // A clock that is set forward costs a healthy server one check of its log.
+    cluster.network.shift_wall_clock("server-0", 3_600_000);
+    for _ in 0..20 {
+        let read = timeout(Duration::from_secs(1), client.call(create_read(id, 1, [0])));
+        assert_pages(read.await.unwrap(), 1, [0]);
+        sleep(Duration::from_millis(50)).await;
+    }
 }

@@ -9,6 +9,8 @@
 //!   the outcome is known, `is_paused` keeps commits and epochs out of the log. A shutdown in between
 //!   leaves the outcome to the manifest, which every later owner must replace before it writes.
 //! - The parts are consumed in the order of their indexes, each once.
+//!
+//! A stream with the header of a stored commit is a *resent* one. Its parts are only compared.
 
 use std::{
     sync::{Arc, Weak, atomic::Ordering},
@@ -17,17 +19,18 @@ use std::{
 
 use pagestore_layers::MemoryLayer;
 use pagestore_types::{
-    ApiError, CommitHeader, CommitInfo, MAX_STREAM_PART_BYTES, RecordBatch, StreamId, StreamState,
-    WriterEpoch,
+    ApiError, CommitDigest, CommitHasher, CommitHeader, CommitInfo, Lsn, MAX_STREAM_PART_BYTES,
+    RecordBatch, StreamId, StreamState, WriterEpoch,
 };
 use tokio::{
     sync::{Notify, mpsc, watch},
-    time::{Instant, timeout_at},
+    time::{Instant, timeout, timeout_at},
 };
 
 use super::{
     Attachment,
     ingest::AdmissionState,
+    resend::RecordComparison,
     stream_memory::{MAX_QUEUED_PART_COUNT, StreamMemory},
 };
 use crate::{
@@ -65,6 +68,18 @@ impl AdmissionState {
             stream.replacement_signal.notify_one();
         }
     }
+
+    fn end_resent_stream(&mut self) {
+        if let Some(stream) = self.resent_stream.take() {
+            stream.replacement_signal.notify_one();
+        }
+    }
+}
+
+/// What the task of a resent stream needs to know of the stored commit.
+struct StoredCommit {
+    digest: Option<CommitDigest>,
+    durable_lsn: Lsn,
 }
 
 #[derive(Default)]
@@ -110,41 +125,68 @@ impl CommitStream {
     }
 }
 
+fn create_idle_error() -> ApiError {
+    ApiError::unavailable("the commit stream is idle")
+}
+
 fn create_superseded_error() -> ApiError {
     ApiError::unavailable("another write has superseded the commit stream")
 }
 
 impl Attachment {
     /// Begins a stream, which replaces any other. A commit that does not continue the log gets the
-    /// answer that [`Self::submit_commit`] would give, so a stored one is acknowledged.
+    /// answer that [`Self::submit_commit`] would give, after its last part if that depends on its records.
     pub async fn begin_stream(
         self: &Arc<Self>,
         id: StreamId,
         epoch: WriterEpoch,
         header: CommitHeader,
     ) -> Result<StreamState> {
-        let commit = header.with_batches(Vec::new());
-        commit.validate_lsns()?;
-        let barrier = {
+        self.begin_stream_with_digest(id, epoch, header, None).await
+    }
+
+    /// Like [`Self::begin_stream`], but a stored commit whose digest has `hash` is acknowledged at once.
+    pub async fn begin_stream_with_digest(
+        self: &Arc<Self>,
+        id: StreamId,
+        epoch: WriterEpoch,
+        header: CommitHeader,
+        hash: Option<u64>,
+    ) -> Result<StreamState> {
+        header.with_batches(Vec::new()).validate_lsns()?;
+        let is_repeated = |stream: &&Arc<CommitStream>| {
+            (stream.id, stream.epoch, stream.header) == (id, epoch, header)
+        };
+        let check = {
             let mut admission = self.admission.lock();
             self.ensure_active()?;
             admission.ensure_not_paused()?;
             if admission.is_next_commit(epoch, header.previous_lsn) {
-                if let Some(stream) = &admission.stream
-                    && (stream.id, stream.epoch, stream.header) == (id, epoch, header)
-                {
+                if let Some(stream) = admission.stream.as_ref().filter(is_repeated) {
                     return stream.get_state();
                 }
                 self.check_size_limit(header.page_count)?;
                 self.limits.check_ingest_rate()?;
                 admission.end_stream();
-                admission.stream = Some(self.start_stream(id, epoch, header));
+                admission.end_resent_stream();
+                admission.stream = Some(self.start_stream(id, epoch, header, None));
                 return Ok(StreamState::Open);
             }
-            self.enqueue(&mut admission, None)
+            self.create_resend_check(&mut admission, epoch, header)
         };
-        let durable_lsn = self.start_resend_check(barrier, epoch, commit)?.await?;
-        Ok(StreamState::Committed { durable_lsn })
+        let digest = check.stored_digest;
+        let durable_lsn = self.check_resent_header(check).await?;
+        if digest.is_some_and(|digest| Some(digest.hash) == hash) {
+            return Ok(StreamState::Committed { durable_lsn });
+        }
+        let mut admission = self.admission.lock();
+        let stream = admission.resent_stream.as_ref().filter(is_repeated);
+        if stream.is_none_or(|stream| stream.get_state() != Ok(StreamState::Open)) {
+            admission.end_resent_stream();
+            let stored = Some(StoredCommit { digest, durable_lsn });
+            admission.resent_stream = Some(self.start_stream(id, epoch, header, stored));
+        }
+        Ok(StreamState::Open)
     }
 
     /// Adds the records that follow those of the part before `index`. A repeated part is ignored.
@@ -187,7 +229,9 @@ impl Attachment {
 
     fn find_stream(&self, id: StreamId) -> Result<Option<Arc<CommitStream>>> {
         self.ensure_active()?;
-        Ok(self.admission.lock().stream.clone().filter(|stream| stream.id == id))
+        let admission = self.admission.lock();
+        let mut streams = admission.resent_stream.iter().chain(&admission.stream);
+        Ok(streams.find(|stream| stream.id == id).cloned())
     }
 
     fn start_stream(
@@ -195,6 +239,7 @@ impl Attachment {
         id: StreamId,
         epoch: WriterEpoch,
         header: CommitHeader,
+        stored: Option<StoredCommit>,
     ) -> Arc<CommitStream> {
         let memory = Arc::new(StreamMemory::new(self.store.clone()));
         let (parts, mut receiver) = mpsc::channel(MAX_QUEUED_PART_COUNT);
@@ -210,9 +255,16 @@ impl Attachment {
         });
         let (attachment, task_stream) = (self.clone(), stream.clone());
         let task = async move {
-            let outcome = match attachment.store_stream(&task_stream, &memory, &mut receiver).await
-            {
-                Ok(()) => Ok(StreamState::Committed { durable_lsn: header.lsn }),
+            let outcome = match stored {
+                None => attachment.store_stream(&task_stream, &memory, &mut receiver).await,
+                Some(stored) => tokio::select! {
+                    biased;
+                    () = task_stream.replacement_signal.notified() => Err(create_superseded_error()),
+                    result = attachment.compare_stream(header, stored, &mut receiver) => result,
+                },
+            };
+            let outcome = match outcome {
+                Ok(durable_lsn) => Ok(StreamState::Committed { durable_lsn }),
                 Err(error) if error.is_retryable() => Ok(StreamState::Unknown),
                 Err(error) => Err(error),
             };
@@ -223,16 +275,59 @@ impl Attachment {
         stream
     }
 
+    /// Returns the durable LSN if `parts` are the `stored` commit.
+    async fn compare_stream(
+        &self,
+        header: CommitHeader,
+        stored: StoredCommit,
+        parts: &mut mpsc::Receiver<Option<RecordBatch>>,
+    ) -> Result<Lsn> {
+        let mut comparison = RecordComparison::new(self, header, stored.digest);
+        let (mut byte_count, mut part_index) = (0, 0);
+        while let Some(batch) =
+            timeout(PART_TIMEOUT, parts.recv()).await.map_err(|_| create_idle_error())?.flatten()
+        {
+            self.validate_part(header, &batch, part_index, &mut byte_count)?;
+            comparison.add_batch(&batch).await?;
+            part_index += 1;
+        }
+        comparison.check_equality().map(|()| stored.durable_lsn)
+    }
+
+    /// Adds the size of the part to `byte_count`, and returns its record count.
+    fn validate_part(
+        &self,
+        header: CommitHeader,
+        batch: &RecordBatch,
+        part_index: u64,
+        byte_count: &mut u64,
+    ) -> Result<usize> {
+        let store = &self.store;
+        *byte_count += batch.0.len().max(MIN_PART_BYTES) as u64;
+        let max_bytes = store.config.max_streamed_commit_bytes;
+        if *byte_count > max_bytes {
+            return Err(ApiError::too_large(format!(
+                "the commit has at least {byte_count} record bytes; max_streamed_commit_bytes is {max_bytes}"
+            )));
+        }
+        let part = header.with_batches(vec![batch.clone()]);
+        let record_count = part.validate_records(store.page_size).map_err(|error| {
+            ApiError::invalid_argument(format!("part {part_index}: {}", error.message))
+        })?;
+        part.check_format_level(store.get_format_level()).map(|()| record_count)
+    }
+
     async fn store_stream(
         self: &Arc<Self>,
         stream: &CommitStream,
         memory: &StreamMemory,
         parts: &mut mpsc::Receiver<Option<RecordBatch>>,
-    ) -> Result<()> {
+    ) -> Result<Lsn> {
+        let mut hasher = CommitHasher::new(stream.header);
         let (commit, layers, byte_count) = tokio::select! {
             biased;
             () = stream.replacement_signal.notified() => return Err(create_superseded_error()),
-            result = self.write_stream_layers(stream, memory, parts) => result?,
+            result = self.write_stream_layers(stream, memory, parts, &mut hasher) => result?,
         };
         self.store.reach_failpoint("stream.before_manifest").await?;
         // A flush that has loaded the map would store its own flushed commit over this one.
@@ -245,9 +340,11 @@ impl Attachment {
                 return Err(create_superseded_error());
             }
             admission.is_paused = true;
+            admission.digests.record_digest(stream.header.previous_lsn, hasher.compute_digest());
         }
         let update = self.update_manifest(Priority::Flush, layers, Vec::new(), |manifest| {
             manifest.flushed = commit;
+            self.store_digests(manifest);
             Ok(())
         });
         // After an error, either no CAS was sent or shutdown has begun.
@@ -259,7 +356,7 @@ impl Attachment {
         self.store.counters.ingested_bytes.add(byte_count);
         self.update_read_depth();
         self.schedule_maintenance();
-        self.ensure_active()
+        self.ensure_active().map(|()| commit.lsn)
     }
 
     /// Returns the commit, its uploaded layers and the size of its records.
@@ -268,6 +365,7 @@ impl Attachment {
         stream: &CommitStream,
         memory: &StreamMemory,
         parts: &mut mpsc::Receiver<Option<RecordBatch>>,
+        hasher: &mut CommitHasher,
     ) -> Result<(CommitInfo, Vec<Arc<Layer>>, u64)> {
         let header = stream.header;
         let (store, CommitHeader { previous_lsn, lsn, page_count }) = (&self.store, header);
@@ -281,7 +379,7 @@ impl Attachment {
         loop {
             let Ok(part) = timeout_at(check_time + CHECK_INTERVAL, parts.recv()).await else {
                 if part_time.elapsed() >= PART_TIMEOUT {
-                    return Err(ApiError::unavailable("the commit stream is idle"));
+                    return Err(create_idle_error());
                 }
                 if must_spill(byte_count) {
                     (has_spilled, slice_bytes) = (true, 0);
@@ -298,19 +396,10 @@ impl Attachment {
             };
             let Some(batch) = part.flatten() else { break };
             part_time = Instant::now();
-            byte_count += batch.0.len().max(MIN_PART_BYTES) as u64;
-            let max_bytes = store.config.max_streamed_commit_bytes;
-            if byte_count > max_bytes {
-                return Err(ApiError::too_large(format!(
-                    "the commit has at least {byte_count} record bytes; max_streamed_commit_bytes is {max_bytes}"
-                )));
-            }
             self.limits.charge_ingest(batch.0.len() as u64);
+            let record_count = self.validate_part(header, &batch, part_index, &mut byte_count)?;
+            hasher.add_batch(&batch);
             let part = header.with_batches(vec![batch]);
-            let record_count = part.validate_records(store.page_size).map_err(|error| {
-                ApiError::invalid_argument(format!("part {part_index}: {}", error.message))
-            })?;
-            part.check_format_level(store.get_format_level())?;
             part_index += 1;
             slice_bytes += MemoryLayer::estimate_max_bytes(&part, record_count as u64);
             slice.extend(part.batches);

@@ -193,6 +193,10 @@ impl Attachment {
                         .await?;
                     image_count += 1;
                 }
+                CompactionJob::Rewrite { input } => {
+                    self.rewrite_layer(&input, &mut uploader).await?;
+                    removed.push(input);
+                }
             }
         }
         let added = uploader.finish().await?;

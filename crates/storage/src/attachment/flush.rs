@@ -139,6 +139,7 @@ impl Attachment {
         self.update_manifest(Priority::Flush, layers, Vec::new(), |manifest| {
             manifest.flushed = flushed;
             manifest.writer_epochs = select_flushed_epochs(&frozen.writer_epochs);
+            self.store_digests(manifest);
             Ok(())
         })
         .await?;

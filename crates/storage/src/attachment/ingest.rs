@@ -24,8 +24,8 @@ use pagestore_types::{CommitInfo, Lsn, Timestamp, WriterEpochStart};
 use tokio::{sync::oneshot, task::yield_now, time::Instant};
 
 use super::{
-    Attachment, CommitTicket, DurableState, ShutdownMode, backpressure::UnflushedMemory,
-    open_layers::OpenPeriod, record_writer_epoch,
+    Attachment, CommitDigests, CommitTicket, DurableState, ShutdownMode,
+    backpressure::UnflushedMemory, open_layers::OpenPeriod, record_writer_epoch,
 };
 use crate::{Result, files::LayerStore, process::Priority};
 
@@ -61,6 +61,8 @@ pub(super) struct AdmissionState {
     pub has_opened_writer: bool,
     /// The last commit stream that was begun.
     pub stream: Option<Arc<super::commit_stream::CommitStream>>,
+    /// The last stream that was begun for a stored commit, with which it is compared.
+    pub resent_stream: Option<Arc<super::commit_stream::CommitStream>>,
     /// Nothing is appended to the log, because the manifest CAS of a streamed commit is in flight.
     pub is_paused: bool,
     pub last_lsn: Lsn,
@@ -68,6 +70,7 @@ pub(super) struct AdmissionState {
     pub next_writer: Option<Box<super::writer::NextWriter>>,
     pub last_time: Timestamp,
     pub writer_epochs: Arc<Vec<WriterEpochStart>>,
+    pub digests: CommitDigests,
     /// Covers the queue and the memory layers.
     pub memory: UnflushedMemory,
     /// Slows the sender down while flushes or compactions are behind.
@@ -79,16 +82,18 @@ pub(super) struct AdmissionState {
 }
 
 impl AdmissionState {
-    pub fn new(store: &LayerStore, durable: &DurableState) -> Self {
+    pub fn new(store: &LayerStore, durable: &DurableState, digests: CommitDigests) -> Self {
         Self {
             is_closed: false,
             has_opened_writer: false,
             stream: None,
+            resent_stream: None,
             is_paused: false,
             last_lsn: durable.commit.lsn,
             next_writer: None,
             last_time: durable.commit.time,
             writer_epochs: durable.writer_epochs.clone(),
+            digests,
             memory: UnflushedMemory::new(store),
             pacer: TokenBucket::default(),
             queue: VecDeque::new(),

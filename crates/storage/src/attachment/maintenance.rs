@@ -18,7 +18,7 @@ use futures::{StreamExt, stream};
 use pagestore_layers::CompactionPolicy;
 use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
-use pagestore_types::{ErrorCode, Lsn};
+use pagestore_types::{ErrorCode, Lsn, envelope::FormatLevel};
 
 use super::{Attachment, compaction::Jobs};
 use crate::{
@@ -64,6 +64,8 @@ pub(super) struct MaintenanceState {
     is_erasure_requested: AtomicBool,
     /// Overwritten data through this LSN is removed, however little it is.
     erasure_lsn: AtomicU64,
+    /// A check has found the format level at which layers of version 1 are rewritten.
+    has_format_level_2: AtomicBool,
 }
 
 impl MaintenanceState {
@@ -167,6 +169,9 @@ impl Attachment {
         }
         if state.get_job(Job::Compaction).is_requested.load(Ordering::Relaxed)
             || self.has_expired_file()
+            || (self.store.get_format_level() >= FormatLevel::V2
+                && !state.has_format_level_2.swap(true, Ordering::Relaxed)
+                && self.has_version_1_layer())
         {
             self.schedule_job(Job::Compaction);
         }
@@ -250,7 +255,9 @@ impl Attachment {
             });
             let has_run_job = (is_compaction_enabled && jobs.await?)
                 || (std::mem::take(&mut is_erasing)
-                    && self.create_images_above_damage(erasure_lsn).await?);
+                    && self.create_images_above_damage(erasure_lsn).await?)
+                || (is_compaction_enabled
+                    && self.rewrite_version_1_layers(forced_lsn.is_some()).await?);
             self.drop_garbage(erasure_lsn).await?;
             self.check_cleanup();
             if !has_run_job {

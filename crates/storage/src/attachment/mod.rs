@@ -12,6 +12,7 @@
 
 mod backpressure;
 mod branch;
+mod commit_digests;
 mod commit_stream;
 mod commit_ticket;
 mod compaction;
@@ -27,10 +28,12 @@ mod manifest_update;
 mod open_layers;
 mod panic_backoff;
 mod read;
+mod resend;
 mod services;
 mod shutdown;
 mod stream_memory;
 mod tasks;
+mod upgrade;
 mod usage;
 mod versions;
 mod writer;
@@ -41,6 +44,7 @@ use std::sync::{
 };
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+pub(crate) use commit_digests::CommitDigests;
 pub use commit_ticket::CommitTicket;
 pub(crate) use epoch_history::record_writer_epoch;
 pub(crate) use garbage_collection::expire_whole_files;
@@ -127,6 +131,7 @@ impl Attachment {
         services: Arc<AttachmentServices>,
         committed: CommittedManifest,
         map: FileMap,
+        digests: CommitDigests,
     ) -> Arc<Self> {
         let manifest = &committed.stored.manifest;
         let durable = DurableState {
@@ -152,7 +157,7 @@ impl Attachment {
             map: ArcSwapOption::from_pointee(map),
             map_lock: Mutex::new(()),
             durable_lsn: AtomicU64::new(durable.commit.lsn.0),
-            admission: Mutex::new(AdmissionState::new(&store, &durable)),
+            admission: Mutex::new(AdmissionState::new(&store, &durable, digests)),
             applied: Mutex::new(AppliedState::new(&durable)),
             durable: watch::Sender::new(durable),
             maintenance: MaintenanceState::new(manifest),

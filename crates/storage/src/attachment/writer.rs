@@ -1,4 +1,4 @@
-//! The writer protocol: epochs, the checks on a commit, and resends.
+//! The writer protocol: epochs, and the checks on a commit.
 //!
 //! A commit that continues the log in the current epoch is admitted at once. Any other request
 //! reveals where the log ends, so it is answered only after the entries before it are durable and
@@ -10,8 +10,7 @@ use pagestore_commit_log::LogPayload;
 use pagestore_layers::MemoryLayer;
 use pagestore_manifest::{generate_first_epoch, has_had_no_writer};
 use pagestore_types::{
-    ApiError, Commit, DatabaseId, ErrorCode, Lsn, VersionQuery, WriterEpoch, WriterEpochStart,
-    WriterToken,
+    ApiError, Commit, DatabaseId, Lsn, WriterEpoch, WriterEpochStart, WriterToken,
 };
 use tokio::sync::oneshot;
 
@@ -21,7 +20,7 @@ use super::{
     epoch_history::{find_epoch_lsns, get_last_epoch, record_writer_epoch},
     ingest::AdmissionState,
 };
-use crate::{Result, process::Priority};
+use crate::Result;
 
 const THROTTLED_RETRY_AFTER_MS: u32 = 20;
 
@@ -69,7 +68,7 @@ impl DurableState {
     }
 
     /// Returns the LSN at which `epoch` started, if it is the current one.
-    fn check_epoch(&self, epoch: WriterEpoch) -> Result<Lsn> {
+    pub(super) fn check_epoch(&self, epoch: WriterEpoch) -> Result<Lsn> {
         let (current_epoch, lsns) =
             (self.get_writer_epoch(), find_epoch_lsns(&self.writer_epochs, self.commit.lsn, epoch));
         match lsns {
@@ -229,6 +228,7 @@ impl Attachment {
                  bytes of memory; the limit is {max_memory_bytes}"
             )));
         }
+        let digest = commit.compute_digest();
         let wall_time = store.process.environment.get_cluster_time().earliest;
 
         let mut admission = self.admission.lock();
@@ -237,13 +237,11 @@ impl Attachment {
         }
         admission.ensure_not_paused()?;
         if is_within_log || !admission.is_next_commit(epoch, commit.previous_lsn) {
-            let barrier = self.enqueue(&mut admission, None);
+            let check = self.create_resend_check(&mut admission, epoch, commit.get_header());
+            let may_be_stored = commit.lsn <= admission.last_lsn
+                && epoch == get_last_epoch(&admission.writer_epochs);
             drop(admission);
-            return self.start_resend_check(
-                barrier,
-                epoch,
-                Commit { batches: Vec::new(), ..commit },
-            );
+            return self.start_resend_check(check, commit, digest, may_be_stored);
         }
         self.check_size_limit(commit.page_count)?;
         self.limits.check_ingest_rate()?;
@@ -264,6 +262,7 @@ impl Attachment {
         let time = admission.last_time.max(wall_time);
         admission.last_lsn = commit.lsn;
         admission.last_time = time;
+        admission.digests.record_digest(commit.previous_lsn, digest);
         admission.end_stream();
         let payload = LogPayload::Commit { commit: Arc::new(commit), time };
         let ticket = self.enqueue(&mut admission, Some((payload, peak_bytes)));
@@ -274,55 +273,5 @@ impl Attachment {
             let _ = writer.reply.send(self.start_epoch(&mut admission, token));
         }
         Ok(ticket)
-    }
-
-    pub(super) fn start_resend_check(
-        self: &Arc<Self>,
-        barrier: CommitTicket,
-        epoch: WriterEpoch,
-        commit: Commit,
-    ) -> Result<CommitTicket> {
-        let (reply, ticket) = CommitTicket::create();
-        let attachment = self.clone();
-        let check = async move {
-            let _ = reply.send(attachment.check_resend(barrier, epoch, commit).await);
-        };
-        self.store.spawn(&self.scopes.requests, Priority::Foreground, "resend check", check)?;
-        Ok(ticket)
-    }
-
-    /// Succeeds if the log has a commit of `epoch` with these LSNs and this page count.
-    async fn check_resend(
-        &self,
-        barrier: CommitTicket,
-        epoch: WriterEpoch,
-        Commit { previous_lsn, lsn, page_count, .. }: Commit,
-    ) -> Result<Lsn> {
-        let end_lsn = barrier.await?;
-        let durable = self.confirm_durable_state().await?;
-        let epoch_start_lsn = durable.check_epoch(epoch)?;
-        if (epoch_start_lsn..lsn).contains(&previous_lsn) && lsn <= durable.commit.lsn {
-            let find_commit = async |query_lsn| {
-                let result = self.search_version(VersionQuery::Lsn(query_lsn)).await;
-                result.map_err(|error| match error.code {
-                    ErrorCode::LsnExpired => ApiError::lsn_expired(format!(
-                        "the log has passed lsn {lsn}, but the commit cannot be compared with it: {}",
-                        error.message
-                    )),
-                    _ => error,
-                })
-            };
-            let stored = find_commit(lsn).await?;
-            if (stored.lsn, stored.page_count) == (lsn, page_count)
-                && (previous_lsn.next() == lsn
-                    || find_commit(Lsn(lsn.0 - 1)).await?.lsn == previous_lsn)
-            {
-                return Ok(durable.commit.lsn);
-            }
-        }
-        Err(ApiError::lsn_conflict(format!(
-            "the commit from previous_lsn {previous_lsn} to lsn {lsn} does not continue the log, \
-             which ends at {end_lsn}, and is not a stored commit of epoch {epoch}"
-        )))
     }
 }

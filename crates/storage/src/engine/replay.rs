@@ -9,10 +9,12 @@ use std::{collections::VecDeque, pin::pin, sync::Arc};
 use futures::TryStreamExt;
 use pagestore_commit_log::{CommitPart, EntryReader, RecoveredEntry};
 use pagestore_layers::MemoryLayer;
-use pagestore_types::{Commit, CommitInfo, Lsn, RecordBatch, Timestamp, WriterEpochStart};
+use pagestore_types::{
+    Commit, CommitHasher, CommitInfo, Lsn, RecordBatch, Timestamp, WriterEpochStart,
+};
 
 use crate::{
-    attachment::record_writer_epoch,
+    attachment::{CommitDigests, record_writer_epoch},
     engine::takeover::AttemptError,
     files::{FileMap, LargeCommit, Layer, LayerStore, OutputOptions, RunWriter, Uploader},
     process::Priority,
@@ -28,6 +30,7 @@ type Result<T> = std::result::Result<T, AttemptError>;
 pub(crate) struct Replay {
     pub map: FileMap,
     pub writer_epochs: Vec<WriterEpochStart>,
+    pub digests: CommitDigests,
     /// The files of `map` that no manifest lists yet.
     pub new_layers: Vec<Arc<Layer>>,
 }
@@ -69,6 +72,7 @@ impl Replay {
             open_layer: None,
             slice: (Vec::new(), 0),
             large_commit: None,
+            hasher: None,
             uploaders: VecDeque::new(),
         };
         let mut outcome = writer.write_entries(reader, batch_bytes).await;
@@ -82,6 +86,7 @@ impl Replay {
         self.new_layers.extend_from_slice(layers);
         self.map.insert_files(layers.iter().cloned());
         self.map.set_flushed(last_commit);
+        self.digests.trim_digests(last_commit.lsn);
     }
 }
 
@@ -96,6 +101,8 @@ struct ReplayWriter<'a> {
     /// The records of the incomplete commit that `large_commit` lacks, and their size in a layer.
     slice: (Vec<RecordBatch>, u64),
     large_commit: Option<LargeCommit<'a>>,
+    /// Has the records of the incomplete commit.
+    hasher: Option<CommitHasher>,
     uploaders: VecDeque<Uploader<'a>>,
 }
 
@@ -128,7 +135,10 @@ impl ReplayWriter<'_> {
                 "the log has no commit from lsn {start_lsn} to {end_lsn}"
             )));
         }
+        let mut hasher =
+            self.hasher.take().unwrap_or_else(|| CommitHasher::new(commit.get_header()));
         for batch in std::mem::take(&mut commit.batches) {
+            hasher.add_batch(&batch);
             if self.slice.1 >= self.store.config.compaction.target_layer_bytes {
                 self.store_slice(&commit).await?;
             }
@@ -141,7 +151,10 @@ impl ReplayWriter<'_> {
         }
         if is_last {
             self.end_lsn = commit.lsn;
+            self.replay.digests.record_digest(commit.previous_lsn, hasher.compute_digest());
             self.complete_commit(commit, time).await?;
+        } else {
+            self.hasher = Some(hasher);
         }
         Ok(())
     }

@@ -29,7 +29,9 @@ use parking_lot::Mutex;
 use super::{manifest_check::check_manifest_is_current, replay::Replay};
 use crate::{
     AttachMode, Attachment, Result,
-    attachment::{AttachmentServices, CommittedManifest, expire_whole_files, get_coverage},
+    attachment::{
+        AttachmentServices, CommitDigests, CommittedManifest, expire_whole_files, get_coverage,
+    },
     files::{FileMap, FileServices, Layer, LayerStore},
     process::Priority,
 };
@@ -274,7 +276,7 @@ impl Takeover {
         manifest.ownership =
             Ownership::Owned { server: self.server.clone(), log_id: self.attachments.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
-        let Replay { mut map, writer_epochs, new_layers } =
+        let Replay { mut map, writer_epochs, mut digests, new_layers } =
             self.replay_log(store, previous, map, reader, priority).await?;
         let objects = listing.await?;
         store.record_manifest_copies(&objects);
@@ -292,6 +294,7 @@ impl Takeover {
             store.store_manifest_copy(priority, previous).await?;
         }
         (manifest.flushed, manifest.writer_epochs) = (map.flushed, writer_epochs);
+        digests.store_digests(&mut manifest, store.get_format_level());
         expire_whole_files(
             &mut manifest,
             &mut map,
@@ -333,6 +336,7 @@ impl Takeover {
             self.attachments.clone(),
             CommittedManifest { stored, catalog },
             map,
+            digests,
         ))
     }
 
@@ -410,8 +414,12 @@ impl Takeover {
         reader: Option<EntryReader>,
         priority: Priority,
     ) -> Result<Replay, AttemptError> {
-        let replay =
-            Replay { map, writer_epochs: manifest.writer_epochs.clone(), new_layers: Vec::new() };
+        let replay = Replay {
+            map,
+            writer_epochs: manifest.writer_epochs.clone(),
+            digests: CommitDigests::new(manifest),
+            new_layers: Vec::new(),
+        };
         let Some(reader) = reader else { return Ok(replay) };
         let priority = match reader.get_byte_count() {
             ..=MAX_FOREGROUND_REPLAY_BYTES => priority,

@@ -41,6 +41,18 @@ async fn begin_again(database: &Database) -> Result<StreamState, ApiError> {
     database.attachment.begin_stream(StreamId(1), database.epoch, HEADER).await
 }
 
+/// Sends the parts of a stored `commit` again. Its digest alone must have the same result.
+async fn resend_commit(database: &Database, commit: &reference::Commit) -> Result<Lsn, ApiError> {
+    let (attachment, commit) = (&database.attachment, encode_commit(1, commit));
+    let begin =
+        |hash| attachment.begin_stream_with_digest(StreamId(1), database.epoch, HEADER, Some(hash));
+    let hash = commit.compute_digest().hash;
+    assert_eq!(begin(!hash).await, Ok(StreamState::Open));
+    let durable_lsn = database.resend_as_stream(&commit).await?;
+    assert_eq!(begin(hash).await, Ok(StreamState::Committed { durable_lsn }));
+    Ok(durable_lsn)
+}
+
 async fn expect_no_orphans(cluster: &Cluster, database: &Database) {
     sleep(Duration::from_secs(200)).await;
     assert_eq!(cluster.list_layer_keys(database).len(), database.attachment.describe().layer_count);
@@ -49,11 +61,11 @@ async fn expect_no_orphans(cluster: &Cluster, database: &Database) {
 #[tokio::test(start_paused = true)]
 async fn a_streamed_commit_between_logged_ones_survives_a_crash() {
     let (mut cluster, a, _, mut database, commit) = start_database().await;
-    database.commit_as_stream(commit).await;
+    database.commit_as_stream(commit.clone()).await;
     database.commit_additions(40).await;
     cluster.verify_after_crash(&a, &mut database).await;
     database.verify(&PAGES).await;
-    assert_eq!(begin_again(&database).await, Ok(StreamState::Committed { durable_lsn: Lsn(3) }));
+    assert_eq!(resend_commit(&database, &commit).await, Ok(Lsn(3)));
     expect_no_orphans(&cluster, &database).await;
 }
 
@@ -152,7 +164,7 @@ async fn a_move_keeps_a_streamed_commit_if_and_only_if_its_manifest_is_stored() 
         expect_prompt(database.move_between(&a, &b)).await;
         assert_retryable(outcome.await.unwrap());
         if is_stored {
-            assert_eq!(begin_again(&database).await, COMMITTED);
+            assert_eq!(resend_commit(&database, &commit).await, Ok(Lsn(2)));
             database.history.append_commit(commit);
         } else {
             database.verify(&PAGES).await;
@@ -316,7 +328,7 @@ async fn a_manifest_from_before_a_streamed_commit_is_refused_without_any_compact
             database.start_stream_commit(database.send_stream(&commit).await);
             pause.wait_until_reached().await;
             database.move_between(&a, &b).await;
-            assert_eq!(begin_again(&database).await, COMMITTED);
+            assert_eq!(resend_commit(&database, &commit).await, Ok(Lsn(2)));
             cluster.store.set_disconnected(&b.client_name, true);
         } else {
             database.commit_as_stream(commit).await;

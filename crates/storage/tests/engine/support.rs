@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagestore_bucket::{
-    Interception, InterceptionHandle, MemoryFaults, MemoryStore, RequestFilter, RequestKind,
+    Bucket, Interception, InterceptionHandle, MemoryFaults, MemoryStore, RequestFilter, RequestKind,
 };
 use pagestore_commit_log::{CommitLog, LogConfig, LogRecovery};
 use pagestore_layers::CompactionPolicy;
@@ -17,8 +17,9 @@ use pagestore_storage::{
     AttachMode, Attachment, CommitTicket, StorageConfig, StorageEngine, StorageServices,
 };
 use pagestore_types::{
-    ApiError, Commit, CommitHeader, DatabaseId, ErrorCode, Lsn, PageSize, ServerAddress, StreamId,
-    StreamState, VersionQuery, WriterEpoch, WriterToken, envelope::FormatLevel,
+    ApiError, Commit, CommitHeader, DatabaseId, ErrorCode, Lsn, PageSize, RecordBatch,
+    RecordBatchBuilder, ServerAddress, StreamId, StreamState, VersionQuery, WriterEpoch,
+    WriterToken, envelope::FormatLevel,
 };
 use tokio::{
     runtime::Handle,
@@ -111,6 +112,7 @@ pub struct Server {
     pub environment: Environment,
     pub disk: MemoryDisk,
     pub log: CommitLog,
+    pub bucket: Bucket,
     /// The name of this process's object store client.
     pub client_name: String,
 }
@@ -150,13 +152,13 @@ impl Cluster {
             log: log.clone(),
             recovery: LogRecovery::new(bucket.clone(), environment.clone()),
             background_bucket: bucket.clone(),
-            bucket,
+            bucket: bucket.clone(),
             disk: Arc::new(disk.clone()),
             foreground: Handle::current().into(),
             background: Handle::current().into(),
         };
         let engine = StorageEngine::start(self.config.clone(), services).await.unwrap();
-        Server { engine, address, environment, disk, log, client_name }
+        Server { engine, address, environment, disk, log, bucket, client_name }
     }
 
     /// Cuts `server` off for good, and starts its next process with a copy of its disk or none.
@@ -343,6 +345,28 @@ impl Database {
                 }
             }
         })
+    }
+
+    /// Sends `commit`, which may be stored already, as a stream with one record per part.
+    pub async fn resend_as_stream(&self, commit: &Commit) -> Result<Lsn, ApiError> {
+        let &Commit { previous_lsn, lsn, page_count, .. } = commit;
+        let (id, header) = (StreamId(1), CommitHeader { previous_lsn, lsn, page_count });
+        let (mut state, mut part_count) =
+            (self.attachment.begin_stream(id, self.epoch, header).await?, 0);
+        for record in commit.batches.iter().flat_map(RecordBatch::iter).flatten() {
+            let mut builder = RecordBatchBuilder::default();
+            builder.push(record.page, record.operation);
+            if state == StreamState::Open {
+                let batch = builder.finish().remove(0);
+                state = self.attachment.add_stream_part(id, part_count, batch).await?;
+                part_count += 1;
+            }
+        }
+        if state == StreamState::Open {
+            state = self.start_stream_commit((id, part_count)).await.unwrap()?;
+        }
+        let StreamState::Committed { durable_lsn } = state else { panic!("{state:?}") };
+        Ok(durable_lsn)
     }
 
     pub async fn commit_as_stream(&mut self, commit: reference::Commit) {

@@ -1,0 +1,84 @@
+//! Bounds the time for which a server that is cut off serves reads.
+//!
+//! Its databases can fail over and be deleted, and their tokens be revoked, without it noticing. So it
+//! serves reads only while an accepted heartbeat or a check of its log has recently confirmed it. No
+//! commit and no report of a durable LSN depends on this lease.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use pagestore_commit_log::CommitLog;
+use pagestore_types::ApiError;
+use tokio::time::{Instant, sleep};
+
+/// Counts from the start of the request that has confirmed the process.
+const LEASE_DURATION: Duration = Duration::from_secs(30);
+/// The log is checked once heartbeats have not renewed the lease for this long.
+const RENEWAL_AGE: Duration = Duration::from_secs(10);
+const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct OwnershipLease {
+    start_time: Instant,
+    /// The lease lasts until this long after `start_time`.
+    deadline_ms: AtomicU64,
+}
+
+impl OwnershipLease {
+    /// Without a controller nothing fails over, and the lease has no end.
+    pub fn new(has_controllers: bool) -> Arc<Self> {
+        let deadline_ms =
+            if has_controllers { LEASE_DURATION.as_millis() as u64 } else { u64::MAX };
+        Arc::new(Self { start_time: Instant::now(), deadline_ms: deadline_ms.into() })
+    }
+
+    /// Records the success of a confirmation that began at `request_time`.
+    pub fn renew_lease(&self, request_time: Instant) {
+        let deadline = request_time + LEASE_DURATION - self.start_time;
+        self.deadline_ms.fetch_max(deadline.as_millis() as u64, Relaxed);
+    }
+
+    /// Accounts for a `duration` that the monotonic clock has not counted.
+    pub fn shorten_lease(&self, duration: Duration) {
+        _ = self.deadline_ms.fetch_update(Relaxed, Relaxed, |deadline_ms| {
+            (deadline_ms < u64::MAX)
+                .then(|| deadline_ms.saturating_sub(duration.as_millis() as u64))
+        });
+    }
+
+    #[inline]
+    pub fn is_valid_at(&self, time: Instant) -> bool {
+        time - self.start_time < Duration::from_millis(self.deadline_ms.load(Relaxed))
+    }
+
+    #[inline]
+    pub fn check_lease(&self, now: Instant) -> Result<(), ApiError> {
+        if self.is_valid_at(now) {
+            return Ok(());
+        }
+        Err(ApiError::unavailable(format!(
+            "neither a controller nor the commit log has confirmed this server for {LEASE_DURATION:?}"
+        )))
+    }
+
+    pub async fn renew_from_log(&self, log: &CommitLog) {
+        let request_time = Instant::now();
+        if log.confirm_ownership().await.is_ok() {
+            self.renew_lease(request_time);
+        }
+    }
+
+    /// Never returns.
+    pub async fn run_renewals(self: Arc<Self>, log: CommitLog) {
+        loop {
+            sleep(RENEWAL_CHECK_INTERVAL).await;
+            if !self.is_valid_at(Instant::now() + (LEASE_DURATION - RENEWAL_AGE)) {
+                self.renew_from_log(&log).await;
+            }
+        }
+    }
+}
