@@ -252,7 +252,8 @@ impl Node {
         address: String,
         stop: CancellationToken,
     ) -> Result<(), CatalogError> {
-        let mut candidate = Candidate::new(bucket, self.environment.clone(), address);
+        let mut candidate = Candidate::new(bucket, self.environment.clone(), address)
+            .with_admin_token(self.authenticator.get_admin_token().clone());
         while let Some(leadership) = stop.run_until_cancelled(candidate.wait_for_leadership()).await
         {
             let (store, state) = leadership?;

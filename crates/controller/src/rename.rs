@@ -39,7 +39,14 @@ impl Leader {
         self.term.reach_failpoint("rename.before_catalog", id).await?;
 
         let rename = self.catalog.transact(|transaction| {
-            let (current, _) = check_rename(transaction, &id.into(), new_name, request_id)?;
+            let check = check_rename(transaction, &id.into(), new_name, request_id);
+            if check.is_err() && transaction.databases.contains_key(&id) {
+                // Clients trust a cached name only if its lookup had the owner's version.
+                transaction.edit_database(id, |record| {
+                    record.counters.name_version = record.counters.name_version.max(name_version);
+                });
+            }
+            let (current, _) = check?;
             if current.id != id || current.counters.name_version >= name_version {
                 return Err(ApiError::unavailable(format!(
                     "another request has renamed database id {id}"

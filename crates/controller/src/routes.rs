@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use crate::{
-    catalog::{CatalogState, DatabaseRecord, MoveReason},
+    catalog::{CatalogState, DatabaseRecord, MoveReason, Operation},
     fleet::{Fleet, FleetView},
     operations::{begin_delete_of_tombstone, begin_move, wait_until_idle},
     reconciler::Reconciler,
@@ -107,7 +107,9 @@ impl Routes {
         let result = match state.get_live_server(&record.server) {
             Some(server) => self.fleet.check_verified(server),
             None => {
-                let message = format!("database id {} is being recovered", record.id);
+                let cause = self.reconciler.find_last_error(record.id);
+                let cause = cause.map(|error| format!(": {}", error.message)).unwrap_or_default();
+                let message = format!("database id {} is being recovered{cause}", record.id);
                 Err(ApiError::unavailable(message))
             }
         };
@@ -157,6 +159,7 @@ impl Routes {
             for server in state.servers.keys().filter(|id| view.get_condition(id).is_ready) {
                 ids.extend(list_misrouted_ids(&state, &view, server));
             }
+            self.request_parent_recoveries(&state);
             drop(state);
             let check_route = async |id| {
                 if let Err(error) = self.repair_route(id).await {
@@ -164,6 +167,18 @@ impl Routes {
                 }
             };
             stream::iter(ids).for_each_concurrent(ROUTE_CHECK_CONCURRENCY, check_route).await;
+        }
+    }
+
+    /// A branch waits for its parent as a client does.
+    fn request_parent_recoveries(&self, state: &CatalogState) {
+        for id in &state.busy_databases {
+            if let Some(Operation::Branch { parent_id, .. }) = state.databases[id].operation
+                && (state.databases.get(&parent_id))
+                    .is_some_and(|it| state.get_live_owner(it).is_err())
+            {
+                self.reconciler.request_recovery(parent_id);
+            }
         }
     }
 

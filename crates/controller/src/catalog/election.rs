@@ -7,6 +7,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use pagestore_bucket::{Bucket, VerificationError};
 use pagestore_platform::Environment;
+use pagestore_protocol::SharedSecret;
 use tokio::time::sleep;
 
 use super::{
@@ -15,6 +16,7 @@ use super::{
     format::{HEAD_KEY, Head, LeaderIdentity},
     reader::{CatalogReader, StoredHead},
     store::{CatalogStore, check_head_version},
+    token_check::TokenCheck,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -22,6 +24,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// look like a silent leader. Even if the first poll is slow, the others take longer than
 /// `LEASE_DURATION`.
 const TAKEOVER_POLL_COUNT: u32 = 10;
+/// Each attempt at a takeover reads the whole catalog.
+const REFUSED_TAKEOVER_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Candidate {
     bucket: Bucket,
@@ -32,6 +36,7 @@ pub(crate) struct Candidate {
     known_version: u64,
     /// Whether this process has seen a leader write the head, which shows that it is the latest.
     has_seen_write: bool,
+    token_check: Option<TokenCheck>,
 }
 
 /// Returns the address that identifies a candidate. A wildcard such as `0.0.0.0:6400` is the same
@@ -53,7 +58,13 @@ impl Candidate {
             has_been_leader: false,
             known_version: 0,
             has_seen_write: false,
+            token_check: None,
         }
+    }
+
+    /// Makes the candidate leave the catalog to a deployment that refuses `token`.
+    pub fn with_admin_token(self, token: SharedSecret) -> Self {
+        Self { token_check: Some(TokenCheck::new(self.environment.clone(), token)), ..self }
     }
 
     /// Two processes cannot listen on one address. If two machines have the same host name, the
@@ -104,6 +115,12 @@ impl Candidate {
             }
             result => result?,
         };
+        if let Some(check) = &self.token_check
+            && !check.allows_takeover(&state).await
+        {
+            sleep(REFUSED_TAKEOVER_DELAY).await;
+            return Err(CatalogError::Superseded);
+        }
         if required_level > state.required_level {
             state.apply(Change::RequireFormatLevel(required_level));
             head.tail.push(Change::RequireFormatLevel(required_level));
@@ -130,6 +147,12 @@ impl Candidate {
                         || unchanged_poll_count > TAKEOVER_POLL_COUNT
                     {
                         return Ok(stored);
+                    }
+                    if let (Some(check), Some(leader)) = (&mut self.token_check, leader)
+                        && previous_version > 0
+                        && !is_unchanged
+                    {
+                        check.check_leader(leader).await;
                     }
                 }
                 // Like the leader, a running standby waits for the store to return the right head.

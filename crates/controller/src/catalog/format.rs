@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pagestore_manifest::RecoverableDeletion;
 use pagestore_types::{
     ApiError, ClusterId, DatabaseDefaults, DatabaseId, DatabaseName, ErrorCode, LogId, PageSize,
-    ServerId, VersionQuery,
+    ServerId, Timestamp, VersionQuery, Zone,
     envelope::{FormatError, FormatLevel, StoredFormat, decode_body},
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -227,6 +227,10 @@ pub(crate) enum Change {
     PutNamingRequest(NamingRequest, DatabaseId),
     /// Since format level 3. The first database, whose purge is pending, has been undeleted as the second.
     PutUndeletedId(DatabaseId, DatabaseId),
+    /// Since format level 3.
+    SetServerZone(ServerId, Option<Zone>),
+    /// Since format level 3. When a database was rebalanced; `None` once that no longer matters.
+    SetRebalanceTime(DatabaseId, Option<Timestamp>),
 }
 
 impl Serialize for Change {

@@ -21,6 +21,7 @@ mod state;
 mod store;
 #[cfg(test)]
 mod tests;
+mod token_check;
 
 use std::{collections::BTreeMap, ops::Deref, sync::Arc, time::Duration};
 

@@ -9,7 +9,7 @@ use imbl::{OrdMap, OrdSet, Vector};
 use pagestore_protocol::control::DatabaseSelector;
 use pagestore_types::{
     ApiError, DatabaseDefaults, DatabaseId, DatabaseName, LogId, ServerAddress, ServerId,
-    envelope::FormatLevel,
+    Timestamp, Zone, envelope::FormatLevel,
 };
 
 use super::{
@@ -27,6 +27,8 @@ const MAX_CREATION_ERROR_COUNT: usize = 1024;
 pub(crate) struct CatalogState {
     pub databases: OrdMap<DatabaseId, Arc<DatabaseRecord>>,
     pub servers: OrdMap<ServerId, ServerRecord>,
+    /// A new leader needs them for the servers that it never hears from. Empty below format level 3.
+    pub server_zones: OrdMap<ServerId, Zone>,
     /// New servers that do not have their share of the databases yet.
     pub filling_servers: OrdSet<ServerId>,
     pub deleted: DeletedDatabases,
@@ -43,6 +45,8 @@ pub(crate) struct CatalogState {
     /// The most recently trimmed logs, oldest first.
     pub trimmed_logs: Vector<LogId>,
     pub is_rebalance_paused: bool,
+    /// The recently rebalanced databases. Below format level 3 they last for one term.
+    pub rebalance_times: OrdMap<DatabaseId, Timestamp>,
     /// The level that every node must support, and in whose formats the catalog is stored.
     pub required_level: FormatLevel,
 
@@ -101,7 +105,10 @@ impl CatalogState {
             Change::RemoveServer(id) => {
                 self.servers.remove(&id);
                 self.filling_servers.remove(&id);
+                self.server_zones.remove(&id);
             }
+            Change::SetServerZone(id, Some(zone)) => _ = self.server_zones.insert(id, zone),
+            Change::SetServerZone(id, None) => _ = self.server_zones.remove(&id),
             Change::SetServerFilling(id, true) => _ = self.filling_servers.insert(id),
             Change::SetServerFilling(id, false) => _ = self.filling_servers.remove(&id),
             Change::PutEndedLog(id, EndedLogState::Retired) => {
@@ -116,6 +123,8 @@ impl CatalogState {
                     self.trimmed_logs.pop_front();
                 }
             }
+            Change::SetRebalanceTime(id, Some(time)) => _ = self.rebalance_times.insert(id, time),
+            Change::SetRebalanceTime(id, None) => _ = self.rebalance_times.remove(&id),
             Change::SetRebalancePaused(is_paused) => self.is_rebalance_paused = is_paused,
             Change::RequireFormatLevel(level) => {
                 self.required_level = self.required_level.max(level)
@@ -158,10 +167,16 @@ impl CatalogState {
         let put_log = |state| move |&id| Change::PutEndedLog(id, state);
         let required_level = Some(self.required_level).filter(|level| *level > FormatLevel::V1);
         let defaults = Some(self.defaults).filter(|defaults| *defaults != Default::default());
-        let requests = self.naming_requests.iter_requests();
+        let (requests, zones) = (self.naming_requests.iter_requests(), self.server_zones.iter());
         let level_3_changes = (requests.map(|(request, id)| Change::PutNamingRequest(request, id)))
             .chain(
                 self.undeleted_ids.iter().map(|(&id, &new_id)| Change::PutUndeletedId(id, new_id)),
+            )
+            .chain(zones.map(|(id, zone)| Change::SetServerZone(id.clone(), Some(zone.clone()))))
+            .chain(
+                self.rebalance_times
+                    .iter()
+                    .map(|(&id, &time)| Change::SetRebalanceTime(id, Some(time))),
             )
             .filter(|_| self.required_level >= FormatLevel::V3);
         std::iter::once(Change::SetRebalancePaused(self.is_rebalance_paused))

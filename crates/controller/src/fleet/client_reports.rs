@@ -19,6 +19,9 @@ const MIN_SERIES_DURATION: Duration = Duration::from_secs(1);
 const MIN_QUARANTINE_DURATION: Duration = Duration::from_secs(20);
 const MAX_QUARANTINE_DURATION: Duration = Duration::from_secs(320);
 const PROBATION_DURATION: Duration = Duration::from_secs(20);
+/// Reports about fewer databases may all come from one tenant, so they do not affect where other
+/// databases are placed.
+pub(super) const MIN_WIDESPREAD_COUNT: usize = 3;
 
 struct ReportSeries {
     first_time: Duration,
@@ -77,9 +80,15 @@ pub(super) struct ClientAccessHistory {
     quarantine_end_time: Duration,
     /// The most databases with traffic since the latest report. Their clients were never cut off.
     unaffected_count: usize,
+    /// The most databases that were unreachable at once since the access was last normal.
+    max_unreachable_count: usize,
 }
 
 impl ClientAccessHistory {
+    pub fn is_widespread(&self) -> bool {
+        self.max_unreachable_count >= MIN_WIDESPREAD_COUNT
+    }
+
     /// Returns whether a quarantine has begun.
     pub fn update_access(
         &mut self,
@@ -90,6 +99,7 @@ impl ClientAccessHistory {
         let previous_access = self.access;
         let min_count = if previous_access == ClientAccess::Normal { active_count } else { 0 };
         if unreachable_count > min_count {
+            self.max_unreachable_count = self.max_unreachable_count.max(unreachable_count);
             if now > self.quarantine_end_time + MAX_QUARANTINE_DURATION {
                 self.quarantine_duration = Duration::ZERO;
             }
@@ -108,7 +118,9 @@ impl ClientAccessHistory {
                 self.unaffected_count = self.unaffected_count.max(active_count);
             }
             ClientAccess::Quarantine => self.access = ClientAccess::Probation,
-            ClientAccess::Probation if has_recovered => self.access = ClientAccess::Normal,
+            ClientAccess::Probation if has_recovered => {
+                (self.access, self.max_unreachable_count) = (ClientAccess::Normal, 0);
+            }
             ClientAccess::Probation | ClientAccess::Normal => {}
         }
         false

@@ -9,7 +9,7 @@ use pagestore_protocol::control::{Heartbeat, LoadRates, StoredHeartbeat};
 use pagestore_types::{DatabaseId, LogId, ServerId, Zone};
 
 use super::{
-    client_reports::{ClientAccess, ClientAccessHistory},
+    client_reports::{ClientAccess, ClientAccessHistory, MIN_WIDESPREAD_COUNT},
     detector::{FailureDetector, ObservedServer},
     links::LinkFailure,
     observation::{ExitEvidence, LinkState, Observation},
@@ -26,6 +26,10 @@ const REFILL_DELAY_FACTOR: u32 = 4;
 const MAX_REFILL_DELAY: Duration = Duration::from_secs(32);
 /// The failure count of a server is reset after this long without a failure.
 const FAILURE_HISTORY_DURATION: Duration = Duration::from_secs(300);
+/// A server that cannot attach a database is avoided for this long. The period doubles if it recurs
+/// within the longest one.
+const MIN_AVOIDANCE_PERIOD: Duration = Duration::from_secs(20);
+const MAX_AVOIDANCE_PERIOD: Duration = Duration::from_secs(320);
 /// A server that has this many databases to attach at once is in a takeover.
 const MIN_TAKEOVER_DATABASE_COUNT: usize = 32;
 /// For this long after a takeover, clients may be waiting in the server's accept queue.
@@ -50,6 +54,9 @@ struct ServerHistory {
     failure_count: u32,
     failure_time: Duration,
     client_access: ClientAccessHistory,
+    /// The latest period for which failed attaches have made it a destination of last resort.
+    avoidance_period: Duration,
+    avoidance_end_time: Duration,
     /// The process that the latest tick has seen.
     log_id: Option<LogId>,
 }
@@ -170,6 +177,20 @@ impl HealthMonitor {
         (history.failure_count, history.failure_time) = (history.failure_count + 1, self.now);
     }
 
+    pub fn record_attach_failure(&mut self, id: &ServerId) {
+        let history = self.histories.entry(id.clone()).or_default();
+        if self.now > history.avoidance_end_time + MAX_AVOIDANCE_PERIOD {
+            history.avoidance_period = Duration::ZERO;
+        }
+        if self.now >= history.avoidance_end_time {
+            tracing::warn!(server = %id, "avoiding a server that fails to attach a database");
+            history.avoidance_period =
+                (history.avoidance_period * 2).clamp(MIN_AVOIDANCE_PERIOD, MAX_AVOIDANCE_PERIOD);
+        }
+        history.avoidance_end_time = self.now + history.avoidance_period;
+        self.cached_view = None;
+    }
+
     /// Returns the processes whose stored heartbeats are needed, or `None` if no server has a fault.
     pub fn plan_store_check(&self) -> Option<Vec<LogId>> {
         let observations = || self.observations.values();
@@ -218,6 +239,12 @@ impl HealthMonitor {
             }
             state.servers.contains_key(id)
         });
+        for (id, zone) in &state.server_zones {
+            // A heartbeat of this term is more recent than the catalog.
+            let create_history =
+                || ServerHistory { zone: Some(zone.clone()), ..Default::default() };
+            self.histories.entry(id.clone()).or_insert_with(create_history);
+        }
         self.update_degradations(state);
     }
 
@@ -357,10 +384,17 @@ impl HealthMonitor {
                 condition.unreachable_ids =
                     reports.iter_unreachable(self.now).filter(has_no_traffic).collect();
             }
-            condition.is_unstable =
-                condition.is_degraded || (!is_stable && history.failure_count > 1);
-            condition.may_refill =
-                condition.is_ready && is_stable && access != ClientAccess::Quarantine;
+            let is_avoided = self.now < history.avoidance_end_time;
+            let is_widely_reported = history.client_access.is_widespread()
+                || reports.count_reported(self.now) >= MIN_WIDESPREAD_COUNT;
+            condition.is_unstable = observation.is_slow(self.now)
+                || (condition.is_degraded && is_widely_reported)
+                || is_avoided
+                || (!is_stable && history.failure_count > 1);
+            condition.may_refill = condition.is_ready
+                && is_stable
+                && !is_avoided
+                && access != ClientAccess::Quarantine;
             condition.is_saturated = observation.is_saturated();
             condition.load = observation.load;
         }

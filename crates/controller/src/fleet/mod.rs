@@ -106,6 +106,11 @@ impl Fleet {
         self.health.lock().record_blocked_request(server.log_id);
     }
 
+    /// Records that the server `id` keeps failing to attach a database.
+    pub fn record_attach_failure(&self, id: &ServerId) {
+        self.health.lock().record_attach_failure(id);
+    }
+
     /// Has the route of a database compared with its manifest.
     pub fn queue_route_check(&self, id: DatabaseId) {
         let mut ids = self.route_check_ids.lock();

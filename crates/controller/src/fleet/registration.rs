@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use pagestore_commit_log::LogState;
 use pagestore_protocol::control::{Heartbeat, HeartbeatReply};
-use pagestore_types::{ApiError, ErrorCode, ServerAddress, envelope::FormatLevel};
+use pagestore_types::{ApiError, ErrorCode, ServerAddress, ServerId, Zone, envelope::FormatLevel};
 
 use super::Fleet;
 use crate::catalog::{
@@ -35,7 +36,9 @@ impl Fleet {
         let is_fenced = !is_registered(&catalog.get_state());
         let takeover_memory_bytes = self.get_view().estimate_takeover_memory(&heartbeat.server.id);
         if !is_fenced {
+            let (id, zone) = (heartbeat.server.id.clone(), heartbeat.zone.clone());
             self.health.lock().record_heartbeat(heartbeat);
+            self.record_zone(id, zone);
         }
         // The refusal makes the server try the other controllers, one of which may be active.
         self.term.check_lease().await?;
@@ -48,6 +51,24 @@ impl Fleet {
             needs_write_probe: self.health.lock().needs_write_probes(),
             format_level: self.term.bucket.get_format_level(),
         })
+    }
+
+    /// Stages the zone of a server if the catalog lacks it. The heartbeat does not wait for the commit.
+    fn record_zone(&self, id: ServerId, zone: Option<Zone>) {
+        let needs_change = |state: &CatalogState| {
+            state.required_level >= FormatLevel::V3
+                && state.servers.contains_key(&id)
+                && state.server_zones.get(&id) != zone.as_ref()
+        };
+        if needs_change(&self.term.catalog.get_state()) {
+            let transaction = self.term.catalog.transact(|transaction| {
+                if needs_change(transaction) {
+                    transaction.push(Change::SetServerZone(id.clone(), zone.clone()));
+                }
+                Ok(())
+            });
+            _ = transaction.now_or_never();
+        }
     }
 
     /// Fails unless the log of the process is in this controller's store. This covers a separate

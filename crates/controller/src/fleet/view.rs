@@ -26,7 +26,8 @@ pub(crate) struct ServerCondition {
     pub client_access: ClientAccess,
     /// The databases that are to leave because their clients cannot reach it.
     pub unreachable_ids: Vec<DatabaseId>,
-    /// It is degraded, keeps failing, or most of its zone has failed. It is a destination of last resort.
+    /// It is slow, the clients of several databases cannot reach it, it keeps failing or cannot attach, or
+    /// most of its zone has failed. It is a destination of last resort.
     pub is_unstable: bool,
     /// It has been ready for long enough that its databases may return.
     pub may_refill: bool,

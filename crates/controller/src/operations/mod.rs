@@ -30,6 +30,8 @@ pub(crate) struct Attempt {
     pub failure_count: u32,
     /// Set once a move needs nothing more from its source.
     pub is_released: Arc<AtomicBool>,
+    /// Set if a move cannot seal the log of its source.
+    pub has_seal_failed: Arc<AtomicBool>,
     /// Paces the attach. All attempts that have waited for a seal would otherwise attach at once.
     pub attach_budget: Option<Arc<StoreBudget>>,
 }

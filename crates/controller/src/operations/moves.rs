@@ -66,7 +66,17 @@ impl Attempt {
                 Some((Some(source), _)) if source.id != destination.id => {
                     hot_set = self.hand_over(&source, &destination, reason).await?;
                 }
-                Some((None, log_id)) => term.ensure_log_sealed(log_id).await?,
+                Some((None, log_id)) => {
+                    if let Err(error) = term.ensure_log_sealed(log_id).await {
+                        self.has_seal_failed.store(true, Relaxed);
+                        if error.code == ErrorCode::DataCorrupt && reason == MoveReason::Recovery {
+                            // It finds the same damage, which the destination then reports to clients.
+                            let attach = ServerRequest::Attach;
+                            _ = self.fleet.call_server::<()>(&destination, id, attach).await;
+                        }
+                        return Err(error);
+                    }
+                }
                 _ => {}
             }
             self.is_released.store(true, Relaxed);
@@ -74,7 +84,14 @@ impl Attempt {
                 budget.acquire_permits(WorkKind::UrgentAttach, 1).await;
             }
             term.reach_failpoint("move.before_attach", id).await?;
-            self.fleet.call_server::<()>(&destination, id, ServerRequest::Attach).await?;
+            let attach =
+                self.fleet.call_server::<()>(&destination, id, ServerRequest::Attach).await;
+            if attach.as_ref().is_err_and(|error| error.code != ErrorCode::DataCorrupt)
+                && self.failure_count + 1 >= MAX_FAILURE_COUNT_PER_DESTINATION
+            {
+                self.fleet.record_attach_failure(&destination.id);
+            }
+            attach?;
             self.finish_warm_up(&destination, hot_set).await;
             Ok::<_, ApiError>(())
         };

@@ -5,12 +5,12 @@ mod planner;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use pagestore_types::{DatabaseId, ServerId};
+use pagestore_types::{ApiError, ServerId, Timestamp};
 use planner::{Load, PlannedMove, ServerModel, plan_moves};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::{
-    catalog::{CatalogState, DatabaseRecord, MoveReason},
+    catalog::{CatalogState, Change, DatabaseRecord, MoveReason},
     fleet::Fleet,
     operations::run_move,
     term::Term,
@@ -35,27 +35,48 @@ impl Rebalancer {
     }
 
     pub async fn run_rounds(self: Arc<Self>) {
-        let mut move_times = BTreeMap::<DatabaseId, Instant>::new();
         loop {
             let mut servers = self.measure_load().await;
             let state = self.term.catalog.get_state();
             if state.is_rebalance_paused || !self.is_cluster_stable(&state) {
                 continue;
             }
-            move_times.retain(|_, time| time.elapsed() < COOLDOWN);
+            let now = self.term.environment.get_cluster_time().earliest;
             servers.retain(|id, _| state.is_schedulable(id));
             for (server_id, server) in &mut servers {
                 server.databases.retain(|id, _| {
                     let record = state.databases.get(id);
-                    !move_times.contains_key(id)
+                    state.rebalance_times.get(id).is_none_or(|&time| has_cooled_down(time, now))
                         && record.is_some_and(|record| is_movable(record, server_id))
                 });
             }
             let moves = plan_moves(servers, MAX_MOVES_PER_ROUND);
-            move_times.extend(moves.iter().map(|planned| (planned.database_id, Instant::now())));
+            if moves.is_empty() || self.record_move_times(&moves, now).await.is_err() {
+                continue;
+            }
             let executions = moves.iter().map(|planned| self.execute_planned_move(planned));
             _ = timeout(MOVE_TIMEOUT, join_all(executions)).await;
         }
+    }
+
+    async fn record_move_times(
+        &self,
+        moves: &[PlannedMove],
+        now: Timestamp,
+    ) -> Result<(), ApiError> {
+        let transaction = self.term.catalog.transact(|transaction| {
+            for (id, time) in transaction.rebalance_times.clone() {
+                if has_cooled_down(time, now) {
+                    transaction.push_level_3_change(Change::SetRebalanceTime(id, None));
+                }
+            }
+            for planned in moves {
+                transaction
+                    .push_level_3_change(Change::SetRebalanceTime(planned.database_id, Some(now)));
+            }
+            Ok(())
+        });
+        transaction.await
     }
 
     async fn measure_load(&self) -> BTreeMap<ServerId, ServerModel> {
@@ -108,6 +129,11 @@ impl Rebalancer {
             tracing::debug!(%database_id, %error, "a planned move was not made");
         }
     }
+}
+
+/// A time far in the future comes from a wrong clock, and must not keep the database for longer.
+fn has_cooled_down(move_time: Timestamp, now: Timestamp) -> bool {
+    move_time.saturating_add(COOLDOWN) <= now || now.saturating_add(COOLDOWN) < move_time
 }
 
 fn is_movable(record: &DatabaseRecord, source: &ServerId) -> bool {

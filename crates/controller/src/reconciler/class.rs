@@ -12,6 +12,9 @@ use crate::{
 pub(super) enum Class {
     /// The recovery of a database that has traffic or that a client waits for.
     UrgentRecovery,
+    /// A move that waits for the seal of a log, or for the repair of an object. Any number of them can
+    /// be pending, and they would otherwise fill the classes that other databases need.
+    BlockedMove,
     Create,
     Delete,
     RequestedMove,
@@ -30,8 +33,9 @@ pub(super) struct Limits {
 }
 
 impl Class {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::UrgentRecovery,
+        Self::BlockedMove,
         Self::Create,
         Self::Delete,
         Self::RequestedMove,
@@ -43,7 +47,7 @@ impl Class {
 
     pub fn get_limits(self) -> Limits {
         let (fleet_count, server_count) = match self {
-            Self::UrgentRecovery => (4096, 2048),
+            Self::UrgentRecovery | Self::BlockedMove => (4096, 2048),
             Self::Create | Self::Delete | Self::RequestedMove => (512, 256),
             Self::Shutdown => (1024, 384),
             // Nearly half of them are waiting for the catalog at any time, and not for their server.
@@ -57,7 +61,8 @@ impl Class {
     /// by that server's size, so only the failover of several has a rate.
     pub fn try_acquire_permit(self, budget: &StoreBudget, failed_server_count: usize) -> bool {
         match self {
-            Self::Create => true,
+            // The retries of a blocked move achieve nothing, so they must not use up the budget.
+            Self::Create | Self::BlockedMove => true,
             Self::Delete => budget.try_acquire_permit(WorkKind::Delete),
             Self::Drain | Self::Refill => budget.try_acquire_permit(WorkKind::Move),
             Self::IdleRecovery if failed_server_count > 1 => {

@@ -40,6 +40,9 @@ pub(super) fn plan_fills(placement: Placement, batch: &mut MoveBatch) {
             }
             let Some((source, id)) = take_database(placement, &mut counts, mean_count, batch)
             else {
+                // A server above the mean may be able to give databases once its fault has ended.
+                is_finished &= (counts.iter())
+                    .all(|(id, &count)| count <= mean_count || view.get_condition(id).is_ready);
                 break;
             };
             *counts.entry(destination).or_default() += 1;

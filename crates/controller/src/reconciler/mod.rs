@@ -121,6 +121,11 @@ impl Reconciler {
         }
     }
 
+    /// Returns why the latest attempt at the operation of a database has failed.
+    pub fn find_last_error(&self, id: DatabaseId) -> Option<ApiError> {
+        self.table.lock().find_last_error(id)
+    }
+
     /// Returns the oldest operations.
     pub fn list_operations(&self) -> Vec<OperationInfo> {
         self.table.lock().list_operations()
@@ -224,7 +229,8 @@ impl Reconciler {
     fn start_attempts(&self, loop_state: &mut LoopState, table: &mut OperationTable) {
         let failed_server_count = loop_state.recovery.count_failed_servers();
         for class in Class::ALL {
-            let is_attach_paced = class == Class::UrgentRecovery && failed_server_count > 1;
+            let is_attach_paced = matches!(class, Class::UrgentRecovery | Class::BlockedMove)
+                && failed_server_count > 1;
             while let Some(id) = table.find_startable(class)
                 && class.try_acquire_permit(&self.budget, failed_server_count)
             {
@@ -247,6 +253,7 @@ impl Reconciler {
             record: entry.record.clone(),
             failure_count: entry.failure_count,
             is_released: entry.is_released.clone(),
+            has_seal_failed: entry.has_seal_failed.clone(),
             attach_budget: is_attach_paced.then(|| self.budget.clone()),
         };
         async move {

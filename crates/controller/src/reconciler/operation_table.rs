@@ -33,6 +33,7 @@ pub(super) struct Entry {
     /// The failed attempts since `operation` last changed.
     pub failure_count: u32,
     pub is_released: Arc<AtomicBool>,
+    pub has_seal_failed: Arc<AtomicBool>,
     queue_id: QueueId,
     status: Status,
     retry_delay: Duration,
@@ -122,8 +123,15 @@ impl OperationTable {
         let (now, previous) = (Instant::now(), self.remove_operation(record.id));
         let was_urgent =
             previous.as_ref().is_some_and(|it| it.queue_id.class == Class::UrgentRecovery);
+        let mut queue_id = QueueId::new(record, operation, is_urgent || was_urgent);
+        if record.get_destination().is_some()
+            && previous.as_ref().is_some_and(|it| it.queue_id.class == Class::BlockedMove)
+        {
+            queue_id.class = Class::BlockedMove;
+        }
         self.insert_entry(Entry {
-            queue_id: QueueId::new(record, operation, is_urgent || was_urgent),
+            queue_id,
+            has_seal_failed: Arc::default(),
             record: record.clone(),
             operation: operation.clone(),
             start_time: previous.as_ref().map_or(now, |previous| previous.start_time),
@@ -138,7 +146,9 @@ impl OperationTable {
     /// Makes a pending move urgent. Returns `false` if the database has no operation.
     pub fn promote_operation(&mut self, id: DatabaseId) -> bool {
         let Some(mut entry) = self.take_entry(id) else { return false };
-        entry.queue_id = QueueId::new(&entry.record, &entry.operation, true);
+        if entry.queue_id.class != Class::BlockedMove {
+            entry.queue_id = QueueId::new(&entry.record, &entry.operation, true);
+        }
         self.insert_entry(entry);
         true
     }
@@ -187,6 +197,11 @@ impl OperationTable {
                 delay = environment.apply_jitter(entry.retry_delay);
                 entry.retry_delay = (entry.retry_delay * 2).min(MAX_RETRY_DELAY);
                 entry.failure_count += 1;
+                let is_blocked =
+                    entry.has_seal_failed.load(Relaxed) || error.code == ErrorCode::DataCorrupt;
+                if is_blocked && matches!(entry.operation, Operation::Move { .. }) {
+                    entry.queue_id.class = Class::BlockedMove;
+                }
                 entry.last_error = Some(error);
             }
         }
@@ -214,6 +229,10 @@ impl OperationTable {
     /// Returns whether the database has a move that waits only for its destination.
     pub fn is_released(&self, id: DatabaseId) -> bool {
         self.entries.get(&id).is_some_and(|entry| entry.is_released.load(Relaxed))
+    }
+
+    pub fn find_last_error(&self, id: DatabaseId) -> Option<ApiError> {
+        self.entries.get(&id)?.last_error.clone()
     }
 
     /// Returns the error of an operation that keeps failing because of a damaged object.

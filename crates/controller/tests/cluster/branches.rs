@@ -236,3 +236,21 @@ async fn before_the_finalization_no_request_stores_a_new_format() {
     client.finalize_cluster().await.unwrap();
     assert_eq!(read_value(&create_branch(&cluster, id, "new", None).await, 1).await, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_rename_leaves_the_cached_name_usable() {
+    let mut cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let pause = cluster.pause_at("rename.before_catalog", None);
+    let take_name = async {
+        pause.wait_until_reached().await;
+        cluster.create_counter("archive", 0).await;
+        pause.release();
+    };
+    let result =
+        tokio::join!(cluster.client.rename_database(id, parse_name("archive")), take_name).0;
+    assert_eq!(get_error_code(result), Some(ErrorCode::AlreadyExists));
+    cluster.client.open_database(parse_name("orders")).await.unwrap();
+    cluster.crash_controller(CONTROLLER);
+    assert_eq!(cluster.client.open_database(parse_name("orders")).await.unwrap().get_id(), id);
+}

@@ -87,3 +87,15 @@ async fn budgeted_work_slows_down_while_commits_are_slower_than_usual() {
     }
     assert!(durations[1] > durations[0] * 3 / 2, "{durations:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_outlasts_a_short_fault_of_its_source() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.create_counters(128, 0).await;
+    cluster.network.partition_hosts("server-0", CONTROLLER);
+    cluster.start_server(1);
+    sleep(Duration::from_secs(4)).await;
+    cluster.network.heal_all();
+    sleep(FILL_DURATION).await;
+    assert_eq!(cluster.list_database_counts().await, [64, 64]);
+}

@@ -139,6 +139,14 @@ impl Cluster {
         &mut self,
         host: &'static str,
     ) -> Result<(), ControllerError> {
+        self.start_controller_with_token(host, ADMIN_TOKEN).await
+    }
+
+    pub async fn start_controller_with_token(
+        &mut self,
+        host: &'static str,
+        admin_token: &str,
+    ) -> Result<(), ControllerError> {
         let environment = Environment::simulated(&self.network, host);
         let config = ControllerConfig {
             rebalance: self.is_rebalance_enabled,
@@ -150,7 +158,7 @@ impl Cluster {
             environment: environment.clone(),
             bucket: self.store.connect_as(host),
             catalog_bucket: self.store.connect_as(host),
-            authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
+            authenticator: Authenticator::parse(admin_token).unwrap(),
         };
         let create_router = |context: RouterContext| {
             let client_config = create_client_config(&self.network, "");
@@ -226,6 +234,11 @@ impl Cluster {
         let process = run_server(self.network.clone(), options, terminate.clone(), sender);
         let task = AbortOnDropHandle::new(tokio::spawn(process));
         self.servers.insert(index, ServerProcess { terminate, store_client, task });
+    }
+
+    /// Returns the name under which the server's current process uses the store.
+    pub fn get_store_client(&self, index: usize) -> String {
+        self.servers[&index].store_client.borrow().clone()
     }
 
     pub fn set_store_disconnected(&self, index: usize, is_disconnected: bool) {

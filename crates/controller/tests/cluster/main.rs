@@ -2,10 +2,12 @@
 
 mod backups;
 mod binding;
+mod blocked_failover;
 mod branches;
 mod cleanup;
 mod damage;
 mod databases;
+mod destinations;
 mod drain;
 mod evidence;
 mod failover;

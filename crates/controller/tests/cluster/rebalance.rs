@@ -85,3 +85,24 @@ async fn server_that_stays_saturated_loses_databases_although_its_load_is_averag
         _ = join_all((0..500).map(wait_repeatedly)) => {}
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rebalanced_database_stays_across_a_restart_of_the_controller() {
+    let mut cluster = Cluster::new();
+    cluster.is_rebalance_enabled = true;
+    let mut cluster = cluster.start_nodes(2).await;
+    let mut counters = Vec::new();
+    for (index, server_index) in [0, 0, 0, 1, 1, 1].into_iter().enumerate() {
+        counters.push(cluster.create_counter(&format!("database-{index}"), server_index).await);
+        let pin = DatabaseUpdate { is_pinned: Some(index != 2), ..DatabaseUpdate::default() };
+        cluster.client.update_database(counters[index].id, pin).await.unwrap();
+    }
+    read_for(&counters[..3], Duration::from_secs(20)).await;
+    cluster.assert_served_by(&counters[2], 1).await;
+    cluster.restart_controller().await;
+    read_for(&counters[2..], Duration::from_secs(30)).await;
+    cluster.assert_served_by(&counters[2], 1).await;
+    sleep(Duration::from_secs(600)).await;
+    read_for(&counters[2..], Duration::from_secs(30)).await;
+    cluster.assert_served_by(&counters[2], 0).await;
+}

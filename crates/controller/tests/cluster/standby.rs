@@ -196,3 +196,30 @@ async fn a_former_leader_that_continues_a_move_loses_no_data() {
         .await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_with_another_admin_token_does_not_take_over() {
+    let mut cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    cluster.start_controller_with_token(STANDBY, "token-of-another-deployment").await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    cluster.terminate_controller(CONTROLLER).await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(!cluster.get_controller(STANDBY).is_active());
+    cluster.crash_controller(STANDBY);
+    cluster.start_controller(CONTROLLER).await;
+    cluster.client.get_database(id).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_the_servers_accept_replaces_a_leader_with_another_admin_token() {
+    let mut cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    cluster.terminate_controller(CONTROLLER).await;
+    cluster.start_controller_with_token(CONTROLLER, "token-of-another-deployment").await.unwrap();
+    cluster.get_controller(CONTROLLER).wait_until_active().await;
+    cluster.start_controller(STANDBY).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.crash_controller(CONTROLLER);
+    cluster.client.get_database(id).await.unwrap();
+}
