@@ -32,4 +32,6 @@ pub use format::{LogHeader, LogState, ObjectDescription, describe_object, is_log
 pub use owner::{
     CommitLog, DurabilityTicket, IoRuntime, LogRuntimes, LogStatistics, ReplicationServices,
 };
-pub use recovery::{DamagedObject, EntryReader, LogRecovery, SalvageReport, SalvagedDatabase};
+pub use recovery::{
+    DamagedLog, DamagedObject, EntryReader, LogRecovery, SalvageReport, SalvagedDatabase,
+};

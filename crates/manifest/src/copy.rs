@@ -1,16 +1,52 @@
 //! Copies of a manifest, which lie among the layers of its database.
 //!
-//! An owner stores a copy before it deletes any object, and before it reports a streamed commit. So
+//! A copy is stored when a database is created or attached, before its owner deletes any object, and
+//! before it reports a streamed commit or a change of the retention, a hold or `oldest_lsn`. So
 //! everything that the newest copy lists still exists, and so does the output of every later flush.
 //! The key of a copy also proves that its version was once the manifest.
 
+use bytes::Bytes;
 use pagestore_bucket::Bucket;
 use pagestore_types::{
     DatabaseId,
-    envelope::{FormatError, StoredFormat},
+    envelope::{FormatError, FormatLevel, StoredFormat},
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{Manifest, ManifestError, get_layer_prefix};
+
+/// An encoded manifest. Below format level 3, a copy is stored without this envelope.
+#[derive(Serialize, Deserialize)]
+struct CopyEnvelope(Vec<u8>);
+
+impl StoredFormat for CopyEnvelope {
+    const MAGIC: [u8; 4] = ManifestCopy::MAGIC;
+    const FORMAT_VERSION: u32 = 1;
+}
+
+pub struct ManifestCopy {
+    pub manifest: Manifest,
+    /// It was stored at format level 3 or above, so a later change of the retention has a later copy.
+    pub has_current_retention: bool,
+}
+
+impl ManifestCopy {
+    pub const MAGIC: [u8; 4] = *b"PSMC";
+
+    pub fn encode_manifest(manifest: &Manifest, level: FormatLevel) -> Bytes {
+        let content = manifest.encode();
+        if level < FormatLevel::V3 { content } else { CopyEnvelope(content.into()).encode() }
+    }
+
+    pub fn decode(content: &[u8]) -> Result<Self, FormatError> {
+        let has_current_retention = content.starts_with(&Self::MAGIC);
+        let manifest = match has_current_retention {
+            true => Manifest::decode(&CopyEnvelope::decode(content)?.0)?,
+            false => Manifest::decode(content)?,
+        };
+        Ok(Self { manifest, has_current_retention })
+    }
+}
 
 pub fn get_copy_key(database_id: DatabaseId, version: u64) -> String {
     format!("{}{version}.manifest", get_layer_prefix(database_id))
@@ -21,19 +57,39 @@ pub fn parse_copy_version(key: &str) -> Option<u64> {
     key.rsplit('/').next()?.strip_suffix(".manifest")?.parse().ok()
 }
 
+/// Stores a copy of `manifest`, which must have been stored.
+pub(crate) async fn store_copy(bucket: &Bucket, manifest: &Manifest) -> Result<(), ManifestError> {
+    let content = ManifestCopy::encode_manifest(manifest, bucket.get_format_level());
+    Ok(bucket.put(&get_copy_key(manifest.database_id, manifest.version), content).await?)
+}
+
 pub async fn read_manifest_copy(
     bucket: &Bucket,
     database_id: DatabaseId,
     version: u64,
-) -> Result<Option<Manifest>, ManifestError> {
+) -> Result<Option<ManifestCopy>, ManifestError> {
     let key = get_copy_key(database_id, version);
     let Some(object) = bucket.get(&key).await? else { return Ok(None) };
-    Manifest::decode(&object.content)
-        .and_then(|copy| match (copy.database_id, copy.version) {
+    ManifestCopy::decode(&object.content)
+        .and_then(|copy| match (copy.manifest.database_id, copy.manifest.version) {
             identity if identity == (database_id, version) => Ok(Some(copy)),
             (id, version) => {
                 Err(FormatError::Malformed(format!("it is version {version} of database {id}")))
             }
         })
         .map_err(|source| ManifestError::Corrupt { key, source })
+}
+
+/// Returns the newest copy of a manifest, or `None` if there is none or it is unreadable.
+pub async fn read_latest_copy(
+    bucket: &Bucket,
+    database_id: DatabaseId,
+) -> Result<Option<Manifest>, ManifestError> {
+    let objects = bucket.list(&get_layer_prefix(database_id)).await?;
+    let versions = objects.iter().filter_map(|object| parse_copy_version(&object.key));
+    let Some(version) = versions.max() else { return Ok(None) };
+    match read_manifest_copy(bucket, database_id, version).await {
+        Err(ManifestError::Corrupt { .. }) => Ok(None),
+        result => Ok(result?.map(|copy| copy.manifest)),
+    }
 }

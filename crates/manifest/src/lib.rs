@@ -14,7 +14,9 @@ mod references;
 mod store;
 
 pub use branch::{MAX_BRANCH_COUNT, NewDatabase, generate_first_epoch, has_had_no_writer};
-pub use copy::{get_copy_key, parse_copy_version, read_manifest_copy};
+pub use copy::{
+    ManifestCopy, get_copy_key, parse_copy_version, read_latest_copy, read_manifest_copy,
+};
 pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, LayerOrigin};
 pub use keys::{ObjectName, RESTORED_GENERATION, get_layer_prefix, get_manifest_key};
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};

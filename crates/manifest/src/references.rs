@@ -15,7 +15,7 @@ use std::{
 };
 
 use futures::{
-    StreamExt, TryStreamExt, future,
+    StreamExt, TryStreamExt,
     stream::{self, FuturesUnordered},
 };
 use pagestore_bucket::Bucket;
@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use crate::{
     LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, get_manifest_key,
-    list_database_ids, read_manifest,
+    list_database_ids, read_latest_copy, read_manifest,
 };
 
 const MAX_CONCURRENT_READS: usize = 16;
@@ -51,6 +51,8 @@ impl BranchReferences {
             Self { purged_branch_ids: manifest.branch_ids.clone(), ..Self::default() };
         // Each database is paired with the direct branch from which it descends.
         let mut unread: Vec<_> = manifest.branch_ids.iter().map(|&id| (id, id)).collect();
+        // A tombstone that replaces a lost manifest also names databases that only may be its branches.
+        let mut visited = BTreeSet::from_iter(unread.iter().copied());
         let mut reads = FuturesUnordered::new();
         loop {
             while reads.len() < MAX_CONCURRENT_READS
@@ -61,7 +63,8 @@ impl BranchReferences {
             let Some((branch_id, result)) = reads.next().await else { return Ok(references) };
             let (descendant, catalog) = result?;
             let id = descendant.database_id;
-            unread.extend(descendant.branch_ids.iter().map(|&id| (branch_id, id)));
+            let branches = descendant.branch_ids.iter().map(|&id| (branch_id, id));
+            unread.extend(branches.filter(|&branch| visited.insert(branch)));
             references.repetition_delay +=
                 REPETITION_DELAY_PER_REQUEST * (1 + descendant.layer_lists.len() as u32);
             if !descendant.is_purged() {
@@ -100,20 +103,30 @@ pub async fn list_inherited_layers(
 }
 
 /// Returns the `branch_ids` of a database whose manifest is lost, by reading every other manifest.
+///
+/// They include every database that may descend from it: one without a readable manifest or copy,
+/// and one whose origin has neither.
 pub(crate) async fn find_branch_ids(
     bucket: &Bucket,
     database_id: DatabaseId,
 ) -> Result<BTreeSet<DatabaseId>, ManifestError> {
-    let check_origin = |id| async move {
-        match read_manifest(bucket, id).await {
-            Err(ManifestError::Corrupt { .. }) => Ok(None),
-            result => {
-                Ok(result?.filter(|it| it.manifest.origin_id == Some(database_id)).map(|_| id))
-            }
-        }
+    let read_origin = |id| async move {
+        let manifest = match read_manifest(bucket, id).await {
+            Ok(Some(stored)) => Some(stored.manifest),
+            Ok(None) | Err(ManifestError::Corrupt { .. }) => read_latest_copy(bucket, id).await?,
+            Err(error) => return Err(error),
+        };
+        Ok((id, manifest.map(|manifest| manifest.origin_id)))
     };
-    let checks = stream::iter(list_database_ids(bucket).await?).map(check_origin);
-    checks.buffer_unordered(8 * MAX_CONCURRENT_READS).try_filter_map(future::ok).try_collect().await
+    let mut ids = list_database_ids(bucket).await?;
+    ids.retain(|&id| id != database_id);
+    let reads = stream::iter(ids).map(read_origin).buffer_unordered(8 * MAX_CONCURRENT_READS);
+    let origin_ids: BTreeMap<_, _> = reads.try_collect().await?;
+    let is_unknown = |id: &DatabaseId| origin_ids.get(id).is_none_or(Option::is_none);
+    let may_descend = |id: &DatabaseId| {
+        origin_ids[id].is_none_or(|origin| origin.as_ref().is_some_and(is_unknown))
+    };
+    Ok(origin_ids.keys().copied().filter(may_descend).collect())
 }
 
 async fn read_descendant(

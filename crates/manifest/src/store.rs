@@ -7,7 +7,7 @@ use pagestore_types::{
 };
 
 use crate::{
-    BranchReferences, Manifest, Ownership, get_layer_prefix, get_manifest_key,
+    BranchReferences, Manifest, Ownership, copy::store_copy, get_layer_prefix, get_manifest_key,
     references::find_branch_ids,
 };
 
@@ -112,13 +112,19 @@ pub async fn read_manifest(
     object.map(|object| decode_manifest(database_id, object)).transpose()
 }
 
-/// Stores the first manifest of a database unless one exists.
+/// Stores the first manifest of a database unless one exists, and then its copy.
 pub async fn create_manifest(
     bucket: &Bucket,
     manifest: Manifest,
 ) -> Result<CasOutcome, ManifestError> {
     let outcome = bucket.create(&get_manifest_key(manifest.database_id), manifest.encode()).await?;
-    decode_outcome(manifest, outcome)
+    let outcome = decode_outcome(manifest, outcome)?;
+    let (CasOutcome::Written(stored) | CasOutcome::Conflict(stored)) = &outcome;
+    // An earlier attempt may have ended before this. Later versions are copied by their owner.
+    if stored.manifest.version == 0 && stored.manifest.ownership != Ownership::Deleted {
+        store_copy(bucket, &stored.manifest).await?;
+    }
+    Ok(outcome)
 }
 
 /// Stores the first manifest of a branch or an undeleted database, unless another attempt has. Fails

@@ -1,18 +1,33 @@
 //! The errors that end a recovery.
 
+use std::collections::BTreeSet;
+
 use pagestore_bucket::{BucketError, VerificationError};
 use pagestore_commit_log::LogError;
 use pagestore_controller::CatalogError;
 use pagestore_manifest::ManifestError;
+use pagestore_types::{ClusterId, LogId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
     #[error("a controller is writing the catalog; stop all controllers and page servers first")]
     ClusterRunning,
+    #[error(
+        "a page server is running: it has created commit log {0} during the recovery; stop all page \
+         servers and run it again"
+    )]
+    ServerRunning(LogId),
     #[error("object {key} changed during the recovery; stop all page servers and run it again")]
     ConcurrentWrite { key: String },
     #[error("the bucket has no cluster; check the endpoints and the bucket name")]
     NoCluster,
+    #[error(
+        "the marker is lost, and the other objects name {}; run it again with --cluster-id and the id \
+         from the name of the file cluster-<id> in a page server's data directory, or any id if no \
+         server has such a file",
+        describe_cluster_ids(.0)
+    )]
+    UnknownClusterId(BTreeSet<ClusterId>),
     #[error(transparent)]
     Bucket(#[from] BucketError),
     #[error(transparent)]
@@ -23,4 +38,9 @@ pub enum RecoveryError {
     Manifest(#[from] ManifestError),
     #[error(transparent)]
     Log(#[from] LogError),
+}
+
+fn describe_cluster_ids(ids: &BTreeSet<ClusterId>) -> String {
+    let names: Vec<_> = ids.iter().map(|id| format!("cluster {id}")).collect();
+    if names.is_empty() { "no cluster".to_owned() } else { names.join(" and ") }
 }

@@ -22,10 +22,27 @@ struct Flush {
 /// does not list, and the last LSN of those and the log together. `logged_lsns` are those from and to
 /// which the log leads. The error is for the operator.
 pub(crate) fn append_flushes(
-    mut base: Manifest,
+    base: Manifest,
     layers: &[StoredLayer],
     logged_lsns: Option<RangeInclusive<Lsn>>,
 ) -> Result<(Manifest, Lsn), String> {
+    let manifest = append_complete_flushes(base, layers)?;
+    let flushed_lsn = manifest.flushed.lsn;
+    let (log_start_lsn, log_end_lsn) =
+        logged_lsns.map(RangeInclusive::into_inner).unwrap_or_default();
+    let last_lsn = flushed_lsn.max(log_end_lsn);
+    if log_start_lsn > flushed_lsn || layers.iter().any(|layer| layer.descriptor.end_lsn > last_lsn)
+    {
+        return Err(format!("no complete flush and no log continues from LSN {flushed_lsn}"));
+    }
+    Ok((manifest, last_lsn))
+}
+
+/// Returns `base` with the longest chain of flushes among `layers`, whatever follows that.
+pub(crate) fn append_complete_flushes(
+    mut base: Manifest,
+    layers: &[StoredLayer],
+) -> Result<Manifest, String> {
     merge_commit_tables(layers)?;
     let layers_by_id = layers.iter().map(|layer| (layer.descriptor.name.id, layer)).collect();
     let mut flushes: Vec<_> =
@@ -46,19 +63,7 @@ pub(crate) fn append_flushes(
         base.layers.extend_from_slice(&flush.layers);
         base.flushed = flush.last_commit;
     }
-
-    let flushed_lsn = base.flushed.lsn;
-    let (log_start_lsn, log_end_lsn) =
-        logged_lsns.map(RangeInclusive::into_inner).unwrap_or_default();
-    let last_lsn = flushed_lsn.max(log_end_lsn);
-    if log_start_lsn > flushed_lsn || layers.iter().any(|layer| layer.descriptor.end_lsn > last_lsn)
-    {
-        return Err(format!("no complete flush and no log continues from LSN {flushed_lsn}"));
-    }
-    if last_lsn == Lsn::ZERO {
-        return Err("no flush is stored".into());
-    }
-    Ok((base, last_lsn))
+    Ok(base)
 }
 
 /// Returns the flush that ends with `last_layer`, if all its files exist.

@@ -12,7 +12,9 @@
 //!   therefore replayed, and not taken from a delta.
 //! - A merge deletes its inputs only after it has finished, so inputs are preferred to its output.
 //! - A delta is otherwise deleted only below an image of its pages. An image does not state its
-//!   page range, so it is used only if no other file can have data that it lacks.
+//!   page range, so it is used only if it has the first and the last page.
+//! - The deltas of a second partition can all be gone. Its image then shows that it exists, and
+//!   so does a last page that no selected file has.
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
@@ -55,6 +57,9 @@ pub(crate) fn select_layers(
             delta.name
         ));
     }
+    if let Some(image) = images.iter().find(|it| it.first_page > 0 || it.stored_page_count == 0) {
+        return Err(format!("layer {} may be the image of a second partition", image.name));
+    }
     let commits = merge_commit_tables(layers)?;
     let last_stored_lsn = layers.iter().map(|layer| layer.descriptor.end_lsn).max();
     let flushed_lsns = logged_lsns
@@ -76,7 +81,7 @@ pub(crate) fn select_layers(
             let is_base = |image: &&&LayerDescriptor| {
                 (oldest_lsn..=flushed_lsn).contains(&image.end_lsn)
                     && (commits.get(&image.end_lsn))
-                        .is_some_and(|commit| has_every_page(image, commit.page_count, layers))
+                        .is_some_and(|commit| has_last_page(image, commit.page_count))
             };
             let &image = images.iter().filter(is_base).min_by_key(|image| image.end_lsn)?;
             oldest_lsn = image.end_lsn;
@@ -101,6 +106,21 @@ pub(crate) fn select_layers(
 }
 
 impl Selection {
+    /// Fails if the selected files may be those of a first partition, and the others are lost.
+    pub fn check_last_page(&self, layers: &[StoredLayer]) -> Result<(), String> {
+        let mut selected = layers.iter().filter(|layer| {
+            self.layers.iter().any(|selected| selected.name == layer.descriptor.name)
+        });
+        let is_flush = |layer: &StoredLayer| matches!(&layer.run_position, Some(RunPosition::LastOfFlush { files }) if files.len() == 1);
+        let page_count = self.flushed.page_count;
+        if selected.clone().all(is_flush)
+            || selected.any(|it| has_last_page(&it.descriptor, page_count))
+        {
+            return Ok(());
+        }
+        Err(format!("no layer has the last of {page_count} pages, so a partition may be lost"))
+    }
+
     /// Fails unless each selected delta is provably the only file of its run.
     pub fn check_runs_complete(
         &self,
@@ -153,19 +173,8 @@ fn index_by_end_lsn(mut deltas: Vec<&LayerDescriptor>) -> BTreeMap<Lsn, &LayerDe
     last_deltas
 }
 
-/// Returns whether every page below `page_count` that `image` omits is zeros.
-fn has_every_page(image: &LayerDescriptor, page_count: u64, layers: &[StoredLayer]) -> bool {
-    let covers_pages = |first_page: u64, last_page: u64| {
-        image.first_page <= first_page
-            && last_page.min(page_count.saturating_sub(1)) <= image.last_page
-    };
-    let is_covered = |other: &LayerDescriptor| match other.is_image() {
-        // An empty image states neither its pages nor its LSN.
-        true if other.stored_page_count == 0 || other.end_lsn > image.end_lsn => false,
-        false if other.start_lsn >= image.end_lsn => true,
-        _ => covers_pages(other.first_page, other.last_page),
-    };
-    covers_pages(0, u64::MAX) || layers.iter().all(|layer| is_covered(&layer.descriptor))
+fn has_last_page(layer: &LayerDescriptor, page_count: u64) -> bool {
+    page_count.saturating_sub(1) <= layer.last_page
 }
 
 #[cfg(test)]
@@ -237,9 +246,20 @@ mod tests {
         let create_image = |pages, lsn| create_layer(LayerKind::Image, pages, &[lsn]);
         let select_with = |image| select_sequences(&[create_delta(&[2, 3, 4]), image], None);
         assert_eq!(select_with(create_image(&[0, 2], 3)), Some((vec![24, 33], 3, 4)));
-        assert_eq!(select_with(create_image(&[0], 2)), Some((vec![24, 22], 2, 4)));
+        assert_eq!(select_with(create_image(&[0], 2)), None);
         assert_eq!(select_with(create_image(&[0], 3)), None);
         assert_eq!(select_with(create_image(&[0, 2], 1)), None);
+    }
+
+    #[test]
+    fn the_deltas_of_a_first_partition_are_not_taken_for_the_whole_database() {
+        let layers =
+            [create_layer(DELTA, &[0], &[0, 2]), create_layer(LayerKind::Image, &[2], &[2])];
+        assert_eq!(select_sequences(&layers, None), None);
+        let check_last_page = |layers| select_layers(layers, None).unwrap().check_last_page(layers);
+        assert!(check_last_page(&layers[..1]).is_err());
+        let whole_delta = [create_delta(&[0, 2])];
+        assert_eq!(check_last_page(&whole_delta), Ok(()));
     }
 
     #[test]

@@ -2,8 +2,11 @@
 //! reports what may be lost. `docs/recovery.md` describes it for operators.
 //!
 //! Invariants:
-//! - A manifest, layer or catalog object is copied before it is replaced or removed.
-//! - Every step can be repeated, so an interrupted recovery is resumed by running it again.
+//! - A manifest, layer, log or catalog object is copied before it is replaced or removed.
+//! - A manifest is replaced only in the version that was checked, and only if no page server has
+//!   started since the logs were sealed.
+//! - Every step can be repeated, so an interrupted recovery is resumed by running it again. A finding
+//!   is stored before its change, so that the run that finishes reports it.
 //! - A dry run is the same code on a bucket handle that keeps its writes in memory. Only logs that
 //!   are on log servers are really sealed, as the next start would do.
 
@@ -13,7 +16,10 @@ mod database;
 mod error;
 mod flush_chain;
 mod layer_selection;
+mod logs;
+mod markers;
 mod report;
+mod stored_findings;
 
 pub use cluster::ClusterRecovery;
 pub use error::RecoveryError;

@@ -1,9 +1,9 @@
 //! What a recovery tells the operator.
 
 use pagestore_types::{DatabaseId, DatabaseName, Lsn};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// Nothing is lost.
@@ -15,7 +15,7 @@ pub enum Outcome {
 }
 
 /// One damaged object, or its effect on one database.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Finding {
     pub outcome: Outcome,
     pub key: String,

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use pagestore_bucket::Bucket;
 use pagestore_recovery::{ClusterRecovery, Finding, Outcome};
+use pagestore_types::ClusterId;
 use serde::Serialize;
 
 use super::{
@@ -43,6 +44,9 @@ pub struct RecoverOptions {
     /// Report what would be done, and repair nothing
     #[arg(long)]
     dry_run: bool,
+    /// The id of the cluster, if its marker is lost and the other objects do not show it
+    #[arg(long, value_name = "ID")]
+    cluster_id: Option<ClusterId>,
     #[command(flatten)]
     confirmation: Confirmation,
     #[command(flatten)]
@@ -79,7 +83,8 @@ impl ClusterCommand {
 pub fn hide_unused_options(command: clap::Command) -> clap::Command {
     command.mut_args(|option| {
         let is_used = option.get_help_heading().is_some_and(|heading| heading != "Backup bucket")
-            || ["config", "dry_run", "json", "yes"].contains(&option.get_id().as_str());
+            || ["cluster_id", "config", "dry_run", "json", "yes"]
+                .contains(&option.get_id().as_str());
         if is_used { option } else { option.hide(true) }
     })
 }
@@ -100,7 +105,8 @@ async fn finalize_cluster(options: FinalizeOptions) -> Result<()> {
 }
 
 async fn recover_cluster(options: RecoverOptions) -> Result<ExitCode> {
-    let RecoverOptions { dry_run: is_dry_run, confirmation, output, controller } = options;
+    let RecoverOptions { dry_run: is_dry_run, cluster_id, confirmation, output, controller } =
+        options;
     let controller = controller.start_logging()?.options;
     let bucket = Bucket::connect(&controller.bucket)?;
     let environment = controller.security.create_environment()?;
@@ -109,11 +115,11 @@ async fn recover_cluster(options: RecoverOptions) -> Result<ExitCode> {
         let warning = "What is missing now is accepted as lost. --dry-run shows what that is.";
         ask_for_confirmation(warning, "recover")?;
     }
-    let findings = ClusterRecovery::new(bucket, environment, admin_token, is_dry_run)
-        .recover_cluster()
-        .await?;
+    let recovery = ClusterRecovery::new(bucket, environment, admin_token, is_dry_run);
+    let findings = recovery.recover_cluster(cluster_id).await?;
     let report = RecoveryReport { is_dry_run, findings };
     output.print(&report, RecoveryReport::format_text)?;
+    recovery.remove_stored_findings().await?;
     let is_recovered = report.count_findings(Outcome::NotRecovered) == 0;
     Ok(if is_recovered { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -144,8 +150,9 @@ fn get_label(outcome: Outcome) -> &'static str {
 }
 
 fn format_finding(finding: &Finding) -> String {
-    let Finding { outcome, key, problem, detail, database_name, .. } = finding;
+    let Finding { outcome, key, problem, detail, database_id, database_name, .. } = finding;
     let database = database_name.as_ref().map(|name| format!(", database {name}"));
+    let database = database.or(database_id.map(|id| format!(", database id {id}")));
     let (label, database) = (get_label(*outcome), database.unwrap_or_default());
     format!("{key}: {problem}\n  {label}{database}: {detail}\n")
 }

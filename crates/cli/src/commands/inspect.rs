@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use pagestore_bucket::ClusterMarker;
-use pagestore_manifest::{LayerList, Manifest};
+use pagestore_manifest::{LayerList, Manifest, ManifestCopy};
 use pagestore_object_server::{StoredObjectFile, list_stored_objects};
 use pagestore_types::envelope::{FormatError, StoredFormat};
 use serde::Serialize;
@@ -64,6 +64,9 @@ fn describe_object(content: &Bytes) -> Result<String> {
     }
     match content.first_chunk() {
         Some(&Manifest::MAGIC) => convert_to_json(Manifest::decode(content)),
+        Some(&ManifestCopy::MAGIC) => {
+            convert_to_json(ManifestCopy::decode(content).map(|copy| copy.manifest))
+        }
         Some(&LayerList::MAGIC) => convert_to_json(LayerList::decode(content)),
         Some(&ClusterMarker::MAGIC) => convert_to_json(ClusterMarker::decode(content)),
         // A layer has its magic at the end.

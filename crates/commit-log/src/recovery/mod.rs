@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 
 pub use self::{
     entry_reader::EntryReader,
-    salvage::{DamagedObject, SalvageReport, SalvagedDatabase},
+    salvage::{DamagedLog, DamagedObject, SalvageReport, SalvagedDatabase},
 };
 pub(crate) use self::{
     entry_reader::RunSource, sealed_log::discard_sealed_log, window_cache::WindowCache,

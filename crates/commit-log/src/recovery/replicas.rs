@@ -154,18 +154,7 @@ impl<'a> FencedReplicas<'a> {
         log_id: LogId,
         members: &'a EnsembleMembers,
     ) -> Result<Self, LogError> {
-        let token = recovery.token.as_ref().ok_or_else(|| {
-            let reason = "this process has no admin token for the log servers".to_owned();
-            LogError::ReplicasUnavailable { log_id, reason }
-        })?;
-        let mut answers = FuturesUnordered::new();
-        for member in members {
-            let environment = &recovery.environment;
-            let address = member.address.clone();
-            let mut client = MemberClient { environment, token, member, address, connection: None };
-            answers
-                .push(async move { (client.send_fence(&recovery.bucket, log_id).await, client) });
-        }
+        let mut answers = Self::send_fences(recovery, log_id, members)?;
         let mut fenced = Self { log_id, replicas: Vec::new(), failures: Vec::new() };
         loop {
             let answer = match fenced.has_all_acknowledged_segments() {
@@ -182,6 +171,67 @@ impl<'a> FencedReplicas<'a> {
                 None => return fenced.ensure_no_answer_is_missing().map(|()| fenced),
             }
         }
+    }
+
+    /// Fences `members` for a log whose ensemble is unknown. Fails if those that do not answer can have
+    /// all copies of an acknowledged segment.
+    pub async fn fence_any_members(
+        recovery: &'a LogRecovery,
+        log_id: LogId,
+        members: &'a [LogMember],
+    ) -> Result<Self, LogError> {
+        let mut fenced = Self { log_id, replicas: Vec::new(), failures: Vec::new() };
+        if members.is_empty() {
+            return Ok(fenced);
+        }
+        let mut answers = Self::send_fences(recovery, log_id, members)?;
+        while let Some((result, client)) = answers.next().await {
+            match result {
+                Ok(MemberResponse::Fenced(summary)) => {
+                    let damaged_positions = BTreeSet::new();
+                    fenced.replicas.push(Replica { client, summary, damaged_positions });
+                }
+                // It has seen the log sealed, and has erased its segments.
+                Err(MemberError::Fenced) => {}
+                result => fenced.failures.push(client.describe_failure(result)),
+            }
+        }
+        if fenced.failures.len() >= QUORUM_SIZE {
+            let reason = format!(
+                "its header is lost, so any log server may have its last commits: {}; start them, \
+                 or remove the object log-servers/<id> of each one that is gone for good",
+                fenced.failures.join("; ")
+            );
+            return Err(LogError::ReplicasUnavailable { log_id, reason });
+        }
+        Ok(fenced)
+    }
+
+    fn send_fences(
+        recovery: &'a LogRecovery,
+        log_id: LogId,
+        members: &'a [LogMember],
+    ) -> Result<FuturesUnordered<impl Future<Output = (MemberResult, MemberClient<'a>)>>, LogError>
+    {
+        let token = recovery.token.as_ref().ok_or_else(|| {
+            let reason = "this process has no admin token for the log servers".to_owned();
+            LogError::ReplicasUnavailable { log_id, reason }
+        })?;
+        let answers = FuturesUnordered::new();
+        for member in members {
+            let environment = &recovery.environment;
+            let address = member.address.clone();
+            let mut client = MemberClient { environment, token, member, address, connection: None };
+            answers
+                .push(async move { (client.send_fence(&recovery.bucket, log_id).await, client) });
+        }
+        Ok(answers)
+    }
+
+    /// Returns the lowest position from `position` that any member has.
+    pub fn find_stored_position(&self, position: u64) -> Option<u64> {
+        let ranges = self.replicas.iter().flat_map(|replica| &replica.summary.ranges);
+        ranges.filter(|range| range.end > position).map(|range| range.start.max(position)).min()
     }
 
     /// Returns consecutive segments from `position`, or none if no member has that position intact.

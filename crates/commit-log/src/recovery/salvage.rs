@@ -1,11 +1,16 @@
 //! Turns a damaged log into an intact sealed log with what is left. It accepts a loss, so only an
 //! operator's command calls it.
 
-use std::{collections::BTreeMap, pin::pin};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    pin::pin,
+};
 
 use futures::TryStreamExt;
+use pagestore_log_protocol::LogServerRecord;
 use pagestore_manifest::read_manifest;
-use pagestore_types::{DatabaseId, LogId, Lsn, ServerId, WriterEpoch};
+use pagestore_types::{DatabaseId, Generation, LogId, LogMember, Lsn, ServerId, WriterEpoch};
 use serde::Serialize;
 
 use super::{
@@ -19,13 +24,17 @@ use super::{
 use crate::{
     Coverage, LogError, LogHeader, LogState,
     format::{
-        ContainerBuilder, ContainerKind, FragmentHeader, HeaderCas, ObjectName, Run, StoredHeader,
-        StreamId, decode_fragments,
+        ContainerBuilder, ContainerKind, Fragment, FragmentHeader, HeaderCas, ObjectName, Run,
+        StoredHeader, StreamId, decode_fragments,
     },
     run_table::RunTable,
 };
 
+const LOG_SERVER_PREFIX: &str = "log-servers/";
 const VERIFICATION_BATCH_BYTES: u64 = 8 << 20;
+/// The `checkpoint` of a header that replaces a lost one until the salvage has finished. No object has
+/// this number, so no process takes the log for empty.
+pub(super) const LOST_CHECKPOINT: u64 = u64::MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct SalvageReport {
@@ -68,9 +77,22 @@ struct Chain {
     end_lsn: Lsn,
     writer_epoch: WriterEpoch,
     next_batch_index: u64,
+    /// The LSN after each gap that is skipped, by the LSN before it.
+    gaps: BTreeMap<Lsn, Lsn>,
 }
 
 impl Chain {
+    fn new(end_lsn: Lsn, writer_epoch: WriterEpoch) -> Self {
+        Self { end_lsn, writer_epoch, next_batch_index: 0, gaps: BTreeMap::new() }
+    }
+
+    /// Returns a chain that selects the commits of all `ranges`.
+    fn from_ranges(ranges: &[RangeInclusive<Lsn>]) -> Self {
+        let start_lsn = ranges.first().map_or(Lsn::ZERO, |range| *range.start());
+        let gaps = ranges.windows(2).map(|pair| (*pair[0].end(), *pair[1].start())).collect();
+        Self { gaps, ..Self::new(start_lsn, WriterEpoch::ZERO) }
+    }
+
     fn try_extend(&mut self, header: FragmentHeader) -> bool {
         match header {
             FragmentHeader::WriterEpoch(start)
@@ -85,7 +107,9 @@ impl Chain {
             {
                 self.next_batch_index += 1;
                 if commit.is_last_batch(batch_index) {
-                    (self.end_lsn, self.next_batch_index) = (commit.lsn, 0);
+                    let gap = self.gaps.get(&commit.lsn);
+                    self.end_lsn = gap.copied().unwrap_or(commit.lsn);
+                    self.next_batch_index = 0;
                 }
             }
             _ => return false,
@@ -94,48 +118,158 @@ impl Chain {
     }
 }
 
+/// What is left of a log whose owner is fenced.
+pub struct DamagedLog {
+    recovery: LogRecovery,
+    current: StoredHeader,
+    end: u64,
+    /// A stream can have an entry several times.
+    candidates: RunTable,
+    damage: BTreeMap<String, String>,
+}
+
+impl DamagedLog {
+    pub fn list_streams(&self) -> Vec<(DatabaseId, Generation)> {
+        self.candidates.iter_streams().map(|(id, _)| (id.database_id, id.generation)).collect()
+    }
+
+    /// Returns the LSNs from which, and to which, each sequence of intact commits leads, in ascending order.
+    pub async fn list_commit_ranges(
+        &self,
+        database_id: DatabaseId,
+        generation: Generation,
+    ) -> Result<Vec<RangeInclusive<Lsn>>, LogError> {
+        let mut ranges = Vec::<RangeInclusive<Lsn>>::new();
+        // The `previous_lsn` of the latest commit, and the index of its next batch.
+        let mut expected = (Lsn::ZERO, 0);
+        for run in self.candidates.iter_stream_runs(StreamId { database_id, generation }) {
+            for fragment in self.read_fragments(run, &mut DamageList::default()).await? {
+                let FragmentHeader::Batch { commit, batch_index, .. } = fragment.header else {
+                    continue;
+                };
+                if commit.previous_lsn > expected.0 {
+                    expected = (commit.previous_lsn, 0);
+                }
+                if (commit.previous_lsn, batch_index) != expected {
+                    continue;
+                }
+                expected.1 += 1;
+                if commit.is_last_batch(batch_index) {
+                    let continued = ranges.pop_if(|range| *range.end() == commit.previous_lsn);
+                    let start_lsn = continued.map_or(commit.previous_lsn, |range| *range.start());
+                    ranges.push(start_lsn..=commit.lsn);
+                    expected = (commit.lsn, 0);
+                }
+            }
+        }
+        Ok(ranges)
+    }
+
+    /// Keeps, for each database, the commits that continue its manifest without a gap, and discards
+    /// the others. Those of `unproven_ids` have no usable manifest, so they keep every intact commit.
+    ///
+    /// Nothing is discarded unless `before_seal` succeeds.
+    pub async fn salvage_entries<E: From<LogError>>(
+        &self,
+        unproven_ids: &BTreeSet<DatabaseId>,
+        before_seal: impl AsyncFnOnce(&SalvageReport) -> Result<(), E>,
+    ) -> Result<SalvageReport, E> {
+        let (recovery, log_id) = (&self.recovery, self.current.header.log_id);
+        let mut damage = DamageList(self.damage.clone());
+        let mut checkpoint = FinalCheckpoint::new(&recovery.bucket, &recovery.environment, log_id);
+        let mut databases = Vec::new();
+        for (database_id, generation) in self.list_streams() {
+            let stream = StreamId { database_id, generation };
+            let chain = match unproven_ids.contains(&database_id) {
+                true => {
+                    let ranges = self.list_commit_ranges(database_id, generation).await?;
+                    Some(Chain::from_ranges(&ranges))
+                }
+                false => recovery.start_chain(stream, &mut damage).await?,
+            };
+            let Some(mut chain) = chain else { continue };
+            let mut highest_seen_lsn = chain.end_lsn;
+            for run in self.candidates.iter_stream_runs(stream) {
+                let kind = ContainerKind::Segment { position: 0, durable_position: 0 };
+                let mut builder =
+                    ContainerBuilder::new(log_id, kind, run.get_byte_count() as usize);
+                for fragment in self.read_fragments(run, &mut damage).await? {
+                    if chain.try_extend(fragment.header) {
+                        builder.add_fragment(stream, &fragment);
+                    }
+                }
+                checkpoint.append_runs(builder.finish().runs).await?;
+                highest_seen_lsn = highest_seen_lsn.max(run.bounds.max_lsn);
+            }
+            let recovered_lsn = chain.end_lsn;
+            databases.push(SalvagedDatabase { database_id, recovered_lsn, highest_seen_lsn });
+        }
+        let damaged_objects =
+            damage.0.into_iter().map(|(key, reason)| DamagedObject { key, reason }).collect();
+        let report = SalvageReport { damaged_objects, databases };
+        before_seal(&report).await?;
+        let outcome =
+            checkpoint.seal_header(&recovery.environment, &self.current, self.end).await?;
+        recovery.scans.evict(log_id);
+        match outcome {
+            HeaderCas::Written(_) => Ok(report),
+            HeaderCas::Conflict(_) => Err(LogError::Changed(log_id).into()),
+        }
+    }
+
+    /// Returns none if `run` is damaged.
+    async fn read_fragments(
+        &self,
+        run: &Run,
+        damage: &mut DamageList,
+    ) -> Result<Vec<Fragment>, LogError> {
+        let log_id = self.current.header.log_id;
+        let contents = self.recovery.fetcher.fetch_runs(log_id, std::slice::from_ref(run)).await;
+        let contents = damage.record_corruption(contents)?.into_iter().flatten();
+        Ok(contents.flat_map(|content| decode_fragments(content).map_while(Result::ok)).collect())
+    }
+}
+
 impl LogRecovery {
     /// Seals a log and reads all of it. Returns `None` if it is intact. Otherwise it keeps, for each
     /// database, the commits that continue its manifest without a gap, and discards the others.
-    ///
-    /// `server_id` is used only if the header is lost.
     pub async fn salvage_log(
         &self,
         log_id: LogId,
         server_id: ServerId,
     ) -> Result<Option<SalvageReport>, LogError> {
-        let mut damage = DamageList::default();
-        if damage.record_corruption(self.verify_log(log_id).await)?.is_some() {
+        if DamageList::default().record_corruption(self.verify_log(log_id).await)?.is_some() {
             return Ok(None);
         }
+        let log = self.open_damaged_log(log_id, server_id, true).await?;
+        log.salvage_entries(&BTreeSet::new(), async |_| Ok(())).await.map(Some)
+    }
+
+    /// Fences the owner of a log, and indexes what is left of it. It discards nothing.
+    ///
+    /// The last two parameters are used only if the header is lost. Log servers answer only if they can
+    /// read the header that replaces it, so `is_header_stored` must be false in a dry run.
+    pub async fn open_damaged_log(
+        &self,
+        log_id: LogId,
+        server_id: ServerId,
+        is_header_stored: bool,
+    ) -> Result<DamagedLog, LogError> {
+        let mut damage = DamageList::default();
+        damage.record_corruption(self.verify_log(log_id).await)?;
         let current = self.freeze_header(log_id, server_id, &mut damage).await?;
         let end = fence_store_writes(&self.bucket, &current.header).await?;
         let mut candidates = self.index_remaining_objects(log_id, &mut damage).await?;
-        self.index_replicas(&current.header, &mut candidates).await?;
-
-        let mut checkpoint = FinalCheckpoint::new(&self.bucket, &self.environment, log_id);
-        let mut databases = Vec::new();
-        for (stream, runs) in candidates.iter_streams().collect::<Vec<_>>() {
-            let runs: Vec<_> = runs.iter().map(|numbered| numbered.run.clone()).collect();
-            let Some(mut chain) = self.start_chain(stream, &mut damage).await? else { continue };
-            for run in &runs {
-                let selected = self.select_fragments(log_id, run, &mut chain).await;
-                let selected = damage.record_corruption(selected)?.unwrap_or_default();
-                checkpoint.append_runs(selected).await?;
-            }
-            let (database_id, recovered_lsn) = (stream.database_id, chain.end_lsn);
-            let highest_seen_lsn =
-                runs.iter().map(|run| run.bounds.max_lsn).fold(recovered_lsn, Lsn::max);
-            databases.push(SalvagedDatabase { database_id, recovered_lsn, highest_seen_lsn });
+        let header = &current.header;
+        if header.checkpoint == Some(LOST_CHECKPOINT) && is_header_stored {
+            let members = self.list_log_servers().await?;
+            let replicas = FencedReplicas::fence_any_members(self, log_id, &members).await?;
+            index_replicas(replicas, 0, &mut candidates).await?;
+        } else if let Some(ensemble) = header.ensemble.as_ref().filter(|_| !header.is_sealed()) {
+            let replicas = FencedReplicas::fence_members(self, log_id, &ensemble.members).await?;
+            index_replicas(replicas, header.trim_position, &mut candidates).await?;
         }
-        let outcome = checkpoint.seal_header(&self.environment, &current, end).await?;
-        self.scans.evict(log_id);
-        if let HeaderCas::Conflict(_) = outcome {
-            return Err(LogError::Changed(log_id));
-        }
-        let damaged_objects =
-            damage.0.into_iter().map(|(key, reason)| DamagedObject { key, reason }).collect();
-        Ok(Some(SalvageReport { damaged_objects, databases }))
+        Ok(DamagedLog { recovery: self.clone(), current, end, candidates, damage: damage.0 })
     }
 
     /// Seals a log and reads all its uncovered entries. The error names the first damaged object.
@@ -165,8 +299,8 @@ impl LogRecovery {
         match damage.record_corruption(StoredHeader::read(&self.bucket, log_id).await)? {
             Some(current) => Ok(current),
             None => {
-                let header =
-                    LogHeader { state: LogState::Sealing, ..LogHeader::new(log_id, server_id) };
+                let (state, checkpoint) = (LogState::Sealing, Some(LOST_CHECKPOINT));
+                let header = LogHeader { state, checkpoint, ..LogHeader::new(log_id, server_id) };
                 StoredHeader::replace_if_unreadable(&self.bucket, header).await
             }
         }
@@ -195,24 +329,17 @@ impl LogRecovery {
         Ok(table)
     }
 
-    /// Adds every segment that a log server still has, also those after a gap.
-    async fn index_replicas(
-        &self,
-        header: &LogHeader,
-        table: &mut RunTable,
-    ) -> Result<(), LogError> {
-        let Some(ensemble) = header.ensemble.as_ref().filter(|_| !header.is_sealed()) else {
-            return Ok(());
-        };
-        let mut replicas =
-            FencedReplicas::fence_members(self, header.log_id, &ensemble.members).await?;
-        let mut position = header.trim_position;
-        while position < replicas.get_highest_end() {
-            let segments = replicas.read_segments(position).await?;
-            position += segments.len().max(1) as u64;
-            segments.into_iter().for_each(|segment| table.append_runs(segment.runs));
+    /// Returns the latest process of every log server that has stored a record.
+    async fn list_log_servers(&self) -> Result<Vec<LogMember>, LogError> {
+        let objects = self.bucket.list(LOG_SERVER_PREFIX).await?;
+        let ids: BTreeSet<ServerId> = (objects.iter())
+            .filter_map(|object| object.key.split('/').nth(1)?.parse().ok())
+            .collect();
+        let mut members = Vec::new();
+        for id in &ids {
+            members.extend(LogServerRecord::read_from(&self.bucket, id).await?.map(|it| it.member));
         }
-        Ok(())
+        Ok(members)
     }
 
     /// Returns `None` if the manifest covers all of `stream`. Without a manifest that owns the
@@ -231,24 +358,20 @@ impl LogRecovery {
             Some(Coverage::Through { flushed_lsn, writer_epoch }) => (flushed_lsn, writer_epoch),
             None => (Lsn::ZERO, WriterEpoch::ZERO),
         };
-        Ok(Some(Chain { end_lsn, writer_epoch, next_batch_index: 0 }))
+        Ok(Some(Chain::new(end_lsn, writer_epoch)))
     }
+}
 
-    /// Returns a copy of the fragments of `run` that extend `chain`.
-    async fn select_fragments(
-        &self,
-        log_id: LogId,
-        run: &Run,
-        chain: &mut Chain,
-    ) -> Result<Vec<Run>, LogError> {
-        let content = self.fetcher.fetch_runs(log_id, std::slice::from_ref(run)).await?.remove(0);
-        let kind = ContainerKind::Segment { position: 0, durable_position: 0 };
-        let mut builder = ContainerBuilder::new(log_id, kind, content.len());
-        for fragment in decode_fragments(content).map_while(Result::ok) {
-            if chain.try_extend(fragment.header) {
-                builder.add_fragment(run.stream, &fragment);
-            }
-        }
-        Ok(builder.finish().runs)
+/// Adds every segment from `position` that one of `replicas` still has, also those after a gap.
+async fn index_replicas(
+    mut replicas: FencedReplicas<'_>,
+    mut position: u64,
+    table: &mut RunTable,
+) -> Result<(), LogError> {
+    while let Some(next_position) = replicas.find_stored_position(position) {
+        let segments = replicas.read_segments(next_position).await?;
+        position = next_position + segments.len().max(1) as u64;
+        segments.into_iter().for_each(|segment| table.append_runs(segment.runs));
     }
+    Ok(())
 }

@@ -25,6 +25,7 @@ use super::{
     final_checkpoint::FinalCheckpoint,
     listing::{LogListing, create_outdated_header_error, read_runs_if_intact},
     replicas::FencedReplicas,
+    salvage::LOST_CHECKPOINT,
     sealed_log::{read_container, read_runs},
 };
 use crate::{
@@ -54,6 +55,10 @@ impl LogRecovery {
         loop {
             let outcome = match (current.header.state, &current.header.ensemble) {
                 (LogState::Sealed { .. }, _) => return Ok(current),
+                _ if current.header.checkpoint == Some(LOST_CHECKPOINT) => {
+                    let reason = "it was lost, and `pagestore cluster recover` has not finished";
+                    return Err(LogError::corrupt(ObjectName::Header.get_key(log_id), reason));
+                }
                 (_, Some(_)) if is_obsolete => {
                     let checkpoint = FinalCheckpoint::new(bucket, environment, log_id);
                     checkpoint

@@ -8,7 +8,8 @@ use std::{
 use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
 use pagestore_manifest::{Manifest, Ownership, RecoverableDeletion};
 use pagestore_types::{
-    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress, envelope::StoredFormat,
+    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress,
+    envelope::{FormatLevel, StoredFormat},
 };
 use tokio::time::sleep;
 
@@ -17,7 +18,7 @@ use super::{
     ProcessState, ServerRecord,
     audit::check_head_is_latest,
     format::{
-        BACKUP_PREFIX, CHUNK_PREFIX, ChunkName, ChunkReference, HEAD_KEY, Head,
+        BACKUP_PREFIX, CHUNK_PREFIX, Chunk, ChunkName, ChunkReference, HEAD_KEY, Head,
         parse_backup_version,
     },
     reader::CatalogReader,
@@ -36,6 +37,8 @@ pub struct ManifestSummary {
     pub deletion: Option<RecoverableDeletion>,
     pub name_version: u64,
     pub token_generation: u64,
+    /// A restore from a backup has stored all its layers.
+    pub is_restored: bool,
 }
 
 /// The result of rebuilding a damaged catalog.
@@ -44,8 +47,10 @@ pub struct CatalogRepair {
     pub reason: String,
     /// Whether a head and all its chunks were found, and they list every database.
     pub is_complete: bool,
-    /// The databases of which no record was left, with their new names.
-    pub renamed_databases: Vec<(DatabaseId, DatabaseName)>,
+    /// The databases that are now named `recovered-<id>`, with their last known names.
+    pub renamed_databases: Vec<(DatabaseId, Option<DatabaseName>)>,
+    /// The imports that may have finished after their last known record.
+    pub importing_ids: Vec<DatabaseId>,
 }
 
 /// What is left of a catalog.
@@ -58,6 +63,8 @@ pub struct CatalogRecovery {
     /// The latest readable head or backup.
     base: Option<Head>,
     is_complete: bool,
+    /// No record can have changed after `base`. The backup is written later than the head.
+    is_head_current: bool,
     state: CatalogState,
     /// The latest record of each database in any readable chunk, even one that `base` omits.
     known_records: BTreeMap<DatabaseId, Arc<DatabaseRecord>>,
@@ -79,13 +86,43 @@ impl CatalogRecovery {
         Ok(bucket.get(HEAD_KEY).await?.map(|object| object.version) != before)
     }
 
-    /// Returns the cluster that the head names, if it is readable and newer than format version 1.
-    pub async fn find_cluster_id(bucket: &Bucket) -> Result<Option<ClusterId>, CatalogError> {
-        let object = bucket.get(HEAD_KEY).await?;
-        Ok(object.and_then(|object| Head::decode(&object.content).ok()?.cluster_id))
+    /// Returns the clusters that the objects of the catalog and of its backup name, and their format
+    /// level. That needs a readable head or backup of it, because it may have risen since any chunk.
+    pub async fn find_identity(
+        bucket: &Bucket,
+    ) -> Result<(BTreeSet<ClusterId>, Option<FormatLevel>), CatalogError> {
+        let objects = [bucket.list(BACKUP_PREFIX).await?, bucket.list(CHUNK_PREFIX).await?];
+        let keys = objects.iter().flatten().map(|object| object.key.as_str());
+        let (mut cluster_ids, mut level, mut has_head) = (BTreeSet::new(), FormatLevel::V1, false);
+        for key in keys.chain([HEAD_KEY]).collect::<Vec<_>>() {
+            let Some(StoredObject { content, .. }) = bucket.get(key).await? else { continue };
+            let (cluster_id, changes) = match (Head::decode(&content), Chunk::decode(&content)) {
+                (Ok(head), _) => {
+                    has_head = true;
+                    (head.cluster_id, head.tail)
+                }
+                (_, Ok(chunk)) => (chunk.identity.map(|it| it.cluster_id), chunk.changes),
+                _ => continue,
+            };
+            cluster_ids.extend(cluster_id);
+            for change in changes {
+                if let Change::RequireFormatLevel(required_level) = change {
+                    level = level.max(required_level);
+                }
+            }
+        }
+        if !cluster_ids.is_empty() {
+            level = level.max(FormatLevel::V2);
+        }
+        Ok((cluster_ids, has_head.then_some(level)))
     }
 
-    pub async fn load(bucket: Bucket, cluster_id: ClusterId) -> Result<Self, CatalogError> {
+    /// A catalog is stored before any database, so with `has_databases` a missing head is damage.
+    pub async fn load(
+        bucket: Bucket,
+        cluster_id: ClusterId,
+        has_databases: bool,
+    ) -> Result<Self, CatalogError> {
         let chunk_keys = bucket.list(CHUNK_PREFIX).await?.into_iter().map(|object| object.key);
         let mut recovery = Self {
             head_object: bucket.get(HEAD_KEY).await?,
@@ -94,10 +131,11 @@ impl CatalogRecovery {
             chunk_keys: chunk_keys.collect(),
             base: None,
             is_complete: true,
+            is_head_current: false,
             state: CatalogState::default(),
             known_records: BTreeMap::new(),
         };
-        match recovery.load_intact_state().await {
+        match recovery.load_intact_state(has_databases).await {
             Err(CatalogError::Damaged { key, reason }) => {
                 recovery.damage = Some((key, reason));
                 recovery.load_remaining_objects().await?;
@@ -107,10 +145,34 @@ impl CatalogRecovery {
         Ok(recovery)
     }
 
-    async fn load_intact_state(&self) -> Result<CatalogState, CatalogError> {
+    async fn load_intact_state(
+        &mut self,
+        has_databases: bool,
+    ) -> Result<CatalogState, CatalogError> {
         let mut stored = self.reader.read_head(HEAD_KEY).await?;
         check_head_is_latest(&self.reader.bucket, &stored).await?;
+        if stored.object_version.is_none() && has_databases {
+            return Err(CatalogError::missing(HEAD_KEY));
+        }
+        self.is_head_current = true;
         self.reader.load_state(&mut stored.head).await
+    }
+
+    /// Returns whether a controller has written the head since it was loaded.
+    pub async fn has_head_changed(&self) -> Result<bool, CatalogError> {
+        let version = self.reader.bucket.get(HEAD_KEY).await?.map(|object| object.version);
+        Ok(version.as_ref() != self.head_object.as_ref().map(|object| &object.version))
+    }
+
+    /// Takes the catalog for outdated, because it lacks `database_count` databases that are not purged.
+    pub async fn mark_outdated(&mut self, database_count: usize) -> Result<(), CatalogError> {
+        if self.damage.is_none() {
+            let reason = format!("{database_count} stored databases are not listed");
+            self.damage = Some((HEAD_KEY.to_owned(), reason));
+            self.load_remaining_objects().await?;
+        }
+        (self.is_complete, self.is_head_current) = (false, false);
+        Ok(())
     }
 
     async fn load_remaining_objects(&mut self) -> Result<(), CatalogError> {
@@ -154,17 +216,31 @@ impl CatalogRecovery {
         Ok(())
     }
 
-    /// Returns the databases that must have a manifest, with their page sizes.
-    pub fn list_databases(&self) -> BTreeMap<DatabaseId, PageSize> {
+    /// Returns the databases that must have a manifest.
+    pub fn list_databases(&self) -> BTreeSet<DatabaseId> {
         let records = self.state.databases.values().filter(|record| record.is_created());
-        let deleted =
-            self.state.deleted.iter_records_after(None).map(|record| (record.id, record.page_size));
-        records.map(|record| (record.id, record.page_size)).chain(deleted).collect()
+        let deleted_ids = self.state.deleted.iter_records_after(None).map(|record| record.id);
+        records.map(|record| record.id).chain(deleted_ids).collect()
     }
 
-    /// Returns whether the catalog is intact and has no record of `id`.
+    pub fn get_page_size(&self, id: DatabaseId) -> Option<PageSize> {
+        let page_size = self.state.databases.get(&id).map(|record| record.page_size);
+        page_size.or_else(|| Some(self.state.deleted.get_record(id)?.page_size))
+    }
+
+    /// Returns whether all of the catalog has been found, and it has no record of `id`.
     pub fn excludes_database(&self, id: DatabaseId) -> bool {
-        self.damage.is_none() && self.get_database_name(id).is_none()
+        self.is_complete && self.get_database_name(id).is_none()
+    }
+
+    /// Returns whether the catalog records that `id` has been purged. It does so only for a short time.
+    pub fn is_purge_pending(&self, id: DatabaseId) -> bool {
+        self.state.pending_purges.contains(&id)
+    }
+
+    /// Returns whether the catalog lists `id` as a database that no import or restore is still filling.
+    pub fn is_published(&self, id: DatabaseId) -> bool {
+        self.state.databases.get(&id).is_some_and(|record| !record.is_importing)
     }
 
     pub fn get_database_name(&self, id: DatabaseId) -> Option<DatabaseName> {
@@ -201,23 +277,17 @@ impl CatalogRecovery {
     /// Makes the catalog in memory agree with `manifests`. Returns `None` if it is intact.
     ///
     /// A server whose record is lost gets a new log id, which [`Self::list_logs`] then includes.
-    pub async fn rebuild(
+    pub fn rebuild(
         &mut self,
         manifests: &BTreeMap<DatabaseId, ManifestSummary>,
         mut generate_log_id: impl FnMut() -> LogId,
-    ) -> Result<Option<CatalogRepair>, CatalogError> {
+    ) -> Option<CatalogRepair> {
+        let (damaged_key, reason) = self.damage.clone()?;
         let (deleted, live): (BTreeMap<_, _>, BTreeMap<_, _>) =
             manifests.iter().partition(|(_, manifest)| manifest.ownership == Ownership::Deleted);
-        let count_unlisted = |state: &CatalogState| {
-            live.keys().filter(|&&id| !state.databases.contains_key(id)).count()
-        };
-        if self.damage.is_none() && count_unlisted(&self.state) > 0 {
-            let reason = format!("{} stored databases are not listed", count_unlisted(&self.state));
-            self.damage = Some((HEAD_KEY.to_owned(), reason));
-            self.load_remaining_objects().await?;
-        }
-        let Some((damaged_key, reason)) = self.damage.clone() else { return Ok(None) };
-        let is_complete = self.is_complete && count_unlisted(&self.state) == 0;
+        let is_complete =
+            self.is_complete && live.keys().all(|&id| self.state.databases.contains_key(id));
+        let may_be_outdated = !(is_complete && self.is_head_current);
 
         let old_state = std::mem::take(&mut self.state);
         for change in old_state.iter_snapshot() {
@@ -247,14 +317,20 @@ impl CatalogRecovery {
         self.state.apply(Change::RequireFormatLevel(self.reader.bucket.get_format_level()));
 
         let listed_ids = old_state.databases.keys().filter(|id| !deleted.contains_key(id));
-        let mut renamed_databases = Vec::new();
-        for &id in listed_ids.chain(live.keys().copied()).collect::<BTreeSet<_>>() {
+        let ids: BTreeSet<_> = listed_ids.chain(live.keys().copied()).copied().collect();
+        let mut names = self.list_current_names(&ids, manifests, may_be_outdated);
+        let (mut renamed_databases, mut importing_ids) = (Vec::new(), Vec::new());
+        for id in ids {
             let manifest = live.get(&id);
             let owner = manifest.and_then(|manifest| manifest.ownership.get_server()).cloned();
             let owner = owner.unwrap_or_else(create_placeholder_server);
-            let mut record = match self.known_records.get(&id) {
+            let known_record = self.known_records.get(&id);
+            let mut record = match known_record {
                 Some(record) => DatabaseRecord::clone(record),
-                None => create_unnamed_record(id, manifests[&id].page_size, &owner),
+                None => {
+                    let (name, page_size) = (create_recovered_name(id), manifests[&id].page_size);
+                    DatabaseRecord::new(id, name, page_size, owner.id.clone())
+                }
             };
             if let Some(manifest) = manifest {
                 let counters = &mut record.counters;
@@ -262,21 +338,46 @@ impl CatalogRecovery {
                 counters.token_generation =
                     counters.token_generation.max(manifest.token_generation);
             }
-            if self.state.get_database_by_name(&record.name).is_some() {
-                record.name = create_recovered_name(id);
-            }
-            if record.name == create_recovered_name(id) {
-                renamed_databases.push((id, record.name.clone()));
+            record.name = names.remove(&id).unwrap_or_else(|| {
+                renamed_databases.push((id, known_record.map(|record| record.name.clone())));
+                record.is_protected = true;
+                create_recovered_name(id)
+            });
+            if record.is_importing && may_be_outdated {
+                // The controller deletes an idle import that is not protected.
+                record.is_protected = true;
+                record.is_importing = !manifest.is_some_and(|manifest| manifest.is_restored);
+                importing_ids.extend(record.is_importing.then_some(id));
             }
             if !is_complete {
                 // An outdated create would replace a lost manifest by an empty database.
                 (record.operation, record.home_server) = (None, None);
+                record.is_protected = true;
                 record.server = owner.id.clone();
                 self.add_server(owner, &mut generate_log_id);
             }
             self.state.apply(Change::PutDatabase(Arc::new(record)));
         }
-        Ok(Some(CatalogRepair { damaged_key, reason, is_complete, renamed_databases }))
+        Some(CatalogRepair { damaged_key, reason, is_complete, renamed_databases, importing_ids })
+    }
+
+    /// Returns the known names of `ids`, except those that may belong to another database by now.
+    fn list_current_names(
+        &self,
+        ids: &BTreeSet<DatabaseId>,
+        manifests: &BTreeMap<DatabaseId, ManifestSummary>,
+        may_be_outdated: bool,
+    ) -> BTreeMap<DatabaseId, DatabaseName> {
+        let mut ids_by_name = BTreeMap::<_, Vec<_>>::new();
+        for record in ids.iter().filter_map(|id| self.known_records.get(id)) {
+            // The manifest's version rises before each rename, also before one that fails.
+            let name_version = manifests.get(&record.id).map_or(0, |it| it.name_version);
+            if !may_be_outdated || name_version <= record.counters.name_version {
+                ids_by_name.entry(&record.name).or_default().push(record.id);
+            }
+        }
+        let unique_names = ids_by_name.into_iter().filter(|(_, ids)| ids.len() == 1);
+        unique_names.map(|(name, ids)| (ids[0], name.clone())).collect()
     }
 
     fn add_server(&mut self, server: ServerAddress, generate_log_id: impl FnOnce() -> LogId) {
@@ -331,13 +432,4 @@ fn create_placeholder_server() -> ServerAddress {
 
 fn create_recovered_name(id: DatabaseId) -> DatabaseName {
     format!("recovered-{id}").parse().expect("the name is valid")
-}
-
-fn create_unnamed_record(
-    id: DatabaseId,
-    page_size: PageSize,
-    server: &ServerAddress,
-) -> DatabaseRecord {
-    let record = DatabaseRecord::new(id, create_recovered_name(id), page_size, server.id.clone());
-    DatabaseRecord { is_protected: true, ..record }
 }

@@ -206,7 +206,9 @@ async fn create_resumes_after_a_crash_at_every_step() {
         cluster.restart_controller().await;
         cluster.wait_until_settled().await;
         cluster.client.open_database(name).await.unwrap().get_status().await.unwrap();
-        assert_eq!(cluster.store.list_keys("databases/").len(), 1, "{step}");
+        let mut keys = cluster.store.list_keys("databases/");
+        keys.retain(|key| !key.ends_with(".manifest"));
+        assert_eq!(keys.len(), 1, "{step}");
     }
 }
 

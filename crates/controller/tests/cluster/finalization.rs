@@ -50,7 +50,7 @@ async fn flush_layer(cluster: &Cluster, counter: &mut Counter) -> u8 {
         let content = cluster.store.get_object(key).unwrap();
         content.windows(5).rfind(|window| window.starts_with(b"PSLS")).unwrap()[4]
     };
-    keys.iter().map(get_version).max().unwrap()
+    keys.iter().filter(|key| !key.ends_with(".manifest")).map(get_version).max().unwrap()
 }
 
 #[tokio::test(start_paused = true)]

@@ -93,8 +93,11 @@ async fn a_cancelled_move_stores_no_route_to_a_removed_server() {
     let mut counter = cluster.create_counter("orders", 0).await;
     let failpoint = cluster.panic_at("move.before_prefetch");
     cluster.run_until_failpoint(request_move(&counter, 1), &failpoint).await;
+    // A retry of the move must not attach the database between these two calls.
+    let pause = cluster.pause_at("move.before_attach", None);
     release_to_server(&cluster, counter.id, 2).await;
     cluster.call_server(2, counter.id, ServerRequest::Attach).await.unwrap();
+    pause.release();
     // The drain cancels the move, which then waits for server 0 to end its read period.
     cluster.network.block_link(CONTROLLER, "server-0");
     let client = cluster.client.clone();

@@ -1,34 +1,29 @@
 //! Checks one database's manifest against its objects and the logs, and rebuilds it if it can.
 
+mod check;
 mod rebuild;
 mod tombstone;
+mod unfinished_flushes;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-    pin::pin,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures::TryStreamExt;
 use pagestore_bucket::{ObjectVersion, WriteOutcome};
-use pagestore_commit_log::{LogError, RecoveredEntry};
+use pagestore_commit_log::LogError;
 use pagestore_controller::CatalogRecovery;
 use pagestore_layers::{rebuild_descriptor, validate_descriptors};
 use pagestore_manifest::{
-    LayerCatalog, LayerKind, Manifest, ManifestError, ObjectName, RecoverableDeletion,
-    get_copy_key, get_layer_prefix, get_manifest_key, parse_copy_version, read_manifest,
+    LayerCatalog, LayerKind, Manifest, ManifestError, ObjectName, RESTORED_GENERATION,
+    StoredManifest, get_layer_prefix, get_manifest_key, parse_copy_version,
 };
 use pagestore_types::{
-    DatabaseId, Generation, LogId, Lsn, PageSize,
+    DatabaseId, Lsn, PageSize,
     envelope::{FormatError, StoredFormat},
 };
 
 use crate::{
-    ClusterRecovery, Finding, Outcome, RecoveryError, cluster::LogIndex,
-    layer_selection::StoredLayer,
+    ClusterRecovery, Finding, Outcome, RecoveryError, branch_index::BranchIndex,
+    layer_selection::StoredLayer, logs::LogIndex,
 };
-
-const LOG_BATCH_BYTES: u64 = 1 << 20;
 
 /// Why a check or a rebuild has stopped.
 enum Failure {
@@ -65,125 +60,114 @@ fn is_provisional(key: &str) -> bool {
     ObjectName::parse(key).is_some_and(ObjectName::is_provisional)
 }
 
+/// A restore uploads such a layer before any manifest lists it, and no log has its commits.
+fn is_restored(key: &str) -> bool {
+    ObjectName::parse(key).is_some_and(|name| name.generation == RESTORED_GENERATION)
+}
+
+/// Whatever such an object has of the history is in the layers that `manifest` lists.
+fn is_superseded(key: &str, manifest: &Manifest) -> bool {
+    ObjectName::parse(key).is_some_and(|name| name.generation < manifest.generation)
+}
+
 /// Returns the version of the newest manifest copy among `objects`.
 fn find_copy_version(objects: &BTreeMap<String, u64>) -> Option<u64> {
     objects.keys().filter_map(|key| parse_copy_version(key)).max()
 }
 
+/// The state of a database after its repair.
+#[derive(Default)]
+pub(crate) struct DatabaseRepair {
+    /// The stored manifest, unless it is unreadable or known to be outdated.
+    pub manifest: Option<Manifest>,
+    /// The stored manifest, if it is readable but outdated.
+    pub outdated_manifest: Option<Manifest>,
+    pub finding: Option<Finding>,
+}
+
 pub(crate) struct DatabaseRecovery<'a> {
     pub cluster: &'a ClusterRecovery,
-    pub log_index: &'a LogIndex,
+    pub logs: &'a LogIndex,
+    pub catalog: &'a CatalogRecovery,
+    pub branches: &'a BranchIndex,
     pub id: DatabaseId,
-    /// `None` if the catalog does not list the database.
-    pub page_size: Option<PageSize>,
-    /// Present if the catalog has the database in its grace period.
-    pub deletion: Option<RecoverableDeletion>,
-    /// The catalog is intact and has no record of the database.
-    pub is_excluded: bool,
 }
 
 impl DatabaseRecovery<'_> {
-    /// Returns the manifest that is stored afterwards, if it is readable.
-    pub async fn repair_manifest(
-        &self,
-        catalog: &CatalogRecovery,
-    ) -> Result<(Option<Manifest>, Option<Finding>), RecoveryError> {
-        let mut current = None;
-        let problem = match self.check_manifest(&mut current).await {
-            Ok(()) => return Ok((current, None)),
-            Err(failure) => failure.into_damage()?,
-        };
+    pub async fn repair_manifest(&self) -> Result<DatabaseRepair, RecoveryError> {
         let key = get_manifest_key(self.id);
-        let object_version = self.cluster.bucket.get(&key).await?.map(|object| object.version);
-        if let Some(tombstone) = self.rebuild_purged_tombstone(current.as_ref()).await? {
-            self.store_manifest(&key, object_version, &tombstone).await?;
-            let detail = "the tombstone is written again, because related branches depend on it";
-            let finding = Finding::new(Outcome::Repaired, key, problem, detail);
-            return Ok((Some(tombstone), Some(finding.with_database(self.id, None))));
+        let mut check = self.check_manifest().await?;
+        let mut object_version = None;
+        if check.problem.is_some() {
+            // The version is read before the evidence, so that a CAS fails after any later write.
+            object_version = self.cluster.bucket.get(&key).await?.map(|object| object.version);
+            check = self.check_manifest().await?;
         }
-        let rebuilt = self.rebuild_manifest(current.as_ref()).await;
-        let (mut manifest, lsn) = match rebuilt.and_then(|rebuilt| self.restore_deletion(rebuilt)) {
-            Ok(rebuilt) => rebuilt,
+        let problem = match (check.problem, &check.stored) {
+            (None, Some(stored)) => return self.complete_manifest(stored.clone()).await,
+            (problem, _) => problem.unwrap_or_default(),
+        };
+        let current = check.stored.map(|stored| stored.manifest);
+        let (manifest, outcome, detail, lsn) = match self.build_replacement(current.as_ref()).await
+        {
+            Ok(replacement) => replacement,
             Err(failure) => {
                 let detail = format!("the manifest cannot be rebuilt: {}", failure.into_damage()?);
+                self.record_unlisted_database().await?;
                 let finding = Finding::new(Outcome::NotRecovered, key, problem, detail);
-                return Ok((current, Some(finding.with_database(self.id, None))));
+                let (manifest, outdated_manifest) =
+                    if check.is_outdated { (None, current) } else { (current, None) };
+                let finding = Some(finding.with_database(self.id, None));
+                return Ok(DatabaseRepair { manifest, outdated_manifest, finding });
             }
         };
-        catalog.raise_counters(&mut manifest);
-        self.store_manifest(&key, object_version, &manifest).await?;
+        let finding = Finding::new(outcome, key, problem, detail).with_database(self.id, lsn);
+        self.store_manifest(object_version, manifest, Some(finding)).await
+    }
+
+    /// Returns the new manifest, and the outcome, the detail and the LSN of its finding.
+    async fn build_replacement(
+        &self,
+        current: Option<&Manifest>,
+    ) -> Result<(Manifest, Outcome, String, Option<Lsn>), Failure> {
+        if let Some(tombstone) = self.rebuild_purged_tombstone(current).await? {
+            let detail = "the tombstone of the purged database is written again";
+            return Ok((tombstone, Outcome::Repaired, detail.to_owned(), None));
+        }
+        let (mut manifest, lsn) = self.restore_deletion(self.rebuild_manifest(current).await?)?;
+        self.catalog.raise_counters(&mut manifest);
         let detail = format!(
             "the manifest is rebuilt with LSNs {} to {lsn}, which is the last commit unless a layer \
-             is lost too; set the retention and any version holds again, and if the catalog is \
-             damaged too, repeat any revocation of tokens",
+             is lost or a log is damaged too; check the retention and any version holds, and if the \
+             catalog is damaged too, repeat any revocation of tokens",
             manifest.oldest_lsn
         );
-        let finding = Finding::new(Outcome::PossibleLoss, key, problem, detail);
-        Ok((Some(manifest), Some(finding.with_database(self.id, Some(lsn)))))
+        Ok((manifest, Outcome::PossibleLoss, detail, Some(lsn)))
     }
 
-    /// Moves the deltas of flushes that never finished out of the database. An attach would take one
-    /// whose commits a damaged log has lost as proof of an outdated manifest.
-    pub async fn move_unfinished_flushes(&self, flushed_lsn: Lsn) -> Result<(), RecoveryError> {
-        let bucket = &self.cluster.bucket;
-        let Some(stored) = read_manifest(bucket, self.id).await? else { return Ok(()) };
-        let manifest = stored.manifest;
-        let catalog = match LayerCatalog::load(bucket, &manifest).await {
-            Ok(catalog) => catalog,
-            Err(error) => return Failure::from(error).into_damage().map(drop),
-        };
-        let mut unlisted = self.list_objects().await?;
-        for layer in catalog.iter_layers(&manifest) {
-            unlisted.remove(&layer.get_key(self.id));
+    /// Adds what a usable manifest lacks: the ids of branches, and the flushes of a damaged log.
+    async fn complete_manifest(
+        &self,
+        stored: StoredManifest,
+    ) -> Result<DatabaseRepair, RecoveryError> {
+        let mut manifest = self.append_unlogged_flushes(stored.manifest.clone()).await?;
+        let missing_ids = self.branches.list_omitted_branch_ids(&manifest);
+        let finding = missing_ids.first().map(|branch_id| {
+            let problem = format!("it is older than the creation of database id {branch_id}");
+            let detail = "the databases that share its layers are listed again";
+            Finding::new(Outcome::Repaired, get_manifest_key(self.id), problem, detail)
+                .with_database(self.id, None)
+        });
+        manifest.branch_ids.extend(missing_ids);
+        if manifest == stored.manifest {
+            return Ok(DatabaseRepair { manifest: Some(manifest), ..DatabaseRepair::default() });
         }
-        let keys = self.find_deltas_above(unlisted, manifest.page_size, flushed_lsn).await?;
-        for key in &keys {
-            self.cluster.keep_copy(key).await?;
-        }
-        Ok(bucket.delete(&keys).await?)
+        manifest.version += 1;
+        self.store_manifest(Some(stored.object_version), manifest, finding).await
     }
 
-    /// Sets `current` if the manifest is readable, whether or not it passes.
-    async fn check_manifest(&self, current: &mut Option<Manifest>) -> Result<(), Failure> {
-        let bucket = &self.cluster.bucket;
-        let stored = read_manifest(bucket, self.id).await?;
-        let stored = stored.ok_or_else(|| Failure::Damage("it does not exist".into()))?;
-        let manifest = &*current.insert(stored.manifest);
-        if manifest.is_purged() {
-            return Ok(());
-        }
-        let unlisted = self.list_unlisted_objects(manifest).await?;
-        let create_outdated_failure =
-            |evidence| Failure::Damage(format!("it is older than {evidence}"));
-        if self.deletion.is_some() && manifest.deletion.is_none() {
-            return Err(create_outdated_failure("the deletion of its database".into()));
-        }
-        if let Some(version) = find_copy_version(&unlisted).filter(|&it| it > manifest.version) {
-            return Err(create_outdated_failure(get_copy_key(self.id, version)));
-        }
-
-        // The commits of a flush that did not finish are still in the log. If a log is damaged,
-        // that cannot be checked, and its salvage reports the loss.
-        if self.log_index.damaged_key.is_some() {
-            return Ok(());
-        }
-        let mut last_lsn = manifest.flushed.lsn;
-        if let Some(&(generation, log_id)) = self.log_index.streams.get(&self.id) {
-            if generation > manifest.generation {
-                return Err(create_outdated_failure(format!("the entries in log {log_id}")));
-            }
-            if manifest.is_owned_in(generation) {
-                match self.find_logged_lsns(generation, log_id).await {
-                    Ok(Some(lsns)) if *lsns.start() <= last_lsn => {
-                        last_lsn = last_lsn.max(*lsns.end());
-                    }
-                    Err(LogError::Corrupt { .. }) => return Ok(()),
-                    result => _ = result?,
-                }
-            }
-        }
-        let later_key = self.find_deltas_above(unlisted, manifest.page_size, last_lsn).await?.pop();
-        later_key.map_or(Ok(()), |key| Err(create_outdated_failure(key)))
+    fn list_possible_branch_ids(&self) -> BTreeSet<DatabaseId> {
+        self.branches.list_possible_branch_ids(self.id, |id| !self.catalog.excludes_database(id))
     }
 
     /// Fails unless the layers of `manifest` fit together and exist. Returns the other objects.
@@ -209,39 +193,43 @@ impl DatabaseRecovery<'_> {
         Ok(unlisted)
     }
 
-    /// Returns the keys of the readable deltas among `objects` that end above `lsn`.
-    async fn find_deltas_above(
+    /// Returns the readable deltas of flushes and merges among `objects`, by key.
+    async fn read_intact_deltas(
         &self,
         objects: BTreeMap<String, u64>,
         page_size: PageSize,
-        lsn: Lsn,
-    ) -> Result<Vec<String>, RecoveryError> {
-        let mut keys = Vec::new();
-        for key in objects.into_keys().filter(|key| key.ends_with(".delta") && !is_provisional(key))
-        {
-            match self.read_layer(&key, page_size).await {
-                Ok(layer) if layer.descriptor.end_lsn > lsn => keys.push(key),
-                Err(Failure::Fatal(error)) => return Err(error),
-                Ok(_) | Err(Failure::Damage(_)) => {}
+    ) -> Result<BTreeMap<String, StoredLayer>, RecoveryError> {
+        let mut layers = BTreeMap::new();
+        for key in objects.into_keys() {
+            if key.ends_with(".delta") && !is_provisional(&key) && !is_restored(&key) {
+                match self.read_layer(&key, page_size).await {
+                    Ok(layer) => _ = layers.insert(key, layer),
+                    Err(failure) => _ = failure.into_damage()?,
+                }
             }
         }
-        Ok(keys)
+        Ok(layers)
     }
 
     async fn store_manifest(
         &self,
-        key: &str,
         expected: Option<ObjectVersion>,
-        manifest: &Manifest,
-    ) -> Result<(), RecoveryError> {
-        self.cluster.keep_copy(key).await?;
+        manifest: Manifest,
+        finding: Option<Finding>,
+    ) -> Result<DatabaseRepair, RecoveryError> {
+        let (bucket, key) = (&self.cluster.bucket, get_manifest_key(self.id));
+        self.cluster.ensure_stopped(self.logs, self.catalog).await?;
+        self.cluster.keep_copy(&key).await?;
+        self.cluster.store_findings(finding.as_slice()).await?;
         let outcome = match expected {
-            Some(version) => self.cluster.bucket.replace(key, &version, manifest.encode()).await?,
-            None => self.cluster.bucket.create(key, manifest.encode()).await?,
+            Some(version) => bucket.replace(&key, &version, manifest.encode()).await?,
+            None => bucket.create(&key, manifest.encode()).await?,
         };
         match outcome {
-            WriteOutcome::Written(_) => Ok(()),
-            WriteOutcome::Conflict(_) => Err(RecoveryError::ConcurrentWrite { key: key.into() }),
+            WriteOutcome::Written(_) => {
+                Ok(DatabaseRepair { manifest: Some(manifest), outdated_manifest: None, finding })
+            }
+            WriteOutcome::Conflict(_) => Err(RecoveryError::ConcurrentWrite { key }),
         }
     }
 
@@ -285,30 +273,5 @@ impl DatabaseRecovery<'_> {
             return Err(Failure::Damage(format!("{key} has the content of another layer")));
         }
         Ok(StoredLayer { descriptor, commits: file.commits, run_position: file.run_position })
-    }
-
-    /// Returns the LSNs from which, and to which, the last consecutive commits of a stream lead.
-    async fn find_logged_lsns(
-        &self,
-        generation: Generation,
-        log_id: LogId,
-    ) -> Result<Option<RangeInclusive<Lsn>>, LogError> {
-        let entries =
-            self.cluster.logs.find_entries(log_id, self.id, generation, Lsn::ZERO).await?;
-        let mut batches = pin!(entries.read_parts(LOG_BATCH_BYTES));
-        let mut lsns: Option<RangeInclusive<Lsn>> = None;
-        while let Some(batch) = batches.try_next().await? {
-            for entry in batch {
-                if let RecoveredEntry::CommitPart(part) = entry
-                    && part.is_last
-                {
-                    let previous_lsn = part.commit.previous_lsn;
-                    let continued = lsns.filter(|lsns| *lsns.end() == previous_lsn);
-                    let start_lsn = continued.map_or(previous_lsn, |lsns| *lsns.start());
-                    lsns = Some(start_lsn..=part.commit.lsn);
-                }
-            }
-        }
-        Ok(lsns)
     }
 }

@@ -2,13 +2,19 @@
 
 use std::ops::RangeInclusive;
 
-use pagestore_manifest::{LayerCatalog, Manifest, ObjectName, Ownership, read_manifest_copy};
-use pagestore_types::{Generation, Lsn, ServerAddress};
+use pagestore_manifest::{
+    LayerCatalog, Manifest, ManifestCopy, ObjectName, Ownership, RESTORED_GENERATION,
+    read_latest_copy, read_manifest_copy,
+};
+use pagestore_types::{Generation, Lsn, ServerAddress, envelope::FormatLevel};
 
-use super::{DatabaseRecovery, Failure, find_copy_version, is_provisional};
+use super::{
+    DatabaseRecovery, Failure, find_copy_version, is_provisional, is_restored, is_superseded,
+};
 use crate::{
+    RecoveryError,
     flush_chain::append_flushes,
-    layer_selection::{Selection, select_layers},
+    layer_selection::{Selection, StoredLayer, select_layers},
 };
 
 /// Has an object for each database whose manifest was unusable while a log was damaged. A later
@@ -16,6 +22,14 @@ use crate::{
 const LOG_DAMAGE_PREFIX: &str = "log-damage/";
 
 impl DatabaseRecovery<'_> {
+    /// Returns whether the database's own objects are provably its whole history.
+    pub async fn is_independent(&self) -> Result<bool, RecoveryError> {
+        match self.rebuild_manifest(None).await {
+            Ok((manifest, _)) => Ok(manifest.origin_id.is_none()),
+            Err(failure) => failure.into_damage().map(|_| false),
+        }
+    }
+
     /// Returns a manifest, and the durable LSN that an attach of it reaches.
     pub(super) async fn rebuild_manifest(
         &self,
@@ -24,40 +38,34 @@ impl DatabaseRecovery<'_> {
         if current.is_some_and(|manifest| manifest.ownership == Ownership::Deleted) {
             return Err(Failure::Damage("the database is deleted".into()));
         }
-        let page_size = current.map(|manifest| manifest.page_size).or(self.page_size);
-        let page_size = page_size.ok_or_else(|| {
+        let copy = read_latest_copy(&self.cluster.bucket, self.id).await?;
+        let page_size = current.or(copy.as_ref()).map(|manifest| manifest.page_size);
+        let page_size = page_size.or(self.catalog.get_page_size(self.id)).ok_or_else(|| {
             Failure::Damage("the catalog does not list the database, so it may be deleted".into())
         })?;
-        if let Some(key) = &self.log_index.damaged_key {
+        if self.logs.has_damage() {
             self.cluster.bucket.put(&self.get_log_damage_key(), "damaged").await?;
-            return Err(Failure::Damage(format!(
-                "{key} is damaged too; run the recovery again to use what is left of that log"
-            )));
         }
-        let stream = self.log_index.streams.get(&self.id).copied();
-        let logged_lsns = match stream {
-            Some((generation, log_id)) => self.find_logged_lsns(generation, log_id).await?,
-            None => None,
-        };
+        // The layers of a later generation have all commits of an earlier one that are part of the history.
+        let min_generation = copy.as_ref().map_or(Generation::ZERO, |copy| copy.generation);
+        let stream = self.logs.get_stream(self.id).filter(|it| it.0 >= min_generation);
         let objects = self.list_objects().await?;
-        let copy_version = find_copy_version(&objects);
-        let branches = self.cluster.load_branch_index().await?;
+        let (copy_version, branches) = (find_copy_version(&objects), self.branches);
         let empty = Manifest {
             origin_id: branches.get_origin_id(self.id),
             ..Manifest::new(self.id, page_size, None, None)
         };
-        let (mut manifest, last_lsn) =
-            match self.rebuild_from_copy(copy_version, empty.clone(), logged_lsns.clone()).await {
-                Err(Failure::Damage(first_cause)) => {
-                    match self.rebuild_single_partition(current, empty, logged_lsns).await {
-                        Err(Failure::Damage(cause)) => {
-                            Err(Failure::Damage(format!("{first_cause}; {cause}")))
-                        }
-                        result => result,
-                    }
-                }
-                result => result,
-            }?;
+        let mut ranges = self.logs.list_commit_ranges(self.cluster, self.id, Lsn::ZERO).await?;
+        ranges.retain(|_| stream.is_some());
+        // In an intact log, only the commits after the last gap can continue the layers.
+        let is_log_damaged = stream.is_some_and(|(_, log_id)| !self.logs.is_intact(log_id));
+        let (mut manifest, last_lsn) = loop {
+            let logged_lsns = ranges.pop();
+            match self.rebuild_layers(current, copy_version, &empty, logged_lsns.clone()).await {
+                Err(Failure::Damage(_)) if is_log_damaged && logged_lsns.is_some() => {}
+                result => break result?,
+            }
+        };
         if let Some(current) = current.filter(|current| current.version >= manifest.version)
             && (last_lsn < current.flushed.lsn
                 || manifest.oldest_lsn.min(current.flushed.lsn) > current.oldest_lsn
@@ -73,7 +81,13 @@ impl DatabaseRecovery<'_> {
             (manifest.name_version, manifest.settings, manifest.usage) =
                 (current.name_version, current.settings, current.usage);
         }
-        manifest.branch_ids.extend(branches.list_branch_ids(self.id));
+        // A copy is stored with each branch, and format level 1 has none.
+        let are_branches_known =
+            copy.is_some() || self.cluster.bucket.get_format_level() == FormatLevel::V1;
+        manifest.branch_ids.extend(match are_branches_known {
+            true => branches.list_branch_ids(self.id),
+            false => self.list_possible_branch_ids(),
+        });
         let last_version = copy_version.max(current.map(|manifest| manifest.version));
         manifest.version = last_version.map_or(0, |version| version + 1);
         manifest.may_have_orphans = true;
@@ -85,14 +99,41 @@ impl DatabaseRecovery<'_> {
             (manifest.generation, manifest.ownership) =
                 (generation, Ownership::Owned { server, log_id });
         } else {
-            manifest.generation =
-                (objects.keys().filter_map(|key| Some(ObjectName::parse(key)?.generation)))
-                    .chain(stream.map(|(generation, _)| generation))
-                    .chain(current.map(|manifest| manifest.generation))
-                    .fold(manifest.generation, Generation::max);
+            // A restore takes its generation for proof that it has finished.
+            let keys = objects.keys().filter(|key| !is_restored(key));
+            let names = keys.filter_map(|key| ObjectName::parse(key));
+            let names = names
+                .chain(manifest.layers.iter().filter(|it| it.origin.is_none()).map(|it| it.name));
+            manifest.generation = (names.map(|name| name.generation))
+                .chain(stream.map(|(generation, _)| generation))
+                .chain(current.map(|manifest| manifest.generation))
+                .fold(manifest.generation, Generation::max);
         }
-        self.list_unlisted_objects(&manifest).await?;
+        // The next owner deletes them, and only a lost copy would show that they are a whole commit.
+        for key in self.list_unlisted_objects(&manifest).await?.keys() {
+            if is_provisional(key) {
+                self.cluster.keep_copy(key).await?;
+            }
+        }
         Ok((manifest, last_lsn))
+    }
+
+    async fn rebuild_layers(
+        &self,
+        current: Option<&Manifest>,
+        copy_version: Option<u64>,
+        empty: &Manifest,
+        logged_lsns: Option<RangeInclusive<Lsn>>,
+    ) -> Result<(Manifest, Lsn), Failure> {
+        let first_cause =
+            match self.rebuild_from_copy(copy_version, empty.clone(), logged_lsns.clone()).await {
+                Err(Failure::Damage(cause)) => cause,
+                result => return result,
+            };
+        match self.rebuild_single_partition(current, empty.clone(), logged_lsns).await {
+            Err(Failure::Damage(cause)) => Err(Failure::Damage(format!("{first_cause}; {cause}"))),
+            result => result,
+        }
     }
 
     /// Starts from the manifest copy of `copy_version`, or from `empty` if there is none.
@@ -106,18 +147,33 @@ impl DatabaseRecovery<'_> {
             Some(version) => read_manifest_copy(&self.cluster.bucket, self.id, version).await?,
             None => None,
         };
+        let has_copy = copy.is_some();
+        let ManifestCopy { manifest, has_current_retention } =
+            copy.unwrap_or(ManifestCopy { manifest: empty, has_current_retention: false });
         // An outdated retention could expire history, and an outdated epoch admit a fenced writer.
         let base = Manifest {
             ownership: Ownership::Released { successor: None },
-            retention_s: None,
-            version_holds: Vec::new(),
+            retention_s: manifest.retention_s.filter(|_| has_current_retention),
             writer_epochs: Vec::new(),
-            ..copy.unwrap_or(empty)
+            ..manifest
         };
         let mut objects = self.list_unlisted_objects(&base).await?;
-        objects.retain(|key, _| !is_provisional(key));
+        let is_restore_missing = base.generation < RESTORED_GENERATION
+            && (!has_copy || self.catalog.is_published(self.id));
+        let is_unproven = |key: &&String| {
+            is_provisional(key) && !has_copy || is_restored(key) && is_restore_missing
+        };
+        if let Some(key) = objects.keys().find(is_unproven) {
+            return Err(Failure::Damage(format!("no copy shows whether {key} is part of it")));
+        }
+        objects.retain(|key, _| {
+            !is_provisional(key) && !is_restored(key) && !is_superseded(key, &base)
+        });
         let layers = self.read_layers(objects, base.page_size).await?;
-        append_flushes(base, &layers, logged_lsns).map_err(Failure::Damage)
+        match append_flushes(base, &layers, logged_lsns).map_err(Failure::Damage)? {
+            (_, Lsn::ZERO) if !has_copy => Err(Failure::Damage("no flush is stored".into())),
+            rebuilt => Ok(rebuilt),
+        }
     }
 
     async fn rebuild_single_partition(
@@ -139,10 +195,21 @@ impl DatabaseRecovery<'_> {
         {
             return Err(Failure::Damage("the database has several partitions".into()));
         }
-        let layers = self.read_layers(self.list_objects().await?, empty.page_size).await?;
+        let objects = self.list_objects().await?;
+        if !self.catalog.is_published(self.id) && objects.keys().any(|key| is_restored(key)) {
+            return Err(Failure::Damage("its restore may not have finished".into()));
+        }
+        let layers = self.read_layers(objects, empty.page_size).await?;
         let selection = select_layers(&layers, logged_lsns).map_err(Failure::Damage)?;
         let are_logs_intact = bucket.get(&self.get_log_damage_key()).await?.is_none();
         selection.check_runs_complete(&layers, are_logs_intact).map_err(Failure::Damage)?;
+        selection.check_last_page(&layers).map_err(Failure::Damage)?;
+        // The next owner deletes the others, and only the lost manifest would show that it may.
+        for StoredLayer { descriptor, .. } in &layers {
+            if selection.layers.iter().all(|selected| selected.name != descriptor.name) {
+                self.cluster.keep_copy(&descriptor.get_key(self.id)).await?;
+            }
+        }
         let Selection { layers, oldest_lsn, flushed, last_lsn } = selection;
         Ok((Manifest { flushed, oldest_lsn, layers, ..empty }, last_lsn))
     }

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::{Attachment, read::create_expired_error};
 use crate::{
     Result,
-    files::{BlockProvider, CacheProvider, FileMap},
+    files::{BlockProvider, CacheProvider, FLUSH_TASK, FileMap},
     process::Priority,
 };
 
@@ -55,7 +55,7 @@ impl Attachment {
     /// Sets how long history is kept. `None` keeps all of it.
     pub async fn set_retention(self: &Arc<Self>, retention_s: Option<u64>) -> Result<()> {
         let now = self.store.process.environment.get_cluster_time().latest;
-        self.update_settings(move |manifest| {
+        self.update_history_settings(move |manifest| {
             if let Some(retention_s) = retention_s.filter(|&it| Some(it) != manifest.retention_s)
                 && let Some(hold) = find_undelete_hold(manifest)
             {
@@ -90,7 +90,7 @@ impl Attachment {
             Some(time) => (expiration_time.min(time), MAX_VERSION_HOLD_COUNT),
             None => (expiration_time, 2 * MAX_VERSION_HOLD_COUNT),
         };
-        self.update_settings(move |manifest| {
+        self.update_history_settings(move |manifest| {
             if hold_id == manifest.get_undelete_hold_id() {
                 let message = format!("hold_id {hold_id} is reserved; choose one at random");
                 return Err(ApiError::invalid_argument(message));
@@ -123,7 +123,7 @@ impl Attachment {
         // `oldest_lsn` is never above the flushed LSN.
         self.flush().await?;
         let now = self.store.process.environment.get_cluster_time().earliest;
-        self.update_settings(move |manifest| {
+        self.update_history_settings(move |manifest| {
             if let Some(hold) = find_undelete_hold(manifest) {
                 hold.lsn = hold.lsn.max(lsn);
             }
@@ -136,6 +136,17 @@ impl Attachment {
             Ok(())
         })
         .await
+    }
+
+    /// Also stores a copy, so that a manifest that is rebuilt, or goes back, cannot undo `change`.
+    async fn update_history_settings(
+        self: &Arc<Self>,
+        change: impl FnOnce(&mut Manifest) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        self.update_settings(change).await?;
+        let attachment = self.clone();
+        let copy = async move { attachment.store_current_copy(Priority::Foreground).await };
+        self.run_task(&self.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy).await
     }
 
     pub(super) async fn update_settings(

@@ -165,6 +165,7 @@ impl Attachment {
         if is_small
             && index < MAX_TICKET_ENTRY_COUNT
             && !admission.has_ingest_task
+            && self.store.has_generation_copy()
             && !self.has_apply_failpoint()
         {
             ticket.entry = Some((self.clone(), admission.front_number + index as u64));
@@ -200,7 +201,8 @@ impl Attachment {
             let Some(logged) = take_front_entry() else { return };
             let (mut payload, mut charged_bytes, mut own_layer) = (None, 0, None);
             if let Some(logged) = logged {
-                let is_durable = logged.durability.await.is_ok();
+                let is_durable =
+                    self.ensure_generation_copy().await.is_ok() && logged.durability.await.is_ok();
                 if !is_durable || self.store.reach_failpoint(APPLY_FAILPOINT).await.is_err() {
                     self.start_shutdown(ShutdownMode::Abandon);
                     return;

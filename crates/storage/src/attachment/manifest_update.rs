@@ -16,7 +16,7 @@ use pagestore_manifest::{
     replace_manifest,
 };
 use pagestore_platform::Backoff;
-use pagestore_types::envelope::StoredFormat;
+use pagestore_types::envelope::{FormatLevel, StoredFormat};
 
 use super::{Attachment, ShutdownMode};
 use crate::{Result, files::Layer, process::Priority};
@@ -101,10 +101,23 @@ impl Attachment {
             .map(|&name| LayerList::get_key(store.database_id, name));
         let mut objects = store.objects.lock();
         objects.deletable_keys.extend(dropped_lists);
+        // A layer of version 1 does not name its flush, so only a copy can prove that it counts.
+        let has_flushed = manifest.flushed.lsn > current.stored.manifest.flushed.lsn;
+        objects.copy_request_count +=
+            usize::from(has_flushed && store.get_format_level() == FormatLevel::V1);
         objects.has_unfinished_update = false;
         // Whoever sees these keys must also see the manifest that has dropped them.
         self.manifest.store(committed.clone());
         Ok(())
+    }
+
+    /// Stores a copy of the manifest unless this generation has one. Fails only once shutdown has begun.
+    pub(super) async fn ensure_generation_copy(&self) -> Result<()> {
+        if self.store.has_generation_copy() {
+            return Ok(());
+        }
+        let current = self.manifest.load_full();
+        self.store_copy_with_retries(Priority::Foreground, &current.stored.manifest).await
     }
 
     /// Fails only once shutdown has begun.

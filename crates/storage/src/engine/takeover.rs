@@ -280,11 +280,6 @@ impl Takeover {
             self.replay_log(store, previous, map, reader, priority).await?;
         let objects = listing.await?;
         store.record_manifest_copies(&objects);
-        if previous.origin_id.is_some() {
-            let mut tracker = store.objects.lock();
-            tracker.copy_request_count =
-                usize::from(tracker.copy_versions.is_empty() || manifest.may_have_orphans);
-        }
         check_manifest_is_current(bucket, previous, &map, objects).await?;
         // The last owner may have stopped between the CAS of a streamed commit and its copy.
         if layers
@@ -327,6 +322,7 @@ impl Takeover {
             }
         };
         self.attachments.log.mark_covered(store.database_id, previous.generation, Coverage::All);
+        store.objects.lock().copy_request_count += 1;
         self.files.counters.attaches.add(1);
         if stored.manifest.may_have_orphans {
             store.schedule_orphan_sweep();

@@ -54,7 +54,8 @@ pub(crate) struct ObjectTracker {
     pub deletable_keys: Vec<String>,
     /// The versions of the manifest that are known to have a copy.
     pub copy_versions: BTreeSet<u64>,
-    /// Above zero until a copy is stored that has the same inherited layers as the manifest.
+    /// Above zero until a copy is stored that has the generation and the inherited layers of the
+    /// manifest, and at format level 1 also its flushes.
     pub copy_request_count: usize,
     /// When to search the store for objects that this tracker does not know.
     pub sweeps: SweepSchedule,
@@ -118,6 +119,7 @@ pub(crate) struct LayerStore {
     /// Held by disk operations alone, each until its last system call has returned.
     directory_gate: Gate,
     pub objects: Mutex<ObjectTracker>,
+    pub(super) has_generation_copy: AtomicBool,
     /// The sequence of the id under which the versions of pages are cached.
     version_cache_sequence: AtomicU64,
     /// The bits of the mean number of reads per second of one page.
@@ -156,6 +158,7 @@ impl LayerStore {
             directory: DiskCache::get_directory_path(database_id, services.process.allocate_id()),
             has_directory: AtomicBool::new(false),
             directory_gate: Gate::new(),
+            has_generation_copy: AtomicBool::new(false),
             objects: Mutex::new(ObjectTracker {
                 live_ids: BTreeSet::new(),
                 deletable_keys: Vec::new(),

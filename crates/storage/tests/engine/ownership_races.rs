@@ -141,9 +141,12 @@ async fn a_deleted_database_is_never_attached_again() {
         assert_eq!(error.code, ErrorCode::DatabaseNotFound);
         server.engine.delete(database.id).await.unwrap();
     }
+    assert_eq!(cluster.list_layer_keys(&database).len(), 2);
+    let prefix = format!("databases/{}/layers/", database.id);
+    let object_count = cluster.store.list_keys(&prefix).len();
     assert_eq!(
         purge_objects(&cluster.store.connect(), database.id, &Default::default()).await,
-        Ok(2)
+        Ok(object_count)
     );
     assert_eq!(cluster.read_manifest(&database).await.ownership, Ownership::Deleted);
     assert_eq!(restarted.disk.list_files(), []);

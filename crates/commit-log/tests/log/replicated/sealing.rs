@@ -86,6 +86,23 @@ async fn two_lost_disks_are_reported_until_the_log_is_salvaged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn salvage_without_a_header_keeps_the_commits_that_only_log_servers_have() {
+    let (mut cluster, _) = start_with_uneven_replicas().await;
+    let (sealer, log_id) = (cluster.create_sealer(), cluster.log.get_id());
+    let salvage_log = || sealer.salvage_log(log_id, "server".parse().unwrap());
+    cluster.store.remove_object(&format!("logs/{log_id}/header"));
+    (0..2).for_each(|index| cluster.network.crash_host(&get_host(index)));
+    assert!(matches!(salvage_log().await, Err(LogError::ReplicasUnavailable { .. })));
+    // The header of the unfinished salvage must not let anyone seal the log without its tail.
+    let error = cluster.seal_and_read(FIRST).await.unwrap_err();
+    assert!(matches!(error, LogError::Corrupt { .. }), "{error}");
+
+    cluster.restart_server(1).await;
+    assert_eq!(salvage_log().await.unwrap().unwrap().databases[0].recovered_lsn, Lsn(9));
+    assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=9));
+}
+
+#[tokio::test(start_paused = true)]
 async fn change_with_an_unknown_outcome_needs_both_destinations() {
     let (first, second) = (Some([0, 1, 2]), Some([2, 3, 4]));
     for (old, new) in [(first, second), (first, None), (None, second)] {

@@ -4,7 +4,13 @@
 //! delete nothing that it needs once the object is back. A recovery must report every loss.
 
 mod branches;
+mod catalog_records;
+mod concurrency;
 mod large_database;
+mod manifest_copies;
+mod markers;
+mod mixed_cluster;
+mod pairs;
 mod snapshot;
 
 use std::{
@@ -283,18 +289,21 @@ fn recovery_without_any_log_keeps_everything_that_was_flushed() {
 }
 
 #[test]
-fn recovery_without_any_log_ignores_a_flush_that_did_not_finish() {
-    let (mut snapshot, history) = run_paused(Snapshot::create(FormatLevel::V2));
-    // The manifests are those of LSN 2, and the deltas of LSN 3 have been uploaded.
-    snapshot.objects = history[3].clone();
-    snapshot
-        .objects
-        .extend(history[4].clone().into_iter().filter(|(key, _)| key.ends_with(".delta")));
-    snapshot.objects.retain(|key, _| !key.starts_with("logs/"));
-    let predicted = run_paused(snapshot.run_recovery(true)).unwrap();
-    assert_eq!(run_paused(snapshot.run_recovery(false)).unwrap(), predicted);
-    assert_eq!(snapshot.objects.keys().filter(|key| key.starts_with("replaced/")).count(), 4);
-    assert_eq!(run_paused(snapshot.run_cluster()).unwrap(), [2; 4].map(Ok));
+fn recovery_without_any_log_keeps_an_unlisted_flush_only_if_it_is_provably_complete() {
+    for (level, moved_count, expected_lsn) in [(FormatLevel::V1, 4, 2), (FormatLevel::V2, 0, 3)] {
+        let (mut snapshot, history) = run_paused(Snapshot::create(level));
+        // The manifests are those of LSN 2, and the deltas of LSN 3 have been uploaded.
+        snapshot.objects = history[3].clone();
+        snapshot
+            .objects
+            .extend(history[4].clone().into_iter().filter(|(key, _)| key.ends_with(".delta")));
+        snapshot.objects.retain(|key, _| !key.starts_with("logs/"));
+        let predicted = run_paused(snapshot.run_recovery(true)).unwrap();
+        assert_eq!(run_paused(snapshot.run_recovery(false)).unwrap(), predicted);
+        let is_moved = |key: &&String| key.starts_with("replaced/") && key.ends_with(".delta");
+        assert_eq!(snapshot.objects.keys().filter(is_moved).count(), moved_count);
+        assert_eq!(run_paused(snapshot.run_cluster()).unwrap(), [expected_lsn; 4].map(Ok));
+    }
 }
 
 #[test]
@@ -337,8 +346,12 @@ fn recovery_without_a_manifest_or_a_log_accepts_only_a_provably_complete_flush()
         snapshot.objects.retain(|key, _| {
             *key == first_key || !(key.starts_with("logs/") || key.starts_with("databases/"))
         });
-        run_paused(snapshot.run_recovery(false)).unwrap();
-        let findings = run_paused(snapshot.run_recovery(false)).unwrap();
+        let mut findings = run_paused(snapshot.run_recovery(false)).unwrap();
+        findings.retain(|finding| finding.database_id.is_some());
+        if expected == Outcome::NotRecovered {
+            // The second run finds the salvaged log intact.
+            assert_eq!(run_paused(snapshot.run_recovery(false)).unwrap(), findings);
+        }
         let outcomes: Vec<_> = findings.iter().map(|finding| finding.outcome).collect();
         assert_eq!(outcomes, [expected], "{level:?}, page_count {page_count}: {findings:?}");
         let has_cause = findings[0].detail.contains("first of several files");

@@ -10,7 +10,7 @@ use pagestore_platform::{Environment, MemoryDisk, SimulatedNetwork};
 use pagestore_protocol::control::{CreateOptions, ServerRequest};
 use pagestore_recovery::{ClusterRecovery, Finding, RecoveryError};
 use pagestore_types::{
-    ApiError, Commit, Lsn, Operation, PageSize, RecordBatchBuilder, WriterToken,
+    ApiError, ClusterId, Commit, Lsn, Operation, PageSize, RecordBatchBuilder, WriterToken,
     envelope::FormatLevel,
 };
 use tokio::time::sleep;
@@ -59,6 +59,24 @@ async fn read_history(cluster: &Cluster, index: usize) -> Result<u64, ApiError> 
         assert_eq!(page[..8], (lsn * (index as u64 + 1)).to_le_bytes(), "{name} at LSN {lsn}");
     }
     Ok(durable_lsn)
+}
+
+/// Connects to the store under the name `recovery`.
+pub fn create_recovery(cluster: &Cluster, is_dry_run: bool) -> ClusterRecovery {
+    let environment = Environment::simulated(&cluster.network, "recovery");
+    let bucket = cluster.store.connect_as("recovery");
+    ClusterRecovery::new(bucket, environment, ADMIN_TOKEN.into(), is_dry_run)
+}
+
+/// Runs the steps of `pagestore cluster recover`.
+pub async fn recover_cluster(
+    cluster: &Cluster,
+    is_dry_run: bool,
+    cluster_id: Option<ClusterId>,
+) -> Result<Vec<Finding>, RecoveryError> {
+    let recovery = create_recovery(cluster, is_dry_run);
+    let findings = recovery.recover_cluster(cluster_id).await?;
+    recovery.remove_stored_findings().await.map(|()| findings)
 }
 
 impl Snapshot {
@@ -156,14 +174,7 @@ impl Snapshot {
 
     pub async fn run_recovery(&mut self, is_dry_run: bool) -> Result<Vec<Finding>, RecoveryError> {
         let cluster = self.create_cluster();
-        let environment = Environment::simulated(&cluster.network, "recovery");
-        let recovery = ClusterRecovery::new(
-            cluster.store.connect(),
-            environment,
-            ADMIN_TOKEN.into(),
-            is_dry_run,
-        );
-        let findings = recovery.recover_cluster().await;
+        let findings = recover_cluster(&cluster, is_dry_run, None).await;
         self.capture_state(&cluster);
         findings
     }

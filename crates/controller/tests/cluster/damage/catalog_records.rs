@@ -1,0 +1,97 @@
+//! A catalog that disagrees with the manifests, because one of them is outdated.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagestore_manifest::get_manifest_key;
+use pagestore_protocol::control::DatabaseUpdate;
+use pagestore_recovery::Outcome;
+use pagestore_types::ErrorCode;
+use tokio::time::sleep;
+
+use super::{mixed_cluster::*, snapshot::*};
+use crate::{branches::create_branch, harness::*};
+
+/// Moves every change so far from the head into a chunk.
+async fn store_chunk(cluster: &Cluster) {
+    let keys = cluster.store.list_keys("catalog/chunks/");
+    while cluster.store.list_keys("catalog/chunks/") == keys {
+        join_all((0..100).map(|_| cluster.client.set_rebalance_paused(true))).await;
+    }
+}
+
+fn capture_snapshot(cluster: &Cluster) -> Snapshot {
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(cluster);
+    snapshot
+}
+
+async fn start_cluster(snapshot: &mut Snapshot) -> Cluster {
+    let mut cluster = snapshot.create_cluster();
+    snapshot.start_nodes(&mut cluster).await.unwrap();
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outdated_record_neither_binds_a_name_nor_lets_an_import_expire() {
+    let cluster = Cluster::start(1).await;
+    let (client, original) = (&cluster.client, cluster.create_counter("orders", 0).await);
+    let branch_id = create_branch(&cluster, original.id, "new", None).await.get_id();
+    let import_id = create_import(&cluster, "imported").await.get_id();
+    store_chunk(&cluster).await;
+    client.rename_database(original.id, parse_name("old")).await.unwrap();
+    client.rename_database(branch_id, parse_name("orders")).await.unwrap();
+    let publication = DatabaseUpdate { publish: true, ..DatabaseUpdate::default() };
+    client.update_database(import_id, publication).await.unwrap();
+
+    let mut snapshot = capture_snapshot(&cluster);
+    snapshot.objects.retain(|key, _| key != "catalog/head" && !key.starts_with("catalog-backup/"));
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    let cluster = start_cluster(&mut snapshot).await;
+    let result = cluster.client.get_database(parse_name("orders")).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::DatabaseNotFound));
+    for id in [original.id, branch_id, import_id] {
+        assert!(findings.iter().any(|finding| finding.database_id == Some(id)), "{findings:?}");
+        assert!(cluster.client.get_database(id).await.unwrap().is_protected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_head_without_backups_does_not_make_a_later_database_purged() {
+    let cluster = Cluster::start(1).await;
+    let parent = cluster.create_counter("orders", 0).await;
+    let older = capture_snapshot(&cluster);
+    let branch = create_branch(&cluster, parent.id, "branch", None).await;
+    add_flushed_commit(&branch).await;
+    let (id, mut snapshot) = (branch.get_id(), capture_snapshot(&cluster));
+    snapshot.objects.retain(|key, _| !key.starts_with("catalog"));
+    snapshot
+        .objects
+        .extend(older.objects.into_iter().filter(|(key, _)| key.starts_with("catalog")));
+    let is_own_layer = |key: &&String| key.contains(&id.to_string()) && key.ends_with(".delta");
+    let key = snapshot.objects.keys().find(is_own_layer).unwrap().clone();
+    let layer = snapshot.objects.remove(&key).unwrap();
+    snapshot.run_recovery(false).await.unwrap();
+    snapshot.objects.insert(key, layer);
+    assert_eq!(read_version(&start_cluster(&mut snapshot).await, id).await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_manifest_does_not_revive_a_purged_database() {
+    for (delay_s, expected) in [(3, Outcome::Repaired), (60, Outcome::NotRecovered)] {
+        let cluster = Cluster::start(1).await;
+        let id = cluster.create_counter("orders", 0).await.id;
+        let branch_id = create_branch(&cluster, id, "branch", None).await.get_id();
+        let older_content = cluster.store.get_object(&get_manifest_key(id)).unwrap();
+        cluster.client.purge_database(id).await.unwrap();
+        sleep(Duration::from_secs(delay_s)).await;
+        let mut snapshot = capture_snapshot(&cluster);
+        snapshot.objects.insert(get_manifest_key(id), older_content);
+        let findings = snapshot.run_recovery(false).await.unwrap();
+        assert!(findings.iter().map(|finding| finding.outcome).eq([expected]), "{findings:?}");
+        let cluster = start_cluster(&mut snapshot).await;
+        let result = cluster.client.get_database(id).await;
+        assert_eq!(get_error_code(result), Some(ErrorCode::DatabaseNotFound));
+        assert_eq!(read_version(&cluster, branch_id).await, Ok(1));
+    }
+}

@@ -1,0 +1,103 @@
+//! A recovery that is interrupted, or that runs beside a page server or an unfinished restore.
+
+use std::time::Duration;
+
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_manifest::{get_layer_prefix, get_manifest_key};
+use pagestore_recovery::RecoveryError;
+use tokio::time::{sleep, timeout};
+
+use super::{mixed_cluster::*, run_paused, snapshot::*};
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn recovery_beside_a_page_server_changes_no_manifest() {
+    let mut cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.database.flush().await.unwrap();
+    cluster.crash_controller(CONTROLLER);
+    let listing = RequestFilter::new(RequestKind::List, get_layer_prefix(counter.id));
+    let stall =
+        cluster.store.intercept_requests(listing.with_client("recovery"), Interception::Stall);
+    let commits = async {
+        stall.wait_until_reached().await;
+        // The seal has fenced the server, which restarts itself with a new log.
+        counter.verify().await;
+        counter.database.flush().await.unwrap();
+        counter.verify().await;
+        stall.release();
+    };
+    let (result, ()) = tokio::join!(recover_cluster(&cluster, false, None), commits);
+    assert!(matches!(result, Err(RecoveryError::ServerRunning(_))), "{result:?}");
+    assert_eq!(cluster.store.list_keys("replaced/"), [""; 0]);
+    cluster.start_controller(CONTROLLER).await;
+    counter.verify().await;
+}
+
+#[test]
+fn the_run_after_an_interrupted_recovery_reports_every_loss() {
+    let mut damaged = run_paused(MixedCluster::create());
+    let objects = &mut damaged.snapshot.objects;
+    let segment_key = objects.keys().filter(|key| key.ends_with(".segment")).nth_back(3).cloned();
+    let manifest_key = get_manifest_key(damaged.databases["branch"].0);
+    for key in [&segment_key.unwrap(), &manifest_key, "catalog/head", "cluster"] {
+        objects.remove(key);
+    }
+    let expected = run_paused(damaged.clone().snapshot.run_recovery(false)).unwrap();
+    let mut previous_objects = Objects::new();
+    for request_count in 0.. {
+        let mut interrupted = damaged.clone();
+        let is_finished = run_paused(async {
+            let cluster = interrupted.snapshot.create_cluster();
+            let interruption = async {
+                wait_until(async || cluster.store.get_object("cluster").is_some()).await;
+                sleep(STORE_LATENCY * request_count).await;
+            };
+            let recovery = create_recovery(&cluster, false);
+            let is_finished = tokio::select! {
+                biased;
+                () = interruption => false,
+                _ = recovery.recover_cluster(None) => true,
+            };
+            interrupted.snapshot.capture_state(&cluster);
+            is_finished
+        });
+        if interrupted.snapshot.objects != previous_objects {
+            previous_objects = interrupted.snapshot.objects.clone();
+            let findings = run_paused(interrupted.snapshot.run_recovery(false)).unwrap();
+            for lost in expected.iter().filter(|finding| finding.recovered_lsn.is_some()) {
+                let mut results = findings.iter().map(|it| (it.database_id, it.recovered_lsn));
+                let result = (lost.database_id, lost.recovered_lsn);
+                assert!(results.any(|it| it == result), "{request_count}: {lost:?}, {findings:?}");
+            }
+            assert_eq!(run_paused(interrupted.snapshot.run_recovery(false)).unwrap(), []);
+            let versions = run_paused(interrupted.read_versions(Duration::ZERO));
+            interrupted.check_versions(&versions, &findings).unwrap();
+        }
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_does_not_finish_an_interrupted_restore() {
+    let cluster = Cluster::start(1).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    add_flushed_commit(&counter.database).await;
+    add_flushed_commit(&counter.database).await;
+    let uploads = RequestFilter::new(RequestKind::Put, "-1.delta").with_client("backup");
+    let stall = cluster.store.intercept_requests(uploads, Interception::Stall);
+    timeout(Duration::from_secs(2), prepare_restore(&cluster, "orders").await).await.unwrap_err();
+    assert!(stall.get_match_count() > 0);
+    let mut intact = Snapshot::default();
+    intact.capture_state(&cluster);
+    let layer_key = intact.objects.keys().find(|key| key.contains("/1000000-")).unwrap();
+    let id = layer_key.split('/').nth(1).unwrap().parse().unwrap();
+    assert_eq!(intact.clone().run_recovery(false).await.unwrap(), []);
+
+    intact.objects.remove(&get_manifest_key(id));
+    intact.run_recovery(false).await.unwrap();
+    let manifest = intact.create_cluster().get_manifest(id).await;
+    assert_eq!((manifest.generation.0, manifest.layers.len()), (0, 0));
+}

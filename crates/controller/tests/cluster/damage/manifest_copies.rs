@@ -1,0 +1,114 @@
+//! What the copy of a manifest proves after each kind of change.
+
+use std::time::Duration;
+
+use futures::stream;
+use pagestore_bucket::create_cluster_at_level;
+use pagestore_manifest::{Manifest, get_manifest_key};
+use pagestore_platform::Environment;
+use pagestore_recovery::Outcome;
+use pagestore_types::{
+    CommitHeader, DatabaseId, ErrorCode, Lsn, Operation, RecordBatchBuilder, WriterToken,
+    envelope::FormatLevel,
+};
+use tokio::time::sleep;
+
+use super::{mixed_cluster::*, snapshot::*};
+use crate::{branches::create_branch, harness::*};
+
+/// Recovers a crashed copy of `cluster` without the manifest of `id`, and returns the new one.
+async fn rebuild_manifest(cluster: &Cluster, id: DatabaseId) -> Manifest {
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(cluster);
+    snapshot.objects.remove(&get_manifest_key(id));
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    assert!(findings.iter().map(|it| it.outcome).eq([Outcome::PossibleLoss]), "{findings:?}");
+    snapshot.create_cluster().get_manifest(id).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_from_before_a_move_is_refused_and_rebuilt_with_the_logged_commits() {
+    let cluster = Cluster::start(2).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.database.flush().await.unwrap();
+    let key = get_manifest_key(counter.id);
+    let older_content = cluster.store.get_object(&key).unwrap();
+    cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
+    counter.verify().await;
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    snapshot.objects.insert(key, older_content);
+    for expected in [Err(ErrorCode::DataCorrupt), Ok(2)] {
+        let mut cluster = snapshot.create_cluster();
+        snapshot.start_nodes(&mut cluster).await.unwrap();
+        assert_eq!(read_version(&cluster, counter.id).await.map_err(|error| error.code), expected);
+        snapshot.capture_state(&cluster);
+        snapshot.run_recovery(false).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_manifest_of_a_new_branch_or_undeleted_database_is_rebuilt() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let branch_id = create_branch(&cluster, id, "branch", None).await.get_id();
+    assert_eq!(rebuild_manifest(&cluster, branch_id).await.flushed.lsn, Lsn(1));
+    cluster.client.delete_database(id).await.unwrap();
+    let info = cluster.client.undelete_database(parse_name("orders"), None, None).await.unwrap();
+    assert_eq!(rebuild_manifest(&cluster, info.id).await.flushed.lsn, Lsn(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_of_several_files_is_rebuilt_before_the_finalization() {
+    let mut snapshot = Snapshot::create_with_one_flush(FormatLevel::V1, 16).await;
+    // The flush is older than any copy, as if the previous release had written it.
+    snapshot.objects.retain(|key, _| !key.ends_with(".manifest"));
+    let mut cluster = snapshot.create_cluster();
+    snapshot.start_nodes(&mut cluster).await.unwrap();
+    let database = cluster.client.open_database(parse_name("orders")).await.unwrap();
+    database.get_status().await.unwrap();
+    assert_eq!(rebuild_manifest(&cluster, database.get_id()).await.flushed.lsn, Lsn(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuilt_manifest_keeps_the_retention_the_holds_and_the_oldest_lsn() {
+    // At level 2, an owner of the previous release may have raised the retention without a copy.
+    for (level, expected_retention_s) in [(FormatLevel::LATEST, Some(900)), (FormatLevel::V2, None)]
+    {
+        let cluster = Cluster::new();
+        let environment = Environment::simulated(&cluster.network, "creator");
+        create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
+        let cluster = cluster.start_nodes(1).await;
+        let counter = cluster.create_counter("orders", 0).await;
+        let (id, database) = (counter.id, &counter.database);
+        add_flushed_commit(database).await;
+        database.set_retention(Some(900)).await.unwrap();
+        assert_eq!(rebuild_manifest(&cluster, id).await.retention_s, expected_retention_s);
+        database.hold_version(7, Lsn(2), Duration::from_secs(600)).await.unwrap();
+        assert_eq!(rebuild_manifest(&cluster, id).await.version_holds[0].lsn, Lsn(2));
+        database.expire_versions(Lsn(2)).await.unwrap();
+        assert_eq!(rebuild_manifest(&cluster, id).await.oldest_lsn, Lsn(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_streamed_commit_without_a_copy_is_not_dropped() {
+    let mut cluster = Cluster::new();
+    cluster.start_controller(CONTROLLER).await;
+    cluster.start_server_with(0, |options| options.settings.storage.max_concurrent_compactions = 0);
+    sleep(Duration::from_secs(5)).await;
+    let database = cluster.create_counter("orders", 0).await.database;
+    let epoch = database.open_epoch(WriterToken(2)).await.unwrap().epoch;
+    let read_records = || {
+        let mut records = RecordBatchBuilder::default();
+        records.push(0, Operation::Add { offset: 0, value: 1 });
+        stream::iter([Ok(records.finish())])
+    };
+    let header = CommitHeader { previous_lsn: Lsn(1), lsn: Lsn(2), page_count: 1 };
+    database.commit_stream(epoch, header, read_records).await.unwrap();
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    snapshot.objects.retain(|key, _| !key.ends_with("manifest"));
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    assert!(findings.iter().map(|it| it.outcome).eq([Outcome::NotRecovered]), "{findings:?}");
+}

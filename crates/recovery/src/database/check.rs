@@ -1,0 +1,103 @@
+//! Looks for evidence that a manifest is damaged or outdated. It changes nothing.
+
+use pagestore_manifest::{
+    Manifest, Ownership, RESTORED_GENERATION, StoredManifest, get_copy_key, read_manifest,
+};
+use pagestore_types::Lsn;
+
+use super::{DatabaseRecovery, Failure, find_copy_version, is_restored, is_superseded};
+use crate::RecoveryError;
+
+#[derive(Default)]
+pub(super) struct ManifestCheck {
+    /// Present if the manifest is readable, whether or not it passes.
+    pub stored: Option<StoredManifest>,
+    pub problem: Option<String>,
+    /// A later version has provably been stored.
+    pub is_outdated: bool,
+}
+
+impl DatabaseRecovery<'_> {
+    pub(super) async fn check_manifest(&self) -> Result<ManifestCheck, RecoveryError> {
+        let mut check = ManifestCheck::default();
+        if let Err(failure) = self.run_checks(&mut check).await {
+            check.problem = Some(failure.into_damage()?);
+        }
+        Ok(check)
+    }
+
+    async fn run_checks(&self, check: &mut ManifestCheck) -> Result<(), Failure> {
+        let stored = read_manifest(&self.cluster.bucket, self.id).await?;
+        let stored = stored.ok_or_else(|| Failure::Damage("it does not exist".into()))?;
+        let manifest = &check.stored.insert(stored).manifest;
+        if manifest.is_purged() {
+            return Ok(());
+        }
+        let mut evidence = self.find_later_version(manifest).await?;
+        if evidence.is_none() {
+            evidence = self.find_later_commit(manifest).await?;
+        }
+        check.is_outdated = evidence.is_some();
+        match evidence {
+            Some(evidence) => Err(Failure::Damage(format!("it is older than {evidence}"))),
+            None if manifest.deletion.is_none() && self.catalog.excludes_database(self.id) => Err(
+                Failure::Damage("it is no tombstone, and the catalog lacks its database".into()),
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Describes what only a later version of `manifest` can have caused.
+    async fn find_later_version(&self, manifest: &Manifest) -> Result<Option<String>, Failure> {
+        let (id, catalog) = (self.id, self.catalog);
+        if manifest.deletion.is_none()
+            && (catalog.get_deletion(id).is_some() || catalog.is_purge_pending(id))
+        {
+            return Ok(Some("the deletion of its database".into()));
+        }
+        let objects = self.list_objects().await?;
+        if let Some(version) = find_copy_version(&objects).filter(|&it| it > manifest.version) {
+            return Ok(Some(get_copy_key(id, version)));
+        }
+        if manifest.generation < RESTORED_GENERATION
+            && catalog.is_published(id)
+            && let Some(key) = objects.into_keys().find(|key| is_restored(key))
+        {
+            return Ok(Some(key));
+        }
+        let later_stream = self.logs.get_stream(id).filter(|it| it.0 > manifest.generation);
+        Ok(later_stream.map(|(_, log_id)| format!("the entries in log {log_id}")))
+    }
+
+    /// Describes a commit that neither the layers of `manifest` nor its log reach. Fails if a layer is missing.
+    async fn find_later_commit(&self, manifest: &Manifest) -> Result<Option<String>, Failure> {
+        let mut unlisted = self.list_unlisted_objects(manifest).await?;
+        unlisted.retain(|key, _| !is_superseded(key, manifest));
+        let (last_lsn, has_gap) = self.find_last_logged_lsn(manifest).await?;
+        match manifest.ownership {
+            // The commits of a flush that did not finish may be lost with it. Its salvage reports that.
+            Ownership::Owned { log_id, .. } if !self.logs.is_intact(log_id) => return Ok(None),
+            Ownership::Owned { log_id, .. } if has_gap => {
+                return Ok(Some(format!("the entries in log {log_id}")));
+            }
+            _ => {}
+        }
+        let deltas = self.read_intact_deltas(unlisted, manifest.page_size).await?;
+        Ok(deltas.into_iter().rfind(|(_, it)| it.descriptor.end_lsn > last_lsn).map(|(key, _)| key))
+    }
+
+    /// Returns the LSN to which the log continues `manifest`, and whether it has commits after a gap.
+    pub(super) async fn find_last_logged_lsn(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<(Lsn, bool), Failure> {
+        let flushed_lsn = manifest.flushed.lsn;
+        if !self.logs.get_stream(self.id).is_some_and(|it| manifest.is_owned_in(it.0)) {
+            return Ok((flushed_lsn, false));
+        }
+        let ranges = self.logs.list_commit_ranges(self.cluster, self.id, flushed_lsn).await?;
+        let continuation = ranges.first().filter(|range| *range.start() <= flushed_lsn);
+        let last_lsn = continuation.map_or(flushed_lsn, |range| *range.end());
+        Ok((last_lsn, ranges.last().is_some_and(|range| *range.end() > last_lsn)))
+    }
+}
