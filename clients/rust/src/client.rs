@@ -127,6 +127,7 @@ impl Client {
 
     /// Opens a database that another client has opened, with this client's token and connections.
     pub fn reopen_database(&self, database: &Database) -> Database {
+        self.0.controller.inherit_cluster_identity(&database.get_route().controller);
         self.open_database_at(
             database.get_id(),
             database.get_page_size(),

@@ -211,7 +211,7 @@ impl Route {
             };
             let result = tokio::select! {
                 biased;
-                result = endpoint.connect(&self.controller.connector) => result,
+                result = self.controller.connect_to_server(&endpoint) => result,
                 error = check_periodically => Err(error),
                 () = change => match self.state.lock().lookup_refusal.clone() {
                     Some(refusal) => Err(refusal),

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use pagestore_bucket::Bucket;
 use pagestore_node::ProcessMarker;
 use pagestore_platform::Environment;
-use pagestore_protocol::Authenticator;
+use pagestore_protocol::{Authenticator, compute_location_checksum};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -64,8 +64,7 @@ impl Leader {
                 log_servers: log_servers.clone(),
                 is_rebalance_enabled: config.rebalance,
                 process_id,
-                location_checksum: (config.store_location.as_ref())
-                    .map(|location| pagestore_types::compute_checksum(location.as_bytes())),
+                location_checksum: config.store_location.as_deref().map(compute_location_checksum),
             },
             rebalancer: config.rebalance.then(|| Rebalancer::new(term.clone(), fleet.clone())),
             term_ended: CancellationToken::new(),

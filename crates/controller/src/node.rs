@@ -121,7 +121,9 @@ pub async fn start(
     let local_address = listener.get_local_address();
     let process_id = ProcessId(environment.generate_u64());
     let marker = ProcessMarker::create(bucket.clone(), &environment, cluster_id, process_id).await;
-    let authenticator = authenticator.with_store_binding(marker.clone());
+    let authenticator = authenticator
+        .with_store_binding(marker.clone())
+        .with_store_location(config.store_location.as_deref());
     let node = Arc::new(Node {
         config,
         environment: environment.clone(),

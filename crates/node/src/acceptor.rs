@@ -46,6 +46,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct AuthenticatedConnection {
     pub stream: Box<dyn Stream>,
     pub principal: Principal,
+    pub has_process_id: bool,
     /// The index in [`Acceptor::runtimes`] of the runtime that polls this connection.
     pub runtime_index: usize,
 }
@@ -159,7 +160,7 @@ impl Acceptor {
                 let Self { authenticator, environment, limits, .. } = &*self;
                 let handshake = accept_handshake(&mut *stream, authenticator, environment, *limits);
                 match Box::pin(handshake).await {
-                    Ok(Authentication { principal, key_removal }) => {
+                    Ok(Authentication { principal, key_removal, has_process_id }) => {
                         let permit = (principal != Principal::Admin)
                             .then(|| unreserved_permits.try_acquire());
                         if let Some(Err(_)) = permit {
@@ -172,8 +173,12 @@ impl Acceptor {
                             .await;
                         }
                         let runtime_index = slot.runtime_index;
-                        let connection =
-                            AuthenticatedConnection { stream, principal, runtime_index };
+                        let connection = AuthenticatedConnection {
+                            stream,
+                            principal,
+                            has_process_id,
+                            runtime_index,
+                        };
                         // The set polls its future only after a wake-up. A direct poll would take a
                         // lock that all connections share, once per request.
                         let mut key_removal =

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use pagestore_bucket::{
-    Bucket, BucketConfig, BucketError, RetryPolicy, VerificationError, verify_cluster,
+    Bucket, BucketConfig, BucketError, RetryPolicy, VerificationError, create_cluster_at_level,
+    verify_cluster,
 };
 use pagestore_object_server::{AdminClient, AdminError};
 use pagestore_platform::Environment;
+use pagestore_types::envelope::FormatLevel;
 use support::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, generate_content, wait_until};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -87,6 +89,29 @@ async fn stores_logs_in_the_log_bucket() {
     bucket.put("logs/1/header", "content").await.unwrap();
     assert_eq!(bucket.list_directories("logs/").await.unwrap(), ["1"]);
     assert_eq!(server.connect().list("logs/").await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn the_first_pairing_of_a_cluster_of_release_0_1_0_needs_a_confirmation() {
+    let server = TestServer::start_with(|config| config.buckets.push("log".into())).await;
+    let connect_pair = |s3_confirm_pairing| {
+        let s3_log_bucket = Some("log".into());
+        let config =
+            BucketConfig { s3_log_bucket, s3_confirm_pairing, ..server.get_bucket_config() };
+        Bucket::connect(&config).unwrap()
+    };
+    // This stores the markers and no pairing, as that release did.
+    let environment = &Environment::system();
+    _ = create_cluster_at_level(&connect_pair(None), environment, FormatLevel::V1).await;
+    for (_, store) in connect_pair(None).split_into_stores() {
+        let records = store.list("pairings/").await.unwrap();
+        store.delete(&Vec::from_iter(records.into_iter().map(|record| record.key))).await.unwrap();
+    }
+    let error = verify_cluster(&connect_pair(None), environment).await.unwrap_err();
+    let VerificationError::UnrecordedPairing { pairing_id } = error else { panic!("{error}") };
+    for confirmed_id in [Some(pairing_id), None] {
+        verify_cluster(&connect_pair(confirmed_id), environment).await.unwrap();
+    }
 }
 
 #[tokio::test]

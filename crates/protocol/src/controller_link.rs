@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use pagestore_platform::Environment;
 use pagestore_types::{ApiError, ErrorCode, Secret};
 use parking_lot::Mutex;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     Authenticator, Connection, Connector, Endpoint, Request, Response, control::ControllerRequest,
+    store_locations::StoreLocations,
 };
 
 /// How long a call waits for a new connection to a controller that was unreachable, if there are
@@ -92,6 +94,10 @@ pub struct ControllerLink {
     /// How long an endpoint stays open after a call.
     idle_timeout: Duration,
     permanent_endpoints: Vec<Arc<Endpoint>>,
+    /// Those of the controllers that have answered, and of the servers that have been verified.
+    store_locations: StoreLocations,
+    /// Lets concurrent connections to one server share its verification.
+    verification_lock: tokio::sync::Mutex<()>,
 }
 
 impl ControllerLink {
@@ -134,6 +140,62 @@ impl ControllerLink {
             preferred_index: AtomicUsize::new(0),
             idle_timeout: Duration::ZERO,
             permanent_endpoints: Vec::new(),
+            store_locations: StoreLocations::default(),
+            verification_lock: tokio::sync::Mutex::default(),
+        }
+    }
+
+    /// Adopts what `other` knows about the cluster, for a route that `other` has looked up.
+    pub fn inherit_cluster_identity(&self, other: &Self) {
+        self.store_locations.add_locations(&other.store_locations.list_presented_locations());
+        let other_id = *other.connector.controller_id.lock();
+        let mut controller_id = self.connector.controller_id.lock();
+        *controller_id = controller_id.or(other_id);
+    }
+
+    /// Connects a client to a page server. Fails with `unavailable` unless that server uses the store
+    /// of the controllers, since a cluster on a copy may have taken over its address.
+    pub async fn connect_to_server(&self, endpoint: &Endpoint) -> Result<Connection, ApiError> {
+        let connection = endpoint.connect(&self.connector).await?;
+        let locations = connection.get_store_locations();
+        let is_known = || locations.is_empty() || self.store_locations.contains_any(locations);
+        if !is_known() {
+            let _guard = self.verification_lock.lock().await;
+            if !is_known() {
+                self.verify_server(&connection).await?;
+            }
+        }
+        self.store_locations.add_locations(locations);
+        Ok(connection)
+    }
+
+    /// Presents the process id of `server` to the controllers, which look for its marker.
+    async fn verify_server(&self, server: &Connection) -> Result<(), ApiError> {
+        let (environment, token) = (&self.connector.environment, &self.connector.get_token());
+        let mut handshakes = FuturesUnordered::from_iter(self.controllers.iter().map(|it| {
+            Connection::connect_with_process_id(
+                environment,
+                &it.address,
+                token,
+                server.get_peer_id(),
+            )
+        }));
+        let mut errors = Vec::new();
+        while let Some(result) = handshakes.next().await {
+            match result {
+                Ok(_) => return Ok(()),
+                Err(error) => errors.push(error),
+            }
+        }
+        let refusal = errors.iter().find(|error| error.code == ErrorCode::PermissionDenied);
+        // A client that has never reached a controller has only the route that it was given.
+        match refusal.or(errors.first().filter(|_| !self.store_locations.is_empty())) {
+            Some(error) => Err(ApiError::unavailable(format!(
+                "no controller confirms that {} uses its object store: {}",
+                server.get_address(),
+                error.message
+            ))),
+            None => Ok(()),
         }
     }
 
@@ -218,6 +280,7 @@ impl ControllerLink {
             let result = connection.send(request, deadline).await;
             if matches!(result, Ok(_) | Err(ApiError { owner: Some(_), .. })) {
                 *self.connector.controller_id.lock() = connection.get_peer_id();
+                self.store_locations.add_locations(connection.get_store_locations());
             }
             result
         };

@@ -73,6 +73,9 @@ pub(crate) struct Welcome {
     version: u32,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub process_id: Option<ProcessId>,
+    /// The locations by which the node knows its store, its own first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub store_locations: Vec<u32>,
     #[serde(flatten)]
     pub limits: ConnectionLimits,
 }
@@ -90,14 +93,19 @@ pub async fn accept_handshake(
         let hello = read_hello(stream).await?;
         let authentication =
             authenticator.authenticate_connection(hello.token.expose(), environment)?;
-        authenticator.verify_peer(hello.process_id).await.map(|()| authentication)
+        authenticator.verify_peer(hello.process_id).await?;
+        Ok(Authentication { has_process_id: hello.process_id.is_some(), ..authentication })
     };
     let result = apply_handshake_timeout(verify_hello).await;
     let mut output = FrameWriter::new();
     match &result {
         Ok(_) => {
-            let process_id = authenticator.get_process_id();
-            let welcome = encode_json(&Welcome { version: PROTOCOL_VERSION, process_id, limits });
+            let welcome = encode_json(&Welcome {
+                version: PROTOCOL_VERSION,
+                process_id: authenticator.get_process_id(),
+                store_locations: authenticator.store_locations.list_presented_locations(),
+                limits,
+            });
             output.push_frame(kind::WELCOME, RequestId::CONNECTION, &[], &[welcome]);
         }
         Err(error) => output.push_error(RequestId::CONNECTION, error),

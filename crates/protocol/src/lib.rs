@@ -19,6 +19,7 @@ mod response;
 mod service;
 mod shared_secret;
 mod store_binding;
+mod store_locations;
 mod token;
 
 pub use access::{Access, DatabaseGrant, Permission, Principal};
@@ -40,4 +41,5 @@ pub use response::{Pages, Response, WriterState};
 pub use service::serve_requests;
 pub use shared_secret::SharedSecret;
 pub use store_binding::StoreBinding;
+pub use store_locations::compute_location_checksum;
 pub use token::{Authentication, Authenticator};

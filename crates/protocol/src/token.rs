@@ -12,7 +12,10 @@ use pagestore_types::{ApiError, Lsn, ProcessId, Secret, Timestamp};
 use parking_lot::RwLock;
 use tokio_util::sync::CancellationToken;
 
-use crate::{Access, DatabaseGrant, Permission, Principal, SharedSecret, StoreBinding};
+use crate::{
+    Access, DatabaseGrant, Permission, Principal, SharedSecret, StoreBinding,
+    compute_location_checksum, store_locations::StoreLocations,
+};
 
 const BASIC_TOKEN_PREFIX: &str = "psdb1";
 /// Adds `token_generation` and `oldest_lsn`. Release 0.1.0 cannot enforce them, and refuses it.
@@ -77,6 +80,8 @@ pub struct Authentication {
     pub principal: Principal,
     /// Cancelled when the admin token that is, or has signed, this token is removed.
     pub key_removal: CancellationToken,
+    /// Whether the peer has presented the id of a process that uses this node's store.
+    pub has_process_id: bool,
 }
 
 /// Verifies and issues tokens, and verifies that a peer uses the same store. Clones share their keys.
@@ -87,12 +92,18 @@ pub struct Authenticator {
     /// That of the first key.
     admin_token: SharedSecret,
     store_binding: Option<Arc<dyn StoreBinding>>,
+    pub(crate) store_locations: StoreLocations,
 }
 
 impl Authenticator {
     fn new(keys: Vec<Key>) -> Self {
         let admin_token = keys[0].admin_token.clone().into();
-        Self { keys: Arc::new(keys.into()), admin_token, store_binding: None }
+        Self {
+            keys: Arc::new(keys.into()),
+            admin_token,
+            store_binding: None,
+            store_locations: StoreLocations::default(),
+        }
     }
 
     /// Parses admin tokens, one per line. Blank lines and lines that start with `#` are ignored.
@@ -122,6 +133,14 @@ impl Authenticator {
     #[must_use]
     pub fn with_store_binding(self, store_binding: Arc<dyn StoreBinding>) -> Self {
         Self { store_binding: Some(store_binding), ..self }
+    }
+
+    /// `description` is the result of `BucketConfig::describe_location`.
+    #[must_use]
+    pub fn with_store_location(self, description: Option<&str>) -> Self {
+        let store_locations = StoreLocations::default();
+        store_locations.add_locations(description.map(compute_location_checksum).as_slice());
+        Self { store_locations, ..self }
     }
 
     pub fn get_process_id(&self) -> Option<ProcessId> {
@@ -170,7 +189,7 @@ impl Authenticator {
                 ApiError::unauthenticated(format!("the token is {problem}"))
             })?;
         principal.authorize(Permission::Authenticated, environment)?;
-        Ok(Authentication { principal, key_removal: key.removal.clone() })
+        Ok(Authentication { principal, key_removal: key.removal.clone(), has_process_id: false })
     }
 }
 

@@ -6,8 +6,8 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, TryFutureExt};
 use pagestore_lifecycle::{Spawner, TaskError};
 use pagestore_protocol::{
-    Principal, Response, WriterState,
-    control::{ServerRequest, WithNameVersion},
+    ControllerLink, Principal, Response, WriterState,
+    control::{ControllerRequest, DatabaseInfo, DatabaseState, ServerRequest, WithNameVersion},
 };
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{AttachMode, Attachment, ChangeQuery, WriterCondition};
@@ -23,17 +23,28 @@ use crate::{
     token_lifetime::limit_to_token_lifetime,
 };
 
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Starts a request that needs the admin token, and returns its response. It runs to its end even if
 /// that future is dropped, so a lost connection cannot interrupt it.
 pub(crate) fn start_administrative_operation(
     server: &Arc<ServerState>,
     database_id: DatabaseId,
     request: ServerRequest,
+    has_process_id: bool,
 ) -> Result<impl Future<Output = Result<Response, ApiError>> + use<>, ApiError> {
     let (operation, consumer) = (request.get_name(), Consumer::new(WorkClass::Commit, database_id));
     let resource = &server.resources.control_operations;
     let permit = resource.try_acquire(consumer, 1).ok_or_else(|| resource.record_refusal())?;
-    let response = execute_request(server.clone(), Principal::Admin, database_id, request);
+    let response = {
+        let server = server.clone();
+        async move {
+            if matches!(request, ServerRequest::Delete) && !has_process_id {
+                Box::pin(confirm_deletion(&server.controllers, database_id)).await?;
+            }
+            execute_request(server, Principal::Admin, database_id, request).await
+        }
+    };
     let start_time = Instant::now();
     let task = server.foreground.create_spawner(consumer).spawn_task(response.map(move |result| {
         let error = result.as_ref().err().map(tracing::field::display);
@@ -43,6 +54,23 @@ pub(crate) fn start_administrative_operation(
         result
     }));
     Ok(task.unwrap_or_else(move |error| Err(convert_task_error(operation, error))))
+}
+
+/// A controller of release 0.1.0 presents no process id, so it may run on a copy of the bucket. Its
+/// deletion counts only if the catalog of this server's own controllers has it.
+async fn confirm_deletion(controllers: &ControllerLink, id: DatabaseId) -> Result<(), ApiError> {
+    if controllers.count_controllers() == 0 {
+        return Ok(());
+    }
+    let lookup = ControllerRequest::create_lookup(id);
+    let cause = match controllers.call::<DatabaseInfo>(lookup, CONFIRMATION_TIMEOUT).await {
+        Ok(info) if info.state == DatabaseState::Deleting => return Ok(()),
+        Ok(_) => "the request may be from a controller on a copy of the bucket".into(),
+        Err(error) => error.message,
+    };
+    Err(ApiError::unavailable(format!(
+        "this server's controller does not confirm the deletion of database {id}: {cause}"
+    )))
 }
 
 /// Returns the future of a request that a database token may send, and the memory that its task will

@@ -103,7 +103,9 @@ impl Server {
             .await
             .map_err(|error| ServerError::wrap_system("start storage")(error.into()))??;
 
-        let authenticator = authenticator.with_store_binding(marker.clone());
+        let authenticator = authenticator
+            .with_store_binding(marker.clone())
+            .with_store_location(settings.store_location.as_deref());
         let (controllers, zone) = (settings.controller_addresses.clone(), settings.zone.clone());
         let create_link =
             || ControllerLink::new(environment.clone(), authenticator.clone(), controllers.clone());
@@ -136,6 +138,7 @@ impl Server {
                 authenticator.clone(),
                 &settings.storage,
             ),
+            controllers: create_link(),
             token_revocations: watch::Sender::default(),
             request_metrics: RequestMetrics::new(reactors.len()),
             reactors: start_reactors(

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_platform::{Environment, Executor};
-use pagestore_protocol::{ConnectionLimits, Principal};
+use pagestore_protocol::{ConnectionLimits, ControllerLink, Principal};
 use pagestore_storage::{AttachMode, Attachment, StorageEngine};
 use pagestore_types::{ApiError, DatabaseId};
 use tokio::{sync::watch, time::timeout};
@@ -43,6 +43,7 @@ pub(crate) struct ServerState {
     pub resources: FrontEndResources,
     pub failpoint_control: FailpointControl,
     pub reservations: Reservations,
+    pub controllers: ControllerLink,
     /// Notified after the tokens of any database have been revoked.
     pub token_revocations: watch::Sender<()>,
     pub reactors: Vec<Reactor>,

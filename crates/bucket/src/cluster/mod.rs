@@ -76,6 +76,12 @@ pub enum VerificationError {
          with --s3-confirm-pairing={pairing_id}"
     )]
     UnconfirmedPairing { main_name: String, log_name: String, pairing_id: String },
+    #[error(
+        "release 0.1.0 has not recorded which bucket and log bucket the cluster uses. A copy of one \
+         with the original of the other would lose commits. If both are the originals, or both are \
+         copies, start once with --s3-confirm-pairing={pairing_id}"
+    )]
+    UnrecordedPairing { pairing_id: String },
 }
 
 type Result<T> = std::result::Result<T, VerificationError>;
@@ -111,7 +117,7 @@ pub async fn create_cluster_at_level(
         Some(result) => result?,
         None => complete_cluster(bucket, &stores, initial_level).await?,
     };
-    bucket.verify_pairing().await?;
+    bucket.verify_pairing(marker.required_level).await?;
     bucket.raise_format_level(marker.format_level);
     bucket.bind_to_cluster(marker.cluster_id);
     Ok(marker.cluster_id)

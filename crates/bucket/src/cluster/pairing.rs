@@ -4,14 +4,15 @@
 //! that a process combines a copy of one bucket with the original of the other. Both buckets record
 //! the accepted combination as an object. A new one that may share exactly one bucket with a
 //! recorded one needs the operator's confirmation, and replaces it, because the former location of
-//! a moved bucket is an outdated copy.
+//! a moved bucket is an outdated copy. Release 0.1.0 recorded none, so the first combination of its
+//! cluster needs the confirmation too.
 //!
 //! A confirmation id is valid once: it covers the records that it replaces, and each record
 //! contains its own id. An id that remains in a configuration file thus cannot undo a later move.
 
 use std::collections::BTreeSet;
 
-use pagestore_types::compute_checksum;
+use pagestore_types::{compute_checksum, envelope::FormatLevel};
 
 use super::{Result, VerificationError};
 use crate::{Bucket, BucketConfig};
@@ -59,11 +60,12 @@ impl Bucket {
 
     /// Fails if one configured bucket may be a copy while the other is the original. Otherwise it
     /// records their combination, and deletes every other that has one of their names.
-    pub(super) async fn verify_pairing(&self) -> Result<()> {
+    pub(super) async fn verify_pairing(&self, required_level: FormatLevel) -> Result<()> {
         let Some(pairing) = self.get_pairing() else { return Ok(()) };
-        let mut replaced_records = BTreeSet::new();
+        let (mut replaced_records, mut has_record) = (BTreeSet::new(), false);
         for store in self.iter_first_stores() {
             for key in store.list(PAIRING_PREFIX).await?.into_iter().map(|object| object.key) {
+                has_record = true;
                 if key != pairing.key
                     && pairing.match_bucket_names(&key).is_some()
                     && let Some(object) = store.get(&key).await?
@@ -79,11 +81,18 @@ impl Bucket {
         let pairing_id = format!("pairing-{:08x}", compute_checksum(id_input.as_bytes()));
         let mut keys: Vec<_> = replaced_records.into_iter().map(|(key, _)| key).collect();
         keys.dedup();
-        if pairing.confirmed_id.as_ref() != Some(&pairing_id)
-            && let Some(names) = keys.iter().find_map(|key| pairing.match_bucket_names(key))
-        {
-            let (main_name, log_name) = (names.0.to_owned(), names.1.to_owned());
-            return Err(VerificationError::UnconfirmedPairing { main_name, log_name, pairing_id });
+        if pairing.confirmed_id.as_ref() != Some(&pairing_id) {
+            if let Some(names) = keys.iter().find_map(|key| pairing.match_bucket_names(key)) {
+                let (main_name, log_name) = (names.0.to_owned(), names.1.to_owned());
+                return Err(VerificationError::UnconfirmedPairing {
+                    main_name,
+                    log_name,
+                    pairing_id,
+                });
+            }
+            if !has_record && required_level == FormatLevel::V1 {
+                return Err(VerificationError::UnrecordedPairing { pairing_id });
+            }
         }
         for store in self.iter_first_stores() {
             if !keys.is_empty() || store.get(&pairing.key).await?.is_none() {

@@ -48,7 +48,7 @@ impl Bucket {
         };
         let fallback = fallback.filter(|_| stores.len() == 1).map(create_marker);
         let Some(template) = template.or(fallback) else { return Ok(None) };
-        self.verify_pairing().await?;
+        self.verify_pairing(template.required_level).await?;
 
         for store in &damaged_stores {
             let marker = ClusterMarker { position: store.position, is_complete: true, ..template };

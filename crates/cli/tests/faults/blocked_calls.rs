@@ -33,7 +33,14 @@ async fn create_databases(cluster: &TestCluster, prefix: &str, count: usize) -> 
 async fn call_server(cluster: &TestCluster, databases: &[Database], request: ServerRequest) {
     let address = cluster.get_server().get_address();
     let token = Secret::new(cluster.processes.get_admin_token());
-    let connection = Connection::connect(&Environment::system(), &address, &token).await.unwrap();
+    let environment = Environment::system();
+    // Like a controller, it presents the id of a process that uses the server's store.
+    let process_id =
+        Connection::connect(&environment, &address, &token).await.unwrap().get_peer_id();
+    let connection =
+        Connection::connect_with_process_id(&environment, &address, &token, process_id)
+            .await
+            .unwrap();
     let call = async |database: &Database| -> serde_json::Value {
         connection.call_server(database.get_id(), request.clone(), HANG_TIMEOUT).await.unwrap()
     };

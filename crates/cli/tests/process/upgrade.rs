@@ -3,12 +3,13 @@
 use std::{fs, os::unix::fs::symlink, path::Path};
 
 use pagestore_local_cluster::{Node, NodeConfig, Role, Signal};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::support::{EXECUTABLE, TestCluster, expect_failure, wait_until};
 
 const DATABASE_NAMES: [&str; 3] = ["a", "b", "c"];
-const VERSION_ERROR: &str = "format version 2 is not supported";
+/// Which of them an old process reports depends on the object that it reads first.
+const VERSION_ERRORS: [&str; 2] = ["is not supported; this release reads", "start a newer release"];
 
 /// Each node runs the target of its own link in `directory`.
 fn select_executable(directory: &Path, node_id: &str, executable: &str) {
@@ -27,10 +28,15 @@ async fn commit_and_verify(cluster: &TestCluster, last_lsn: &mut u64) {
             cluster.assert_counter(name, lsn).await;
         }
     }
+    let name = format!("deleted-{last_lsn}");
+    let id = cluster.create_database(&name, "server-0").await["id"].take();
+    cluster.increment_counter(&name, 1).await;
+    let deletion = format!("DELETE /v1/databases/{name}?id={}", id.as_str().unwrap());
+    cluster.call(&deletion, Value::Null).await;
 }
 
 #[tokio::test]
-#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.1.0"]
+#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.1.0 or 0.2.0"]
 async fn upgrade_rollback_and_finalization_keep_every_commit() {
     let previous = &std::env::var("PREVIOUS_RELEASE").expect("PREVIOUS_RELEASE is not set");
     let links = tempfile::tempdir().unwrap();
@@ -54,6 +60,8 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
     for (index, name) in DATABASE_NAMES.into_iter().enumerate() {
         cluster.create_database(name, &format!("server-{index}")).await;
     }
+    // Release 0.1.0 states no level.
+    let previous_level = cluster.get("/v1/cluster").await["format_level"].as_u64().unwrap_or(1);
     let mut last_lsn = 0;
     let mut restart_node = async |node: &Node, executable: &str, is_crash: bool| {
         let _status = if is_crash { node.kill().await } else { node.stop().await }.unwrap();
@@ -91,11 +99,12 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
     })
     .await;
     let result = cluster.run_json_command("cluster finalize").await;
-    assert_eq!(result, json!({"previous_format_level": 1, "format_level": 2}));
+    assert_eq!(result, json!({"previous_format_level": previous_level, "format_level": 3}));
     old_server.send_signal(Signal::CONT).unwrap();
     for node in [old_server, old_standby] {
         wait_until("the old process exits", async || (!node.is_running()).then_some(())).await;
-        assert!(node.read_log_tail().contains(VERSION_ERROR), "{}", node.read_log_tail());
+        let log = node.read_log_tail();
+        assert!(VERSION_ERRORS.iter().any(|error| log.contains(error)), "{log}");
         assert!(node.start().await.is_err());
         select_executable(links.path(), node.get_id(), EXECUTABLE);
         node.start().await.unwrap();

@@ -35,6 +35,7 @@ async fn start_copy(cluster: &Cluster, host: &'static str) -> Cluster {
     let config =
         ClientConfig { environment, ..ClientConfig::new(&format!("{host}:1"), ADMIN_TOKEN) };
     copy.client = Client::new(config).unwrap();
+    copy.store_location = "copy";
     copy.start_controller(host).await;
     copy.get_controller(host).wait_until_active().await;
     copy
@@ -78,6 +79,79 @@ async fn a_server_refuses_a_client_whose_route_is_from_a_copy() {
     };
     connect_with_route_from(CONTROLLER).await.unwrap();
     assert_names_store_mismatch(connect_with_route_from(COPY_CONTROLLER).await);
+}
+
+/// Starts a server whose location differs from that of every other node.
+fn start_located_server(cluster: &mut Cluster, index: usize, host: &str, controller: &str) {
+    cluster.start_server_with(index, |options| {
+        options.host = host.into();
+        options.settings.store_location = Some(format!("store of server {index}"));
+        options.settings.controller_addresses = vec![format!("{controller}:1")];
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_refuses_a_server_on_a_copy_that_has_taken_over_an_address() {
+    for is_controller_running in [true, false] {
+        let mut cluster = Cluster::start(2).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        let info = cluster.client.get_database(counter.id).await.unwrap();
+        let create_client = || create_client(&cluster.network, ADMIN_TOKEN);
+        let mut readers = vec![create_client().reopen_database(&counter.database)];
+        readers
+            .extend(is_controller_running.then(|| create_client().open_database_from_info(info)));
+        let mut copy = start_copy(&cluster, COPY_CONTROLLER).await;
+        cluster.terminate_server(0).await;
+        start_located_server(&mut copy, 2, "server-0", COPY_CONTROLLER);
+        let copied = copy.client.open_database(counter.id).await.unwrap();
+        copied.get_status().await.unwrap();
+        if !is_controller_running {
+            cluster.crash_controller(CONTROLLER);
+        }
+
+        assert_eq!(counter.increment().await.is_ok(), is_controller_running);
+        assert_eq!(copied.get_status().await.unwrap().durable_lsn, Lsn(1));
+        for reader in readers {
+            let durable_lsn = reader.get_status().await.ok().map(|status| status.durable_lsn);
+            assert_eq!(durable_lsn, is_controller_running.then_some(Lsn(2)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_needs_no_controller_to_recognize_servers_with_other_endpoints() {
+    let mut cluster = Cluster::new().start_nodes(0).await;
+    (0..2).for_each(|index| {
+        start_located_server(&mut cluster, index, get_server_id(index).as_str(), CONTROLLER);
+    });
+    sleep(Duration::from_secs(1)).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let operator = create_client(&cluster.network, ADMIN_TOKEN);
+    operator.move_database(counter.id, get_server_id(1)).await.unwrap();
+    cluster.crash_controller(CONTROLLER);
+    counter.verify().await;
+    cluster.kill_server(1).await;
+    start_located_server(&mut cluster, 1, "server-1", CONTROLLER);
+    counter.verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_without_a_process_id_needs_the_confirmation_of_the_controller() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let (id, connection) = (counter.id, cluster.connect("server-0").await.unwrap());
+    let send_deletion = async || {
+        connection.call_server::<()>(id, ServerRequest::Delete, Duration::from_secs(10)).await
+    };
+    assert_eq!(get_error_code(send_deletion().await), Some(ErrorCode::Unavailable));
+    counter.verify().await;
+
+    let failpoint = cluster.pause_at("delete.before_tombstone", Some(id));
+    tokio::select! {
+        biased;
+        () = failpoint.wait_until_reached() => send_deletion().await.unwrap(),
+        result = cluster.client.purge_database(id) => panic!("{result:?}"),
+    }
 }
 
 #[tokio::test(start_paused = true)]

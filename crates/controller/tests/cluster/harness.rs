@@ -311,7 +311,12 @@ impl Cluster {
         database_id: DatabaseId,
         request: ServerRequest,
     ) -> Result<(), ApiError> {
-        let connection = self.connect(get_server_id(index).as_str()).await?;
+        // Like a controller, it presents the id of a process that uses the server's store.
+        let process_id = self.connect(get_server_id(index).as_str()).await?.get_peer_id();
+        let environment = Environment::simulated(&self.network, "client");
+        let (address, token) = (format!("{}:1", get_server_id(index)), ADMIN_TOKEN.into());
+        let connection =
+            Connection::connect_with_process_id(&environment, &address, &token, process_id).await?;
         connection.call_server(database_id, request, WAIT_TIMEOUT).await
     }
 

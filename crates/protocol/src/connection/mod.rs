@@ -46,6 +46,7 @@ struct Shared {
     token: Secret,
     limits: ConnectionLimits,
     peer_id: Option<ProcessId>,
+    store_locations: Vec<u32>,
     failure: OnceLock<ApiError>,
     state: Mutex<State>,
 }
@@ -94,7 +95,9 @@ impl Connection {
         let connection =
             Self::connect_with_process_id(environment, address, token, process_id).await?;
         let result = authenticator.verify_peer(connection.get_peer_id()).await;
-        result.map(|()| connection).map_err(|error| prefix_address(address, error))
+        result.map_err(|error| prefix_address(address, error))?;
+        authenticator.store_locations.add_locations(connection.get_store_locations());
+        Ok(connection)
     }
 
     /// Like [`Self::connect`], but fails with `permission_denied` if the store of the node lacks
@@ -111,7 +114,7 @@ impl Connection {
             let welcome = exchange_hello(&mut *stream, token, process_id).await?;
             Ok((stream, welcome))
         };
-        let (stream, Welcome { limits, process_id: peer_id, .. }) =
+        let (stream, Welcome { limits, process_id: peer_id, store_locations, .. }) =
             timeout(CONNECT_TIMEOUT, handshake)
                 .await
                 .unwrap_or_else(|_| {
@@ -124,6 +127,7 @@ impl Connection {
             token: token.clone(),
             limits,
             peer_id,
+            store_locations,
             failure: OnceLock::new(),
             state,
         });
@@ -137,6 +141,11 @@ impl Connection {
 
     pub fn get_address(&self) -> &str {
         &self.get_shared().address
+    }
+
+    /// Returns nothing for a node before release 0.3.0.
+    pub(crate) fn get_store_locations(&self) -> &[u32] {
+        &self.get_shared().store_locations
     }
 
     /// Returns the process id of the node, unless it is of release 0.1.0.

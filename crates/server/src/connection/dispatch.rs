@@ -88,7 +88,12 @@ impl Connection {
             Request::Server { database_id, request }
                 if request.get_required_permission(database_id) == Permission::Admin =>
             {
-                let response = start_administrative_operation(&self.server, database_id, *request)?;
+                let response = start_administrative_operation(
+                    &self.server,
+                    database_id,
+                    *request,
+                    self.has_process_id,
+                )?;
                 self.pending.push(response.map(move |it| Event::Response(request_id, it)).boxed());
             }
             Request::Server { database_id, request } => {

@@ -103,6 +103,7 @@ struct Connection {
     reactor_index: usize,
     load: ConnectionLoad,
     principal: Principal,
+    has_process_id: bool,
     /// That of the latest request. It is charged for what the connection uses as a whole.
     consumer: Consumer,
     stream: MeteredStream,
@@ -165,6 +166,7 @@ impl Connection {
             reactor_index,
             load: ConnectionLoad::new(server.reactors[reactor_index].load.clone(), false),
             principal: connection.principal,
+            has_process_id: connection.has_process_id,
             consumer,
             stream: MeteredStream::new(connection.stream),
             input: FrameReader::new(MAX_REQUEST_FRAME_BYTES).with_max_read_bytes(MAX_READ_BYTES),
