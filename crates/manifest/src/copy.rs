@@ -80,14 +80,22 @@ pub async fn read_manifest_copy(
         .map_err(|source| ManifestError::Corrupt { key, source })
 }
 
+pub(crate) async fn find_latest_copy_version(
+    bucket: &Bucket,
+    database_id: DatabaseId,
+) -> Result<Option<u64>, ManifestError> {
+    let objects = bucket.list(&get_layer_prefix(database_id)).await?;
+    Ok(objects.iter().filter_map(|object| parse_copy_version(&object.key)).max())
+}
+
 /// Returns the newest copy of a manifest, or `None` if there is none or it is unreadable.
 pub async fn read_latest_copy(
     bucket: &Bucket,
     database_id: DatabaseId,
 ) -> Result<Option<Manifest>, ManifestError> {
-    let objects = bucket.list(&get_layer_prefix(database_id)).await?;
-    let versions = objects.iter().filter_map(|object| parse_copy_version(&object.key));
-    let Some(version) = versions.max() else { return Ok(None) };
+    let Some(version) = find_latest_copy_version(bucket, database_id).await? else {
+        return Ok(None);
+    };
     match read_manifest_copy(bucket, database_id, version).await {
         Err(ManifestError::Corrupt { .. }) => Ok(None),
         result => Ok(result?.map(|copy| copy.manifest)),

@@ -23,8 +23,8 @@ use pagestore_types::{DatabaseId, envelope::FormatError};
 use tokio::time::sleep;
 
 use crate::{
-    LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, get_manifest_key,
-    list_database_ids, read_latest_copy, read_manifest,
+    LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, copy::find_latest_copy_version,
+    get_manifest_key, list_database_ids, read_latest_copy, read_manifest,
 };
 
 const MAX_CONCURRENT_READS: usize = 16;
@@ -135,7 +135,18 @@ async fn read_descendant(
 ) -> Result<(Manifest, LayerCatalog), ManifestError> {
     let mut delays_ms = RETRY_DELAYS_MS.into_iter();
     loop {
-        let error = match read_manifest(bucket, id).await? {
+        let mut stored = read_manifest(bucket, id).await?;
+        // Any earlier manifest of a branch lists all that the current one inherits, except the empty one
+        // with which a restore begins. That has no origin.
+        if stored
+            .as_ref()
+            .is_some_and(|it| it.manifest.origin_id.is_none() && !it.manifest.is_purged())
+            && let Some(version) = find_latest_copy_version(bucket, id).await?
+        {
+            stored = read_manifest(bucket, id).await?;
+            stored.iter().try_for_each(|stored| stored.check_version(version))?;
+        }
+        let error = match stored {
             Some(stored) => match LayerCatalog::load(bucket, &stored.manifest).await {
                 Err(error @ ManifestError::MissingLayerList { .. }) => error,
                 result => return Ok((stored.manifest, result?)),

@@ -7,7 +7,9 @@ use pagestore_types::{
 };
 
 use crate::{
-    BranchReferences, Manifest, Ownership, copy::store_copy, get_layer_prefix, get_manifest_key,
+    BranchReferences, Manifest, Ownership,
+    copy::{find_latest_copy_version, store_copy},
+    get_layer_prefix, get_manifest_key, read_manifest_copy,
     references::find_branch_ids,
 };
 
@@ -176,7 +178,10 @@ where
     E: From<ManifestError>,
     F: Future<Output = Result<(), E>>,
 {
-    let mut current = read_manifest(bucket, database_id).await?;
+    let (mut current, copy_version) = futures::try_join!(
+        read_manifest(bucket, database_id),
+        find_latest_copy_version(bucket, database_id)
+    )?;
     loop {
         let outcome = match &current {
             None => {
@@ -195,6 +200,15 @@ where
                 }
                 let mut tombstone = stored.manifest.clone();
                 tombstone.mark_deleted();
+                // A manifest that has gone back lacks its later branches, whose layers must stay.
+                if let Some(version) = copy_version.filter(|&it| it > stored.manifest.version) {
+                    let later_ids = match read_manifest_copy(bucket, database_id, version).await {
+                        Ok(Some(copy)) => copy.manifest.branch_ids,
+                        Err(error @ ManifestError::Bucket(_)) => return Err(error.into()),
+                        _ => find_branch_ids(bucket, database_id).await?,
+                    };
+                    tombstone.branch_ids.extend(later_ids);
+                }
                 replace_manifest(bucket, stored, tombstone).await?
             }
         };

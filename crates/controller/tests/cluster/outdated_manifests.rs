@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use pagestore_manifest::get_manifest_key;
-use pagestore_protocol::control::ServerRequest;
-use pagestore_types::{DatabaseId, ErrorCode};
+use pagestore_protocol::control::{CreateOptions, ServerRequest};
+use pagestore_types::{DatabaseId, ErrorCode, envelope::StoredFormat};
 use tokio::time::sleep;
 
-use crate::{branches::read_value, harness::*};
+use crate::{
+    branches::{create_branch, list_layer_keys, read_value},
+    harness::*,
+};
 
 /// Longer than both passes of a purge, and than an audit.
 const CLEANUP_DURATION: Duration = Duration::from_secs(120);
@@ -39,6 +42,24 @@ async fn a_recoverable_deletion_waits_for_the_current_manifest() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_purge_of_an_outdated_manifest_keeps_the_layers_of_a_later_branch() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let earlier_manifest = release_database(&cluster, id).await;
+    let branch = create_branch(&cluster, id, "copy", None).await;
+    release_database(&cluster, id).await;
+    cluster.store.set_object(&get_manifest_key(id), earlier_manifest);
+    let result = cluster.client.purge_database(id).await.unwrap();
+    sleep(CLEANUP_DURATION).await;
+    assert_eq!(read_value(&branch, 1).await, 1);
+    assert_eq!(result.remaining_branches, [parse_name("copy")]);
+
+    cluster.client.purge_database(branch.get_id()).await.unwrap();
+    sleep(CLEANUP_DURATION).await;
+    cluster.assert_deleted(id).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tombstone_from_before_an_undelete_does_not_free_the_layers() {
     // The first pass of the purge starts within a second.
     for delay_s in [0, 5] {
@@ -55,4 +76,28 @@ async fn a_tombstone_from_before_an_undelete_does_not_free_the_layers() {
         sleep(CLEANUP_DURATION).await;
         assert_eq!(read_value(&cluster.client.open_database_from_info(info.unwrap()), 1).await, 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_empty_first_manifest_of_a_restored_branch_does_not_free_the_layers() {
+    let cluster = Cluster::start(1).await;
+    let origin_id = cluster.create_counter("origin", 0).await.id;
+    let branch = create_branch(&cluster, origin_id, "restored", None).await;
+    let (id, key) = (branch.get_id(), get_manifest_key(branch.get_id()));
+    branch.get_status().await.unwrap();
+    // A rename stores a copy of the manifest, as a restore does.
+    cluster.client.rename_database(id, parse_name("renamed")).await.unwrap();
+    let current_manifest = release_database(&cluster, id).await;
+    cluster.client.purge_database(origin_id).await.unwrap();
+    cluster.wait_until_settled().await;
+
+    let expected_keys = list_layer_keys(&cluster);
+    let empty = cluster.client.create_database(parse_name("empty"), CreateOptions::default()).await;
+    let mut first_manifest = cluster.get_manifest(empty.unwrap().id).await;
+    first_manifest.database_id = id;
+    cluster.store.set_object(&key, first_manifest.encode());
+    sleep(CLEANUP_DURATION).await;
+    assert!(expected_keys.iter().all(|key| cluster.store.get_object(key).is_some()));
+    cluster.store.set_object(&key, current_manifest);
+    assert_eq!(read_value(&branch, 1).await, 1);
 }

@@ -391,7 +391,17 @@ impl Takeover {
         let find_entries = async {
             self.seal_earlier_log(server, log_id, priority).await?;
             let recovery = self.get_recovery(priority);
-            recovery.find_entries(log_id, database_id, generation, flushed.lsn).await
+            let find = || recovery.find_entries(log_id, database_id, generation, flushed.lsn);
+            match find().await {
+                // The controller has begun this seal. If damage prevents it, clients get that error.
+                Err(LogError::NotSealed(_))
+                    if recovery.get_header(log_id).await?.state == LogState::Sealing =>
+                {
+                    recovery.seal(log_id).await?;
+                    find().await
+                }
+                result => result,
+            }
         };
         find_entries.await.map(Some).map_err(|error| match error {
             LogError::NotSealed { .. } => {
