@@ -8,7 +8,7 @@ use pagestore_commit_log::LogRecovery;
 use pagestore_controller::{CatalogRecovery, CatalogRepair, ManifestSummary};
 use pagestore_manifest::{Manifest, Ownership, RESTORED_GENERATION, list_database_ids};
 use pagestore_platform::Environment;
-use pagestore_types::{ClusterId, DatabaseId, DatabaseName, LogId, Lsn, Secret};
+use pagestore_types::{ClusterId, DatabaseId, DatabaseName, Generation, LogId, Secret};
 
 use crate::{
     Finding, Outcome, RecoveryError,
@@ -24,8 +24,8 @@ pub(crate) const DATABASE_CONCURRENCY: usize = 64;
 pub(crate) struct ManifestIndex {
     /// The readable manifests that the catalog must agree with.
     summaries: BTreeMap<DatabaseId, ManifestSummary>,
-    /// For each log, the flushed LSNs of the databases that its process owns.
-    pub flushed_lsns: BTreeMap<LogId, Vec<(DatabaseId, Lsn)>>,
+    /// For each log, the databases that its process owns.
+    pub owned_streams: BTreeMap<LogId, BTreeSet<(DatabaseId, Generation)>>,
     /// The databases whose manifest is unreadable or outdated, so that nothing shows which commits they need.
     pub unproven_ids: BTreeSet<DatabaseId>,
 }
@@ -33,8 +33,8 @@ pub(crate) struct ManifestIndex {
 impl ManifestIndex {
     fn insert(&mut self, id: DatabaseId, repair: DatabaseRepair, catalog: &CatalogRecovery) {
         match &repair.manifest {
-            Some(Manifest { ownership: Ownership::Owned { log_id, .. }, flushed, .. }) => {
-                self.flushed_lsns.entry(*log_id).or_default().push((id, flushed.lsn));
+            Some(Manifest { ownership: Ownership::Owned { log_id, .. }, generation, .. }) => {
+                self.owned_streams.entry(*log_id).or_default().insert((id, *generation));
             }
             Some(_) => {}
             None => _ = self.unproven_ids.insert(id),

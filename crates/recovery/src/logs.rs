@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::LOG_PREFIX;
-use pagestore_commit_log::{DamagedLog, LogError, RecoveredEntry, SalvageReport};
+use pagestore_commit_log::{DamagedLog, LogError, RecoveredEntry, SalvageReport, SalvagedDatabase};
 use pagestore_controller::CatalogRecovery;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId};
 
@@ -160,7 +160,7 @@ impl ClusterRecovery {
         catalog: &CatalogRecovery,
         manifests: &ManifestIndex,
     ) -> Result<Vec<Finding>, RecoveryError> {
-        let lost_ids = manifests.flushed_lsns.keys().copied().filter(|&id| !logs.contains(id));
+        let lost_ids = manifests.owned_streams.keys().copied().filter(|&id| !logs.contains(id));
         let lost_ids = lost_ids.collect();
         self.add_logs(logs, lost_ids).await?;
         let salvage = |&log_id| self.salvage_log(log_id, logs, catalog, manifests);
@@ -181,7 +181,8 @@ impl ClusterRecovery {
             let database = DatabaseRecovery { cluster: self, logs, catalog, branches, id };
             database.move_unfinished_flushes().await
         };
-        let databases = stream::iter(manifests.flushed_lsns.get(&log_id).into_iter().flatten());
+        let owned_streams = &manifests.owned_streams.get(&log_id).cloned().unwrap_or_default();
+        let databases = stream::iter(owned_streams);
         databases.map(move_layers).buffered(DATABASE_CONCURRENCY).try_collect::<()>().await?;
 
         let (log, key) = (&logs.damaged_logs[&log_id], get_unfinished_key(log_id));
@@ -191,13 +192,14 @@ impl ClusterRecovery {
             self.bucket.put(&key, "unfinished").await?;
         }
         let store_findings = async |report: &SalvageReport| {
-            self.store_findings(&describe_salvage(log_id, report, manifests)).await
+            self.store_findings(&describe_salvage(log_id, report, owned_streams)).await
         };
-        let report = log.salvage_entries(&manifests.unproven_ids, store_findings).await?;
+        let report =
+            log.salvage_entries(&manifests.unproven_ids, owned_streams, store_findings).await?;
         if !is_unfinished {
             self.bucket.delete(&[key]).await?;
         }
-        Ok(describe_salvage(log_id, &report, manifests))
+        Ok(describe_salvage(log_id, &report, owned_streams))
     }
 
     /// Stores an empty, sealed log for each of `log_ids` that `logs` lacks.
@@ -208,7 +210,12 @@ impl ClusterRecovery {
     ) -> Result<(), LogError> {
         for log_id in log_ids.into_iter().filter(|&id| !logs.contains(id)) {
             let log = self.logs.open_damaged_log(log_id, create_unknown_server_id(), false).await?;
-            log.salvage_entries(&BTreeSet::new(), async |_| Ok::<_, LogError>(())).await?;
+            log.salvage_entries(
+                &BTreeSet::new(),
+                &BTreeSet::new(),
+                async |_| Ok::<_, LogError>(()),
+            )
+            .await?;
         }
         Ok(())
     }
@@ -225,32 +232,34 @@ fn create_unknown_server_id() -> ServerId {
 fn describe_salvage(
     log_id: LogId,
     report: &SalvageReport,
-    manifests: &ManifestIndex,
+    owned_streams: &BTreeSet<(DatabaseId, Generation)>,
 ) -> Vec<Finding> {
     let (key, problem) = match report.damaged_objects.first() {
         Some(object) => (object.key.clone(), object.reason.as_str()),
         None => (format!("{LOG_PREFIX}{log_id}/"), "it is damaged"),
     };
-    let Some(flushed_lsns) = manifests.flushed_lsns.get(&log_id) else {
+    if owned_streams.is_empty() {
         return vec![Finding::new(
             Outcome::Repaired,
             key,
             problem,
             "no usable manifest needs this log",
         )];
-    };
-    let salvaged: BTreeMap<_, _> =
-        report.databases.iter().map(|database| (database.database_id, database)).collect();
-    let describe_loss = |&(id, flushed_lsn)| {
-        let (lsn, highest_lsn) = salvaged.get(&id).map_or((flushed_lsn, flushed_lsn), |database| {
-            (database.recovered_lsn, database.highest_seen_lsn)
-        });
-        let detail = if highest_lsn > lsn {
-            format!("the commits above LSN {lsn} are lost; the log reached LSN {highest_lsn}")
+    }
+    let owned_ids = BTreeSet::from_iter(owned_streams.iter().map(|&(id, _)| id));
+    let describe_loss = |database: &SalvagedDatabase| {
+        let &SalvagedDatabase { database_id: id, recovered_lsn: lsn, highest_seen_lsn } = database;
+        let detail = if highest_seen_lsn > lsn {
+            format!("the commits above LSN {lsn} are lost; the log reached LSN {highest_seen_lsn}")
         } else {
             format!("commits above LSN {lsn}, if there were any, are lost")
         };
         Finding::new(Outcome::PossibleLoss, &key, problem, detail).with_database(id, Some(lsn))
     };
-    flushed_lsns.iter().map(describe_loss).collect()
+    report
+        .databases
+        .iter()
+        .filter(|it| owned_ids.contains(&it.database_id))
+        .map(describe_loss)
+        .collect()
 }

@@ -9,8 +9,11 @@ use std::{
 
 use futures::TryStreamExt;
 use pagestore_log_protocol::LogServerRecord;
-use pagestore_manifest::read_manifest;
-use pagestore_types::{DatabaseId, Generation, LogId, LogMember, Lsn, ServerId, WriterEpoch};
+use pagestore_manifest::{generate_first_epoch, read_manifest};
+use pagestore_types::{
+    DatabaseId, Generation, LogId, LogMember, Lsn, ServerId, WriterEpoch, WriterEpochStart,
+    WriterToken,
+};
 use serde::Serialize;
 
 use super::{
@@ -22,10 +25,10 @@ use super::{
     sealed_log::{get_coverage, read_container},
 };
 use crate::{
-    Coverage, LogError, LogHeader, LogState,
+    Coverage, LogError, LogHeader, LogPayload, LogState,
     format::{
         ContainerBuilder, ContainerKind, Fragment, FragmentHeader, HeaderCas, ObjectName, Run,
-        StoredHeader, StreamId, decode_fragments,
+        StoredHeader, StreamId, decode_fragments, split_payload,
     },
     run_table::RunTable,
 };
@@ -73,8 +76,11 @@ impl DamageList {
 }
 
 /// Selects the fragments that continue a database's history without a gap or a duplicate.
+#[derive(Clone)]
 struct Chain {
     end_lsn: Lsn,
+    /// No part of a later commit is selected.
+    max_lsn: Lsn,
     writer_epoch: WriterEpoch,
     next_batch_index: u64,
     /// The LSN after each gap that is skipped, by the LSN before it.
@@ -83,7 +89,13 @@ struct Chain {
 
 impl Chain {
     fn new(end_lsn: Lsn, writer_epoch: WriterEpoch) -> Self {
-        Self { end_lsn, writer_epoch, next_batch_index: 0, gaps: BTreeMap::new() }
+        Self {
+            end_lsn,
+            max_lsn: Lsn::MAX,
+            writer_epoch,
+            next_batch_index: 0,
+            gaps: BTreeMap::new(),
+        }
     }
 
     /// Returns a chain that selects the commits of all `ranges`.
@@ -103,7 +115,9 @@ impl Chain {
                 self.writer_epoch = start.epoch;
             }
             FragmentHeader::Batch { commit, batch_index, .. }
-                if commit.previous_lsn == self.end_lsn && batch_index == self.next_batch_index =>
+                if commit.previous_lsn == self.end_lsn
+                    && commit.lsn <= self.max_lsn
+                    && batch_index == self.next_batch_index =>
             {
                 self.next_batch_index += 1;
                 if commit.is_last_batch(batch_index) {
@@ -168,17 +182,19 @@ impl DamagedLog {
     /// Keeps, for each database, the commits that continue its manifest without a gap, and discards
     /// the others. Those of `unproven_ids` have no usable manifest, so they keep every intact commit.
     ///
-    /// Nothing is discarded unless `before_seal` succeeds.
+    /// Each of `owned_streams` ends with a new writer epoch, because the one that has fenced its last
+    /// known writer may be lost. Nothing is discarded unless `before_seal` succeeds.
     pub async fn salvage_entries<E: From<LogError>>(
         &self,
         unproven_ids: &BTreeSet<DatabaseId>,
+        owned_streams: &BTreeSet<(DatabaseId, Generation)>,
         before_seal: impl AsyncFnOnce(&SalvageReport) -> Result<(), E>,
     ) -> Result<SalvageReport, E> {
         let (recovery, log_id) = (&self.recovery, self.current.header.log_id);
         let mut damage = DamageList(self.damage.clone());
         let mut checkpoint = FinalCheckpoint::new(&recovery.bucket, &recovery.environment, log_id);
         let mut databases = Vec::new();
-        for (database_id, generation) in self.list_streams() {
+        for (database_id, generation) in owned_streams | &BTreeSet::from_iter(self.list_streams()) {
             let stream = StreamId { database_id, generation };
             let chain = match unproven_ids.contains(&database_id) {
                 true => {
@@ -188,20 +204,32 @@ impl DamagedLog {
                 false => recovery.start_chain(stream, &mut damage).await?,
             };
             let Some(mut chain) = chain else { continue };
-            let mut highest_seen_lsn = chain.end_lsn;
+            // The first pass finds the last whole commit, because no epoch can follow a part of one.
+            let (mut whole_chain, mut highest_seen_lsn) = (chain.clone(), chain.end_lsn);
             for run in self.candidates.iter_stream_runs(stream) {
-                let kind = ContainerKind::Segment { position: 0, durable_position: 0 };
-                let mut builder =
-                    ContainerBuilder::new(log_id, kind, run.get_byte_count() as usize);
-                for fragment in self.read_fragments(run, &mut damage).await? {
-                    if chain.try_extend(fragment.header) {
-                        builder.add_fragment(stream, &fragment);
-                    }
-                }
-                checkpoint.append_runs(builder.finish().runs).await?;
+                let fragments = self.read_fragments(run, &mut damage).await?;
+                fragments.iter().for_each(|fragment| _ = whole_chain.try_extend(fragment.header));
                 highest_seen_lsn = highest_seen_lsn.max(run.bounds.max_lsn);
             }
+            chain.max_lsn = whole_chain.end_lsn;
+            for run in self.candidates.iter_stream_runs(stream) {
+                let mut fragments = self.read_fragments(run, &mut damage).await?;
+                fragments.retain(|fragment| chain.try_extend(fragment.header));
+                checkpoint.append_runs(encode_runs(log_id, stream, fragments)).await?;
+            }
             let recovered_lsn = chain.end_lsn;
+            if owned_streams.contains(&(database_id, generation)) {
+                let environment = &recovery.environment;
+                let (now, random) = (environment.get_wall_time(), environment.generate_u64());
+                let payload = LogPayload::WriterEpoch(WriterEpochStart {
+                    epoch: generate_first_epoch(chain.writer_epoch, now, random),
+                    start_lsn: recovered_lsn,
+                    token: WriterToken(environment.generate_u128()),
+                });
+                checkpoint
+                    .append_runs(encode_runs(log_id, stream, split_payload(&payload)))
+                    .await?;
+            }
             databases.push(SalvagedDatabase { database_id, recovered_lsn, highest_seen_lsn });
         }
         let damaged_objects =
@@ -242,7 +270,7 @@ impl LogRecovery {
             return Ok(None);
         }
         let log = self.open_damaged_log(log_id, server_id, true).await?;
-        log.salvage_entries(&BTreeSet::new(), async |_| Ok(())).await.map(Some)
+        log.salvage_entries(&BTreeSet::new(), &BTreeSet::new(), async |_| Ok(())).await.map(Some)
     }
 
     /// Fences the owner of a log, and indexes what is left of it. It discards nothing.
@@ -360,6 +388,17 @@ impl LogRecovery {
         };
         Ok(Some(Chain::new(end_lsn, writer_epoch)))
     }
+}
+
+fn encode_runs(
+    log_id: LogId,
+    stream: StreamId,
+    fragments: impl IntoIterator<Item = Fragment>,
+) -> Vec<Run> {
+    let kind = ContainerKind::Segment { position: 0, durable_position: 0 };
+    let mut builder = ContainerBuilder::new(log_id, kind, 0);
+    fragments.into_iter().for_each(|fragment| builder.add_fragment(stream, &fragment));
+    builder.finish().runs
 }
 
 /// Adds every segment from `position` that one of `replicas` still has, also those after a gap.

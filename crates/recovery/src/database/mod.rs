@@ -138,7 +138,7 @@ impl DatabaseRecovery<'_> {
         self.catalog.raise_counters(&mut manifest);
         let detail = format!(
             "the manifest is rebuilt with LSNs {} to {lsn}, which is the last commit unless a layer \
-             is lost or a log is damaged too; check the retention and any version holds, and if the \
+             is lost or a log is damaged too; check the retention, limits and version holds, and if the \
              catalog is damaged too, repeat any revocation of tokens",
             manifest.oldest_lsn
         );

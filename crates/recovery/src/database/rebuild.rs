@@ -3,8 +3,7 @@
 use std::ops::RangeInclusive;
 
 use pagestore_manifest::{
-    LayerCatalog, Manifest, ManifestCopy, ObjectName, Ownership, RESTORED_GENERATION,
-    read_latest_copy, read_manifest_copy,
+    LayerCatalog, Manifest, ObjectName, Ownership, RESTORED_GENERATION, read_manifest_copy,
 };
 use pagestore_types::{Generation, Lsn, ServerAddress, envelope::FormatLevel};
 
@@ -38,8 +37,21 @@ impl DatabaseRecovery<'_> {
         if current.is_some_and(|manifest| manifest.ownership == Ownership::Deleted) {
             return Err(Failure::Damage("the database is deleted".into()));
         }
-        let copy = read_latest_copy(&self.cluster.bucket, self.id).await?;
-        let page_size = current.or(copy.as_ref()).map(|manifest| manifest.page_size);
+        let objects = self.list_objects().await?;
+        let (copy_version, branches) = (find_copy_version(&objects), self.branches);
+        let copy = match copy_version {
+            Some(version) => match read_manifest_copy(&self.cluster.bucket, self.id, version).await
+            {
+                Ok(copy) => copy,
+                Err(error) => Failure::from(error).into_damage().map(|_| None)?,
+            },
+            None => None,
+        };
+        let has_current_retention = copy.as_ref().is_some_and(|copy| copy.has_current_retention);
+        let copy = copy.map(|copy| copy.manifest);
+        // The latest readable version.
+        let latest = copy.iter().chain(current).max_by_key(|manifest| manifest.version);
+        let page_size = latest.map(|manifest| manifest.page_size);
         let page_size = page_size.or(self.catalog.get_page_size(self.id)).ok_or_else(|| {
             Failure::Damage("the catalog does not list the database, so it may be deleted".into())
         })?;
@@ -49,8 +61,6 @@ impl DatabaseRecovery<'_> {
         // The layers of a later generation have all commits of an earlier one that are part of the history.
         let min_generation = copy.as_ref().map_or(Generation::ZERO, |copy| copy.generation);
         let stream = self.logs.get_stream(self.id).filter(|it| it.0 >= min_generation);
-        let objects = self.list_objects().await?;
-        let (copy_version, branches) = (find_copy_version(&objects), self.branches);
         let empty = Manifest {
             origin_id: branches.get_origin_id(self.id),
             ..Manifest::new(self.id, page_size, None, None)
@@ -61,25 +71,30 @@ impl DatabaseRecovery<'_> {
         let is_log_damaged = stream.is_some_and(|(_, log_id)| !self.logs.is_intact(log_id));
         let (mut manifest, last_lsn) = loop {
             let logged_lsns = ranges.pop();
-            match self.rebuild_layers(current, copy_version, &empty, logged_lsns.clone()).await {
+            match self.rebuild_layers(latest, copy.as_ref(), &empty, logged_lsns.clone()).await {
                 Err(Failure::Damage(_)) if is_log_damaged && logged_lsns.is_some() => {}
                 result => break result?,
             }
         };
-        if let Some(current) = current.filter(|current| current.version >= manifest.version)
-            && (last_lsn < current.flushed.lsn
-                || manifest.oldest_lsn.min(current.flushed.lsn) > current.oldest_lsn
-                    && manifest.flushed.lsn <= current.flushed.lsn)
-        {
-            return Err(Failure::Damage(format!(
-                "the remaining objects hold LSNs {} to {last_lsn}, but it lists LSNs {} to {}",
-                manifest.oldest_lsn, current.oldest_lsn, current.flushed.lsn
-            )));
-        }
-
-        if let Some(current) = current.filter(|current| current.version >= manifest.version) {
+        if let Some(latest) = latest {
+            if last_lsn < latest.flushed.lsn
+                || manifest.oldest_lsn.min(latest.flushed.lsn) > latest.oldest_lsn
+                    && manifest.flushed.lsn <= latest.flushed.lsn
+            {
+                return Err(Failure::Damage(format!(
+                    "the remaining objects hold LSNs {} to {last_lsn}, but its version {} lists LSNs \
+                     {} to {}",
+                    manifest.oldest_lsn, latest.version, latest.oldest_lsn, latest.flushed.lsn
+                )));
+            }
             (manifest.name_version, manifest.settings, manifest.usage) =
-                (current.name_version, current.settings, current.usage);
+                (latest.name_version, latest.settings, latest.usage);
+            manifest.oldest_lsn =
+                manifest.oldest_lsn.max(latest.oldest_lsn.min(manifest.flushed.lsn));
+            manifest.version_holds.clone_from(&latest.version_holds);
+            manifest.version_holds.retain(|hold| hold.lsn >= manifest.oldest_lsn);
+            // An outdated retention could expire history.
+            manifest.retention_s = latest.retention_s.filter(|_| has_current_retention);
         }
         // A copy is stored with each branch, and format level 1 has none.
         let are_branches_known =
@@ -120,42 +135,35 @@ impl DatabaseRecovery<'_> {
 
     async fn rebuild_layers(
         &self,
-        current: Option<&Manifest>,
-        copy_version: Option<u64>,
+        latest: Option<&Manifest>,
+        copy: Option<&Manifest>,
         empty: &Manifest,
         logged_lsns: Option<RangeInclusive<Lsn>>,
     ) -> Result<(Manifest, Lsn), Failure> {
-        let first_cause =
-            match self.rebuild_from_copy(copy_version, empty.clone(), logged_lsns.clone()).await {
-                Err(Failure::Damage(cause)) => cause,
-                result => return result,
-            };
-        match self.rebuild_single_partition(current, empty.clone(), logged_lsns).await {
+        let first_cause = match self.rebuild_from_copy(copy, empty, logged_lsns.clone()).await {
+            Err(Failure::Damage(cause)) => cause,
+            result => return result,
+        };
+        match self.rebuild_single_partition(latest, empty.clone(), logged_lsns).await {
             Err(Failure::Damage(cause)) => Err(Failure::Damage(format!("{first_cause}; {cause}"))),
             result => result,
         }
     }
 
-    /// Starts from the manifest copy of `copy_version`, or from `empty` if there is none.
+    /// Starts from `copy`, or from `empty` if there is none.
     async fn rebuild_from_copy(
         &self,
-        copy_version: Option<u64>,
-        empty: Manifest,
+        copy: Option<&Manifest>,
+        empty: &Manifest,
         logged_lsns: Option<RangeInclusive<Lsn>>,
     ) -> Result<(Manifest, Lsn), Failure> {
-        let copy = match copy_version {
-            Some(version) => read_manifest_copy(&self.cluster.bucket, self.id, version).await?,
-            None => None,
-        };
         let has_copy = copy.is_some();
-        let ManifestCopy { manifest, has_current_retention } =
-            copy.unwrap_or(ManifestCopy { manifest: empty, has_current_retention: false });
-        // An outdated retention could expire history, and an outdated epoch admit a fenced writer.
+        // An outdated epoch could admit a fenced writer.
         let base = Manifest {
             ownership: Ownership::Released { successor: None },
-            retention_s: manifest.retention_s.filter(|_| has_current_retention),
             writer_epochs: Vec::new(),
-            ..manifest
+            commit_digests: Vec::new(),
+            ..copy.unwrap_or(empty).clone()
         };
         let mut objects = self.list_unlisted_objects(&base).await?;
         let is_restore_missing = base.generation < RESTORED_GENERATION
@@ -178,7 +186,7 @@ impl DatabaseRecovery<'_> {
 
     async fn rebuild_single_partition(
         &self,
-        current: Option<&Manifest>,
+        latest: Option<&Manifest>,
         empty: Manifest,
         logged_lsns: Option<RangeInclusive<Lsn>>,
     ) -> Result<(Manifest, Lsn), Failure> {
@@ -189,11 +197,16 @@ impl DatabaseRecovery<'_> {
             )));
         }
         // The layer that is lost may be the only trace of a second partition.
-        if let Some(current) = current
-            && let Ok(catalog) = LayerCatalog::load(bucket, current).await
-            && catalog.iter_layers(current).any(|layer| layer.first_page > 0)
-        {
-            return Err(Failure::Damage("the database has several partitions".into()));
+        if let Some(latest) = latest {
+            let catalog = match LayerCatalog::load(bucket, latest).await {
+                Ok(catalog) => catalog,
+                Err(error) => {
+                    Failure::from(error).into_damage().map(|_| LayerCatalog::default())?
+                }
+            };
+            if catalog.iter_layers(latest).any(|layer| layer.first_page > 0) {
+                return Err(Failure::Damage("the database has several partitions".into()));
+            }
         }
         let objects = self.list_objects().await?;
         if !self.catalog.is_published(self.id) && objects.keys().any(|key| is_restored(key)) {

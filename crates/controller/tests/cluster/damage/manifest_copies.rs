@@ -112,3 +112,23 @@ async fn a_streamed_commit_without_a_copy_is_not_dropped() {
     let findings = snapshot.run_recovery(false).await.unwrap();
     assert!(findings.iter().map(|it| it.outcome).eq([Outcome::NotRecovered]), "{findings:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_does_not_end_below_its_copy() {
+    let mut cluster = Cluster::new();
+    cluster.start_controller(CONTROLLER).await;
+    cluster.start_server_with(0, |options| options.settings.storage.max_concurrent_compactions = 0);
+    sleep(Duration::from_secs(5)).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    counter.database.flush().await.unwrap();
+    add_flushed_commit(&counter.database).await;
+    counter.database.set_retention(Some(900)).await.unwrap();
+    let last_key = cluster.get_manifest(counter.id).await.layers[1].get_key(counter.id);
+    // The log drops the flushed commits.
+    sleep(Duration::from_secs(30)).await;
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    snapshot.objects.retain(|key, _| *key != last_key && !key.ends_with("/manifest"));
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    assert!(findings.iter().map(|it| it.outcome).eq([Outcome::NotRecovered]), "{findings:?}");
+}

@@ -4,8 +4,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use pagestore_manifest::{get_layer_prefix, get_manifest_key};
 use pagestore_recovery::Outcome;
+use pagestore_types::{Commit, ErrorCode, Lsn, WriterToken};
 
-use super::{Objects, mixed_cluster::MixedCluster, run_paused};
+use super::{Objects, Snapshot, mixed_cluster::*, run_paused};
+use crate::harness::{Cluster, get_error_code};
 
 /// Covers the first audit of the controller, and the purges that it schedules.
 const AUDIT_DURATION: Duration = Duration::from_secs(45);
@@ -130,4 +132,25 @@ fn a_damaged_log_keeps_the_commits_of_a_database_whose_manifest_is_lost() {
         "{findings:?}"
     );
     assert_eq!(run_paused(damaged.read_versions(Duration::ZERO))["parent"], Ok(last_lsn));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_stays_fenced_if_the_log_with_the_later_epoch_is_lost() {
+    let cluster = Cluster::start(1).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    let epoch = counter.database.get_status().await.unwrap().writer_epoch;
+    counter.database.flush().await.unwrap();
+    counter.database.open_epoch(WriterToken(2)).await.unwrap();
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    snapshot.objects.retain(|key, _| !key.starts_with("logs/"));
+    snapshot.run_recovery(false).await.unwrap();
+
+    let mut cluster = snapshot.create_cluster();
+    snapshot.start_nodes(&mut cluster).await.unwrap();
+    let database = cluster.client.open_database(counter.id).await.unwrap();
+    let commit = Commit { previous_lsn: Lsn(1), lsn: Lsn(2), page_count: 1, batches: Vec::new() };
+    assert_eq!(get_error_code(database.commit(epoch, commit).await), Some(ErrorCode::WriterFenced));
+    add_flushed_commit(&database).await;
+    assert_eq!(read_version(&cluster, counter.id).await, Ok(2));
 }
