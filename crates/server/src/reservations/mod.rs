@@ -32,7 +32,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-use self::queue::{Holder, Queue};
+use self::queue::{Holder, Queue, Waiter};
 use crate::state::get_wait_timeout;
 
 const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(60);
@@ -183,7 +183,12 @@ impl Reservations {
                 let message = format!("{MAX_WAITER_COUNT} writers are waiting for the reservation");
                 return Err(ApiError::throttled(message));
             }
-            queue.waiters.push_back((request.holder_id, signal.clone()));
+            queue.expire_holder(attachment.get_start_time(), attachment.get_admitted_lsn());
+            queue.waiters.push_back(Waiter {
+                holder_id: request.holder_id,
+                writer_id: request.transaction.map(|start| start.writer_token.get_writer_id()),
+                signal: signal.clone(),
+            });
             Ok(())
         })??;
         let _waiter = self.update_on_drop(database_id, |queue| queue.remove_waiter(&signal));
@@ -191,6 +196,7 @@ impl Reservations {
         loop {
             let (is_holder, position, holder) = self.update_open_queue(database_id, |queue| {
                 let admitted_lsn = attachment.get_admitted_lsn();
+                queue.expire_holder(attachment.get_start_time(), admitted_lsn);
                 let position =
                     queue.find_waiter(&signal).filter(|_| request.accepts_lsn(admitted_lsn));
                 let is_holder = position.is_some()
@@ -232,8 +238,10 @@ impl Reservations {
         has_read_period: bool,
     ) -> Result<(), ApiError> {
         let attachment = engine.get_attachment(database_id);
-        let admitted_lsn = attachment.map_or(Lsn::ZERO, |attachment| attachment.get_admitted_lsn());
+        let (attach_time, admitted_lsn) = attachment
+            .map_or((Instant::now(), Lsn::ZERO), |it| (it.get_start_time(), it.get_admitted_lsn()));
         let holder = self.update_queue(database_id, |queue| {
+            queue.expire_holder(attach_time, admitted_lsn);
             queue.release_count += 1;
             queue.wake_first_waiter();
             queue.get_holder(admitted_lsn)
@@ -262,10 +270,14 @@ impl Reservations {
         holder: Holder,
         address: &str,
     ) -> Result<(), ApiError> {
+        let remaining_duration = match holder.request_count {
+            0 => holder.expiration_time.saturating_duration_since(Instant::now()),
+            _ => holder.duration,
+        };
         let request = ServerRequest::AdoptReservation {
             holder_id: holder.id,
             previous_lsn: holder.previous_lsn,
-            duration_ms: holder.duration.as_millis() as u32,
+            duration_ms: remaining_duration.as_millis() as u32,
         };
         let connection =
             Connection::connect_as_node(&self.environment, address, &self.authenticator).await?;
@@ -281,6 +293,8 @@ impl Reservations {
     ) -> Result<(), ApiError> {
         let holder = Holder {
             id: holder_id,
+            writer_id: None,
+            adoption_time: Some(Instant::now()),
             previous_lsn,
             duration: check_duration(duration_ms)?,
             expiration_time: Instant::now() + MAX_RESERVATION_DURATION,

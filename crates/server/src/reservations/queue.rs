@@ -8,6 +8,10 @@ use tokio::{sync::Notify, time::Instant};
 #[derive(Clone, Copy)]
 pub(super) struct Holder {
     pub id: u64,
+    /// That of the `writer_token` with which it was requested.
+    pub writer_id: Option<u64>,
+    /// When a move has handed it over, until its `duration` has started here.
+    pub adoption_time: Option<Instant>,
     pub previous_lsn: Lsn,
     pub duration: Duration,
     pub expiration_time: Instant,
@@ -17,11 +21,17 @@ pub(super) struct Holder {
     pub is_starting: bool,
 }
 
+pub(super) struct Waiter {
+    pub holder_id: u64,
+    pub writer_id: Option<u64>,
+    pub signal: Arc<Notify>,
+}
+
 #[derive(Default)]
 pub(super) struct Queue {
     pub holder: Option<Holder>,
-    /// The holder id and the signal of each waiting request, in order of arrival.
-    pub waiters: VecDeque<(u64, Arc<Notify>)>,
+    /// In order of arrival.
+    pub waiters: VecDeque<Waiter>,
     /// While the database is being released, nothing is granted or ended.
     pub release_count: usize,
 }
@@ -38,19 +48,37 @@ impl Queue {
         self.get_holder(Lsn::ZERO).is_none() && self.waiters.is_empty() && self.release_count == 0
     }
 
+    /// Ends a reservation whose duration has passed. That of an adopted one counts from `attach_time`.
+    ///
+    /// The other requests of its writer are refused. A paused process has no use for them, and each
+    /// would be granted for the whole duration.
+    pub fn expire_holder(&mut self, attach_time: Instant, admitted_lsn: Lsn) {
+        let Some(holder) = &mut self.holder else { return };
+        if let Some(adoption_time) = holder.adoption_time.take() {
+            let end_time = adoption_time.max(attach_time) + holder.duration;
+            holder.expiration_time = holder.expiration_time.min(end_time);
+        }
+        let is_abandoned = !holder.duration.is_zero()
+            && holder.previous_lsn >= admitted_lsn
+            && holder.request_count == 0
+            && holder.expiration_time <= Instant::now();
+        if let Some(writer_id) = holder.writer_id.take_if(|_| is_abandoned) {
+            self.refuse_waiters(|waiter| waiter.writer_id == Some(writer_id));
+        }
+    }
+
     /// Makes `id` the holder, with one more unanswered request, unless another has or awaits that.
     pub fn start_request(&mut self, id: u64, duration: Duration, admitted_lsn: Lsn) -> bool {
-        if let Some(holder) = &mut self.holder {
-            // The duration of an adopted reservation starts with the database's first request.
-            holder.expiration_time = holder.expiration_time.min(Instant::now() + holder.duration);
-        }
         let holder = self.get_holder(admitted_lsn);
-        let first_id = holder.map(|holder| holder.id).or(self.waiters.front().map(|(id, _)| *id));
-        if first_id.is_some_and(|first_id| first_id != id) {
+        let first_waiter = self.waiters.front().map(|waiter| (waiter.holder_id, waiter.writer_id));
+        let first = holder.map(|holder| (holder.id, holder.writer_id)).or(first_waiter);
+        if first.is_some_and(|(first_id, _)| first_id != id) {
             return false;
         }
         self.holder = Some(Holder {
             id,
+            writer_id: first.and_then(|(_, writer_id)| writer_id),
+            adoption_time: None,
             previous_lsn: admitted_lsn,
             duration,
             expiration_time: Instant::now(),
@@ -77,17 +105,21 @@ impl Queue {
         if let Some(holder) = self.holder.as_mut().filter(|holder| holder.id == id) {
             (holder.duration, holder.expiration_time) = (Duration::ZERO, Instant::now());
         }
-        self.waiters.retain(|(waiter_id, signal)| {
-            if *waiter_id == id {
-                signal.notify_one();
+        self.refuse_waiters(|waiter| waiter.holder_id == id);
+    }
+
+    fn refuse_waiters(&mut self, is_refused: impl Fn(&Waiter) -> bool) {
+        self.waiters.retain(|waiter| {
+            if is_refused(waiter) {
+                waiter.signal.notify_one();
             }
-            *waiter_id != id
+            !is_refused(waiter)
         });
         self.wake_first_waiter();
     }
 
     pub fn find_waiter(&self, signal: &Arc<Notify>) -> Option<usize> {
-        self.waiters.iter().position(|(_, other)| Arc::ptr_eq(other, signal))
+        self.waiters.iter().position(|waiter| Arc::ptr_eq(&waiter.signal, signal))
     }
 
     pub fn remove_waiter(&mut self, signal: &Arc<Notify>) {
@@ -99,8 +131,8 @@ impl Queue {
     }
 
     pub fn wake_first_waiter(&self) {
-        if let Some((_, signal)) = self.waiters.front() {
-            signal.notify_one();
+        if let Some(waiter) = self.waiters.front() {
+            waiter.signal.notify_one();
         }
     }
 }
@@ -131,7 +163,11 @@ mod tests {
     async fn a_release_takes_effect_after_the_request_and_favors_the_first_waiter() {
         let mut queue = Queue::default();
         assert!(queue.start_request(1, DURATION, Lsn(5)));
-        queue.waiters.extend([2, 3].map(|id| (id, Arc::default())));
+        queue.waiters.extend([2, 3].map(|holder_id| Waiter {
+            holder_id,
+            writer_id: None,
+            signal: Arc::default(),
+        }));
         queue.release_reservation(1);
         assert!(!queue.start_request(2, DURATION, Lsn(5)));
         queue.finish_request(1, Lsn(5));

@@ -122,6 +122,7 @@ pub struct Attachment {
     /// For how long the usage that no manifest has is known to have been large.
     unsaved_usage_age_ms: AtomicU64,
     limits: limits::LimitState,
+    start_time: tokio::time::Instant,
 }
 
 impl Attachment {
@@ -149,6 +150,7 @@ impl Attachment {
             initial_usage: manifest.usage,
             unsaved_usage_age_ms: AtomicU64::new(0),
             limits: Default::default(),
+            start_time: tokio::time::Instant::now(),
             services,
             scopes,
             lsn_waiters: Default::default(),
@@ -184,6 +186,11 @@ impl Attachment {
     #[inline]
     pub fn get_page_size(&self) -> PageSize {
         self.store.page_size
+    }
+
+    /// Returns when this process began to serve the database.
+    pub fn get_start_time(&self) -> tokio::time::Instant {
+        self.start_time
     }
 
     /// Returns `false` from the moment that shutdown begins.
