@@ -126,14 +126,13 @@ impl Client {
     }
 
     /// Opens a database that another client has opened, with this client's token and connections.
+    /// A handle whose server fails tries the one that the other has found.
     pub fn reopen_database(&self, database: &Database) -> Database {
         self.0.controller.inherit_cluster_identity(&database.get_route().controller);
-        self.open_database_at(
-            database.get_id(),
-            database.get_page_size(),
-            database.get_server(),
-            database.get_name_version(),
-        )
+        let mut route = self.create_route(database.get_id(), database.get_server());
+        route.latest_server = database.get_route().latest_server.clone();
+        let (page_size, name_version) = (database.get_page_size(), database.get_name_version());
+        Database::new(page_size, name_version, route, self.0.config.clone())
     }
 
     fn open_database_at(
@@ -143,15 +142,17 @@ impl Client {
         server: ServerAddress,
         name_version: u64,
     ) -> Database {
+        Database::new(page_size, name_version, self.create_route(id, server), self.0.config.clone())
+    }
+
+    fn create_route(&self, id: DatabaseId, server: ServerAddress) -> Route {
         let mut pool = self.0.open_pool.lock();
         let database_count = Arc::strong_count(&pool) - 1;
         if database_count >= self.0.config.databases_per_connection {
             *pool = Arc::default();
         }
         let Shared { controller, known_databases, .. } = &*self.0;
-        let route =
-            Route::new(id, server, controller.clone(), pool.clone(), known_databases.clone());
-        Database::new(page_size, name_version, route, self.0.config.clone())
+        Route::new(id, server, controller.clone(), pool.clone(), known_databases.clone())
     }
 
     /// Creates a database, or returns the existing one if it has the same settings.

@@ -1,11 +1,17 @@
 //! Calls to the active controller, within the deadline of a [`Retry`].
 
+use std::time::Duration;
+
 use pagestore_protocol::{ControllerLink, Request, Response, control::ControllerRequest};
 use pagestore_types::{ApiError, ErrorCode};
 use serde::de::DeserializeOwned;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::retry::{Retry, generate_retry_delay};
+
+/// A controller answers `unavailable` after 60 s of an operation that continues. One that has failed
+/// is detected much sooner.
+const MIN_OPERATION_WAIT: Duration = Duration::from_secs(50);
 
 impl Retry {
     /// Repeats `request` for as long as `should_retry` accepts its errors.
@@ -28,7 +34,7 @@ impl Retry {
             };
             // An attempt that the deadline has ended does not say why the earlier ones failed.
             if let Some(message) = previous_message.replace(error.message.clone())
-                && tokio::time::Instant::now() >= self.deadline
+                && Instant::now() >= self.deadline
             {
                 error.message = format!("{message}; {}", error.message);
             }
@@ -48,9 +54,13 @@ impl Retry {
         link: &ControllerLink,
         request: &Request,
     ) -> Result<Response, ApiError> {
-        let deadline = self.deadline;
+        let (deadline, mut attempt_time) = (self.deadline, Instant::now());
         let should_continue = |error: &ApiError| {
             let is_unavailable = error.code == ErrorCode::Unavailable;
+            if std::mem::replace(&mut attempt_time, Instant::now()).elapsed() >= MIN_OPERATION_WAIT
+            {
+                self.record_recovery();
+            }
             if is_unavailable {
                 self.record_failure();
             }

@@ -104,6 +104,13 @@ impl Database {
         Self { shared: self.shared.clone(), uses_retry_budget }
     }
 
+    /// Returns a handle with another connection, so that its large commits delay no request of this one.
+    #[must_use]
+    pub fn with_bulk_connection(&self) -> Self {
+        let Shared { page_size, name_version, route, config, .. } = &*self.shared;
+        Self::new(*page_size, *name_version, route.create_bulk_route(), config.clone())
+    }
+
     pub fn get_id(&self) -> DatabaseId {
         self.shared.route.database_id
     }

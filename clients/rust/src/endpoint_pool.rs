@@ -3,7 +3,10 @@
 //! Invariant: a pool holds one reference to each of its endpoints and each user one more, so a count
 //! of 2 identifies the last user.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use pagestore_protocol::Endpoint;
 use parking_lot::Mutex;
@@ -12,9 +15,15 @@ use parking_lot::Mutex;
 #[derive(Default)]
 pub(crate) struct EndpointPool {
     endpoints: Mutex<BTreeMap<String, Arc<Endpoint>>>,
+    bulk_pool: OnceLock<Arc<Self>>,
 }
 
 impl EndpointPool {
+    /// Returns the same group's endpoints for large requests.
+    pub fn get_bulk_pool(&self) -> Arc<Self> {
+        self.bulk_pool.get_or_init(Arc::default).clone()
+    }
+
     pub fn get_endpoint(&self, address: &str) -> Arc<Endpoint> {
         let create_endpoint = || Arc::new(Endpoint::new(address.to_owned()));
         self.endpoints.lock().entry(address.to_owned()).or_insert_with(create_endpoint).clone()

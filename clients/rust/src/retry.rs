@@ -117,6 +117,10 @@ pub(crate) struct Retry {
     failure_start: Option<Instant>,
     throttling_start: Option<Instant>,
     pub failure_count: u32,
+    /// When the current attempt was sent, unless it is the first.
+    pub resend_time: Option<Instant>,
+    /// The route's connection count at the first `unavailable` since `failure_start`.
+    pub failed_connection_count: Option<u64>,
     /// Whether the [`RetryBudget`] can end the call.
     pub uses_budget: bool,
     /// Whether the [`RetryPacer`] delays the call.
@@ -135,6 +139,8 @@ impl Retry {
             failure_start: None,
             throttling_start: None,
             failure_count: 0,
+            resend_time: None,
+            failed_connection_count: None,
             uses_budget: false,
             is_read: false,
         }
@@ -144,6 +150,12 @@ impl Retry {
     pub fn record_failure(&mut self) -> Instant {
         self.failure_count = self.failure_count.saturating_add(1);
         *self.failure_start.get_or_insert_with(Instant::now)
+    }
+
+    /// Is called after an attempt has waited at a working node, so the next failure is a new one.
+    pub fn record_recovery(&mut self) {
+        (self.failure_start, self.throttling_start) = (None, None);
+        self.failed_connection_count = None;
     }
 
     /// Returns the time of the first `throttled`. The delays after it start short even if an

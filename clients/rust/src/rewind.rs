@@ -13,7 +13,7 @@ use pagestore_types::{
     ApiError, ChangeSet, CommitHeader, CommitInfo, ErrorCode, Lsn, Operation, RecordBatch,
     RecordBatchBuilder, VersionQuery, WriterToken,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Database, WriterCondition};
 
@@ -21,6 +21,12 @@ use crate::{Database, WriterCondition};
 const HOLD_DURATION: Duration = Duration::from_secs(120);
 /// For this long, an interrupted rewind keeps writers that use reservations waiting.
 const RESERVATION_DURATION: Duration = Duration::from_secs(6);
+/// The first attempt fences a transaction that holds the reservation for longer.
+const FIRST_QUEUE_WAIT: Duration = Duration::from_millis(1500);
+/// Once a writer has fenced the rewind, it waits for its turn, since the next one would do so again.
+const LATER_QUEUE_WAIT: Duration = Duration::from_secs(60);
+/// The server drops a stream after 60 s without a part, so equal pages give an empty one this often.
+const PART_INTERVAL: Duration = Duration::from_secs(10);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each writer that opens an epoch during a rewind costs one attempt.
 const MAX_ATTEMPT_COUNT: usize = 4;
@@ -99,12 +105,12 @@ impl Rewind {
 
     /// Makes writers that use reservations, as SQLite does, wait instead of fencing the rewind. The
     /// rewind is correct without it, so it proceeds after a refusal.
-    async fn reserve_commit(&self) {
+    async fn reserve_commit(&self, max_wait: Duration) {
         let duration_ms = RESERVATION_DURATION.as_millis() as u32;
         let transaction = Some(TransactionStart {
             previous_epoch: None,
             accepts_later_lsn: self.expected_lsn.is_none(),
-            wait_ms: duration_ms / 4,
+            wait_ms: max_wait.as_millis() as u32,
             owned_epoch: None,
             writer_token: self.generate_writer_token(),
         });
@@ -126,19 +132,20 @@ impl Rewind {
     }
 
     async fn run_attempts(&self) -> Result<Lsn, ApiError> {
-        for _ in 1..MAX_ATTEMPT_COUNT {
-            match self.run_attempt().await {
+        for attempt in 1..MAX_ATTEMPT_COUNT {
+            let queue_wait = if attempt == 1 { FIRST_QUEUE_WAIT } else { LATER_QUEUE_WAIT };
+            match self.run_attempt(queue_wait).await {
                 // Without `final_lsn`, the commit may be durable, and later ones must not be undone.
                 Err(ApiError { code: ErrorCode::WriterFenced, final_lsn: Some(_), .. }) => {}
                 outcome => return outcome,
             }
         }
-        self.run_attempt().await
+        self.run_attempt(LATER_QUEUE_WAIT).await
     }
 
-    async fn run_attempt(&self) -> Result<Lsn, ApiError> {
+    async fn run_attempt(&self, queue_wait: Duration) -> Result<Lsn, ApiError> {
         let Self { database, target, .. } = self;
-        self.reserve_commit().await;
+        self.reserve_commit(queue_wait).await;
         let token = self.generate_writer_token();
         let WriterState { epoch, durable_lsn } = match self.expected_lsn {
             None => database.open_epoch(token).await?,
@@ -174,11 +181,19 @@ impl Rewind {
         });
         let pages_per_read =
             (MAX_READ_BYTES / self.database.get_page_size().as_usize()).min(MAX_PAGES_PER_READ);
+        let mut part_time = Instant::now();
         (stream::iter(listed_pages).map(Ok).chain(written_pages.try_flatten()))
             .try_chunks(pages_per_read)
             .map_err(|stream::TryChunksError(_, error)| error)
             .map_ok(move |pages| self.compare_pages(pages, changes))
             .try_buffered(MAX_READS_IN_FLIGHT)
+            .map_ok(move |mut batches| {
+                if batches.is_empty() && part_time.elapsed() >= PART_INTERVAL {
+                    part_time = Instant::now();
+                    batches.push(RecordBatch(Default::default()));
+                }
+                batches
+            })
     }
 
     /// Returns disjoint ranges of the next pages that may have content in either version, and where they end.

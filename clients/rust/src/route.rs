@@ -17,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use pagestore_protocol::{
     Connection, ControllerLink, Endpoint, Request, Response,
     control::{ControllerRequest, DatabaseInfo},
@@ -25,7 +26,7 @@ use pagestore_types::{ApiError, DatabaseId, ErrorCode, Secret, ServerAddress};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::{
@@ -47,6 +48,11 @@ const CONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// For this long after a failure, `throttled` is taken to result from the backlog of the failure and
 /// from cold caches. Both pass, so the retry budget does not apply.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(10);
+
+/// A resend that fails after this long, on a new connection, has been waiting at a working server.
+const MIN_SERVER_WAIT: Duration = Duration::from_secs(1);
+/// A read that begins just before the end of `CATCH_UP_PERIOD` can still be retried for this long.
+const MIN_PACER_WAIT: Duration = Duration::from_secs(1);
 
 /// Counts retry rounds and changes of the server.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,6 +86,8 @@ pub(crate) struct Route {
     pub controller: Arc<ControllerLink>,
     pool: Arc<EndpointPool>,
     known_databases: Arc<Mutex<KnownDatabases>>,
+    /// The server to which this route, or another of the same open database, has changed last.
+    pub latest_server: Arc<Mutex<Option<ServerAddress>>>,
     state: Mutex<State>,
     /// Whether a request has failed since the last success.
     is_failing: AtomicBool,
@@ -118,6 +126,7 @@ impl Route {
             controller,
             pool,
             known_databases,
+            latest_server: Arc::default(),
             state: Mutex::new(state),
             is_failing: AtomicBool::new(false),
             retry_budget: RetryBudget::default(),
@@ -125,6 +134,15 @@ impl Route {
             round_leader: tokio::sync::Mutex::new(()),
             change_signal: Notify::new(),
         }
+    }
+
+    /// Returns a route to the same database whose requests have other connections.
+    pub fn create_bulk_route(&self) -> Self {
+        let (controller, pool) = (self.controller.clone(), self.pool.get_bulk_pool());
+        let known_databases = self.known_databases.clone();
+        let route =
+            Self::new(self.database_id, self.get_server(), controller, pool, known_databases);
+        Self { latest_server: self.latest_server.clone(), ..route }
     }
 
     pub fn get_connection_count(&self) -> u64 {
@@ -154,6 +172,7 @@ impl Route {
                     let check_overdue = |connection: &Connection| {
                         self.check_overdue_request(connection, retry.start_time + expected_wait)
                     };
+                    retry.resend_time = (retry.failure_count > 0).then(Instant::now);
                     poll_fn(|context| response.poll_with_check(context, check_overdue)).await
                 }
                 Err(error) => Err(error),
@@ -262,6 +281,15 @@ impl Route {
         if is_budget_exhausted || error.code == ErrorCode::LsnNotDurable {
             return Err(error);
         }
+        let has_waited = retry.resend_time.take().is_some_and(|it| it.elapsed() >= MIN_SERVER_WAIT);
+        if error.code == ErrorCode::Unavailable {
+            // In a store outage, the same server refuses each attempt after a wait.
+            let connection_count = self.get_connection_count();
+            if has_waited && retry.failed_connection_count != Some(connection_count) {
+                retry.record_recovery();
+            }
+            retry.failed_connection_count.get_or_insert(connection_count);
+        }
         let mut failure_start = retry.record_failure();
         if error.code == ErrorCode::Throttled {
             failure_start = retry.record_throttling();
@@ -274,10 +302,16 @@ impl Route {
                 }
                 ErrorCode::Throttled => {
                     sleep(self.generate_delay(failure_start, &error)).await;
-                    if retry.is_read {
-                        self.retry_pacer.wait_for_token(&error).await;
+                    if !retry.is_read {
+                        return Ok(());
                     }
-                    Ok(())
+                    let wait = self.retry_pacer.wait_for_token(&error);
+                    match self.get_catch_up_deadline(retry) {
+                        Some(deadline) => {
+                            timeout_at(deadline, wait).await.map_err(|_| error.clone())
+                        }
+                        None => wait.map(Ok).await,
+                    }
                 }
                 ErrorCode::Unauthenticated | ErrorCode::PermissionDenied
                     if self.discard_stale_connection(round) =>
@@ -292,6 +326,14 @@ impl Route {
 
     fn is_catching_up(&self) -> bool {
         self.state.lock().last_failure_time.is_some_and(|time| time.elapsed() < CATCH_UP_PERIOD)
+    }
+
+    /// Reads that begin during the catch-up can be a lasting excess, which must not outlast it.
+    fn get_catch_up_deadline(&self, retry: &Retry) -> Option<Instant> {
+        let (failure_time, start_time) = (self.state.lock().last_failure_time?, retry.start_time);
+        let end_time = failure_time + CATCH_UP_PERIOD;
+        (retry.uses_budget && failure_time < start_time && start_time < end_time)
+            .then(|| end_time.max(start_time + MIN_PACER_WAIT))
     }
 
     /// Returns whether a new attempt would use another connection, with a newer token.
@@ -325,7 +367,9 @@ impl Route {
             if !self.is_failing.swap(true, Relaxed) {
                 state.failure_start = Instant::now();
             }
-            let redirect = error.owner.as_deref().filter(|owner| **owner != state.server);
+            let hint =
+                error.owner.as_deref().cloned().or_else(|| self.latest_server.lock().clone());
+            let redirect = hint.filter(|owner| *owner != state.server);
             (state.failure_start.min(request_failure_start), redirect)
         };
         let are_hints_trusted = failure_start.elapsed() < HINT_TIMEOUT;
@@ -346,7 +390,7 @@ impl Route {
         }
         let mut state = self.state.lock();
         if let Some(owner) = redirect.filter(|_| state.round == round) {
-            self.set_server(&mut state, owner.clone());
+            self.set_server(&mut state, owner);
         }
         state.round.0 += 1;
         Ok(())
@@ -368,6 +412,9 @@ impl Route {
             self.change_signal.notify_waiters();
         }
         self.known_databases.lock().set_server(self.database_id, &server);
+        if server != state.server {
+            *self.latest_server.lock() = Some(server.clone());
+        }
         state.server = server;
     }
 

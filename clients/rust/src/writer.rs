@@ -114,27 +114,29 @@ impl Writer {
         let cancellation = Err(ApiError::unavailable("the call was cancelled"));
         let mut outcome = StreamOutcome { sender: &self.0, result: cancellation };
         let send = async {
-            self.wait_for_earlier_commits(header.previous_lsn).await?;
+            self.wait_until_durable_or_stalled(header.previous_lsn).await?;
+            self.0.check_usable(&self.0.queue.lock())?;
             self.0.database.send_stream(self.0.epoch, header, read_records, true).await.map(drop)
         };
         outcome.result = send.await;
         outcome.result.clone()
     }
 
-    /// Fails after `request_timeout` without an acknowledgement.
-    async fn wait_for_earlier_commits(&self, lsn: Lsn) -> Result<(), ApiError> {
+    /// Like [`Self::wait_until_durable`], but it fails after `request_timeout` without any
+    /// acknowledgement. The commits are still resent then.
+    pub async fn wait_until_durable_or_stalled(&self, lsn: Lsn) -> Result<(), ApiError> {
         let timeout = self.0.database.get_config().request_timeout;
         while let durable_lsn = self.get_durable_lsn()
             && durable_lsn < lsn
         {
             let progress = self.wait_until_durable(durable_lsn.next());
             tokio::time::timeout(timeout, progress).await.map_err(|_| {
-                let cause =
-                    format!("lsn {lsn}, which precedes the streamed commit, is not durable");
-                describe_timeout(timeout, &ApiError::unavailable(cause))
+                let message = format!("lsn {lsn} has not been acknowledged");
+                let cause = self.0.queue.lock().last_error.clone();
+                describe_timeout(timeout, &cause.unwrap_or(ApiError::unavailable(message)))
             })??;
         }
-        self.0.check_usable(&self.0.queue.lock())
+        Ok(())
     }
 
     /// Waits, without a timeout, until the writer accepts another commit or has failed.

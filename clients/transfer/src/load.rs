@@ -139,16 +139,18 @@ async fn append_pages(
         submitted_page_count = page_count;
         writer.wait_for_capacity().await?;
         let lsn = writer.get_submitted_lsn().next();
-        pending_commits.push_back((page_count, writer.submit(lsn, page_count, batches)?));
+        // The timeout of an acknowledgement would include its wait behind the earlier commits.
+        drop(writer.submit(lsn, page_count, batches)?);
+        pending_commits.push_back((page_count, lsn));
         if pending_commits.len() >= MAX_PENDING_COMMITS
-            && let Some((page_count, acknowledgement)) = pending_commits.pop_front()
+            && let Some((page_count, lsn)) = pending_commits.pop_front()
         {
-            acknowledgement.await?;
+            writer.wait_until_durable_or_stalled(lsn).await?;
             report_progress(page_count);
         }
     }
-    for (page_count, acknowledgement) in pending_commits {
-        acknowledgement.await?;
+    for (page_count, lsn) in pending_commits {
+        writer.wait_until_durable_or_stalled(lsn).await?;
         report_progress(page_count);
     }
     let lsn = writer.get_durable_lsn();

@@ -130,3 +130,11 @@ async fn known_database_opens_without_a_controller_unless_it_was_deleted() {
         "{error}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn operation_continues_while_the_controller_works_on_it() {
+    let cluster = MockCluster::start(1).await;
+    let client = Client::connect(cluster.create_config()).await.unwrap();
+    cluster.lock_model().unfinished_operation_count = 5;
+    client.move_database(DATABASE_ID, "server-a".parse().unwrap()).await.unwrap();
+}

@@ -55,6 +55,8 @@ pub struct Model {
     pub last_read_end: Option<Instant>,
     /// How many of the next reads get `throttled`.
     pub throttled_read_count: usize,
+    /// How many of the next requests the active controller leaves unfinished after 60 s.
+    pub unfinished_operation_count: usize,
     /// The answers to the next requests that begin or finish a stream. Later ones get `Open`.
     pub stream_answers: VecDeque<Result<StreamState, ApiError>>,
 }
@@ -187,17 +189,19 @@ impl Model {
                 Ok(Response::encode_json(&()))
             }
             _ if self.is_deleted => Err(ApiError::database_not_found("deleted")),
-            ControllerRequest::GetDatabase { .. } => Ok(Response::encode_json(&DatabaseInfo {
-                name_version: 0,
-                id: DATABASE_ID,
-                name: "orders".parse()?,
-                state: DatabaseState::Active,
-                server: get_server_address(self.catalog_owner),
-                page_size: PageSize::MIN,
-                is_protected: false,
-                is_pinned: false,
-                token_generation: 0,
-            })),
+            ControllerRequest::GetDatabase { .. } | ControllerRequest::MoveDatabase { .. } => {
+                Ok(Response::encode_json(&DatabaseInfo {
+                    name_version: 0,
+                    id: DATABASE_ID,
+                    name: "orders".parse()?,
+                    state: DatabaseState::Active,
+                    server: get_server_address(self.catalog_owner),
+                    page_size: PageSize::MIN,
+                    is_protected: false,
+                    is_pinned: false,
+                    token_generation: 0,
+                }))
+            }
             ControllerRequest::DeleteDatabase { database, .. } => self.apply_fault(|model| {
                 assert_eq!(database.id, Some(DATABASE_ID));
                 model.is_deleted = true;
@@ -316,6 +320,11 @@ impl MockCluster {
                     pending().boxed()
                 }
                 _ if model.stalled_host == Some(host) => pending().boxed(),
+                _ if host == model.active_controller && model.unfinished_operation_count > 0 => {
+                    model.unfinished_operation_count -= 1;
+                    let answer = |()| Err(ApiError::unavailable("not finished within 60s"));
+                    sleep(Duration::from_secs(60)).map(answer).boxed()
+                }
                 Request::ReadPages(read) => self.serve_read(host, read).boxed(),
                 request => ready(model.handle_request(host, request)).boxed(),
             }

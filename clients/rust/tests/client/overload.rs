@@ -164,3 +164,17 @@ async fn retries_do_not_grow_with_the_backlog() {
     let retry_count = cluster.lock_model().get_request_count("server-a") - earlier_count;
     assert!(retry_count < 3100, "10,000 reads had {retry_count} retries in 3 s");
 }
+
+#[tokio::test(start_paused = true)]
+async fn excess_reads_do_not_outlast_the_catch_up_of_a_new_owner() {
+    let cluster = MockCluster::start(1).await;
+    let config =
+        ClientConfig { request_timeout: Duration::from_secs(30), ..cluster.create_config() };
+    let database = cluster.open_database_with_config(config).await;
+    cluster.fail_over_to("server-b");
+    expect_successes(vec![spawn_read(&database, 0)], 1000).await;
+    cluster.lock_model().throttled_read_count = usize::MAX;
+    for outcome in try_join_all(offer_reads(&database, 1, 5000).await).await.unwrap() {
+        assert!(outcome.0 == Some(ErrorCode::Throttled) && outcome.1 <= 11_000, "{outcome:?}");
+    }
+}

@@ -149,3 +149,16 @@ async fn databases_share_connections_up_to_the_limit() {
     join_all(databases.iter().map(|database| verify_reads(database, 3))).await;
     assert_eq!(cluster.lock_model().connection_counts["server-a"], 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn reopened_handle_finds_the_owner_that_the_other_has_found() {
+    let cluster = MockCluster::start(1).await;
+    let database = cluster.open_database().await;
+    let idle_handle = Client::new(cluster.create_config()).unwrap().reopen_database(&database);
+    cluster.lock_model().owner = "server-b";
+    verify_reads(&database, 1).await;
+    for host in ["server-a", "controller-a"] {
+        cluster.network.isolate_host(host);
+    }
+    verify_reads(&idle_handle, 1).await;
+}

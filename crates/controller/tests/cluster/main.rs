@@ -21,6 +21,7 @@ mod imports;
 mod limits;
 mod outdated_manifests;
 mod overlap;
+mod progress;
 mod purges;
 mod rebalance;
 mod retries;

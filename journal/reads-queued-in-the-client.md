@@ -1,0 +1,11 @@
+# Reads waited for up to 30 s in the client
+
+Found by a tester of the known issues, a model.
+
+**Symptom.** One move during an overload made reads wait for 19 to 30 s.
+
+**Cause.** For 10 s after a move no retry budget applies, so the excess of that time queued in the retry pacer, without a deadline.
+
+**Fix.** A read that begins in those 10 s leaves the queue with `throttled` at their end, or after 1 s if that is later. The backlog of the pause itself is kept.
+
+**Test.** `overload::excess_reads_do_not_outlast_the_catch_up_of_a_new_owner`.
