@@ -22,6 +22,9 @@ use crate::{
     write_lock::WriteLock,
 };
 
+/// A larger commit has another connection, so that renewals of write locks do not wait behind it.
+const MAX_SHARED_CONNECTION_BYTES: usize = 256 << 10;
+
 /// Dropping it rolls the transaction back.
 pub struct Transaction {
     database: Arc<DatabaseHandle>,
@@ -115,8 +118,11 @@ impl Transaction {
             }
             Some((records, pages)) => {
                 let commit = header.with_batches(records.finish());
-                let send =
-                    |remote: Database, epoch| async move { remote.commit(epoch, commit).await };
+                let is_bulk = commit.get_byte_count() > MAX_SHARED_CONNECTION_BYTES;
+                let send = |remote: Database, epoch| async move {
+                    let remote = if is_bulk { remote.with_bulk_connection() } else { remote };
+                    remote.commit(epoch, commit).await
+                };
                 (self.lock.send_commit(header, send, || {})?, pages)
             }
         };
@@ -192,6 +198,7 @@ impl Transaction {
                 result.map(Some).map_err(|error| ApiError::unavailable(error.to_string()))
             };
             remote
+                .with_bulk_connection()
                 .commit_stream(epoch, header, || stream::try_unfold(0, request_records).boxed())
                 .await
         };

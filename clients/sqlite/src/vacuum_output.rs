@@ -22,29 +22,54 @@ pub fn is_vacuum_attachment(sql: &[u8]) -> bool {
         })
 }
 
-/// It gets its name only when it is complete and synced.
+enum OutputFile {
+    /// It gets its name only when it is complete and synced.
+    New(NamedTempFile),
+    /// An empty file, which the application may have open. It is emptied again after a failure.
+    Existing(File),
+}
+
 pub struct VacuumOutput {
     path: PathBuf,
     /// `None` after the commit.
-    file: Option<NamedTempFile>,
+    file: Option<OutputFile>,
     size: u64,
 }
 
 impl VacuumOutput {
     pub fn create(path: &str) -> Result<Self> {
         let path = path::absolute(path)?;
-        if fs::symlink_metadata(&path).is_ok_and(|entry| !entry.is_file() || entry.len() > 0) {
-            let message = format!("output file {} already exists", path.display());
-            return Err(Error::InvalidOption(message));
-        }
-        let file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
-            .tempfile_in(get_directory(&path))?;
+        let file = match fs::metadata(&path) {
+            Ok(entry) if entry.is_file() && entry.len() == 0 => {
+                OutputFile::Existing(File::options().read(true).write(true).open(&path)?)
+            }
+            _ if fs::symlink_metadata(&path).is_ok() => {
+                let message = format!("output file {} already exists", path.display());
+                return Err(Error::InvalidOption(message));
+            }
+            _ => OutputFile::New(
+                (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
+                    .tempfile_in(get_directory(&path))?,
+            ),
+        };
         Ok(Self { path, file: Some(file), size: 0 })
     }
 
     fn get_file(&self) -> Result<&File> {
-        let file = self.file.as_ref().map(NamedTempFile::as_file);
-        file.ok_or(Error::Internal("I/O after the end of VACUUM INTO"))
+        match &self.file {
+            Some(OutputFile::New(file)) => Ok(file.as_file()),
+            Some(OutputFile::Existing(file)) => Ok(file),
+            None => Err(Error::Internal("I/O after the end of VACUUM INTO")),
+        }
+    }
+}
+
+impl Drop for VacuumOutput {
+    fn drop(&mut self) {
+        if let Some(OutputFile::Existing(file)) = &self.file {
+            // The statement has reported its failure.
+            let _ = file.set_len(0);
+        }
     }
 }
 
@@ -74,9 +99,11 @@ impl VirtualFile for VacuumOutput {
     }
 
     fn commit(&mut self) -> Result<()> {
-        if let Some(file) = self.file.take() {
-            file.as_file().sync_all()?;
-            file.persist(&self.path).map_err(|failure| failure.error)?;
+        if let Ok(file) = self.get_file() {
+            file.sync_all()?;
+        }
+        if let Some(OutputFile::New(file)) = self.file.take() {
+            file.persist_noclobber(&self.path).map_err(|failure| failure.error)?;
             File::open(get_directory(&self.path))?.sync_all()?;
         }
         Ok(())

@@ -265,7 +265,23 @@ impl WriteLock {
     {
         let database = self.get_database().clone();
         let epoch = self.claim_lsn(previous_lsn, lsn)?;
-        let task = database.get_runtime().spawn_task(send(database.remote.clone(), epoch))?;
+        let (remote, token) = (database.remote.clone(), generate_writer_token(&database));
+        let commit = send(remote.clone(), epoch);
+        let task = database.get_runtime().spawn_task(async move {
+            match commit.await {
+                // A server with a higher limit may have stored an earlier attempt.
+                Err(refusal) if refusal.code == ErrorCode::TooLarge => {
+                    let condition =
+                        WriterCondition { expected_epoch: Some(epoch), expected_lsn: None };
+                    match remote.open_epoch_if(token, condition).await {
+                        Ok(writer) if writer.durable_lsn >= lsn => Ok(lsn),
+                        Ok(_) => Err(refusal),
+                        Err(error) => Err(ApiError::unavailable(format!("{refusal}; {error}"))),
+                    }
+                }
+                result => result,
+            }
+        })?;
         supply_records();
         let result = task.wait_for_result();
         self.0.renewal = None;

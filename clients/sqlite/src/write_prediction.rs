@@ -41,7 +41,8 @@ impl WritePredictor {
     pub fn predict_write(&self, connection: Connection) -> bool {
         let statements: Vec<_> = connection.list_running_statements().collect();
         let Some(&(sql, _)) = statements.iter().find(|(_, is_read_only)| !is_read_only) else {
-            return false;
+            // The backup interface writes without a statement.
+            return statements.is_empty() && self.was_refused && self.statement_hash.is_none();
         };
         let has_requested_lock = || self.statement_hash == Some(FxBuildHasher.hash_one(sql));
         if self.was_refused && has_requested_lock() {

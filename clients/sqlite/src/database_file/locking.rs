@@ -204,6 +204,7 @@ impl DatabaseFile {
         let transaction = self.get_transaction()?;
         let has_first_page = transaction.read_page(0, 0, &mut first_page)?;
         let snapshot = transaction.commit()?;
+        self.commit_lsn = Some(snapshot.lsn);
         let _registration = self.connection_state.register_stored_commit(self.connection);
         self.write_state = WriteState::Committed { _registration };
         self.get_reader()?.reset(snapshot);

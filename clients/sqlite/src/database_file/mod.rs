@@ -18,7 +18,7 @@ use std::{
     sync::{Arc, atomic::AtomicBool},
 };
 
-use pagestore_client::PageSize;
+use pagestore_client::{Lsn, PageSize};
 
 use crate::{
     connection_state::{ConnectionState, ReadRegistration},
@@ -76,6 +76,8 @@ pub struct DatabaseFile {
     is_header_read: bool,
     /// Whether a prepared statement may have the result of a pragma.
     has_prepared_pragma: bool,
+    /// The last commit, until the application starts a transaction on another version.
+    commit_lsn: Option<Lsn>,
     header: HeaderAdapter,
     write_predictor: WritePredictor,
     read_transaction: Option<(ReadRegistration, Option<SnapshotHold>)>,
@@ -216,6 +218,9 @@ impl VirtualFile for DatabaseFile {
             self.write_state = WriteState::Predictable;
         }
         let result = self.select_snapshot();
+        // After `VACUUM` or a restore, SQLite reads the schema even for `SELECT pagestore_lsn()`.
+        let lsn = self.reader.as_ref().map(|reader| reader.snapshot.lsn);
+        self.commit_lsn.take_if(|it| Some(*it) != lsn && !self.connection.is_loading_schema());
         self.write_predictor.was_refused = false;
         if result.is_err() || matches!(self.write_state, WriteState::Predictable) {
             self.write_state = WriteState::Unlocked;

@@ -53,6 +53,7 @@ impl DatabaseFile {
             requires_authorizer: false,
             is_header_read: false,
             has_prepared_pragma: false,
+            commit_lsn: None,
             header: Default::default(),
             write_predictor: Default::default(),
             read_transaction: None,

@@ -24,7 +24,7 @@ impl DatabaseFile {
                 }
                 self.has_prepared_pragma = true;
                 let lsn = self.reader.as_ref().map_or(Lsn::ZERO, |reader| reader.snapshot.lsn);
-                return Ok(PragmaResult::Value(lsn.to_string()));
+                return Ok(PragmaResult::Value(self.commit_lsn.unwrap_or(lsn).to_string()));
             }
             ("pagestore_last_error", None) => {
                 self.has_prepared_pragma = true;

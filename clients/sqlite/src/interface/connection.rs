@@ -224,6 +224,12 @@ impl Connection {
             && !take_pragma_observation()
     }
 
+    /// Returns whether SQLite is reading a schema for a statement that it is preparing.
+    pub fn is_loading_schema(self) -> bool {
+        self.list_running_statements().next().is_none()
+            && self.prepare_statement(c"PRAGMA main.locking_mode").result_code == ffi::SQLITE_ERROR
+    }
+
     /// Makes SQLite call [`VirtualFile::check_page_access`] for this file.
     pub fn report_page_accesses(self) {
         if let Some(schema) = self.find_own_schema() {

@@ -204,3 +204,13 @@ fn only_a_uri_that_names_the_vfs_creates_another_database() {
     }
     assert_eq!(cluster.runtime.block_on(cluster.client.list_all_databases(true)).unwrap().len(), 2);
 }
+
+#[test]
+fn vacuum_into_fills_an_empty_file_that_the_application_has_open() {
+    let cluster = TestCluster::start(1);
+    let output = tempfile::NamedTempFile::new_in(cluster.directory.path()).unwrap();
+    let sql = format!("CREATE TABLE items(value); VACUUM INTO '{}'", output.path().display());
+    cluster.open_connection("first", "").execute_batch(&sql).unwrap();
+    assert_eq!(output.as_file().metadata().unwrap().len(), 8192);
+    assert_integrity(&Connection::open(output.path()).unwrap());
+}

@@ -226,14 +226,26 @@ fn unchanged_local_databases_do_not_get_a_commit_refused() {
 #[test]
 fn a_commit_of_many_small_changes_is_not_refused_as_too_large() {
     let cluster = TestCluster::start_with(1, |config| {
-        config.servers[0].extra_arguments.push("--max-commit-size=8MiB".to_owned());
+        config.servers[0].memory_bytes = Some(128 << 20);
     });
     let connection = cluster.open_connection("items", "");
-    let rows = create_rows(75_000, "2 AS value, zeroblob(80)");
+    let rows = create_rows(250_000, "2 AS value, zeroblob(36)");
     let sql = format!("CREATE TABLE items AS {rows}; INSERT INTO items SELECT * FROM items");
     connection.execute_batch(&sql).unwrap();
-    assert_eq!(query_value::<i64>(&connection, "SELECT sum(value) FROM items"), 300_000);
+    assert_eq!(query_value::<i64>(&connection, "SELECT sum(value) FROM items"), 1_000_000);
     connection.execute_batch("UPDATE items SET value = 3").unwrap();
     let reader = cluster.open_isolated_connection("items", "");
-    assert_eq!(query_value::<i64>(&reader, "SELECT sum(value) FROM items"), 450_000);
+    assert_eq!(query_value::<i64>(&reader, "SELECT sum(value) FROM items"), 1_500_000);
+}
+
+#[test]
+fn the_lsn_of_a_commit_outlasts_the_schema_load_after_it() {
+    let cluster = TestCluster::start(1);
+    let [connection, other] = [(); 2].map(|()| cluster.open_connection("items", ""));
+    connection.execute_batch("CREATE TABLE items(value); VACUUM").unwrap();
+    other.execute_batch("INSERT INTO items VALUES (1)").unwrap();
+    connection.prepare(COUNT_ITEMS).unwrap();
+    assert_eq!(query_value::<i64>(&connection, "SELECT pagestore_lsn()"), 2);
+    assert_eq!(query_value::<i64>(&connection, COUNT_ITEMS), 1);
+    assert_eq!(get_lsn(&connection), 3);
 }

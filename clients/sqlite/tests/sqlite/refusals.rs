@@ -152,16 +152,17 @@ fn a_connection_does_not_reach_a_recreated_database() {
 #[test]
 fn a_recreated_database_has_its_own_page_size() {
     let cluster = TestCluster::start(1);
-    let sql = "PRAGMA page_size = 8192; CREATE TABLE items(value)";
-    cluster.open_connection("reused", "").execute_batch(sql).unwrap();
-    let id = cluster.open_database("reused").get_id();
-    cluster.runtime.block_on(cluster.client.delete_database(id)).unwrap();
+    let create_database = |page_size: u32| {
+        let connection = cluster.open_connection("reused", "");
+        let sql = format!("PRAGMA page_size = {page_size}; CREATE TABLE items(value)");
+        connection.execute_batch(&sql).unwrap();
+        let actual_page_size: u32 = query_value(&connection, "PRAGMA page_size");
+        let id = cluster.open_database("reused").get_id();
+        cluster.runtime.block_on(cluster.client.delete_database(id)).unwrap();
+        actual_page_size
+    };
     // An open waits only briefly for a slow server.
-    wait_until("an open shows no header of the deleted database", || {
-        let connection = Connection::open(cluster.create_uri("reused", "")).unwrap();
-        connection.execute_batch("PRAGMA page_size = 16384").unwrap();
-        query_value::<i64>(&connection, "PRAGMA page_size") == 16384
-    });
+    assert!((0..20).any(|_| [8192, 16384].map(create_database) == [8192, 16384]));
 }
 
 #[test]

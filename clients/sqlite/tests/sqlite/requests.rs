@@ -5,16 +5,16 @@ use std::{
     net::{Shutdown, TcpListener, TcpStream},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     thread,
     time::Duration,
 };
 
 use pagestore_client::{Access, Lsn};
-use pagestore_local_cluster::Role;
+use pagestore_local_cluster::{ClusterConfig, Role};
 use parking_lot::Mutex;
-use rusqlite::{Connection, ffi::*};
+use rusqlite::{Connection, backup::Backup, ffi::*};
 
 use crate::support::*;
 
@@ -30,13 +30,24 @@ struct Proxy {
     /// Makes the next commit lose its response, and sets `is_partitioned`.
     loses_commit_response: AtomicBool,
     is_partitioned: AtomicBool,
+    /// Holds back a large frame, and with it the rest of its connection.
+    delays_large_frames: AtomicBool,
+    renewal_count: AtomicUsize,
 }
 
 impl Proxy {
     fn start_cluster() -> (TestCluster, Arc<Self>) {
+        Self::start_cluster_with(1, |_| {})
+    }
+
+    fn start_cluster_with(
+        server_count: usize,
+        adjust: impl FnOnce(&mut ClusterConfig),
+    ) -> (TestCluster, Arc<Self>) {
         let proxy = Arc::new(Self::default());
         let hook_proxy = proxy.clone();
-        let cluster = TestCluster::start_with(1, |config| {
+        let cluster = TestCluster::start_with(server_count, |config| {
+            adjust(config);
             config.link_hook = Some(Arc::new(move |link| match link.target_role {
                 Role::Server => hook_proxy.clone().start_listener(link.target_address),
                 _ => Ok(link.target_address),
@@ -81,6 +92,12 @@ impl Proxy {
             client.take(length.into()).read_to_end(&mut frame)?;
             let payload = String::from_utf8_lossy(&frame[16..]);
             is_observed |= frame[4] == 1 && payload.contains("psdb");
+            while is_observed && length > 100_000 && self.delays_large_frames.load(SeqCst) {
+                self.requests.lock().push("delayed");
+                thread::sleep(Duration::from_millis(10));
+            }
+            self.renewal_count
+                .fetch_add((is_observed && payload.contains("reserve_commit")).into(), SeqCst);
             let name = match frame[4] {
                 _ if !is_observed => None,
                 _ if self.is_partitioned.load(SeqCst) => return Ok(()),
@@ -240,4 +257,61 @@ fn a_snapshot_is_held_beside_an_expired_one_and_through_a_change_of_the_token() 
     reader.execute_batch(&format!("PRAGMA pagestore_token = '{new_token}'")).unwrap();
     wait_until("the new token holds LSN 2", || count_requests(r#""lsn":2"#) >= 2);
     assert_eq!(count_requests(r#""duration_s":0"#), 0);
+}
+
+#[test]
+fn a_stored_commit_is_not_denied_by_the_size_limit_of_the_next_server() {
+    let (cluster, proxy) = Proxy::start_cluster_with(2, |config| {
+        config.servers[1].extra_arguments.push("--max-commit-size=64KiB".to_owned());
+    });
+    let database = cluster.open_database("items");
+    let move_database = |index| {
+        let server = cluster.processes.get_server(index).get_id().parse().unwrap();
+        cluster.runtime.block_on(cluster.client.move_database(database.get_id(), server)).unwrap();
+    };
+    move_database(0);
+    let connection =
+        cluster.open_connection_with_access("items", Access::Write, "&timeout_ms=120000");
+    proxy.loses_commit_response.store(true, SeqCst);
+    let commit = thread::spawn(move || {
+        connection.execute_batch("UPDATE items SET value = randomblob(200000)")
+    });
+    let get_durable_lsn = || cluster.runtime.block_on(database.get_status()).unwrap().durable_lsn;
+    wait_until("the commit is stored", || get_durable_lsn() == Lsn(2));
+    move_database(1);
+    proxy.is_partitioned.store(false, SeqCst);
+    commit.join().unwrap().unwrap();
+}
+
+#[test]
+fn the_write_lock_is_renewed_while_a_large_commit_is_being_sent() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    let connection =
+        cluster.open_connection_with_access("items", Access::Write, "&timeout_ms=120000");
+    proxy.delays_large_frames.store(true, SeqCst);
+    let commit = thread::spawn(move || {
+        connection.execute_batch("UPDATE items SET value = randomblob(2000000)")
+    });
+    wait_until("the commit is delayed", || proxy.take_requests().contains(&"delayed"));
+    let renewal_count = proxy.renewal_count.load(SeqCst);
+    wait_until("the lock is renewed", || proxy.renewal_count.load(SeqCst) >= renewal_count + 3);
+    proxy.delays_large_frames.store(false, SeqCst);
+    commit.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_restore_through_the_backup_interface_waits_in_the_queue() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    let holder = cluster.open_isolated_connection("items", "");
+    holder.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let mut destination = cluster.open_connection_with_access("items", Access::Write, "");
+    destination.busy_timeout(Duration::from_secs(120)).unwrap();
+    let restore = thread::spawn(move || {
+        let source = Connection::open_in_memory().unwrap();
+        Backup::new(&source, &mut destination).unwrap().step(-1).unwrap();
+    });
+    wait_until("the restore waits", || proxy.take_requests().contains(&"wait"));
+    holder.execute_batch("COMMIT").unwrap();
+    restore.join().unwrap();
+    assert_eq!(query_value::<i64>(&holder, "SELECT count(*) FROM sqlite_schema"), 0);
 }
