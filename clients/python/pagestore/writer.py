@@ -81,16 +81,18 @@ class Writer:
         again if a move or a failure interrupts the transfer. After an error the commit may be
         stored, and is not resent. That ends the writer, so `wait_until_durable` raises too.
         """
-        last_iterator: Iterator[Records] | None = None
-
-        def start_attempt() -> Iterator[Records]:
-            nonlocal last_iterator
-            previous_iterator, last_iterator = last_iterator, iter(read_records())
-            if last_iterator is previous_iterator:  # The commit would lack its first records.
-                raise ValueError("read_records must return a new iterator on each call")
-            return last_iterator
-
-        return self._writer.commit_stream(start_attempt, page_count, lsn)
+        iterator: Iterator[Records] | None = None
+        stream = self._writer.start_stream(page_count, lsn)
+        try:
+            while stream.wait_for_attempt():
+                previous_iterator, iterator = iterator, iter(read_records())
+                if iterator is previous_iterator:  # The commit would lack its first records.
+                    raise ValueError("read_records must return a new iterator on each call")
+                if all(stream.add_records(records) for records in iterator):
+                    stream.end_records()
+        finally:
+            stream.cancel_commit()
+        return stream.get_lsn()
 
     def wait_until_durable(self, lsn: int | None = None) -> None:
         """Wait until `lsn`, by default `submitted_lsn`, is durable."""

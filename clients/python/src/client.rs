@@ -244,7 +244,11 @@ impl Client {
 }
 
 fn parse_selector((name, id): Selector) -> Result<DatabaseSelector> {
-    Ok(DatabaseSelector { name: Some(name.parse()?), id: id.map(|id| id.parse()).transpose()? })
+    // The name that came with an id is outdated after a rename.
+    Ok(match id {
+        Some(id) => DatabaseSelector { name: None, id: Some(id.parse()?) },
+        None => DatabaseSelector { name: Some(name.parse()?), id: None },
+    })
 }
 
 pub fn parse_version((value, is_time): Version) -> api::VersionQuery {

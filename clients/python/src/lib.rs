@@ -4,6 +4,7 @@
 #![cfg(feature = "extension-module")]
 
 mod client;
+mod commit_stream;
 mod database;
 mod error;
 mod executor;
@@ -13,5 +14,8 @@ mod writer;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::{client::Client, database::Database, records::Records, writer::Writer};
+    use crate::{
+        client::Client, commit_stream::CommitStream, database::Database, records::Records,
+        writer::Writer,
+    };
 }

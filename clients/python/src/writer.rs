@@ -2,13 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::stream;
-use pagestore_client::{self as api, ApiError, ErrorCode, Lsn, RecordBatch, RecordBatchBuilder};
-use parking_lot::Mutex;
-use pyo3::{prelude::*, types::PyIterator};
+use pagestore_client::{self as api, ApiError, ErrorCode, Lsn};
+use pyo3::prelude::*;
 
 use crate::{
     client::parse_duration,
+    commit_stream::CommitStream,
     error::Result,
     executor::{Executor, ProcessOwned},
     records::Records,
@@ -16,19 +15,19 @@ use crate::{
 
 #[pyclass(frozen, module = "pagestore._native")]
 pub struct Writer {
-    writer: ProcessOwned<api::Writer>,
+    writer: ProcessOwned<Arc<api::Writer>>,
     executor: Arc<Executor>,
     request_timeout: Duration,
 }
 
 impl Writer {
     pub fn new(writer: api::Writer, executor: Arc<Executor>, request_timeout: Duration) -> Self {
-        Self { writer: writer.into(), executor, request_timeout }
+        Self { writer: Arc::new(writer).into(), executor, request_timeout }
     }
 
     /// Fails in a forked child, in which the writer's lock can be held forever.
     fn get_writer(&self) -> PyResult<&api::Writer> {
-        self.executor.get_runtime().map(|_| &*self.writer)
+        self.executor.get_runtime().map(|_| &**self.writer)
     }
 
     /// Limits a wait of the Rust writer, which has no timeout of its own.
@@ -43,25 +42,6 @@ impl Writer {
             result.unwrap_or_else(|_| Err(create_error()))
         })
     }
-}
-
-/// Joins the next items of `read_records()` into a batch. Returns `None` after the last.
-fn read_batch(
-    python: Python<'_>,
-    read_records: &Py<PyAny>,
-    iterator: &mut Option<Py<PyIterator>>,
-) -> PyResult<Option<Vec<RecordBatch>>> {
-    let iterator = match iterator {
-        Some(iterator) => iterator,
-        None => iterator.insert(read_records.bind(python).call0()?.try_iter()?.unbind()),
-    };
-    let (mut items, mut batch) = (iterator.bind(python).clone(), Vec::new());
-    while batch.len() < RecordBatchBuilder::TARGET_BATCH_BYTES
-        && let Some(item) = items.next()
-    {
-        batch.extend_from_slice(&item?.cast::<Records>()?.try_borrow()?.encoded_records);
-    }
-    Ok((!batch.is_empty()).then(|| vec![RecordBatch(batch.into())]))
 }
 
 #[pymethods]
@@ -102,34 +82,9 @@ impl Writer {
         }
     }
 
-    fn commit_stream(
-        &self,
-        python: Python<'_>,
-        read_records: Py<PyAny>,
-        page_count: u64,
-        lsn: Option<u64>,
-    ) -> Result<u64> {
+    fn start_stream(&self, page_count: u64, lsn: Option<u64>) -> Result<CommitStream> {
         let lsn = lsn.map_or(self.get_writer()?.get_submitted_lsn().next(), Lsn);
-        let (read_records, exception) = (&read_records, &Mutex::new(None));
-        let read_batches = move || {
-            let mut iterator = None;
-            stream::iter(std::iter::from_fn(move || {
-                // This leaves the runtime, so that `read_records` can call a client too.
-                let batch = tokio::task::block_in_place(|| {
-                    Python::attach(|python| read_batch(python, read_records, &mut iterator))
-                });
-                let save_exception = |error| {
-                    *exception.lock() = Some(error);
-                    ApiError::invalid_argument("read_records has raised an exception")
-                };
-                batch.map_err(save_exception).transpose()
-            }))
-        };
-        let commit = self.writer.commit_stream(lsn, page_count, read_batches);
-        match self.executor.run_future(python, commit) {
-            Ok(()) => Ok(lsn.0),
-            Err(error) => Err(exception.lock().take().map_or(error, Into::into)),
-        }
+        CommitStream::start(Arc::clone(&self.writer), self.executor.clone(), lsn, page_count)
     }
 
     fn check_epoch(&self, python: Python<'_>) -> Result<()> {

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
@@ -261,3 +262,23 @@ def test_failed_stream_is_not_reported_as_durable(database: Database) -> None:
         with pytest.raises(errors.PagestoreError) as failure:
             writer.wait_until_durable()
         assert not failure.value.is_retryable
+
+
+def test_slow_stream_sends_its_records_without_filling_a_batch(database: Database) -> None:
+    def read_records() -> Iterator[Records]:
+        database.open_writer()
+        # Only the answer to a part can end the attempt. These records fill no batch.
+        for _ in range(1000):
+            time.sleep(0.1)
+            yield INCREMENT
+        pytest.fail("no part has been sent")
+
+    with pytest.raises(errors.WriterFencedError):
+        database.open_writer().commit_stream(read_records, page_count=1)
+
+
+def test_open_database_stays_valid_after_a_rename(client: Client, database: Database) -> None:
+    new_name = f"{database.name}-renamed"
+    Client().rename_database(database.name, new_name)
+    assert client.get_database(database).name == new_name
+    client.delete_database(database)

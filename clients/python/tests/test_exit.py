@@ -84,6 +84,32 @@ def test_failure_at_exit_is_printed(database: Database) -> None:
     assert message in run_program(database, program).stderr
 
 
+def test_exit_does_not_abort_while_a_daemon_thread_streams(database: Database) -> None:
+    program = """
+        import threading, time
+        from pagestore import Records
+        has_started = threading.Event()
+
+        def read_records():
+            has_started.set()
+            while True:
+                time.sleep(0.0001)
+                yield Records()
+
+        class SlowFinalizer:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.1)
+
+        sys.finalizer = SlowFinalizer()
+        commit = open_writer().commit_stream
+        options = {"read_records": read_records, "page_count": 1}
+        threading.Thread(target=commit, kwargs=options, daemon=True).start()
+        has_started.wait()
+    """
+    result = run_program(database, program)
+    assert (result.returncode, result.stderr) == (0, "")
+
+
 def test_forked_child_takes_no_lock_of_an_inherited_writer(database: Database) -> None:
     program = """
         with open_writer():
