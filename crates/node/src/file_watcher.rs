@@ -16,6 +16,8 @@ pub(crate) struct FileWatcher {
     paths: Vec<PathBuf>,
     reported_contents: Contents,
     previous_contents: Contents,
+    /// The last reload has failed for a reason that can end without a change of the files.
+    is_retrying: bool,
 }
 
 impl FileWatcher {
@@ -24,7 +26,12 @@ impl FileWatcher {
         // A pipe can be read only once.
         let paths = if paths.iter().all(|path| path.is_file()) { paths } else { Vec::new() };
         let contents = read_files(&paths);
-        Self { paths, reported_contents: contents.clone(), previous_contents: contents }
+        Self {
+            paths,
+            reported_contents: contents.clone(),
+            previous_contents: contents,
+            is_retrying: false,
+        }
     }
 
     /// Reports each change once, when two consecutive polls agree, so a partial write is skipped.
@@ -36,6 +43,18 @@ impl FileWatcher {
         }
         self.previous_contents = contents;
         has_changed
+    }
+
+    /// Reloads after a change or a retryable error. Returns the outcome, unless a retry has failed.
+    fn poll_reload(
+        &mut self,
+        reload: impl FnOnce() -> Result<(), ApiError>,
+    ) -> Option<Result<(), ApiError>> {
+        let has_changed = self.poll_change();
+        let is_retry = self.is_retrying && self.previous_contents == self.reported_contents;
+        let outcome = (has_changed || is_retry).then(reload)?;
+        self.is_retrying = outcome.as_ref().is_err_and(ApiError::is_retryable);
+        (has_changed || !self.is_retrying).then_some(outcome)
     }
 
     /// Calls `reload` after each change, until the process exits.
@@ -50,7 +69,7 @@ impl FileWatcher {
         let watch_files = move || {
             loop {
                 thread::sleep(POLL_INTERVAL);
-                match self.poll_change().then(&reload) {
+                match self.poll_reload(&reload) {
                     Some(Ok(())) => tracing::info!(target: "audit", "reloaded the {description}"),
                     Some(Err(error)) => tracing::error!(
                         error = error.message,
@@ -84,5 +103,16 @@ mod tests {
             watcher.poll_change()
         });
         assert_eq!(reports, [false, false, false, true, false]);
+    }
+
+    #[test]
+    fn a_retryable_error_is_reported_once_and_retried_until_the_reload_succeeds() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut watcher = FileWatcher::new(vec![file.path().into()]);
+        fs::write(&file, "not valid yet").unwrap();
+        let error = Err(ApiError::unavailable("not valid yet"));
+        let reports = [error.clone(), error.clone(), error.clone(), Ok(()), Ok(())]
+            .map(|outcome| watcher.poll_reload(|| outcome));
+        assert_eq!(reports, [None, Some(error), None, Some(Ok(())), None]);
     }
 }

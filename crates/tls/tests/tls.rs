@@ -3,7 +3,7 @@
 use std::{fs, io};
 
 use pagestore_platform::{Environment, SimulatedNetwork};
-use pagestore_tls::TlsConfig;
+use pagestore_tls::{Certificates, TlsConfig};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -112,4 +112,46 @@ fn plaintext_beyond_loopback_requires_a_trusted_network() {
     let trusted = TlsConfig { trusted_network: true, ..plaintext };
     assert_eq!(trusted.check_listen_address(wildcard_address), Ok(()));
     assert_eq!(generate_config("server").1.check_listen_address(wildcard_address), Ok(()));
+}
+
+#[test]
+fn errors_never_quote_a_private_key() {
+    let (_directory, config) = generate_config("server");
+    let key_file = config.tls_key_file.clone().unwrap();
+    let key = fs::read_to_string(&key_file).unwrap();
+    let secret = &key.lines().nth(2).unwrap()[..16];
+    let secret_bytes = format!("{:?}", secret.as_bytes()).replace(['[', ']'], "");
+    for separator in [" ", "\\n", ""] {
+        fs::write(&key_file, key.replace('\n', separator)).unwrap();
+        // The second is a key in place of its path.
+        for path in [Some(key_file.clone()), Some(key.clone().into())] {
+            for config in [
+                TlsConfig { tls_key_file: path.clone(), ..config.clone() },
+                TlsConfig { tls_cert_file: path.clone(), ..config.clone() },
+                TlsConfig { tls_ca_file: path, ..TlsConfig::default() },
+            ] {
+                let message = config.secure_environment(Environment::system()).unwrap_err().message;
+                assert!(!message.contains(secret) && !message.contains(&secret_bytes), "{message}");
+            }
+        }
+    }
+}
+
+#[test]
+fn reload_refuses_a_certificate_outside_its_validity_period() {
+    let (_directory, config) = generate_config("server");
+    let certificates = Certificates::load(&config).unwrap();
+    let key = rcgen::KeyPair::generate().unwrap();
+    fs::write(config.tls_key_file.as_ref().unwrap(), key.serialize_pem()).unwrap();
+    for (first_year, last_year, is_valid) in
+        [(2000, 2001, false), (3000, 3001, false), (2000, 3000, true)]
+    {
+        let mut parameters = rcgen::CertificateParams::new(["server".to_owned()]).unwrap();
+        parameters.not_before = rcgen::date_time_ymd(first_year, 1, 1);
+        parameters.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        let certificate = parameters.self_signed(&key).unwrap();
+        fs::write(config.tls_cert_file.as_ref().unwrap(), certificate.pem()).unwrap();
+        let is_retryable = certificates.reload().map_err(|error| error.is_retryable());
+        assert_eq!(is_retryable, if is_valid { Ok(()) } else { Err(true) });
+    }
 }

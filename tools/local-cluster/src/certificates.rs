@@ -63,7 +63,9 @@ impl CertificateAuthority {
         }
         let read_text =
             |path| fs::read_to_string(path).map_err(ClusterError::for_file("read", path));
-        let key = KeyPair::from_pem(&read_text(&files.key_path)?)?;
+        // The parser's own error may quote the key.
+        let key = KeyPair::from_pem(&read_text(&files.key_path)?)
+            .map_err(|_| rcgen::Error::CouldNotParseKeyPair)?;
         let issuer = Issuer::from_ca_cert_pem(&read_text(&files.certificate_path)?, key)?;
         Ok(Self { directory, issuer })
     }

@@ -1,0 +1,8 @@
+# A TLS private key was written to the log
+
+- **Found by** the tester of tokens, TLS and limits, a model.
+- **Symptom:** for a key file without line breaks, the error had the whole key as a list of bytes.
+- **Cause:** the PEM parser's error quotes the line.
+- **Fix:** fixed messages for the key, certificate and CA files and for the key of a generated authority. PEM text in place of a path is not printed either.
+- **Cost:** the error does not name the line.
+- **Test:** `errors_never_quote_a_private_key`.
