@@ -1,8 +1,11 @@
 //! The signals that end a node.
 
-use std::io;
+use std::{io, time::Duration};
 
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::{
+    signal::unix::{Signal, SignalKind, signal},
+    time::timeout,
+};
 
 /// Receives SIGTERM and SIGINT.
 pub struct ProcessSignals {
@@ -29,5 +32,21 @@ impl ProcessSignals {
             _ = self.terminate.recv() => {}
             _ = self.interrupt.recv() => {}
         }
+    }
+
+    /// Must precede `execve`, which discards a signal that a handler has received. From then on either
+    /// signal kills the process, and SIGHUP is ignored. Returns whether either has arrived before.
+    pub async fn remove_handlers(mut self) -> bool {
+        let actions = [
+            (libc::SIGTERM, libc::SIG_DFL),
+            (libc::SIGINT, libc::SIG_DFL),
+            (libc::SIGHUP, libc::SIG_IGN),
+        ];
+        for (number, action) in actions {
+            // SAFETY: neither action runs code in this process.
+            unsafe { libc::signal(number, action) };
+        }
+        // The runtime delivers the received signals before it fires a timer.
+        timeout(Duration::from_millis(1), self.wait_for_termination()).await.is_ok()
     }
 }

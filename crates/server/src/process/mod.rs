@@ -33,7 +33,7 @@ const CLUSTER_ID_VARIABLE: &str = "PAGESTORE_RESTARTED_CLUSTER_ID";
 
 enum StopReason {
     Signal,
-    Fenced,
+    Fenced(ProcessSignals),
 }
 
 /// Runs a server until SIGTERM or SIGINT. Call it outside any runtime, and exit when it returns.
@@ -56,7 +56,9 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
     let start = start_server(&config, &runtimes, bucket.clone(), descriptor_limit);
     let result = match main_runtime.block_on(serve_until_stopped(start)) {
         Ok(StopReason::Signal) => Ok(()),
-        Ok(StopReason::Fenced) => Err(replace_process(&executable, &bucket)),
+        Ok(StopReason::Fenced(signals)) => {
+            main_runtime.block_on(replace_process(&executable, &bucket, signals))
+        }
         Err(error) => Err(error),
     };
     heap::stop_population();
@@ -85,7 +87,7 @@ async fn serve_until_stopped(
         }
         () = server.wait_until_fenced() => {
             tracing::warn!(log_id = %server.get_log_id(), "the commit log is fenced; restarting");
-            Ok(StopReason::Fenced)
+            Ok(StopReason::Fenced(signals))
         }
     }
 }
@@ -162,11 +164,19 @@ fn wrap_config_error(error: ApiError) -> ServerError {
     ServerError::InvalidConfig(error.message)
 }
 
-/// Executes this program again with the same arguments and process id. Returns only on failure.
-fn replace_process(executable: &Path, bucket: &Bucket) -> ServerError {
+/// Executes this program again with the same arguments and process id. Returns only on failure, or
+/// if a signal has asked the process to end.
+async fn replace_process(
+    executable: &Path,
+    bucket: &Bucket,
+    signals: ProcessSignals,
+) -> Result<(), ServerError> {
     LogQueue::flush_before_exit();
+    if signals.remove_handlers().await {
+        return Ok(());
+    }
     let cluster_id = bucket.get_cluster_id().map(|id| id.to_string()).unwrap_or_default();
     let cause =
         replace_process_image(executable, env::args_os(), (CLUSTER_ID_VARIABLE, &cluster_id));
-    ServerError::System { operation: "restart the fenced server", cause }
+    Err(ServerError::System { operation: "restart the fenced server", cause })
 }
