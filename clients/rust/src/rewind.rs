@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, convert::Infallible, ops::Range, time::Duration
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pagestore_protocol::{
     MAX_PAGES_PER_READ, WriterState,
-    control::{ReservationRequest, TransactionStart},
+    control::{ReservationRequest, ServerRequest, TransactionStart},
 };
 use pagestore_types::{
     ApiError, ChangeSet, CommitHeader, CommitInfo, ErrorCode, Lsn, Operation, RecordBatch,
@@ -63,6 +63,7 @@ impl Database {
         let holder_id = self.get_config().environment.generate_u64();
         let rewind =
             Rewind { database: self.with_retry_budget(false), target, holder_id, expected_lsn };
+        rewind.announce_rewind().await?;
         self.hold_version(holder_id, target.lsn, HOLD_DURATION).await?;
         let outcome = tokio::select! {
             biased;
@@ -81,6 +82,18 @@ impl Database {
 }
 
 impl Rewind {
+    async fn announce_rewind(&self) -> Result<(), ApiError> {
+        let request = ServerRequest::AnnounceRewind { target_lsn: self.target.lsn };
+        match self.database.call_server(request, self.database.get_config().request_timeout).await {
+            // The commits of a database token are not audited, and release 0.2.0 lacks the message.
+            Err(ApiError {
+                code: ErrorCode::PermissionDenied | ErrorCode::InvalidArgument,
+                ..
+            }) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
     async fn renew_hold(&self) -> Infallible {
         loop {
             sleep(HOLD_DURATION / 4).await;

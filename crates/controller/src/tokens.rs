@@ -1,7 +1,7 @@
 //! Issues database tokens, and records their revocation.
 
 use pagestore_protocol::{
-    Access, Authenticator, DatabaseGrant,
+    Access, Authenticator, DatabaseGrant, MAX_TOKEN_GENERATION,
     control::{DatabaseSelector, IssuedToken},
 };
 use pagestore_types::{ApiError, DatabaseId, Lsn, Timestamp};
@@ -48,7 +48,15 @@ impl TokenAdministration<'_> {
     ) -> Result<(), ApiError> {
         self.term.ensure_finalized("revoking tokens")?;
         let revocation = self.term.catalog.transact(|transaction| {
-            transaction.select_database(&id.into())?;
+            let current = transaction.select_database(&id.into())?.counters.token_generation;
+            // The upper half is used one at a time, so that every generation has a successor.
+            let limit =
+                current.saturating_add(1).clamp(MAX_TOKEN_GENERATION / 2, MAX_TOKEN_GENERATION);
+            if token_generation > limit {
+                let message =
+                    format!("token_generation is {token_generation}; the limit is {limit}");
+                return Err(ApiError::invalid_argument(message));
+            }
             transaction.edit_database(id, |record| {
                 record.counters.token_generation =
                     record.counters.token_generation.max(token_generation);

@@ -77,6 +77,8 @@ impl Manifest {
             branch_point,
             usage,
             version_holds: self.version_holds.clone(),
+            // The token generations of the new database start at 0.
+            hold_token_generations: self.hold_token_generations.keys().map(|&id| (id, 0)).collect(),
             ..self.create_branch(database, self.flushed, layers)
         };
         manifest.version_holds.retain(|hold| hold.id != self.get_undelete_hold_id());

@@ -1,6 +1,9 @@
 //! The content of a manifest.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use pagestore_types::{
     BranchPoint, CommitDigest, CommitInfo, DatabaseId, DatabaseName, DatabaseSettings, Generation,
@@ -80,6 +83,9 @@ pub struct Manifest {
     pub usage: UsageCounters,
     /// The last flushed commits of the current epoch, in ascending order. Empty below format level 3.
     pub commit_digests: Vec<CommitDigest>,
+    /// The token generation of each hold that a database token has taken, by the hold's id. Empty
+    /// below format level 3.
+    pub hold_token_generations: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +126,7 @@ impl Manifest {
             settings: DatabaseSettings::default(),
             usage: UsageCounters::default(),
             commit_digests: Vec::new(),
+            hold_token_generations: BTreeMap::new(),
         }
     }
 

@@ -6,6 +6,9 @@ use pagestore_platform::Environment;
 use pagestore_types::{ApiError, DatabaseId, Lsn, Timestamp};
 use serde::{Deserialize, Serialize};
 
+/// The highest token generation that a revocation may set.
+pub const MAX_TOKEN_GENERATION: u64 = i64::MAX as u64;
+
 /// What a database token allows. `Write` includes `Read`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -80,6 +83,28 @@ impl Principal {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns `None` for the admin token.
+    #[inline]
+    pub fn get_grant(&self) -> Option<DatabaseGrant> {
+        match self {
+            Self::Admin => None,
+            Self::Database(grant) => Some(*grant),
+        }
+    }
+
+    /// Keeps a database token from using up the LSNs, after which nobody could rewind its commits.
+    #[inline]
+    pub fn authorize_commit_lsn(&self, previous_lsn: Lsn, lsn: Lsn) -> Result<(), ApiError> {
+        const MAX_SKIP_LSN: Lsn = Lsn((1 << 63) - (1 << 48));
+        if lsn <= MAX_SKIP_LSN || lsn.0 - 1 == previous_lsn.0 || *self == Self::Admin {
+            return Ok(());
+        }
+        Err(ApiError::invalid_argument(format!(
+            "lsn {lsn} is above {MAX_SKIP_LSN}, where a database token can commit only at \
+             previous_lsn + 1"
+        )))
     }
 
     /// Returns the lowest LSN to which the token gives access.

@@ -22,7 +22,7 @@ mod store_binding;
 mod store_locations;
 mod token;
 
-pub use access::{Access, DatabaseGrant, Permission, Principal};
+pub use access::{Access, DatabaseGrant, MAX_TOKEN_GENERATION, Permission, Principal};
 pub use connection::{Connection, PendingResponse};
 pub use controller_link::{CallFailure, ControllerLink};
 pub use detection::{DetectedProtocol, detect_protocol};

@@ -17,10 +17,20 @@ impl TokenBucket {
     /// Returns how long the next work must wait, or `None` if the debt is less than `rate_per_s`
     /// pays for in `burst_duration`. `rate_per_s` must be positive.
     pub fn compute_delay(&mut self, rate_per_s: f64, burst_duration: Duration) -> Option<Duration> {
+        self.pay_debt(rate_per_s);
+        Duration::from_secs_f64(self.debt / rate_per_s).checked_sub(burst_duration)
+    }
+
+    /// Keeps a lower rate from lengthening the delay that earlier work has caused.
+    pub fn change_rate(&mut self, old_rate_per_s: f64, new_rate_per_s: f64) {
+        self.pay_debt(old_rate_per_s);
+        self.debt *= (new_rate_per_s / old_rate_per_s).min(1.0);
+    }
+
+    fn pay_debt(&mut self, rate_per_s: f64) {
         let now = Instant::now();
         let elapsed = now - self.update_time.replace(now).unwrap_or(now);
         self.debt = (self.debt - rate_per_s * elapsed.as_secs_f64()).max(0.0);
-        Duration::from_secs_f64(self.debt / rate_per_s).checked_sub(burst_duration)
     }
 
     pub fn charge_cost(&mut self, cost: u64) {

@@ -6,21 +6,19 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, TryFutureExt};
 use pagestore_lifecycle::{Spawner, TaskError};
 use pagestore_protocol::{
-    ControllerLink, Principal, Response, WriterState,
+    ControllerLink, MAX_TOKEN_GENERATION, Principal, Response, WriterState,
     control::{ControllerRequest, DatabaseInfo, DatabaseState, ServerRequest, WithNameVersion},
 };
 use pagestore_scheduler::{Consumer, WorkClass};
-use pagestore_storage::{AttachMode, Attachment, ChangeQuery, WriterCondition};
-use pagestore_types::{
-    ApiError, ChangeSet, DatabaseDiagnostics, DatabaseId, DatabaseSettings, Lsn,
-};
+use pagestore_storage::{AttachMode, Attachment, ChangeQuery, TokenValidity, WriterCondition};
+use pagestore_types::{ApiError, ChangeSet, DatabaseDiagnostics, DatabaseId, Lsn};
 use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     state::{ATTACH_TIMEOUT, ServerState, get_wait_timeout},
-    token_lifetime::limit_to_token_lifetime,
+    token_lifetime::acquire_token_permit,
 };
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,6 +34,10 @@ pub(crate) fn start_administrative_operation(
     let (operation, consumer) = (request.get_name(), Consumer::new(WorkClass::Commit, database_id));
     let resource = &server.resources.control_operations;
     let permit = resource.try_acquire(consumer, 1).ok_or_else(|| resource.record_refusal())?;
+    let target_lsn = match request {
+        ServerRequest::AnnounceRewind { target_lsn } => Some(target_lsn.0),
+        _ => None,
+    };
     let response = {
         let server = server.clone();
         async move {
@@ -49,7 +51,7 @@ pub(crate) fn start_administrative_operation(
     let task = server.foreground.create_spawner(consumer).spawn_task(response.map(move |result| {
         let error = result.as_ref().err().map(tracing::field::display);
         let elapsed_ms = start_time.elapsed().as_millis() as u64;
-        tracing::info!(target: "audit", operation, %database_id, elapsed_ms, error);
+        tracing::info!(target: "audit", operation, %database_id, target_lsn, elapsed_ms, error);
         drop(permit);
         result
     }));
@@ -112,6 +114,11 @@ async fn execute_request(
 ) -> Result<Response, ApiError> {
     let engine = &server.engine;
     let get_attachment = || server.wait_for_attachment(principal, database_id, ATTACH_TIMEOUT);
+    let get_writable_attachment = || async {
+        let attachment = get_attachment().await?;
+        let permit = acquire_token_permit(&principal, &server.environment, &attachment)?;
+        Ok::<_, ApiError>((attachment, permit))
+    };
     match request {
         ServerRequest::Attach => {
             encode_result(engine.attach(database_id, AttachMode::Ordered).await.map(drop))
@@ -169,13 +176,21 @@ async fn execute_request(
             Ok(Response::encode_json(&usages))
         }
         ServerRequest::RevokeTokens { token_generation } => {
-            let raise_generation = move |settings: &mut DatabaseSettings| {
-                settings.token_generation = settings.token_generation.max(token_generation);
-            };
-            let result = get_attachment().await?.change_settings(raise_generation).await;
+            if token_generation > MAX_TOKEN_GENERATION {
+                return Err(ApiError::invalid_argument(format!(
+                    "token_generation is {token_generation}; the limit is {MAX_TOKEN_GENERATION}"
+                )));
+            }
+            let attachment = get_attachment().await?;
+            let result = attachment.raise_token_generation(token_generation).await;
+            // It cancels the waiting requests, whose permits the next step waits for.
             server.token_revocations.send_replace(());
-            encode_result(result)
+            result?;
+            attachment.finish_revocation(token_generation).await?;
+            server.reservations.end_revoked_reservation(database_id, token_generation);
+            encode_result(Ok(()))
         }
+        ServerRequest::AnnounceRewind { .. } => encode_result(get_attachment().await.map(drop)),
         ServerRequest::FindVersion { query } => {
             let version = get_attachment().await?.find_version(query).await?;
             encode_result(principal.authorize_lsn(version.lsn).map(|()| version))
@@ -197,8 +212,8 @@ async fn execute_request(
         }
         ServerRequest::OpenWriter { token, expected_epoch, expected_lsn } => {
             let condition = WriterCondition { expected_epoch, expected_lsn };
-            let (epoch, durable_lsn) =
-                get_attachment().await?.open_writer_if(token, condition).await?;
+            let (attachment, _permit) = get_writable_attachment().await?;
+            let (epoch, durable_lsn) = attachment.open_writer_if(token, condition).await?;
             Ok(Response::encode_json(&WriterState { epoch, durable_lsn }))
         }
         ServerRequest::HoldVersion { hold_id, lsn, duration_s } => {
@@ -206,21 +221,23 @@ async fn execute_request(
                 principal.authorize_lsn(lsn)?;
             }
             let duration = Duration::from_secs(duration_s);
-            let expires_at = match principal {
-                Principal::Admin => None,
-                Principal::Database(grant) => Some(grant.expires_at),
-            };
-            encode_result(
-                get_attachment().await?.hold_version(hold_id, lsn, duration, expires_at).await,
-            )
+            let token = principal.get_grant().map(|grant| TokenValidity {
+                generation: grant.token_generation,
+                expiration_time: grant.expires_at,
+            });
+            encode_result(get_attachment().await?.hold_version(hold_id, lsn, duration, token).await)
         }
         ServerRequest::ExpireVersions { lsn } => {
             encode_result(get_attachment().await?.expire_versions(lsn).await)
         }
         ServerRequest::BeginStream { stream_id, epoch, header, digest } => {
-            let attachment = get_attachment().await?;
+            principal.authorize_commit_lsn(header.previous_lsn, header.lsn)?;
+            let (attachment, _permit) = get_writable_attachment().await?;
+            let generation = principal.get_grant().map(|grant| grant.token_generation);
             encode_result(
-                attachment.begin_stream_with_digest(stream_id, epoch, header, digest).await,
+                attachment
+                    .begin_stream_with_digest(stream_id, epoch, header, digest, generation)
+                    .await,
             )
         }
         ServerRequest::FinishStream { stream_id, part_count } => {
@@ -230,25 +247,21 @@ async fn execute_request(
             principal.authorize_lsn(lsn)?;
             encode_result(get_attachment().await?.list_written_pages(first_page, lsn).await)
         }
-        ServerRequest::ReserveCommit(mut request) => {
-            let duration = Duration::from_millis(request.duration_ms.into());
-            let duration = limit_to_token_lifetime(duration, principal, &server.environment);
-            request.duration_ms = duration.as_millis() as u32;
-            let attachment = get_attachment().await?;
-            let mut reply = server
-                .reservations
-                .reserve_commit(&attachment, request, principal.get_oldest_lsn())
-                .await?;
+        ServerRequest::ReserveCommit(request) => {
+            let (attachment, _permit) = get_writable_attachment().await?;
+            let mut reply =
+                server.reservations.reserve_commit(&attachment, request, principal).await?;
             reply.changes =
                 reply.changes.map(|it| hide_excluded_history(principal, request.previous_lsn, it));
             encode_with_name_version(&attachment, reply)
         }
-        ServerRequest::AdoptReservation { holder_id, previous_lsn, duration_ms } => {
+        ServerRequest::AdoptReservation { holder_id, previous_lsn, duration_ms, grant } => {
             encode_result(server.reservations.adopt_reservation(
                 database_id,
                 holder_id,
                 previous_lsn,
                 duration_ms,
+                grant,
             ))
         }
         ServerRequest::Describe { may_lag: false } => {

@@ -3,6 +3,8 @@
 //! [`Server::start`] runs a server on injected services, for tests and the simulation. [`run`]
 //! supplies the real ones and handles signals.
 
+#![recursion_limit = "256"]
+
 mod balancer;
 mod busy_poll;
 mod connection;

@@ -16,7 +16,10 @@ mod prefetch;
 mod process;
 mod statistics;
 
-pub use attachment::{Attachment, ChangeQuery, CommitTicket, PendingEpoch, WriterCondition};
+pub use attachment::{
+    Attachment, ChangeQuery, CommitTicket, PendingEpoch, TokenPermit, TokenValidity,
+    WriterCondition,
+};
 pub use config::StorageConfig;
 pub use engine::{AttachMode, StorageEngine, StorageServices};
 pub use pagestore_scheduler::Permit as MemoryReservation;

@@ -193,3 +193,24 @@ async fn a_null_retention_of_release_0_1_0_overrides_the_default() {
         assert_eq!(cluster.get_manifest(id).await.retention_s, expected_retention_s, "{name}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn lowered_rate_limit_applies_only_to_later_work() {
+    let cluster = Cluster::start(1).await;
+    let database = cluster.create_counter("a", 0).await.database.with_retry_budget(false);
+    let create_update = |factor: u64| LimitsUpdate {
+        max_reads_per_s: Some(Some(10 * factor)),
+        max_ingest_bytes_per_s: Some(Some(5120 * factor)),
+        ..Default::default()
+    };
+    let writer = database.open_writer().await.unwrap();
+    database.update_limits(create_update(12)).await.unwrap();
+    database.read_pages(&[0; 120], Lsn(1)).await.unwrap();
+    writer.submit(Lsn(2), 1, create_images(120)).unwrap().await.unwrap();
+    database.update_limits(create_update(1)).await.unwrap();
+
+    let start_time = Instant::now();
+    database.read_page(0, Lsn(1)).await.unwrap();
+    writer.submit(Lsn(3), 1, create_images(1)).unwrap().await.unwrap();
+    assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
+}

@@ -27,4 +27,5 @@ mod rebalance;
 mod retries;
 mod route_repair;
 mod standby;
+mod tokens;
 mod undelete;

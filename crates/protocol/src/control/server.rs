@@ -7,7 +7,7 @@ use pagestore_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Permission};
+use crate::{Access, DatabaseGrant, Permission};
 
 /// An operation on one database. All of them are idempotent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,7 +65,7 @@ pub enum ServerRequest {
     ListUsage {
         database_ids: Vec<DatabaseId>,
     },
-    /// Refuses the tokens of generations below `token_generation` from now on.
+    /// Refuses the tokens of generations below `token_generation` from now on, and ends what they began.
     RevokeTokens {
         token_generation: u64,
     },
@@ -144,6 +144,13 @@ pub enum ServerRequest {
         holder_id: u64,
         previous_lsn: Lsn,
         duration_ms: u32,
+        /// The database token with which the reservation ends.
+        #[serde(default)]
+        grant: Option<DatabaseGrant>,
+    },
+    /// Only writes the audit line of a rewind, which otherwise consists of a writer's requests.
+    AnnounceRewind {
+        target_lsn: Lsn,
     },
     /// Requires a server with `enable_failpoints`. Result: how often the failpoint was reached.
     Failpoint(FailpointRequest),
@@ -261,6 +268,7 @@ impl ServerRequest {
             Self::ListWrittenPages { .. } => "list_written_pages",
             Self::ReserveCommit { .. } => "reserve_commit",
             Self::AdoptReservation { .. } => "adopt_reservation",
+            Self::AnnounceRewind { .. } => "announce_rewind",
             Self::Failpoint(_) => "failpoint",
         }
     }

@@ -5,12 +5,26 @@
 //!
 //! Small parts are coalesced, so that what a commit retains per batch stays small against the record
 //! bytes for which it is charged.
+//!
+//! Only the owner of a database knows whether a token is revoked. So the parts of a database token are
+//! refused as soon as the attach fails or the token ends.
 
-use pagestore_protocol::{CommitRequest, RequestId};
+use std::{
+    convert::Infallible,
+    future::pending,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use futures::{FutureExt, future::BoxFuture};
+use pagestore_protocol::{CommitRequest, Principal, RequestId};
 use pagestore_storage::MemoryReservation;
 use pagestore_types::{ApiError, DatabaseId, RecordBatch, RecordBatchBuilder};
 
-use crate::state::ServerState;
+use crate::{
+    state::{ATTACH_TIMEOUT, ServerState},
+    token_lifetime::run_while_token_is_valid,
+};
 
 /// A smaller part is coalesced. It is still charged this much, which bounds the number of parts.
 const MIN_PART_BYTES: usize = 4096;
@@ -26,6 +40,8 @@ struct Parts {
     records: RecordCollector,
     byte_count: usize,
     reservations: Vec<MemoryReservation>,
+    /// `None` for the admin token.
+    token_watch: Option<BoxFuture<'static, Result<Infallible, ApiError>>>,
 }
 
 /// The records of a commit's parts, in their order.
@@ -73,7 +89,8 @@ impl CommitAssembler {
     /// Adds a part. After an error the caller must call [`Self::refuse`].
     pub fn add_part(
         &mut self,
-        server: &ServerState,
+        server: &Arc<ServerState>,
+        principal: Principal,
         request_id: RequestId,
         database_id: DatabaseId,
         batch: RecordBatch,
@@ -84,6 +101,8 @@ impl CommitAssembler {
                 records: RecordCollector::default(),
                 byte_count: 0,
                 reservations: vec![],
+                token_watch: (principal != Principal::Admin)
+                    .then(|| watch_token(server.clone(), principal, database_id).boxed()),
             })
         });
         parts.byte_count += batch.0.len();
@@ -93,6 +112,17 @@ impl CommitAssembler {
         parts.records.push_part(batch);
         self.current = Some((request_id, Ok(parts)));
         Ok(())
+    }
+
+    /// Refuses the current commit if its token has ended. Otherwise the task is woken when it does.
+    #[inline]
+    pub fn poll_token(&mut self, context: &mut Context<'_>) {
+        if let Some((request_id, Ok(parts))) = &mut self.current
+            && let Some(token_watch) = &mut parts.token_watch
+            && let Poll::Ready(Err(error)) = token_watch.poll_unpin(context)
+        {
+            self.current = Some((*request_id, Err(error)));
+        }
     }
 
     /// Makes `error` the response to the commit `request_id`, unless it has one already.
@@ -147,6 +177,18 @@ impl CommitAssembler {
             parts => Ok(parts),
         }
     }
+}
+
+async fn watch_token(
+    server: Arc<ServerState>,
+    principal: Principal,
+    database_id: DatabaseId,
+) -> Result<Infallible, ApiError> {
+    let attach = async {
+        server.wait_for_attachment(principal, database_id, ATTACH_TIMEOUT).await?;
+        pending().await
+    };
+    run_while_token_is_valid(principal, &server, attach).await
 }
 
 fn check_commit_size(server: &ServerState, byte_count: usize) -> Result<(), ApiError> {

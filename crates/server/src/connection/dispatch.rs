@@ -66,7 +66,13 @@ impl Connection {
             Request::Ping => self.output.push_response(request_id, &Response::Pong),
             Request::ReadPages(read) => self.start_read(request_id, read)?,
             Request::CommitPart { database_id, batch } => {
-                self.assembler.add_part(&self.server, request_id, database_id, batch)?;
+                self.assembler.add_part(
+                    &self.server,
+                    self.principal,
+                    request_id,
+                    database_id,
+                    batch,
+                )?;
             }
             Request::Commit(commit) => self.start_commit(request_id, commit)?,
             Request::StreamPart { database_id, stream_id, part_index, batch } => {

@@ -282,6 +282,7 @@ impl Connection {
         };
         self.continue_lookups();
         self.poll_pending(context);
+        self.assembler.poll_token(context);
         let output_state = self.poll_output(context)?;
         let turn_end = Instant::now();
         // A preemption rarely lengthens two turns in a row.

@@ -22,7 +22,7 @@ use super::{
     read_queue::{QueueSummary, ReadQueue},
     turn::PAGES_PER_CLOCK_READ,
 };
-use crate::state::get_wait_timeout;
+use crate::{state::get_wait_timeout, token_lifetime::check_token};
 
 /// A connection starts no further fetch while its fetches are charged this much.
 const MAX_FETCH_BYTES: usize = 4 << 20;
@@ -216,17 +216,23 @@ impl Connection {
     }
 
     pub(super) fn send_pages(&mut self, read: &DurableRead, pages: &[Bytes]) {
+        if let Err(error) = check_token(&self.principal, &self.server.environment, &read.attachment)
+        {
+            return self.send_error(read.request_id, &error);
+        }
         read.attachment.count_served_pages(pages.len());
         let page_size = read.attachment.get_page_size();
         self.output.push_pages(read.request_id, read.request.lsn, page_size, pages);
     }
 
-    /// Reserves `byte_count` bytes for a read that leaves a queue, unless its caller has given up.
+    /// Reserves `byte_count` bytes for a read that leaves a queue, unless its caller has given up or
+    /// its token has ended.
     pub(super) fn admit_queued_read(
         &mut self,
         read: &DurableRead,
         byte_count: usize,
     ) -> Result<(), ApiError> {
+        check_token(&self.principal, &self.server.environment, &read.attachment)?;
         if let Some(deadline_ms) = read.request.deadline_ms
             && self.turn.start_time - read.arrival_time > Duration::from_millis(deadline_ms.into())
         {

@@ -13,7 +13,7 @@ use futures::{FutureExt, future::BoxFuture};
 use pagestore_lifecycle::Spawner;
 use pagestore_protocol::{CommitRequest, Principal, RequestId, Response, WriterState};
 use pagestore_scheduler::{Consumer, WorkClass};
-use pagestore_storage::{Attachment, CommitTicket, MemoryReservation};
+use pagestore_storage::{Attachment, CommitTicket, MemoryReservation, TokenPermit};
 use pagestore_types::{ApiError, Commit, DatabaseId, Lsn, WriterEpoch, WriterToken};
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, timeout_at};
@@ -22,7 +22,10 @@ use super::{
     Connection, Event, INPUT_QUANTUM_BYTES, MAX_READ_BYTES, OTHER_REQUEST_COST_BYTES,
     RECORD_COST_FACTOR,
 };
-use crate::state::{ATTACH_TIMEOUT, ServerState, check_revocation};
+use crate::{
+    state::{ATTACH_TIMEOUT, ServerState},
+    token_lifetime::acquire_token_permit,
+};
 
 /// A larger commit is validated on the foreground runtime, so that it does not stall a reactor.
 const MAX_INLINE_COMMIT_BYTES: usize = 256 << 10;
@@ -74,7 +77,7 @@ enum WriteOperation {
 
 /// How an admission that had to wait has ended.
 pub(super) enum Admission {
-    Submitted(Result<CommitTicket, ApiError>),
+    Submitted(Result<(CommitTicket, Option<TokenPermit>), ApiError>),
     WriterOpened(Result<WriterState, ApiError>),
     /// The writes in the queue get the same error, rather than each attempting an attach.
     AttachFailed(ApiError),
@@ -91,6 +94,7 @@ impl Connection {
         request_id: RequestId,
         mut request: CommitRequest,
     ) -> Result<(), ApiError> {
+        self.principal.authorize_commit_lsn(request.commit.previous_lsn, request.commit.lsn)?;
         let unreserved_bytes = request.commit.get_byte_count();
         let reservations =
             self.assembler.complete_commit(&self.server, request_id, &mut request)?;
@@ -179,7 +183,10 @@ impl Connection {
                     && attachment.compute_ingest_delay().is_none()
                     && attachment.has_ingest_capacity(commit.get_byte_count() as u64) =>
             {
-                let result = attachment.submit_commit(epoch, commit);
+                let permit =
+                    acquire_token_permit(&self.principal, &self.server.environment, attachment);
+                let result = permit
+                    .and_then(|permit| Ok((attachment.submit_commit(epoch, commit)?, permit)));
                 self.finish_admission(header, Admission::Submitted(result));
                 None
             }
@@ -248,8 +255,11 @@ impl Connection {
     fn finish_admission(&mut self, header: WriteHeader, admission: Admission) {
         self.writes.unadmitted_bytes -= header.unreserved_bytes;
         match admission {
-            Admission::Submitted(Ok(ticket)) => {
-                let event = ticket.map(move |result| WriteEvent::Durable(header, result));
+            Admission::Submitted(Ok((ticket, permit))) => {
+                let event = ticket.map(move |result| {
+                    drop(permit);
+                    WriteEvent::Durable(header, result)
+                });
                 self.pending.push(event.map(Event::Write).boxed());
             }
             Admission::Submitted(Err(error)) | Admission::AttachFailed(error) => {
@@ -285,8 +295,13 @@ async fn wait_for_admission(
             }
         }
     };
+    let acquire_permit = || acquire_token_permit(&principal, &server.environment, &attachment);
     match operation {
         WriteOperation::OpenWriter(token) => {
+            let _permit = match acquire_permit() {
+                Ok(permit) => permit,
+                Err(error) => return Admission::AttachFailed(error),
+            };
             let result = attachment.open_writer(token).await;
             Admission::WriterOpened(
                 result.map(|(epoch, durable_lsn)| WriterState { epoch, durable_lsn }),
@@ -305,13 +320,14 @@ async fn wait_for_admission(
                 })
                 .await;
             }
-            if let Err(error) = check_revocation(&principal, &attachment) {
-                return Admission::AttachFailed(error);
-            }
+            let permit = match acquire_permit() {
+                Ok(permit) => permit,
+                Err(error) => return Admission::AttachFailed(error),
+            };
             let submit = move || {
                 // The engine charges the commit from here on.
                 drop(reservations);
-                attachment.submit_commit(epoch, commit)
+                attachment.submit_commit(epoch, commit).map(|ticket| (ticket, permit))
             };
             if header.record_bytes <= MAX_INLINE_COMMIT_BYTES {
                 return Admission::Submitted(submit());

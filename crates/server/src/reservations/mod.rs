@@ -1,8 +1,8 @@
 //! An advisory lock on each database's next commit, with a first-in, first-out queue.
 //!
 //! Invariants:
-//! - A database has at most one holder. Its reservation ends with the next commit, its release or
-//!   its duration. While a request waits, only the first one can become the holder.
+//! - A database has at most one holder. Its reservation ends with the next commit, its release, its
+//!   duration or its token. While a request waits, only the first one can become the holder.
 //! - A commit ends it when it is admitted, so that the next holder's epoch is logged beside it. That
 //!   holder is answered only once both are durable.
 //! - Commits do not check it: writer epochs and `previous_lsn` keep the log correct without it.
@@ -17,7 +17,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use pagestore_platform::Environment;
 use pagestore_protocol::{
-    Authenticator, Connection,
+    Authenticator, Connection, DatabaseGrant, Principal,
     control::{ReservationReply, ReservationRequest, ServerRequest, TransactionStart},
 };
 use pagestore_storage::{
@@ -33,7 +33,7 @@ use tokio::{
 };
 
 use self::queue::{Holder, Queue, Waiter};
-use crate::state::get_wait_timeout;
+use crate::{state::get_wait_timeout, token_lifetime::limit_to_token_lifetime};
 
 const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(60);
 const MAX_WAITER_COUNT: usize = 1024;
@@ -112,12 +112,30 @@ impl Reservations {
         QueueGuard { reservations: self, database_id, update }
     }
 
-    /// `hidden_lsn` is that of the [`ChangeQuery`] for the reply.
+    fn get_token_end(&self, grant: Option<DatabaseGrant>) -> Option<(DatabaseGrant, Instant)> {
+        // No reservation lasts for this long without a request.
+        const MAX_LIFETIME: Duration = Duration::from_secs(86_400);
+        let principal = Principal::Database(grant?);
+        let lifetime = limit_to_token_lifetime(MAX_LIFETIME, principal, &self.environment);
+        Some((grant?, Instant::now() + lifetime))
+    }
+
+    /// Ends the reservation if a token below `token_generation` holds it.
+    pub fn end_revoked_reservation(&self, database_id: DatabaseId, token_generation: u64) {
+        self.update_queue(database_id, |queue| {
+            if let Some(Holder { id, token: Some((grant, _)), .. }) = queue.holder
+                && grant.token_generation < token_generation
+            {
+                queue.release_reservation(id);
+            }
+        });
+    }
+
     pub async fn reserve_commit(
         &self,
         attachment: &Arc<Attachment>,
         request: ReservationRequest,
-        hidden_lsn: Lsn,
+        principal: Principal,
     ) -> Result<ReservationReply, ApiError> {
         let ReservationRequest { holder_id, previous_lsn, duration_ms, transaction } = request;
         let database_id = attachment.get_id();
@@ -125,7 +143,7 @@ impl Reservations {
         let release = |queue: &mut Queue| queue.release_reservation(holder_id);
         let grant = match duration_ms {
             0 => self.update_open_queue(database_id, release).map(|()| None)?,
-            _ => self.wait_until_holder(attachment, request).await?,
+            _ => self.wait_until_holder(attachment, request, principal).await?,
         };
         let is_holder = grant.is_some();
         let reserved_lsn = Mutex::new(Lsn::ZERO);
@@ -152,7 +170,7 @@ impl Reservations {
             max_wait: Duration::ZERO,
             // Opening an epoch has confirmed the ownership.
             may_lag: opened_epoch.is_some(),
-            hidden_lsn,
+            hidden_lsn: principal.get_oldest_lsn(),
         };
         let changes = attachment.read_changes(query).await?;
         let is_granted = is_holder && request.accepts_lsn(changes.lsn);
@@ -174,6 +192,7 @@ impl Reservations {
         &self,
         attachment: &Attachment,
         request: ReservationRequest,
+        principal: Principal,
     ) -> Result<Option<Grant>, ApiError> {
         let (database_id, duration) = (attachment.get_id(), check_duration(request.duration_ms)?);
         let max_wait = get_wait_timeout(request.transaction.map_or(0, |start| start.wait_ms));
@@ -202,6 +221,9 @@ impl Reservations {
                 let is_holder = position.is_some()
                     && attachment.is_active()
                     && queue.start_request(request.holder_id, duration, admitted_lsn);
+                if is_holder && let Some(holder) = &mut queue.holder {
+                    holder.token = self.get_token_end(principal.get_grant());
+                }
                 (is_holder, position, queue.get_holder(admitted_lsn))
             })?;
             if is_holder
@@ -214,7 +236,7 @@ impl Reservations {
             // Only the first waiter watches the holder. Each of the holder's requests wakes it.
             let holder = holder.filter(|holder| position == Some(0) && !holder.is_starting);
             let expiration_time = (holder.filter(|holder| holder.request_count == 0))
-                .map_or(deadline, |holder| holder.expiration_time.min(deadline));
+                .map_or(deadline, |holder| holder.get_end_time().min(deadline));
             let reserved_lsn = holder.map_or(Lsn::MAX, |holder| holder.previous_lsn);
             let token = (request.transaction)
                 .filter(|start| start.accepts_later_lsn && needs_epoch(attachment, start))
@@ -278,6 +300,7 @@ impl Reservations {
             holder_id: holder.id,
             previous_lsn: holder.previous_lsn,
             duration_ms: remaining_duration.as_millis() as u32,
+            grant: holder.token.map(|(grant, _)| grant),
         };
         let connection =
             Connection::connect_as_node(&self.environment, address, &self.authenticator).await?;
@@ -290,6 +313,7 @@ impl Reservations {
         holder_id: u64,
         previous_lsn: Lsn,
         duration_ms: u32,
+        grant: Option<DatabaseGrant>,
     ) -> Result<(), ApiError> {
         let holder = Holder {
             id: holder_id,
@@ -300,6 +324,7 @@ impl Reservations {
             expiration_time: Instant::now() + MAX_RESERVATION_DURATION,
             request_count: 0,
             is_starting: false,
+            token: self.get_token_end(grant),
         };
         self.update_queue(database_id, |queue| queue.holder = Some(holder));
         Ok(())

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use pagestore_protocol::DatabaseGrant;
 use pagestore_types::Lsn;
 use tokio::{sync::Notify, time::Instant};
 
@@ -19,6 +20,14 @@ pub(super) struct Holder {
     pub request_count: usize,
     /// Whether `previous_lsn` can still rise, because a former holder's commit may be in flight.
     pub is_starting: bool,
+    /// The database token of the holder's last request, and when that expires.
+    pub token: Option<(DatabaseGrant, Instant)>,
+}
+
+impl Holder {
+    pub fn get_end_time(&self) -> Instant {
+        self.token.map_or(self.expiration_time, |(_, time)| time.min(self.expiration_time))
+    }
 }
 
 pub(super) struct Waiter {
@@ -40,7 +49,7 @@ impl Queue {
     pub fn get_holder(&self, admitted_lsn: Lsn) -> Option<Holder> {
         self.holder.filter(|holder| {
             (holder.is_starting || holder.previous_lsn >= admitted_lsn)
-                && (holder.request_count > 0 || holder.expiration_time > Instant::now())
+                && (holder.request_count > 0 || holder.get_end_time() > Instant::now())
         })
     }
 
@@ -84,6 +93,7 @@ impl Queue {
             expiration_time: Instant::now(),
             request_count: holder.map_or(0, |holder| holder.request_count) + 1,
             is_starting: holder.is_none_or(|holder| holder.is_starting),
+            token: None,
         });
         true
     }

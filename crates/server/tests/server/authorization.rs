@@ -178,7 +178,7 @@ async fn failpoints_work_only_if_enabled() {
     client.receive(flush_id).await.unwrap();
 }
 
-async fn connect_with_claims(
+pub async fn connect_with_claims(
     node: &TestServer,
     database_id: DatabaseId,
     token_generation: u64,

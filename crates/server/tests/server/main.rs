@@ -8,5 +8,6 @@ mod limits;
 mod membership;
 mod overload;
 mod reads;
+mod revocation;
 mod shutdown;
 mod support;

@@ -31,6 +31,7 @@ use super::{
     Attachment,
     ingest::AdmissionState,
     resend::RecordComparison,
+    revocation::check_token_generation,
     stream_memory::{MAX_QUEUED_PART_COUNT, StreamMemory},
 };
 use crate::{
@@ -52,6 +53,8 @@ pub(super) struct CommitStream {
     id: StreamId,
     epoch: WriterEpoch,
     header: CommitHeader,
+    /// That of the database token that has begun the stream.
+    token_generation: Option<u64>,
     /// `None` follows the last part.
     parts: mpsc::Sender<Option<RecordBatch>>,
     progress: watch::Sender<Progress>,
@@ -66,6 +69,15 @@ impl AdmissionState {
     pub(super) fn end_stream(&mut self) {
         if let Some(stream) = self.stream.take() {
             stream.replacement_signal.notify_one();
+        }
+    }
+
+    pub(super) fn end_revoked_streams(&mut self, token_generation: u64) {
+        let is_revoked = |stream: &mut Arc<CommitStream>| {
+            stream.token_generation.is_some_and(|generation| generation < token_generation)
+        };
+        for slot in [&mut self.stream, &mut self.resent_stream] {
+            slot.take_if(is_revoked).inspect(|stream| stream.replacement_signal.notify_one());
         }
     }
 
@@ -142,16 +154,18 @@ impl Attachment {
         epoch: WriterEpoch,
         header: CommitHeader,
     ) -> Result<StreamState> {
-        self.begin_stream_with_digest(id, epoch, header, None).await
+        self.begin_stream_with_digest(id, epoch, header, None, None).await
     }
 
     /// Like [`Self::begin_stream`], but a stored commit whose digest has `hash` is acknowledged at once.
+    /// A revocation of `token_generation` ends the stream.
     pub async fn begin_stream_with_digest(
         self: &Arc<Self>,
         id: StreamId,
         epoch: WriterEpoch,
         header: CommitHeader,
         hash: Option<u64>,
+        token_generation: Option<u64>,
     ) -> Result<StreamState> {
         header.with_batches(Vec::new()).validate_lsns()?;
         let is_repeated = |stream: &&Arc<CommitStream>| {
@@ -169,7 +183,8 @@ impl Attachment {
                 self.limits.check_ingest_rate()?;
                 admission.end_stream();
                 admission.end_resent_stream();
-                admission.stream = Some(self.start_stream(id, epoch, header, None));
+                admission.stream =
+                    Some(self.start_stream(id, epoch, header, token_generation, None));
                 return Ok(StreamState::Open);
             }
             self.create_resend_check(&mut admission, epoch, header)
@@ -184,7 +199,8 @@ impl Attachment {
         if stream.is_none_or(|stream| stream.get_state() != Ok(StreamState::Open)) {
             admission.end_resent_stream();
             let stored = Some(StoredCommit { digest, durable_lsn });
-            admission.resent_stream = Some(self.start_stream(id, epoch, header, stored));
+            admission.resent_stream =
+                Some(self.start_stream(id, epoch, header, token_generation, stored));
         }
         Ok(StreamState::Open)
     }
@@ -239,6 +255,7 @@ impl Attachment {
         id: StreamId,
         epoch: WriterEpoch,
         header: CommitHeader,
+        token_generation: Option<u64>,
         stored: Option<StoredCommit>,
     ) -> Arc<CommitStream> {
         let memory = Arc::new(StreamMemory::new(self.store.clone()));
@@ -248,6 +265,7 @@ impl Attachment {
             id,
             epoch,
             header,
+            token_generation,
             parts,
             progress,
             replacement_signal,
@@ -343,6 +361,9 @@ impl Attachment {
             admission.digests.record_digest(stream.header.previous_lsn, hasher.compute_digest());
         }
         let update = self.update_manifest(Priority::Flush, layers, Vec::new(), |manifest| {
+            // A later token that continues the stream may begin it again.
+            check_token_generation(manifest, stream.token_generation)
+                .map_err(|_| create_superseded_error())?;
             manifest.flushed = commit;
             self.store_digests(manifest);
             Ok(())

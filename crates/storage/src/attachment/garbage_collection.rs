@@ -7,10 +7,12 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pagestore_manifest::{Manifest, ObjectName, VersionHold, get_copy_key, get_layer_prefix};
 use pagestore_platform::TimeBounds;
-use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery};
+use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery, envelope::FormatLevel};
 use tokio::time::Instant;
 
-use super::{Attachment, read::create_expired_error};
+use super::{
+    Attachment, TokenValidity, read::create_expired_error, revocation::check_token_generation,
+};
 use crate::{
     Result,
     files::{BlockProvider, CacheProvider, FLUSH_TASK, FileMap},
@@ -69,14 +71,14 @@ impl Attachment {
     }
 
     /// Keeps `lsn` readable for `duration`, across moves and restarts. A later call with the same
-    /// `hold_id` replaces the hold, so a zero `duration` ends it. The hold of a database token
-    /// ends at `token_expiration_time` at the latest.
+    /// `hold_id` replaces the hold, so a zero `duration` ends it. The hold of a database `token`
+    /// ends when that expires, and from format level 3 on also when it is revoked.
     pub async fn hold_version(
         self: &Arc<Self>,
         hold_id: u64,
         lsn: Lsn,
         duration: Duration,
-        token_expiration_time: Option<Timestamp>,
+        token: Option<TokenValidity>,
     ) -> Result<()> {
         if duration > MAX_VERSION_HOLD_DURATION {
             return Err(ApiError::invalid_argument(format!(
@@ -86,16 +88,21 @@ impl Attachment {
         let TimeBounds { earliest: now, latest } =
             self.store.process.environment.get_cluster_time();
         let expiration_time = latest.saturating_add(duration);
-        let (expiration_time, max_hold_count) = match token_expiration_time {
-            Some(time) => (expiration_time.min(time), MAX_VERSION_HOLD_COUNT),
+        let (expiration_time, max_hold_count) = match token {
+            Some(token) => (expiration_time.min(token.expiration_time), MAX_VERSION_HOLD_COUNT),
             None => (expiration_time, 2 * MAX_VERSION_HOLD_COUNT),
         };
+        let token_generation = token.map(|token| token.generation);
+        let stores_generation = self.store.get_format_level() >= FormatLevel::V3;
         self.update_history_settings(move |manifest| {
+            check_token_generation(manifest, token_generation)?;
             if hold_id == manifest.get_undelete_hold_id() {
                 let message = format!("hold_id {hold_id} is reserved; choose one at random");
                 return Err(ApiError::invalid_argument(message));
             }
             manifest.version_holds.retain(|hold| hold.id != hold_id && hold.expiration_time > now);
+            let holds = &manifest.version_holds;
+            manifest.hold_token_generations.retain(|id, _| holds.iter().any(|hold| hold.id == *id));
             if duration.is_zero() {
                 return Ok(());
             }
@@ -109,6 +116,9 @@ impl Attachment {
                 return Err(ApiError::throttled(message));
             }
             manifest.version_holds.push(VersionHold { id: hold_id, lsn, expiration_time });
+            if let Some(generation) = token_generation.filter(|_| stores_generation) {
+                manifest.hold_token_generations.insert(hold_id, generation);
+            }
             Ok(())
         })
         .await

@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use pagestore_manifest::Manifest;
 use pagestore_scheduler::TokenBucket;
 use pagestore_types::{ApiError, DatabaseLimits, DatabaseSettings, envelope::FormatLevel};
 use parking_lot::Mutex;
@@ -60,6 +61,13 @@ fn check_rate(
     delay.map_or(Ok(()), |delay| Err(RateExcess { limit_name, limit, delay }))
 }
 
+fn change_rate(bucket: &mut TokenBucket, old_limit: Option<u64>, new_limit: Option<u64>) {
+    match old_limit.zip(new_limit) {
+        Some((old_limit, new_limit)) => bucket.change_rate(old_limit as f64, new_limit as f64),
+        None => *bucket = TokenBucket::default(),
+    }
+}
+
 impl LimitState {
     pub fn check_ingest_rate(&self) -> Result<(), RateExcess> {
         let EnforcedLimits { limits, ingest, .. } = &mut *self.enforced.lock();
@@ -85,6 +93,13 @@ impl Attachment {
         self: &Arc<Self>,
         change: impl FnOnce(&mut DatabaseSettings) + Send + 'static,
     ) -> Result<()> {
+        self.change_manifest_settings(move |manifest| change(&mut manifest.settings)).await
+    }
+
+    pub(super) async fn change_manifest_settings(
+        self: &Arc<Self>,
+        change: impl FnOnce(&mut Manifest) + Send + 'static,
+    ) -> Result<()> {
         self.ensure_active()?;
         if self.store.get_format_level() < FormatLevel::V2 {
             return Err(ApiError::invalid_argument(
@@ -92,7 +107,7 @@ impl Attachment {
             ));
         }
         self.update_settings(move |manifest| {
-            change(&mut manifest.settings);
+            change(manifest);
             Ok(())
         })
         .await?;
@@ -111,7 +126,11 @@ impl Attachment {
         let mut enforced = self.limits.enforced.lock();
         let limits =
             self.get_settings().limits.with_defaults(**self.services.default_limits.load());
-        if std::mem::replace(&mut enforced.limits, limits) != limits {
+        let old_limits = std::mem::replace(&mut enforced.limits, limits);
+        if old_limits != limits {
+            let EnforcedLimits { reads, ingest, .. } = &mut *enforced;
+            change_rate(reads, old_limits.max_reads_per_s, limits.max_reads_per_s);
+            change_rate(ingest, old_limits.max_ingest_bytes_per_s, limits.max_ingest_bytes_per_s);
             self.limits.has_read_limit.store(limits.max_reads_per_s.is_some(), Relaxed);
         }
     }

@@ -29,6 +29,7 @@ mod open_layers;
 mod panic_backoff;
 mod read;
 mod resend;
+mod revocation;
 mod services;
 mod shutdown;
 mod stream_memory;
@@ -54,6 +55,7 @@ use pagestore_types::{
     ApiError, CommitInfo, DatabaseId, Lsn, PageSize, UsageCounters, WriterEpochStart,
 };
 use parking_lot::Mutex;
+pub use revocation::{TokenPermit, TokenValidity};
 pub(crate) use services::AttachmentServices;
 pub(crate) use shutdown::ShutdownMode;
 use tokio::sync::watch;
@@ -123,6 +125,7 @@ pub struct Attachment {
     unsaved_usage_age_ms: AtomicU64,
     limits: limits::LimitState,
     start_time: tokio::time::Instant,
+    token_permits: revocation::TokenPermits,
 }
 
 impl Attachment {
@@ -151,6 +154,7 @@ impl Attachment {
             unsaved_usage_age_ms: AtomicU64::new(0),
             limits: Default::default(),
             start_time: tokio::time::Instant::now(),
+            token_permits: Default::default(),
             services,
             scopes,
             lsn_waiters: Default::default(),

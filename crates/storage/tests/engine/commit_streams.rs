@@ -44,8 +44,9 @@ async fn begin_again(database: &Database) -> Result<StreamState, ApiError> {
 /// Sends the parts of a stored `commit` again. Its digest alone must have the same result.
 async fn resend_commit(database: &Database, commit: &reference::Commit) -> Result<Lsn, ApiError> {
     let (attachment, commit) = (&database.attachment, encode_commit(1, commit));
-    let begin =
-        |hash| attachment.begin_stream_with_digest(StreamId(1), database.epoch, HEADER, Some(hash));
+    let begin = |hash| {
+        attachment.begin_stream_with_digest(StreamId(1), database.epoch, HEADER, Some(hash), None)
+    };
     let hash = commit.compute_digest().hash;
     assert_eq!(begin(!hash).await, Ok(StreamState::Open));
     let durable_lsn = database.resend_as_stream(&commit).await?;

@@ -92,12 +92,14 @@ async fn the_holds_of_a_token_end_with_it_and_leave_room_for_the_admin() {
     let (_cluster, server, _, mut database) = start_cluster(create_default_config()).await;
     database.create_deltas(2).await;
     let (attachment, day) = (&database.attachment, Duration::from_secs(24 * 3600));
-    let token_expiration_time =
-        Some(server.environment.get_wall_time().saturating_add(Duration::from_secs(3)));
+    let token = Some(pagestore_storage::TokenValidity {
+        generation: 0,
+        expiration_time: server.environment.get_wall_time().saturating_add(Duration::from_secs(3)),
+    });
     for hold_id in 0..64 {
-        attachment.hold_version(hold_id, Lsn(1), day, token_expiration_time).await.unwrap();
+        attachment.hold_version(hold_id, Lsn(1), day, token).await.unwrap();
     }
-    let outcome = attachment.hold_version(64, Lsn(1), day, token_expiration_time).await;
+    let outcome = attachment.hold_version(64, Lsn(1), day, token).await;
     assert_eq!(outcome.unwrap_err().code, ErrorCode::Throttled);
     attachment.hold_version(64, Lsn(2), day, None).await.unwrap();
     sleep(Duration::from_secs(3)).await;

@@ -1,0 +1,10 @@
+# An ended token kept commit memory, holds and the write lock
+
+- **Found by** the tester of tokens, TLS and limits, a model.
+- **Symptom:** commits of valid tokens were throttled, `db export` failed at the limit of 64 holds, and a lock lasted 9 s beyond its token.
+- **Cause:** commit parts were reserved without a check of the revocation. Holds and locks did not know their token, and the duration of a lock was limited before its wait.
+- **Fix:** an incomplete commit watches its token and the attach of its database, since only the owner knows a revocation. The manifest has the token generation
+  of each hold. A lock has its token, also through a move.
+- **Rejected:** dropping all holds, which ends those of backups. Refusing parts until the database is attached, which sends a healthy commit twice.
+- **Cost:** a field of manifest version 3, so holds from below format level 3 still run to their end. An optional field of `adopt_reservation`.
+- **Test:** `commit_parts_hold_memory_only_for_a_valid_token_on_the_owner`, `revocation_ends_only_the_holds_of_revoked_tokens`, `write_lock_ends_with_its_token_also_after_a_wait_and_a_move`.
