@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{
     Arg, ArgMatches, Command,
     builder::{Resettable, Str},
@@ -22,6 +22,8 @@ use clap::{
 use crate::values::expand_home;
 
 const CONFIG_OPTION: &str = "config";
+/// Its file may be the nodes' `admin_token_file`, which has a second line during a rotation.
+const TOKEN_OPTION: &str = "token";
 
 /// Adds `--config` and an environment variable for each option to a node command.
 pub fn add_option_sources(command: Command) -> Command {
@@ -118,20 +120,29 @@ fn collect_file_flags(
                 secret.get_env().unwrap_or_default().display()
             );
         }
-        // Only a generated option has its flag as its id. A command reads its own file option.
-        if !command.get_arguments().any(|option| option.get_id() == &file_flag) {
+        let (key, file_key) = (convert_to_key(flag), convert_to_key(&file_flag));
+        // A generated option has its flag as its id. A command reads its own file option.
+        if let Some(file_option) = command.get_arguments().find(|it| it.get_id() == &file_key) {
+            let is_ambiguous = match is_set(secret) || is_set(file_option) {
+                true => {
+                    settings.retain(|name, _| name != key && name != file_key);
+                    get_source(secret) == get_source(file_option)
+                }
+                false => settings.contains_key(&key) && settings.contains_key(&file_key),
+            };
+            ensure!(!is_ambiguous, "{key} and {file_key} have the same source; set only one");
             continue;
         }
-        let configured_path = settings.remove(&convert_to_key(&file_flag));
+        let configured_path = settings.remove(&file_key);
         let path = match matches.try_get_one::<PathBuf>(&file_flag).ok().flatten() {
             Some(path) => Some(path.clone()),
             None if is_set(secret) => None,
             None => configured_path.as_ref().map(format_value).transpose()?.map(PathBuf::from),
         };
         if let Some(path) = path.map(expand_home).transpose()? {
-            let value = read_secret_file(&path)
+            let value = read_secret_file(&path, flag == TOKEN_OPTION)
                 .with_context(|| format!("cannot read --{file_flag} {}", path.display()))?;
-            settings.remove(&convert_to_key(flag));
+            settings.remove(&key);
             flags.push(format!("--{flag}={value}"));
         }
     }
@@ -148,12 +159,13 @@ fn collect_file_flags(
     Ok(flags)
 }
 
-/// Returns the only nonempty line. An empty file must not select a secret from another source.
-fn read_secret_file(path: &Path) -> Result<String> {
+/// Returns the first nonempty line. An empty file must not select a secret from another source.
+fn read_secret_file(path: &Path, allows_more_lines: bool) -> Result<String> {
     let content = fs::read_to_string(path)?;
     let lines = content.trim_start_matches('\u{feff}').lines().map(str::trim);
     match lines.filter(|line| !line.is_empty()).collect::<Vec<_>>()[..] {
         [value] => Ok(value.to_owned()),
+        [value, ..] if allows_more_lines => Ok(value.to_owned()),
         ref values => bail!("the file has {} nonempty lines; expected 1", values.len()),
     }
 }

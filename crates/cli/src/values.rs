@@ -31,7 +31,7 @@ pub fn parse_size(text: &str) -> Result<ByteSize> {
     let text = text.trim();
     let size: ByteSize = text.parse().map_err(|error: String| anyhow!(error))?;
     ensure!(
-        !text.parse().is_ok_and(|number| (1..MIN_UNITLESS_BYTES).contains(&number)),
+        !text.parse().is_ok_and(|number: f64| number > 0.0 && number < MIN_UNITLESS_BYTES as f64),
         "the size has no unit; write {text}MiB or {text}GiB, or {text}B for bytes"
     );
     Ok(size)

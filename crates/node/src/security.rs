@@ -19,7 +19,7 @@ pub struct SecurityConfig {
 
     /// A file with one admin token per line. The node presents the first and accepts all, which
     /// allows rotation. It is reloaded when it changes.
-    #[arg(long, value_name = "FILE", conflicts_with = "admin_token")]
+    #[arg(long, value_name = "FILE")]
     pub admin_token_file: Option<PathBuf>,
 
     #[command(flatten)]
@@ -27,11 +27,12 @@ pub struct SecurityConfig {
 }
 
 impl SecurityConfig {
-    /// Returns an authenticator that follows the changes of `admin_token_file`.
+    /// Returns an authenticator that follows the changes of `admin_token_file`. If both options are
+    /// set, that one has come from a flag and takes precedence.
     pub fn load_authenticator(&self) -> Result<Authenticator, ApiError> {
         match (&self.admin_token, &self.admin_token_file) {
-            (Some(token), _) => Authenticator::parse(token.expose()),
-            (None, Some(path)) => {
+            (Some(token), None) => Authenticator::parse(token.expose()),
+            (_, Some(path)) => {
                 let (watcher, path) = (FileWatcher::new(vec![path.clone()]), path.clone());
                 let authenticator = Authenticator::load(&path)?;
                 let shared = authenticator.clone();

@@ -1,6 +1,6 @@
 //! `pagestore db show`, which explains a slow or stuck database.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use anyhow::Result;
 use futures::future::join_all;
@@ -36,10 +36,7 @@ pub async fn show_database(
     output: Output,
 ) -> Result<()> {
     if output.json {
-        let info = client.get_database(argument.to_selector()).await?;
-        let details = DatabaseDetails::fetch(client, info.clone()).await?;
-        let diagnostics = client.open_database_from_info(info).describe().await.ok();
-        return print_line(serde_json::to_string_pretty(&Report { details, diagnostics })?);
+        return print_report(client, argument).await;
     }
     let database = argument.open_database(client).await?;
     let (info, status, diagnostics) = tokio::join!(
@@ -47,13 +44,7 @@ pub async fn show_database(
         timeout(REPLY_TIMEOUT, database.get_status()),
         timeout(REPLY_TIMEOUT, database.describe_unconfirmed())
     );
-    let status = status.unwrap_or_else(|_| {
-        Err(ApiError::unavailable(format!(
-            "{} did not confirm the status within {REPLY_TIMEOUT:?}; it or the object store is \
-             unreachable",
-            database.get_server().id
-        )))
-    });
+    let status = status.unwrap_or_else(|_| Err(create_unconfirmed_error(&database)));
     let (info, diagnostics) =
         (info.ok().and_then(Result::ok), diagnostics.ok().and_then(Result::ok));
     let mut rows = list_entry(&argument.name, &database, info.as_ref());
@@ -64,6 +55,50 @@ pub async fn show_database(
     rows.extend(explanations.into_iter().map(|text| ("server shortage", text)));
     print_line(format_table(rows.into_iter().map(|(label, value)| [label.to_owned(), value])))?;
     Ok(status.map(drop)?)
+}
+
+async fn print_report(client: &Client, argument: &DatabaseArgument) -> Result<()> {
+    let fetch_report = async {
+        let info = client.get_database(argument.to_selector()).await?;
+        let details = DatabaseDetails::fetch(client, info.clone()).await?;
+        let diagnostics = client.open_database_from_info(info).describe().await.ok();
+        Ok::<_, ApiError>(Report { details, diagnostics })
+    };
+    let fetch_local_state = async {
+        let database = argument.open_database(client).await.ok()?;
+        Some((database.describe_unconfirmed().await.ok()?, database))
+    };
+    let mut fetch_report = pin!(fetch_report);
+    let (outcome, local_state) = tokio::join!(
+        timeout(REPLY_TIMEOUT, &mut fetch_report),
+        timeout(REPLY_TIMEOUT, fetch_local_state)
+    );
+    let is_final = |it: &Result<Report, ApiError>| !it.as_ref().is_err_and(ApiError::is_retryable);
+    if !outcome.as_ref().is_ok_and(is_final)
+        && let Ok(Some((diagnostics, database))) = local_state
+    {
+        print_line(serde_json::to_string_pretty(&serde_json::json!({
+            "name": argument.name,
+            "id": database.get_id(),
+            "server": database.get_server().id,
+            "page_size": database.get_page_size(),
+            "diagnostics": diagnostics,
+        }))?)?;
+        return Err(create_unconfirmed_error(&database).into());
+    }
+    let report = match outcome {
+        Ok(outcome) => outcome?,
+        // With nothing to print yet, as in a failover, the request timeout applies.
+        Err(_) => fetch_report.await?,
+    };
+    print_line(serde_json::to_string_pretty(&report)?)
+}
+
+fn create_unconfirmed_error(database: &Database) -> ApiError {
+    ApiError::unavailable(format!(
+        "{} did not confirm the status within {REPLY_TIMEOUT:?}; it or the object store is unreachable",
+        database.get_server().id
+    ))
 }
 
 fn list_entry(

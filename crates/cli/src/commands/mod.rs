@@ -99,10 +99,10 @@ impl Cli {
             } else if command.get_name() == "backup" {
                 backup::relax_options(add_option_sources(command))
             } else if command.get_name() == "cluster" {
-                command
-                    .mut_subcommand("finalize", add_secret_files)
-                    .mut_subcommand("recover", add_option_sources)
-                    .mut_subcommand("recover", cluster::hide_unused_options)
+                command.mut_subcommands(|command| match command.get_name() {
+                    "recover" => cluster::hide_unused_options(add_option_sources(command)),
+                    _ => add_secret_files(command),
+                })
             } else {
                 add_secret_files(command)
             }

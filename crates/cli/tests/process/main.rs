@@ -12,6 +12,7 @@ mod documentation;
 mod durability;
 mod formats;
 mod http_api;
+mod operator_options;
 mod recovery;
 mod status_page;
 mod streamed_commits;

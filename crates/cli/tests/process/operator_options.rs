@@ -1,0 +1,91 @@
+//! Where commands take their tokens from, and what they report to an operator.
+
+use std::fs;
+
+use pagestore_local_cluster::Role;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{TestCluster, create_command, expect_failure, expect_success, wait_until};
+
+#[tokio::test]
+async fn commands_use_the_first_line_of_a_token_file() {
+    let (cluster, file) = (TestCluster::start(1).await, tempfile::NamedTempFile::new().unwrap());
+    fs::write(&file, format!("{}\nthe-second-admin-token\n", cluster.token)).unwrap();
+    for arguments in ["db list", "cluster defaults"] {
+        let mut command = create_command(arguments);
+        expect_success(command.args(["--url", &cluster.url, "--token-file"]).arg(file.path()))
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn admin_token_comes_from_the_source_with_the_highest_precedence() {
+    let directory = tempfile::tempdir().unwrap();
+    // The two errors tell which of them the node has used.
+    let (token_error, file_error) = ("16", "missing-file");
+    let (token_key, file_key) = ("admin_token = 'short'", "admin_token_file = 'missing-file'");
+    let token_variable = ("PAGESTORE_ADMIN_TOKEN", "short");
+    let file_variable = ("PAGESTORE_ADMIN_TOKEN_FILE", "missing-file");
+    let both_keys = format!("{token_key}\n{file_key}");
+    for (flag, variables, config_text, expected_error) in [
+        ("--admin-token-file missing-file", vec![token_variable], "", file_error),
+        ("--admin-token-file missing-file", vec![], token_key, file_error),
+        ("", vec![file_variable], token_key, file_error),
+        ("", vec![token_variable], file_key, token_error),
+        ("", vec![token_variable, file_variable], "", "set only one"),
+        ("", vec![], &both_keys, "set only one"),
+    ] {
+        fs::write(directory.path().join("node.toml"), config_text).unwrap();
+        let mut command = create_command(&format!(
+            "controller --config node.toml --listen 127.0.0.1:0 --s3-endpoints http://127.0.0.1:0 \
+             --s3-access-key-id test {flag}"
+        ));
+        command
+            .current_dir(&directory)
+            .envs(variables)
+            .env("PAGESTORE_S3_SECRET_ACCESS_KEY", "test");
+        expect_failure(&mut command, expected_error).await;
+    }
+}
+
+#[tokio::test]
+async fn small_fractional_size_needs_a_unit() {
+    for size in ["1.5", "0.5", "800.0"] {
+        let mut command = create_command(&format!("cluster defaults --max-size {size}"));
+        expect_failure(&mut command, "the size has no unit").await;
+    }
+}
+
+#[tokio::test]
+async fn rewind_writes_an_audit_line() {
+    let cluster = TestCluster::start(1).await;
+    let database = cluster.create_database("a", "server-0").await;
+    cluster.increment_counter("a", 1).await;
+    cluster.increment_counter("a", 2).await;
+    cluster.run_command("db rewind a --lsn 1").await;
+    cluster.call("POST /v1/databases/a/rewind", json!({"lsn": 2})).await;
+    for target_lsn in [1, 2] {
+        let parts =
+            ["audit", database["id"].as_str().unwrap(), &format!("target_lsn={target_lsn}")];
+        wait_until("the rewind is in the log", async || {
+            let log = fs::read_to_string(cluster.processes.get_server(0).get_log_path()).unwrap();
+            log.lines().any(|line| parts.iter().all(|part| line.contains(part))).then_some(())
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn show_prints_the_diagnostics_as_json_in_a_store_outage() {
+    let cluster = TestCluster::start(1).await;
+    let id = cluster.create_database("a", "server-0").await["id"].take();
+    cluster.increment_counter("a", 1).await;
+    cluster.processes.get_node(Role::ObjectServer, 0).send_signal(Signal::STOP).unwrap();
+    let arguments = format!("db show a --json --id {}", id.as_str().unwrap());
+    let output = cluster.create_command(&arguments).output().await.unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["id"], &report["diagnostics"]["admitted_lsn"]), (&id, &json!(1)));
+    assert_eq!(report.get("durable_lsn"), None);
+}
