@@ -66,7 +66,7 @@ impl<L: LayerHandle> CompactionJob<L> {
 impl CompactionPolicy {
     /// Returns jobs that can run at the same time, the most useful first, or none if reads are cheap
     /// enough. With `forced_lsn`, there are jobs until every delta that starts below that LSN is
-    /// below an image.
+    /// below an image, and no others, so that later commits cannot prolong them.
     pub fn plan_jobs<L: LayerHandle>(
         mut self,
         map: &LayerMap<L>,
@@ -82,27 +82,33 @@ impl CompactionPolicy {
             oldest_delta.is_some_and(|layer| Some(layer.get_descriptor().start_lsn) < forced_lsn)
         };
         // The commit table of a streamed commit is rewritten now that the commit is durable.
-        let provisional = map.provisional_layers.iter().find(|layer| !layer.is_damaged());
+        let is_in_scope = move |layer: Option<&Arc<L>>| forced_lsn.is_none() || is_forced(layer);
+        let provisional = (map.provisional_layers.iter())
+            .find(|layer| !layer.is_damaged() && is_in_scope(Some(layer)));
         let is_recent = |layer| map.recent_deltas.iter().any(|recent| Arc::ptr_eq(recent, layer));
         let is_urgent = provisional.is_some() || is_forced(map.recent_deltas.first());
         let first_job = match provisional.filter(|layer| !is_recent(layer)) {
             Some(layer) => {
                 Some(CompactionJob::Merge { inputs: vec![layer.clone()], is_partitioned: true })
             }
+            None if !is_in_scope(map.recent_deltas.first()) => None,
             None => self.plan_recent_merge(map, is_urgent, is_large),
         };
         let max_partition_count = if is_urgent && first_job.is_some() { 0 } else { usize::MAX };
-        // Below the recent deltas, an image needs the files of its own partition only.
+        // Below the recent deltas, an image needs the files of its own partition only. Those that a
+        // branch has inherited start below its oldest version.
         let image_lsn = (map.recent_deltas.first())
-            .map_or(map.flushed.lsn, |layer| layer.get_descriptor().start_lsn);
+            .map_or(map.flushed.lsn, |layer| layer.get_descriptor().start_lsn.max(map.oldest_lsn));
         let min_run_count =
             if forced_lsn.is_some() { 1 } else { self.merge_run_count.min(self.image_run_count) };
         let deepest_first = map.partitions_by_depth.range((min_run_count, 0)..).rev();
         let partition_jobs =
             deepest_first.take(max_partition_count).filter_map(move |&(run_count, first_page)| {
                 let pages = map.get_partition_pages(first_page);
-                let (image, deltas) = map.get_partition(first_page).list_visible_layers(Lsn::MAX);
-                let is_forced = is_forced(deltas.last().copied());
+                let (image, mut deltas) =
+                    map.get_partition(first_page).list_visible_layers(Lsn::MAX);
+                deltas.retain(|layer| is_in_scope(Some(layer)));
+                let is_forced = deltas.last().map(|&layer| is_forced(Some(layer)))?;
                 self.plan_partition_merge(map, &pages, &deltas, is_forced).or_else(|| {
                     let layers = deltas.iter().copied().chain(image);
                     let image_bytes =
@@ -120,11 +126,8 @@ impl CompactionPolicy {
                         || is_forced;
                     let is_new =
                         image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn);
-                    (is_due
-                        && is_new
-                        && image_lsn >= map.oldest_lsn
-                        && map.is_intact(&pages, image_lsn))
-                    .then_some(CompactionJob::Image { pages, lsn: image_lsn })
+                    (is_due && is_new && map.is_intact(&pages, image_lsn))
+                        .then_some(CompactionJob::Image { pages, lsn: image_lsn })
                 })
             });
         first_job.into_iter().chain(partition_jobs)
@@ -162,6 +165,11 @@ impl CompactionPolicy {
         {
             if sum_bytes(&inputs) < min_bytes.max(8 * self.target_layer_bytes) {
                 inputs.extend(run.iter().copied().cloned());
+            }
+            // Expired records could never be dropped from a file that also has retained ones.
+            let layer = run[0].get_descriptor();
+            if layer.end_lsn == map.oldest_lsn && (is_forced || layer.origin.is_some()) {
+                break;
             }
         }
         if inputs.is_empty() {

@@ -66,6 +66,17 @@ impl<L: LayerHandle> LayerMap<L> {
         Some(search_commit_table(layer, source, was_durable)?.lsn.max(self.oldest_lsn))
     }
 
+    /// Returns the end of the last retained file in which a commit took longer than `max_delay_us`
+    /// to become durable. That delay postpones the expiry of all commits of the file.
+    pub fn find_last_delayed_lsn(&self, max_delay_us: u64) -> Option<Lsn> {
+        let layers = self.iter_retained_commit_layers().map(|layer| layer.get_descriptor());
+        let delayed_layers = layers.filter(|layer| {
+            !layer.name.is_provisional()
+                && layer.commits.is_some_and(|range| range.max_durability_delay_us > max_delay_us)
+        });
+        delayed_layers.last().map(|layer| layer.end_lsn)
+    }
+
     /// Returns the LSN of the last commit at or before `held_lsn` that is known without reading a
     /// damaged file. `None` if `source` lacks a block.
     pub fn find_held_commit_lsn(
@@ -121,8 +132,20 @@ impl<L: LayerHandle> LayerMap<L> {
         &self,
         erasure_lsn: Lsn,
     ) -> impl Iterator<Item = CompactionJob<L>> {
+        self.plan_oldest_images(self.iter_due_partitions(erasure_lsn, false))
+    }
+
+    /// Plans only those of [`Self::plan_retention_images`] that erase data which is due.
+    pub fn plan_erasure_images(&self, erasure_lsn: Lsn) -> impl Iterator<Item = CompactionJob<L>> {
+        self.plan_oldest_images(self.iter_due_partitions(erasure_lsn, true))
+    }
+
+    fn plan_oldest_images(
+        &self,
+        partitions: impl Iterator<Item = RangeInclusive<u64>>,
+    ) -> impl Iterator<Item = CompactionJob<L>> {
         let lsn = self.oldest_lsn;
-        (self.iter_due_partitions(erasure_lsn))
+        partitions
             .filter(move |pages| self.is_intact(pages, lsn))
             .map(move |pages| CompactionJob::Image { pages, lsn })
     }
@@ -132,7 +155,8 @@ impl<L: LayerHandle> LayerMap<L> {
     pub fn list_blocked_partitions(&self, erasure_lsn: Lsn) -> Vec<RangeInclusive<u64>> {
         let lsn = self.oldest_lsn;
         let mut partitions = Vec::from_iter(
-            self.iter_due_partitions(erasure_lsn).filter(|pages| !self.is_intact(pages, lsn)),
+            self.iter_due_partitions(erasure_lsn, false)
+                .filter(|pages| !self.is_intact(pages, lsn)),
         );
         for delta in self.get_unmergeable_run().iter().map(|layer| layer.get_descriptor()) {
             for (pages, partition) in self.iter_partitions(delta.first_page..=delta.last_page) {
@@ -157,7 +181,11 @@ impl<L: LayerHandle> LayerMap<L> {
             .unwrap_or_default()
     }
 
-    fn iter_due_partitions(&self, erasure_lsn: Lsn) -> impl Iterator<Item = RangeInclusive<u64>> {
+    fn iter_due_partitions(
+        &self,
+        erasure_lsn: Lsn,
+        ignores_size: bool,
+    ) -> impl Iterator<Item = RangeInclusive<u64>> {
         let lsn = self.oldest_lsn;
         self.list_uncollected_partitions().into_iter().filter_map(move |first_page| {
             let (pages, partition) =
@@ -179,7 +207,7 @@ impl<L: LayerHandle> LayerMap<L> {
                     let retained_bytes = sum_bytes(partition.iter_deltas(lsn, Lsn::MAX));
                     let tolerated_bytes = image_bytes + image_bytes / 16 + retained_bytes / 4;
                     oldest_delta.end_lsn <= erasure_lsn
-                        || sum_bytes(expired.iter().copied()) > tolerated_bytes
+                        || (!ignores_size && sum_bytes(expired.iter().copied()) > tolerated_bytes)
                 });
             is_due.then_some(pages)
         })

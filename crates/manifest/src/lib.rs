@@ -20,7 +20,7 @@ pub use copy::{
 pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, LayerOrigin};
 pub use keys::{ObjectName, RESTORED_GENERATION, get_layer_prefix, get_manifest_key};
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
-pub use manifest::{Manifest, Ownership, RecoverableDeletion, VersionHold};
+pub use manifest::{DurabilityMark, Manifest, Ownership, RecoverableDeletion, VersionHold};
 pub use references::{BranchReferences, list_inherited_layers};
 pub use store::{
     CasOutcome, ManifestError, StoredManifest, create_derived_manifest, create_manifest,

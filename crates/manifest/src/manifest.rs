@@ -47,6 +47,13 @@ pub struct VersionHold {
     pub expiration_time: Timestamp,
 }
 
+/// States that the commit at `lsn` was durable by `time`, where its file states a much later time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DurabilityMark {
+    pub lsn: Lsn,
+    pub time: Timestamp,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub database_id: DatabaseId,
@@ -86,6 +93,8 @@ pub struct Manifest {
     /// The token generation of each hold that a database token has taken, by the hold's id. Empty
     /// below format level 3.
     pub hold_token_generations: BTreeMap<u64, u64>,
+    /// In ascending order. Empty below format level 3.
+    pub durability_marks: Vec<DurabilityMark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +136,7 @@ impl Manifest {
             usage: UsageCounters::default(),
             commit_digests: Vec::new(),
             hold_token_generations: BTreeMap::new(),
+            durability_marks: Vec::new(),
         }
     }
 

@@ -65,8 +65,11 @@ impl BranchReferences {
             let id = descendant.database_id;
             let branches = descendant.branch_ids.iter().map(|&id| (branch_id, id));
             unread.extend(branches.filter(|&branch| visited.insert(branch)));
-            references.repetition_delay +=
-                REPETITION_DELAY_PER_REQUEST * (1 + descendant.layer_lists.len() as u32);
+            // The id of a purged branch without descendants is removed, so no search reads it again.
+            if id != branch_id || !descendant.is_purged() || !descendant.branch_ids.is_empty() {
+                references.repetition_delay +=
+                    REPETITION_DELAY_PER_REQUEST * (1 + descendant.layer_lists.len() as u32);
+            }
             if !descendant.is_purged() {
                 references.descendant_ids.insert(id);
                 references.purged_branch_ids.remove(&branch_id);

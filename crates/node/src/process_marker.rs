@@ -24,6 +24,11 @@ pub const PROCESS_MARKER_PREFIX: &str = "processes/";
 /// Followed by a server id, it has the store location with which a controller last accepted that server.
 pub const SERVER_LOCATION_PREFIX: &str = "servers/";
 
+/// Returns the key of the default limits that a controller has last stated to a server.
+pub fn get_default_limits_key(server_id: &pagestore_types::ServerId) -> String {
+    format!("{SERVER_LOCATION_PREFIX}{server_id}~limits")
+}
+
 /// Concurrent connections with one id share a request.
 type Verification = Shared<BoxFuture<'static, Result<(), ApiError>>>;
 

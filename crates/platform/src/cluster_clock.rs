@@ -10,6 +10,10 @@ use pagestore_types::Timestamp;
 use parking_lot::RwLock;
 use tokio::time::Instant;
 
+/// A less precise reading would agree with a local clock that is wrong by that much. The `Date` of the
+/// object store alone has an uncertainty of 2 s.
+const MAX_UNCERTAINTY: Duration = Duration::from_millis(2500);
+
 /// A clock on another machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClockSource {
@@ -50,7 +54,9 @@ pub(crate) struct ClusterClock {
 
 impl ClusterClock {
     pub fn record_reading(&self, source: ClockSource, reading: ClockReading) {
-        self.readings.write()[source as usize] = Some(reading);
+        if reading.uncertainty <= MAX_UNCERTAINTY {
+            self.readings.write()[source as usize] = Some(reading);
+        }
     }
 
     pub fn get_time(&self, local_time: Timestamp) -> TimeBounds {
@@ -106,6 +112,21 @@ mod tests {
         assert_eq!(get_bounds_after_one_second(1600, &[1000, 1000]).await, [1002, 1002]);
         assert_eq!(get_bounds_after_one_second(1600, &[1000]).await, [1002, 1601]);
         assert_eq!(get_bounds_after_one_second(1000, &[]).await, [1001, 1001]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_response_does_not_confirm_a_wrong_local_clock() {
+        let clock = ClusterClock::default();
+        for (source, uncertainty_ms) in [
+            (ClockSource::Controller, 0),
+            (ClockSource::ObjectStore, 2010),
+            (ClockSource::ObjectStore, 5300),
+        ] {
+            let (time, uncertainty) = (Timestamp(1_000_000), Duration::from_millis(uncertainty_ms));
+            let reading = ClockReading { time, arrival_time: Instant::now(), uncertainty };
+            clock.record_reading(source, reading);
+        }
+        assert_eq!(clock.get_time(Timestamp(4_000_000)).latest, Timestamp(1_000_000));
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,6 +9,7 @@ mod balancer;
 mod busy_poll;
 mod connection;
 mod control;
+mod default_limits;
 mod descriptors;
 mod error;
 mod failpoint_control;

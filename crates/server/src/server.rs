@@ -25,6 +25,7 @@ use crate::{
     ServerError, ServerServices, ServerSettings, StorageResources,
     balancer::count_primary_reactors,
     connection::serve_connection,
+    default_limits::DefaultLimits,
     descriptors::lend_unused_descriptors,
     failpoint_control::FailpointControl,
     membership::{LoadReport, Membership, sample_load},
@@ -75,6 +76,7 @@ impl Server {
         };
         let executors = [storage.foreground.clone(), storage.background.clone()];
         let location = Arc::new(LocationCheck::new(&settings, storage.bucket.clone()));
+        let foreground_bucket = storage.bucket.clone();
         let disk_time = storage.disk.get_resource();
         let primary_reactor_count =
             count_primary_reactors(&settings.primary_reactor_count, reactors.len());
@@ -162,8 +164,14 @@ impl Server {
         if membership.has_controllers() {
             tasks.spawn(lease.clone().run_renewals(log.clone()));
             let (location, task_location) = (location.clone(), location.clone());
-            let update_record = async move { task_location.update_record().await };
-            tasks.spawn_on(update_record, state.foreground.get_runtime());
+            let limits = DefaultLimits::new(state.engine.clone(), foreground_bucket, &address.id);
+            let task_limits = limits.clone();
+            let update_records = async move {
+                // The location admits connections without a controller, so the limits come first.
+                let record = task_limits.load_record().await;
+                tokio::join!(biased; task_location.update_record(), task_limits.update_record(record));
+            };
+            tasks.spawn_on(update_records, state.foreground.get_runtime());
             let monitor_store = membership.clone().monitor_store(marker, reports.clone());
             tasks.spawn_on(monitor_store, state.foreground.get_runtime());
             let engine = state.engine.clone();
@@ -172,13 +180,12 @@ impl Server {
                 engine.set_exclusive_id(true);
                 location.record_acceptance();
             };
-            let engine = state.engine.clone();
             tasks.spawn(membership.clone().send_heartbeats(
                 state.environment.clone(),
                 reports,
                 lease.clone(),
                 handle_acceptance,
-                move |limits| engine.set_default_limits(limits),
+                move |default_limits| limits.set_limits(default_limits),
             ));
         }
         let (health, sources) = (

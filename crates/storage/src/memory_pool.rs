@@ -5,9 +5,10 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::StorageConfig;
+use crate::{StorageConfig, attachment::WaitingStream};
 
 /// Each update returns one part in this many of the recent peak to the cache.
 const PEAK_DECAY_DIVISOR: u64 = 128;
@@ -32,6 +33,10 @@ pub(crate) struct MemoryPool {
     pub flushed: Notify,
     /// The part of `large_commits` that has been admitted, and waits for its flush.
     pub admitted_large_commits: Resource,
+    /// The part of `large_commits` that streamed commits have.
+    pub streams: Resource,
+    /// In the order of their first refusal.
+    pub waiting_streams: Mutex<Vec<WaitingStream>>,
     /// How often a streamed commit has been refused memory.
     pub stream_refusal_count: AtomicU64,
     has_store_outage: AtomicBool,
@@ -66,6 +71,8 @@ impl MemoryPool {
                 "admitted_large_commit_bytes",
                 config.max_unflushed_bytes,
             ),
+            streams: Resource::new("stream_bytes", config.get_large_commit_bytes()),
+            waiting_streams: Mutex::default(),
             stream_refusal_count: AtomicU64::new(0),
             withheld_bytes: AtomicU64::new(0),
             peak_borrowed_bytes: AtomicU64::new(0),

@@ -8,10 +8,12 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use pagestore_layers::LayerHandle;
-use pagestore_manifest::{LayerCatalog, LayerDescriptor, LayerId, ManifestError, read_manifest};
+use pagestore_manifest::{
+    LayerCatalog, LayerDescriptor, LayerId, ManifestError, Ownership, read_manifest,
+};
 use pagestore_types::{DatabaseId, Lsn};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::{sync::watch, time::timeout};
 
 use crate::{
     Attachment, Result,
@@ -120,23 +122,35 @@ fn select_recent_layers(
     layers.map(|layer| layer.get_id())
 }
 
+/// It ends early once `cancellation` changes, and drops that after its last operation.
 pub(crate) async fn prefetch_layers(
     files: Arc<FileServices>,
     database_id: DatabaseId,
     hot_set: HotSet,
     download_timeout: Duration,
+    mut cancellation: watch::Receiver<()>,
 ) -> Result<()> {
     if hot_set.layers.is_empty() {
         return Ok(());
     }
     let bucket = files.remote.get_bucket(Priority::Prefetch);
-    let Some(stored) = read_manifest(bucket, database_id).await? else { return Ok(()) };
-    let manifest = stored.manifest;
-    let catalog = match LayerCatalog::load(bucket, &manifest).await {
-        // The source has replaced a list meanwhile. The newest layers are in the manifest itself.
-        Err(ManifestError::MissingLayerList { .. }) => LayerCatalog::default(),
-        outcome => outcome?,
+    let read_catalog = async {
+        let stored = read_manifest(bucket, database_id).await?;
+        let manifest = stored.map(|it| it.manifest).filter(|it| it.ownership != Ownership::Deleted);
+        let Some(manifest) = manifest else { return Ok(None) };
+        let catalog = match LayerCatalog::load(bucket, &manifest).await {
+            // The source has replaced a list meanwhile. The newest layers are in the manifest itself.
+            Err(ManifestError::MissingLayerList { .. }) => LayerCatalog::default(),
+            outcome => outcome?,
+        };
+        Result::<_>::Ok(Some((manifest, catalog)))
     };
+    let listing = tokio::select! {
+        biased;
+        _ = cancellation.changed() => None,
+        listing = read_catalog => listing?,
+    };
+    let Some((manifest, catalog)) = listing else { return Ok(()) };
     // Generation 0 never owns a manifest, so a layer that the source has compacted away meanwhile
     // is not reported as corruption.
     let store = LayerStore::new(files.clone(), database_id, Default::default(), manifest.page_size);
@@ -150,9 +164,13 @@ pub(crate) async fn prefetch_layers(
         Some(remaining_time) => (Priority::Handover, download_timeout.min(remaining_time)),
         None => (Priority::Prefetch, download_timeout),
     };
-    hot_set.load_layers(&layers, priority, load_timeout).await;
+    let is_cancelled = tokio::select! {
+        biased;
+        _ = cancellation.changed() => true,
+        () = hot_set.load_layers(&layers, priority, load_timeout) => false,
+    };
     store.close().await;
     drop(layers);
-    store.dispose_of_directory(true).await;
+    store.dispose_of_directory(!is_cancelled).await;
     Ok(())
 }

@@ -10,7 +10,8 @@ use std::{
 use futures::{StreamExt, stream};
 use pagestore_bucket::Bucket;
 use pagestore_node::{
-    PROCESS_MARKER_PREFIX, ProcessMarker, SERVER_LOCATION_PREFIX, has_process, move_markers_to_list,
+    PROCESS_MARKER_PREFIX, ProcessMarker, SERVER_LOCATION_PREFIX, get_default_limits_key,
+    has_process, move_markers_to_list,
 };
 use pagestore_protocol::{StoreBinding, control::StoredHeartbeat};
 use pagestore_types::{ApiError, LogId, ProcessId};
@@ -147,6 +148,7 @@ impl OrphanScanner {
         let mut keys: BTreeSet<_> = objects.into_iter().map(|object| object.key).collect();
         for id in catalog.get_state().servers.keys() {
             keys.remove(&format!("{SERVER_LOCATION_PREFIX}{id}"));
+            keys.remove(&get_default_limits_key(id));
         }
         Ok(bucket.delete(&Vec::from_iter(keys)).await?)
     }

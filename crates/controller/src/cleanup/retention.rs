@@ -1,9 +1,10 @@
 //! Attaches the databases that may have history to expire, because only an attachment expires any.
 //!
-//! A move attaches a database, so only the restart of its server leaves one with history unattached.
-//! The manifests of a server's databases are therefore read once per server process and term.
+//! A database with history is left unattached by the restart of its server, and by its creation as a
+//! branch, an undelete or a restore. The manifest of each database on a server is therefore read once
+//! per server process and term.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::ready, stream};
 use pagestore_manifest::Manifest;
@@ -19,6 +20,8 @@ use crate::{
 
 /// The first seconds after a restart are left to the databases that have clients.
 const SCAN_INTERVAL: Duration = Duration::from_secs(5);
+/// How often a server's databases are searched for new ones.
+const RESCAN_INTERVAL: Duration = Duration::from_secs(60);
 const SCAN_CONCURRENCY: usize = 64;
 
 pub(crate) struct RetentionScanner {
@@ -28,10 +31,20 @@ pub(crate) struct RetentionScanner {
     visit_permits: Semaphore,
 }
 
+#[derive(Clone, Copy)]
+struct Visit {
+    id: DatabaseId,
+    /// The database has come to the server during this process and term.
+    is_new: bool,
+}
+
+fn may_expire(manifest: &Manifest) -> bool {
+    manifest.retention_s.is_some() && manifest.flushed.lsn > Lsn::ZERO
+}
+
 /// Returns whether an attachment could remove objects of the database without any further commit.
 fn may_have_garbage(manifest: &Manifest) -> bool {
-    let may_expire = manifest.retention_s.is_some() && manifest.flushed.lsn > Lsn::ZERO;
-    may_expire || manifest.oldest_lsn > Lsn::ZERO || manifest.may_have_orphans
+    may_expire(manifest) || manifest.oldest_lsn > Lsn::ZERO || manifest.may_have_orphans
 }
 
 impl RetentionScanner {
@@ -44,24 +57,34 @@ impl RetentionScanner {
     }
 
     async fn scan_server(self: Arc<Self>, (server, _): (ServerId, LogId)) {
-        let state = self.term.catalog.get_state();
-        let mut ids = [state.hosted.list(&server), state.incoming.list(&server)].concat();
-        drop(state);
-        while !ids.is_empty() {
-            sleep(SCAN_INTERVAL).await;
-            let visits = stream::iter(ids).map(|id| self.visit_database(id));
-            ids = visits.buffer_unordered(SCAN_CONCURRENCY).filter_map(ready).collect().await;
+        // A restore is visited again when it is published.
+        let list_databases = || {
+            let state = self.term.catalog.get_state();
+            let ids = [state.hosted.list(&server), state.incoming.list(&server)].concat();
+            let get_key = |id| Some((id, state.databases.get(&id)?.is_importing));
+            ids.into_iter().filter_map(get_key).collect::<BTreeSet<_>>()
+        };
+        let mut known = list_databases();
+        let mut visits = Vec::from_iter(known.iter().map(|&(id, _)| Visit { id, is_new: false }));
+        loop {
+            sleep(if visits.is_empty() { RESCAN_INTERVAL } else { SCAN_INTERVAL }).await;
+            let previous = std::mem::replace(&mut known, list_databases());
+            visits.extend(known.difference(&previous).map(|&(id, _)| Visit { id, is_new: true }));
+            let results = stream::iter(visits).map(|visit| self.visit_database(visit));
+            visits = results.buffer_unordered(SCAN_CONCURRENCY).filter_map(ready).collect().await;
         }
     }
 
-    /// Returns `id` if the visit must be repeated.
-    async fn visit_database(&self, id: DatabaseId) -> Option<DatabaseId> {
+    /// Returns `visit` if it must be repeated.
+    async fn visit_database(&self, visit @ Visit { id, is_new }: Visit) -> Option<Visit> {
         let _permit = self.visit_permits.acquire().await;
         self.budget.acquire_permits(WorkKind::Cleanup, 1).await;
-        let error = self.routes.check_database(id, may_have_garbage).await.err()?;
+        // A new branch has an `oldest_lsn`, but no garbage.
+        let needs_attach = if is_new { may_expire } else { may_have_garbage };
+        let error = self.routes.check_database(id, needs_attach).await.err()?;
         if !error.is_retryable() {
             tracing::warn!(%id, %error, "cannot apply the retention of a database");
         }
-        error.is_retryable().then_some(id)
+        error.is_retryable().then_some(visit)
     }
 }

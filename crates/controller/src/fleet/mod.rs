@@ -20,7 +20,11 @@ mod registration;
 mod slowness;
 mod view;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use pagestore_protocol::{Authenticator, control::ServerRequest};
 use pagestore_types::{ApiError, DatabaseId, LogId, ServerId, envelope::FormatLevel};
@@ -55,6 +59,8 @@ pub(crate) struct Fleet {
     exit_signal: Notify,
     /// The databases whose route may be wrong.
     route_check_ids: Mutex<BTreeSet<DatabaseId>>,
+    /// The prefetches that may still be running, each with the time by which it has ended.
+    pub prefetches: Mutex<BTreeMap<(DatabaseId, ServerId), Instant>>,
 }
 
 impl Fleet {
@@ -64,6 +70,7 @@ impl Fleet {
             health: Mutex::new(HealthMonitor::new(failure_timeout)),
             exit_signal: Notify::new(),
             route_check_ids: Mutex::default(),
+            prefetches: Mutex::default(),
             term,
         })
     }

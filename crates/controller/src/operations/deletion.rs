@@ -50,6 +50,7 @@ impl Attempt {
             }
         };
         self.end_read_period().await;
+        self.end_prefetches().await;
         term.reach_failpoint("delete.before_catalog", id).await?;
         let change = deletion.map_or(Change::RemoveDatabase(id), |deletion| {
             Change::PutDeletedDatabase(Arc::new(DeletedRecord { id, page_size, deletion }))
@@ -118,6 +119,7 @@ impl Attempt {
             Some(server) => self.delete_on_server(&server).await?,
             None => self.delete_through_store().await?,
         }
+        self.end_prefetches().await;
         term.reach_failpoint("delete.before_catalog", record.id).await?;
         self.transact_if_pending(|transaction| transaction.push(Change::RemoveDatabase(record.id)))
             .await

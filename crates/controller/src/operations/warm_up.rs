@@ -18,6 +18,9 @@ const SHORT_FLUSH: Duration = Duration::from_millis(50);
 const BACKLOG_FLUSH_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The database's commits wait while the destination loads the layers of the final flush.
 const FINAL_PREFETCH_TIMEOUT: Duration = Duration::from_millis(150);
+/// It includes the reads of the manifest, which precede the timeout of the downloads.
+const MAX_PREFETCH_DURATION: Duration = Duration::from_secs(60);
+const PREFETCH_END_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The result of `PrepareMove`, which only servers interpret.
 pub(super) type HotSet = serde_json::Value;
@@ -80,7 +83,27 @@ impl Attempt {
     ) -> Result<(), ApiError> {
         let timeout_ms = Some(prefetch_timeout.as_millis() as u32);
         let request = ServerRequest::Prefetch { hot_set, timeout_ms };
-        self.fleet.call_server(destination, self.record.id, request).await
+        let (prefetches, now) = (&self.fleet.prefetches, Instant::now());
+        let key = (self.record.id, destination.id.clone());
+        prefetches.lock().retain(|_, end_time| now < *end_time);
+        prefetches.lock().insert(key.clone(), now + MAX_PREFETCH_DURATION);
+        // A prefetch outlasts this call if that fails or is aborted.
+        self.fleet.call_server::<()>(destination, self.record.id, request).await?;
+        prefetches.lock().remove(&key);
+        Ok(())
+    }
+
+    /// Ends the prefetches of moves that a deletion has replaced. Later ones find its tombstone.
+    pub(super) async fn end_prefetches(&self) {
+        let (id, state) = (self.record.id, self.term.catalog.get_state());
+        let servers: Vec<_> = (self.fleet.prefetches.lock())
+            .extract_if(.., |key, _| key.0 == id)
+            .filter_map(|((_, server), _)| state.get_live_server(&server).cloned())
+            .collect();
+        let calls = servers
+            .iter()
+            .map(|server| self.fleet.call_server::<()>(server, id, ServerRequest::FinishRelease));
+        _ = timeout(PREFETCH_END_TIMEOUT, futures::future::join_all(calls)).await;
     }
 
     /// Flushes until the flushes are short. The release pauses the database for as long as it takes

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_manifest::{get_layer_prefix, get_manifest_key};
 use pagestore_protocol::control::{CreateOptions, DatabaseUpdate, ServerRequest, ServerState};
 use pagestore_types::{Commit, Lsn, WriterToken};
@@ -126,4 +127,46 @@ async fn an_import_that_continues_just_before_the_second_scan_is_kept() {
     assert!(cluster.client.get_database(idle_id).await.is_err());
     cluster.client.get_database(resumed_id).await.unwrap();
     commit_at(2).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_expires_in_an_undeleted_database_that_nobody_opens() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.verify().await;
+    sleep(Duration::from_secs(100)).await;
+    counter.increment().await.unwrap();
+    let set_retention = ServerRequest::SetRetention { retention_s: Some(30) };
+    cluster.call_server(0, counter.id, set_retention).await.unwrap();
+    cluster.client.delete_database(counter.id).await.unwrap();
+    let id = cluster.client.undelete_database(parse_name("orders"), None, None).await.unwrap().id;
+    sleep(Duration::from_secs(600)).await;
+    let manifest = cluster.get_manifest(id).await;
+    assert_eq!(manifest.oldest_lsn, manifest.flushed.lsn);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_ends_the_prefetch_of_a_move() {
+    for is_purge in [false, true] {
+        let cluster = Cluster::start(2).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        counter.increment().await.unwrap();
+        cluster.call_server(0, counter.id, ServerRequest::Flush).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        // Its download fails and is repeated for as long as the prefetch lasts.
+        let filter = RequestFilter::new(RequestKind::Get, ".delta");
+        let download = cluster.store.intercept_requests(filter, Interception::Fail);
+        let delete = async {
+            download.wait_until_reached().await;
+            match is_purge {
+                true => drop(cluster.client.purge_database(counter.id).await.unwrap()),
+                false => drop(cluster.client.delete_database(counter.id).await.unwrap()),
+            }
+            download.get_match_count()
+        };
+        let (_, request_count) =
+            tokio::join!(cluster.client.move_database(counter.id, get_server_id(1)), delete);
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(download.get_match_count(), request_count, "is_purge {is_purge}");
+    }
 }

@@ -32,7 +32,7 @@ pub enum ServerRequest {
         #[serde(default)]
         has_read_period: bool,
     },
-    /// Ends the read period of a release, if any, and waits for the end of the shutdown.
+    /// Ends the prefetches and the read period of a release, if any, and waits for the end of the shutdown.
     FinishRelease,
     /// Shuts the attachment down and writes the tombstone.
     Delete,

@@ -20,6 +20,7 @@ use futures::{FutureExt, future::BoxFuture};
 use pagestore_protocol::{CommitRequest, Principal, RequestId};
 use pagestore_storage::MemoryReservation;
 use pagestore_types::{ApiError, DatabaseId, RecordBatch, RecordBatchBuilder};
+use tokio::time::Instant;
 
 use crate::{
     state::{ATTACH_TIMEOUT, ServerState},
@@ -39,6 +40,7 @@ struct Parts {
     database_id: DatabaseId,
     records: RecordCollector,
     byte_count: usize,
+    last_part_time: Instant,
     reservations: Vec<MemoryReservation>,
     /// `None` for the admin token.
     token_watch: Option<BoxFuture<'static, Result<Infallible, ApiError>>>,
@@ -86,6 +88,11 @@ impl CommitAssembler {
         self.current.is_some()
     }
 
+    /// Returns `None` unless the parts of a commit occupy memory.
+    pub fn get_last_part_time(&self) -> Option<Instant> {
+        Some(self.current.as_ref()?.1.as_ref().ok()?.last_part_time)
+    }
+
     /// Adds a part. After an error the caller must call [`Self::refuse`].
     pub fn add_part(
         &mut self,
@@ -100,12 +107,14 @@ impl CommitAssembler {
                 database_id,
                 records: RecordCollector::default(),
                 byte_count: 0,
+                last_part_time: Instant::now(),
                 reservations: vec![],
                 token_watch: (principal != Principal::Admin)
                     .then(|| watch_token(server.clone(), principal, database_id).boxed()),
             })
         });
         parts.byte_count += batch.0.len();
+        parts.last_part_time = Instant::now();
         check_commit_size(server, parts.byte_count)?;
         let reserved_bytes = batch.0.len().max(MIN_PART_BYTES) as u64;
         parts.reservations.push(server.engine.reserve_memory(database_id, reserved_bytes)?);

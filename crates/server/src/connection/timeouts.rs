@@ -50,6 +50,11 @@ impl Connection {
     }
 
     fn check_progress(&self) -> Result<(), ApiError> {
+        // Other requests on the connection are no progress of a commit.
+        if self.assembler.get_last_part_time().is_some_and(|time| time.elapsed() >= STALL_TIMEOUT) {
+            let message = format!("the client did not complete its commit for {STALL_TIMEOUT:?}");
+            return Err(ApiError::unavailable(message));
+        }
         let is_under_pressure = self.buffer_account.is_at_fair_share();
         let stall_timeout =
             if is_under_pressure { STALL_TIMEOUT_UNDER_PRESSURE } else { STALL_TIMEOUT };

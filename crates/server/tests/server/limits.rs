@@ -103,3 +103,19 @@ async fn large_frames_wait_for_buffer_memory_for_a_bounded_time() {
     });
     assert_eq!(outcome, create_acknowledgement(3));
 }
+
+#[tokio::test(start_paused = true)]
+async fn pings_do_not_keep_an_unfinished_commit_open_but_its_parts_do() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let database_id = node.create_database(1).await;
+    let mut client = node.connect().await;
+    let request_id = client.allocate_request_id();
+    for _ in 0..4 {
+        let batch = create_commit_request(database_id, 2, 1).commit.batches.remove(0);
+        client.send_with_id(request_id, &Request::CommitPart { database_id, batch }).await;
+        sleep(Duration::from_secs(40)).await;
+        client.call(Request::Ping).await.unwrap();
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(node.get_metric("connections").await, 0);
+}

@@ -215,3 +215,35 @@ async fn server_answers_after_a_suspension_of_its_machine_only_once_it_is_confir
         sleep(Duration::from_millis(50)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn server_that_restarts_without_a_controller_enforces_the_default_limits() {
+    let cluster = Cluster::new();
+    let start_server = || {
+        let environment = Environment::simulated(&cluster.network, "server-0");
+        TestServer::start_in(environment, "server-0:1", cluster.store.clone(), |settings| {
+            settings.controller_addresses = vec!["controller:1".into()];
+            settings.store_location = Some("bucket".into());
+        })
+    };
+    let (controller, node) = (cluster.start_controller().await, start_server().await);
+    wait_until_healthy(&node).await;
+    let id = cluster.create_database(&node).await;
+    for max_size_bytes in [1 << 30, 1 << 20] {
+        let update = serde_json::json!({"limits": {"max_size_bytes": max_size_bytes}});
+        let update = serde_json::from_value(update).unwrap();
+        let request = ControllerRequest::UpdateDefaults { update };
+        cluster.call_controller::<serde::de::IgnoredAny>(request).await;
+        sleep(Duration::from_secs(5)).await;
+    }
+    // The controller's sweep keeps the record of a registered server.
+    sleep(Duration::from_secs(600)).await;
+    drop(controller);
+    node.server.shut_down().await;
+    sleep(Duration::from_secs(1)).await;
+
+    let node = start_server().await;
+    let status = node.connect().await.call(Request::GetStatus { database_id: id }).await.unwrap();
+    let status: pagestore_types::DatabaseStatus = status.decode_json().unwrap();
+    assert_eq!(status.limits.max_size_bytes, Some(1 << 20));
+}

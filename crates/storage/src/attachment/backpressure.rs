@@ -4,8 +4,11 @@
 //! share of the server's unflushed bytes, and its read depth. Before that, its sender is *paced*: the
 //! allowed rate falls continuously from infinity at [`PACING_START`] of a limit to zero at the limit. The
 //! backlog thus settles where that rate equals the rate of flushes or compactions, whatever that is.
+//!
+//! One step of compaction can take minutes, as the image of a sparse partition does. The rate then also
+//! falls with the duration of that step, so that the remaining read depth lasts until its end.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use pagestore_scheduler::{Consumer, Overloaded, Permit, Resource, TokenBucket, WorkClass};
 use tokio::time::{sleep, timeout};
@@ -26,6 +29,11 @@ const PACING_START: f64 = 2.0 / 3.0;
 const PACING_MIN_BYTES: u64 = 256 << 10;
 /// A paced sender may use this much of its rate at once, because timers are no more precise.
 const PACING_BURST_DURATION: Duration = Duration::from_millis(5);
+/// A step of compaction that lasts longer than this lowers the rate further.
+const LONG_STEP_S: u32 = 5;
+/// The remaining read depth is then spread over this many times the step's duration so far. A layer
+/// can be several times as large as its records.
+const LONG_STEP_FACTOR: f64 = 8.0;
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(super) enum ThrottlingCause {
@@ -241,7 +249,22 @@ impl Attachment {
             .max(read_depth as f64 / config.compaction.get_max_read_depth() as f64);
         let excess = ((backlog - PACING_START) / (1.0 - PACING_START)).min(0.99);
         // Halfway to the limit, the sender may fill its whole memory once per second.
-        (excess > 0.0).then(|| max_bytes * (1.0 - excess) / excess)
+        (excess > 0.0).then(|| {
+            let rate = max_bytes * (1.0 - excess) / excess;
+            self.compute_long_step_rate(read_depth).map_or(rate, |step_rate| step_rate.min(rate))
+        })
+    }
+
+    fn compute_long_step_rate(&self, read_depth: usize) -> Option<f64> {
+        let (config, start_s) = (&self.store.config, self.maintenance.step_start_s.load(Relaxed));
+        let max_read_depth = config.compaction.get_max_read_depth();
+        let duration_s = self.store.disk_cache.get_clock_s().saturating_sub(start_s + LONG_STEP_S);
+        let is_paced = read_depth as f64 > PACING_START * max_read_depth as f64;
+        (start_s > 0 && duration_s > 0 && is_paced).then(|| {
+            let run_count = max_read_depth.saturating_sub(read_depth).max(1) as u64;
+            (run_count * config.get_max_open_bytes_per_database()) as f64
+                / (LONG_STEP_FACTOR * f64::from(duration_s))
+        })
     }
 
     pub(super) fn find_throttling_cause(

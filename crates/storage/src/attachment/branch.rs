@@ -17,7 +17,8 @@ use pagestore_manifest::{
     BranchReferences, MAX_BRANCH_COUNT, Manifest, NewDatabase, create_derived_manifest,
 };
 use pagestore_types::{
-    ApiError, CommitInfo, DatabaseId, Lsn, ServerAddress, VersionQuery, envelope::FormatLevel,
+    ApiError, CommitInfo, DatabaseId, ErrorCode, Lsn, ServerAddress, VersionQuery,
+    envelope::FormatLevel,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -31,6 +32,8 @@ pub(super) struct ReferenceSearchSchedule {
     earliest_time: Mutex<Option<Instant>>,
     /// A search is due even without an object to delete, so that the ids of purged branches do not accumulate.
     has_new_branch: AtomicBool,
+    /// When the limit on branches last caused a search.
+    limit_search_time: Mutex<Option<Instant>>,
 }
 
 impl ReferenceSearchSchedule {
@@ -114,7 +117,30 @@ impl Attachment {
         Ok(commit)
     }
 
+    /// The limit counts the ids of purged branches until a search has removed them.
     async fn add_branch_id(self: &Arc<Self>, branch_id: DatabaseId) -> Result<()> {
+        let refusal = match self.store_branch_id(branch_id).await {
+            Err(error) if error.code == ErrorCode::TooLarge => error,
+            outcome => return outcome,
+        };
+        {
+            let mut search_time = self.reference_searches.limit_search_time.lock();
+            if search_time.is_some_and(|time| time.elapsed() < self.store.config.orphan_sweep_delay)
+            {
+                return Err(ApiError::throttled(refusal.message));
+            }
+            *search_time = Some(Instant::now());
+        }
+        let attachment = self.clone();
+        let search = async move { attachment.find_branch_references().await };
+        match self.run_task(&self.scopes.maintenance, Priority::Compaction, "branch", search).await
+        {
+            Err(error) if error.is_retryable() => Err(error),
+            _ => self.store_branch_id(branch_id).await,
+        }
+    }
+
+    async fn store_branch_id(self: &Arc<Self>, branch_id: DatabaseId) -> Result<()> {
         let attachment = self.clone();
         let add_id = move |manifest: &mut Manifest| {
             manifest.branch_ids.insert(branch_id);

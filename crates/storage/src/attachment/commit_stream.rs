@@ -42,7 +42,7 @@ use crate::{
 
 /// A stream is dropped if its next part does not arrive within this time.
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
-/// How often a stream that waits for its client checks that timeout, and whether it must spill.
+/// How often a stream checks that timeout, and whether it must spill.
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A request waits this long for the stream's task. The client then repeats it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -179,7 +179,7 @@ impl Attachment {
                 if let Some(stream) = admission.stream.as_ref().filter(is_repeated) {
                     return stream.get_state();
                 }
-                self.check_size_limit(header.page_count)?;
+                self.check_size_limit(&admission, header.page_count)?;
                 self.limits.check_ingest_rate()?;
                 admission.end_stream();
                 admission.end_resent_stream();
@@ -357,6 +357,7 @@ impl Attachment {
             {
                 return Err(create_superseded_error());
             }
+            self.check_size_limit(&admission, commit.page_count)?;
             admission.is_paused = true;
             admission.digests.record_digest(stream.header.previous_lsn, hasher.compute_digest());
         }
@@ -397,12 +398,19 @@ impl Attachment {
         let (mut slice, mut slice_bytes, mut byte_count, mut part_index) = (Vec::new(), 0, 0, 0);
         let (mut part_time, mut check_time) = (Instant::now(), Instant::now());
         let (mut must_spill, mut has_spilled) = (memory.create_spill_check(), false);
+        let mut is_spill_due = false;
         loop {
+            if !is_spill_due && check_time.elapsed() >= CHECK_INTERVAL {
+                // The spill begins once the queued parts have been consumed.
+                is_spill_due = must_spill(byte_count);
+                memory.set_spilling(is_spill_due);
+                check_time = if is_spill_due { check_time } else { Instant::now() };
+            }
             let Ok(part) = timeout_at(check_time + CHECK_INTERVAL, parts.recv()).await else {
                 if part_time.elapsed() >= PART_TIMEOUT {
                     return Err(create_idle_error());
                 }
-                if must_spill(byte_count) {
+                if std::mem::take(&mut is_spill_due) {
                     (has_spilled, slice_bytes) = (true, 0);
                     let upload = async {
                         large_commit
@@ -411,8 +419,8 @@ impl Attachment {
                         large_commit.wait_for_uploads().await
                     };
                     memory.spill_records(upload).await?;
+                    check_time = Instant::now();
                 }
-                check_time = Instant::now();
                 continue;
             };
             let Some(batch) = part.flatten() else { break };
@@ -429,6 +437,7 @@ impl Attachment {
                 large_commit.add_slice(header.with_batches(std::mem::take(&mut slice))).await?;
             }
         }
+        memory.set_spilling(false);
         if has_spilled {
             memory.wait_for_bytes(byte_count).await;
         }
@@ -457,6 +466,7 @@ impl Attachment {
         {
             let mut admission = self.admission.lock();
             (admission.last_lsn, admission.last_time) = (commit.lsn, commit.time);
+            admission.last_page_count = commit.page_count;
             admission.next_writer = None;
             self.durable.send_modify(|state| {
                 self.durable_lsn.store(commit.lsn.0, Ordering::Release);

@@ -8,7 +8,11 @@
 //! The caller holds the maintenance lock. The jobs of a step concern different partitions, except
 //! for a merge of recent deltas, which like a flush only adds newer files to them.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    ops::RangeInclusive,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use pagestore_layers::{BlockSource, CommitTable, CompactionJob, PageVersion, PartitionPlanner};
@@ -59,6 +63,8 @@ impl Attachment {
         if plan(&*self.load_map()?).next().is_none() {
             return Ok(false);
         }
+        let step_start_s = &self.maintenance.step_start_s;
+        step_start_s.store(self.store.disk_cache.get_clock_s().max(1), Relaxed);
         // The jobs are planned again because the wait may be long, and a job pins its input.
         let consumer = self.store.get_consumer(Priority::Compaction);
         let permit = self.services.compactions.acquire(consumer, 1).await;
@@ -83,6 +89,7 @@ impl Attachment {
         let tasks = Vec::from_iter(batches.into_iter().map(run_batch));
         drop((map, flush_guard, spare_jobs));
         let outcomes: Result<Vec<()>> = join_all(tasks).await.into_iter().collect();
+        step_start_s.store(0, Relaxed);
         Ok(!outcomes?.is_empty())
     }
 

@@ -5,7 +5,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use pagestore_manifest::{Manifest, ObjectName, VersionHold, get_copy_key, get_layer_prefix};
+use pagestore_manifest::{
+    DurabilityMark, Manifest, ObjectName, VersionHold, get_copy_key, get_layer_prefix,
+};
 use pagestore_platform::TimeBounds;
 use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery, envelope::FormatLevel};
 use tokio::time::Instant;
@@ -27,6 +29,10 @@ const MAX_VERSION_HOLD_DURATION: Duration = Duration::from_secs(24 * 3600);
 /// partitions that have changed.
 const MIN_ERASURE_PERIOD_S: u64 = 4 * 60;
 const MAX_ERASURE_PERIOD_S: u64 = 24 * 3600;
+/// A file has one durability delay for all its commits. If that is longer, as after a downtime or an
+/// outage, the file gets a [`DurabilityMark`].
+const MAX_UNMARKED_DELAY_US: u64 = 60_000_000;
+const MAX_DURABILITY_MARK_COUNT: usize = 256;
 
 /// Returns the time before which history has expired, and the lowest LSN that is held anyway.
 fn get_retention_limits(manifest: &Manifest, now: Timestamp) -> Option<(Timestamp, Lsn)> {
@@ -203,13 +209,19 @@ impl Attachment {
     /// Raises `oldest_lsn` as far as the retention allows.
     pub(super) async fn expire_history(self: &Arc<Self>) -> Result<()> {
         let store = &self.store;
-        let now = store.process.environment.get_cluster_time().earliest;
-        let limits = get_retention_limits(&self.manifest.load().stored.manifest, now);
+        let (committed, map) = (self.manifest.load_full(), self.load_map()?);
+        let TimeBounds { earliest: now, latest } = store.process.environment.get_cluster_time();
+        let limits = get_retention_limits(&committed.stored.manifest, now);
         let Some((cutoff_time, held_lsn)) = limits else { return Ok(()) };
-        let map = self.load_map()?;
+        let new_mark = (map.find_last_delayed_lsn(MAX_UNMARKED_DELAY_US))
+            .filter(|_| store.get_format_level() >= FormatLevel::V3)
+            .map(|lsn| DurabilityMark { lsn, time: latest });
         let mut provider = CacheProvider { store, priority: Priority::Compaction };
         let mut lsn =
             provider.resolve(|source| map.find_retention_lsn(source, cutoff_time)).await?;
+        let marks = committed.stored.manifest.durability_marks.iter();
+        lsn =
+            marks.filter(|mark| mark.time <= cutoff_time).map(|mark| mark.lsn).fold(lsn, Lsn::max);
         if held_lsn < lsn {
             // `oldest_lsn` is always the LSN of a commit.
             lsn = provider.resolve(|source| map.find_held_commit_lsn(source, held_lsn)).await?;
@@ -220,6 +232,12 @@ impl Attachment {
             if limits.is_some_and(|(time, held_lsn)| time >= cutoff_time && held_lsn >= lsn) {
                 manifest.oldest_lsn = manifest.oldest_lsn.max(lsn);
             }
+            let marks = &mut manifest.durability_marks;
+            let is_new =
+                |mark: &DurabilityMark| marks.last().is_none_or(|last| last.lsn < mark.lsn);
+            marks.extend(new_mark.filter(is_new));
+            marks.retain(|mark| mark.lsn > manifest.oldest_lsn);
+            marks.truncate(MAX_DURABILITY_MARK_COUNT);
             Ok(())
         })
         .await

@@ -69,6 +69,7 @@ pub(super) struct AdmissionState {
     /// Is dropped when `last_lsn` rises. It exists only while something waits for that.
     pub next_writer: Option<Box<super::writer::NextWriter>>,
     pub last_time: Timestamp,
+    pub last_page_count: u64,
     pub writer_epochs: Arc<Vec<WriterEpochStart>>,
     pub digests: CommitDigests,
     /// Covers the queue and the memory layers.
@@ -92,6 +93,7 @@ impl AdmissionState {
             last_lsn: durable.commit.lsn,
             next_writer: None,
             last_time: durable.commit.time,
+            last_page_count: durable.commit.page_count,
             writer_epochs: durable.writer_epochs.clone(),
             digests,
             memory: UnflushedMemory::new(store),

@@ -16,7 +16,7 @@ use pagestore_scheduler::TokenBucket;
 use pagestore_types::{ApiError, DatabaseLimits, DatabaseSettings, envelope::FormatLevel};
 use parking_lot::Mutex;
 
-use super::Attachment;
+use super::{Attachment, ingest::AdmissionState};
 use crate::{Result, files::FLUSH_TASK, process::Priority};
 
 /// A database that was idle may use this much of its rate at once.
@@ -148,12 +148,15 @@ impl Attachment {
     }
 
     /// Refuses a commit that grows the database to `page_count` pages, if those exceed `max_size_bytes`.
-    pub(super) fn check_size_limit(&self, page_count: u64) -> Result<()> {
+    pub(super) fn check_size_limit(
+        &self,
+        admission: &AdmissionState,
+        page_count: u64,
+    ) -> Result<()> {
         let page_size = u64::from(self.get_page_size());
         match self.get_limits().max_size_bytes {
             Some(max_size_bytes)
-                if page_count
-                    > (max_size_bytes / page_size).max(self.durable.borrow().commit.page_count) =>
+                if page_count > (max_size_bytes / page_size).max(admission.last_page_count) =>
             {
                 Err(ApiError::too_large(format!(
                     "page_count {page_count} at page_size {page_size} exceeds the database's limit \

@@ -9,7 +9,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -66,6 +66,8 @@ pub(super) struct MaintenanceState {
     erasure_lsn: AtomicU64,
     /// A check has found the format level at which layers of version 1 are rewritten.
     has_format_level_2: AtomicBool,
+    /// The clock of the disk cache at the start of the running step of compaction, or 0.
+    pub step_start_s: AtomicU32,
 }
 
 impl MaintenanceState {
@@ -90,15 +92,20 @@ fn plan_jobs(
     map: &FileMap,
     forced_lsn: Option<Lsn>,
     erasure_lsn: Lsn,
+    prefers_erasure: bool,
 ) -> Jobs<'_> {
     // A branch without a flush rewrites none of its inherited files, unless their depth throttles it.
     if map.flushed.lsn == map.branch_lsn && !policy.is_in_debt(map) {
         return Box::new(std::iter::empty());
     }
     let mut jobs = policy.plan_jobs(map, forced_lsn).peekable();
+    let plan_erasure = || map.plan_erasure_images(erasure_lsn);
     match jobs.peek() {
-        None if map.has_expired_history() => Box::new(map.plan_retention_images(erasure_lsn)),
-        _ => Box::new(jobs),
+        _ if !map.has_expired_history() => Box::new(jobs),
+        None if forced_lsn.is_some() => Box::new(plan_erasure()),
+        None => Box::new(map.plan_retention_images(erasure_lsn)),
+        Some(_) if prefers_erasure && plan_erasure().next().is_some() => Box::new(plan_erasure()),
+        Some(_) => Box::new(jobs),
     }
 }
 
@@ -231,6 +238,8 @@ impl Attachment {
         // History that cannot be expired does not stop compaction.
         let mut expiry_outcome = Ok(());
         let mut is_erasing = false;
+        // A backlog leaves every second step to an erasure that is due.
+        let mut prefers_erasure = true;
         loop {
             let _step = state.get_job(Job::Compaction).lock.lock().await;
             let is_erasure_due = state.is_erasure_requested.load(Ordering::Relaxed);
@@ -250,8 +259,9 @@ impl Attachment {
             }
             let erasure_lsn = Lsn(state.erasure_lsn.load(Ordering::Relaxed));
             let erasure_lsn = erasure_lsn.max(forced_lsn.unwrap_or_default());
+            prefers_erasure = !prefers_erasure && forced_lsn.is_none() && erasure_lsn > Lsn::ZERO;
             let jobs = self.run_planned_jobs(|map| {
-                plan_jobs(self.select_policy(map), map, forced_lsn, erasure_lsn)
+                plan_jobs(self.select_policy(map), map, forced_lsn, erasure_lsn, prefers_erasure)
             });
             let has_run_job = (is_compaction_enabled && jobs.await?)
                 || (std::mem::take(&mut is_erasing)

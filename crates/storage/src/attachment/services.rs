@@ -29,6 +29,8 @@ pub(crate) struct AttachmentServices {
     pub(super) releases: Resource,
     /// Separate from the file buffers, so that no release waits for a flush or a compaction.
     pub(super) final_flush_memory: Resource,
+    /// For small final flushes alone, while large ones hold `final_flush_memory`.
+    pub(super) final_flush_reserve: Resource,
     foreground_handovers: Resource,
 }
 
@@ -55,6 +57,10 @@ impl AttachmentServices {
             releases: scheduler.create_resource("releases", MAX_CONCURRENT_RELEASES),
             final_flush_memory: scheduler
                 .create_resource("final_flush_bytes", config.max_final_flush_bytes),
+            final_flush_reserve: Resource::new(
+                "final_flush_reserve_bytes",
+                config.max_final_flush_bytes / 16,
+            ),
             foreground_handovers: Resource::new(
                 "foreground_handovers",
                 MAX_FOREGROUND_HANDOVER_COUNT,

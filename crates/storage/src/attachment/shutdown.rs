@@ -299,7 +299,13 @@ impl Attachment {
         let unflushed_bytes = self.admission.lock().memory.get_byte_count();
         let byte_count = unflushed_bytes.min(self.store.config.get_max_buffered_file_bytes());
         let consumer = self.store.get_consumer(Priority::Handover);
-        self.services.final_flush_memory.acquire(consumer, byte_count).await
+        let services = &self.services;
+        let is_small = byte_count <= services.final_flush_reserve.get_capacity() / 4;
+        tokio::select! {
+            biased;
+            permit = services.final_flush_memory.acquire(consumer, byte_count) => permit,
+            permit = services.final_flush_reserve.acquire(consumer, byte_count), if is_small => permit,
+        }
     }
 
     /// Flushes the memory layers of `map` and releases the manifest in the same CAS.

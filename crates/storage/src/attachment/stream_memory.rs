@@ -1,7 +1,8 @@
 //! The memory of one streamed commit.
 //!
-//! Only a few large streams fit at once. While another is refused, a slow one therefore *spills*: it
-//! uploads what it holds, and gives up its memory until its next part.
+//! Only a few large streams fit at once. While another is refused, one that is slow or has had its turn
+//! therefore *spills*: it uploads what it holds, and gives up its memory until its next part. The refused
+//! ones get it in the order of their first refusal.
 
 use std::{
     sync::{
@@ -15,7 +16,7 @@ use pagestore_layers::MemoryLayer;
 use pagestore_scheduler::{Consumer, Permit, WorkClass};
 use pagestore_types::MAX_STREAM_PART_BYTES;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{Result, files::LayerStore};
 
@@ -27,17 +28,29 @@ const SMALL_STREAM_DIVISOR: u64 = 16;
 const YIELD_DURATION: Duration = Duration::from_secs(3);
 const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A stream that has been refused the memory of a large one.
+pub(crate) struct WaitingStream {
+    id: u64,
+    request_time: Instant,
+    /// Only a stream whose client repeats its request keeps later ones waiting.
+    is_repeated: bool,
+}
+
 pub(super) struct StreamMemory {
     store: Arc<LayerStore>,
-    permit: Mutex<Permit>,
+    id: u64,
+    /// Equal shares of `large_commits` and `streams`.
+    permits: Mutex<[Permit; 2]>,
     is_spilling: AtomicBool,
 }
 
 impl StreamMemory {
     pub fn new(store: Arc<LayerStore>) -> Self {
         let consumer = Consumer::new(WorkClass::Commit, store.database_id);
-        let permit = Mutex::new(store.memory.large_commits.force_acquire(consumer, 0));
-        Self { store, permit, is_spilling: AtomicBool::new(false) }
+        let resources = [&store.memory.large_commits, &store.memory.streams];
+        let permits = Mutex::new(resources.map(|resource| resource.force_acquire(consumer, 0)));
+        let id = store.process.allocate_id().sequence;
+        Self { store, id, permits, is_spilling: AtomicBool::new(false) }
     }
 
     /// Returns the most memory that one stream needs, and that all may have. Streams last long, so
@@ -55,26 +68,47 @@ impl StreamMemory {
     /// Reserves what further `record_bytes` need.
     pub fn reserve_bytes(&self, record_bytes: u64) -> Result<()> {
         let pool = &self.store.memory;
-        let (mut permit, resource) = (self.permit.lock(), &pool.large_commits);
+        let ([permit, stream_permit], resource) = (&mut *self.permits.lock(), &pool.large_commits);
         if self.is_spilling.load(Relaxed) {
             return Err(resource.record_refusal().into());
         }
         let (stream_bytes, total_bytes) = self.get_limits();
         let mut byte_count = permit.get_cost() + MemoryLayer::MAX_EXPANSION * record_bytes;
-        if byte_count > stream_bytes / SMALL_STREAM_DIVISOR {
+        let is_large = byte_count > stream_bytes / SMALL_STREAM_DIVISOR;
+        if is_large {
             byte_count = stream_bytes;
         }
         if byte_count > permit.get_cost() {
+            let (added_bytes, mut waiters) =
+                (byte_count - permit.get_cost(), pool.waiting_streams.lock());
+            let earlier_count = if is_large { self.enter_queue(&mut waiters) } else { 0 };
+            let has_room = pool.streams.get_usage() + added_bytes + earlier_count * stream_bytes
+                <= total_bytes;
             let addition =
-                resource.try_acquire(permit.get_consumer(), byte_count - permit.get_cost());
-            let Some(addition) = addition.filter(|_| resource.get_usage() <= total_bytes) else {
+                has_room.then(|| resource.try_acquire(permit.get_consumer(), added_bytes));
+            let Some(addition) = addition.flatten() else {
                 pool.stream_refusal_count.fetch_add(1, Relaxed);
                 return Err(resource.record_refusal().into());
             };
+            waiters.retain(|waiter| waiter.id != self.id);
             permit.merge(addition);
+            stream_permit.set_cost(byte_count);
             pool.pressure.notify_one();
         }
         Ok(())
+    }
+
+    /// Returns the number of streams that go before this one.
+    fn enter_queue(&self, waiters: &mut Vec<WaitingStream>) -> u64 {
+        let (id, request_time) = (self.id, Instant::now());
+        waiters.retain(|waiter| request_time - waiter.request_time < YIELD_DURATION);
+        let index = waiters.iter().position(|waiter| waiter.id == id).unwrap_or(waiters.len());
+        let waiter = WaitingStream { id, request_time, is_repeated: index < waiters.len() };
+        match waiters.get_mut(index) {
+            Some(entry) => *entry = waiter,
+            None => waiters.push(waiter),
+        }
+        waiters[..index].iter().filter(|waiter| waiter.is_repeated).count() as u64
     }
 
     /// Repeats [`Self::reserve_bytes`] until it succeeds.
@@ -85,26 +119,35 @@ impl StreamMemory {
     }
 
     /// Returns a function for periodic calls with the stream's record bytes so far. Its result is
-    /// whether, since the previous call, this stream was slow and another was refused.
+    /// whether, since the previous call, another stream was refused, and this one was slow or had
+    /// its memory throughout.
     pub fn create_spill_check(&self) -> impl FnMut(u64) -> bool {
         let count_refusals = || self.store.memory.stream_refusal_count.load(Relaxed);
         let (mut previous_bytes, mut previous_refusal_count) = (0, count_refusals());
+        let mut had_memory = false;
         move |record_bytes| {
             let is_slow =
                 record_bytes - previous_bytes < self.get_limits().0 / SMALL_STREAM_DIVISOR;
             let is_contended = count_refusals() > previous_refusal_count;
             (previous_bytes, previous_refusal_count) = (record_bytes, count_refusals());
-            is_slow && is_contended && self.permit.lock().get_cost() > 0
+            let has_memory = self.permits.lock()[0].get_cost() > 0;
+            let must_spill = is_contended && has_memory && (is_slow || had_memory);
+            had_memory = has_memory && !must_spill;
+            must_spill
         }
     }
 
-    /// Returns all memory once `upload` has stored what occupied it. Parts are refused meanwhile.
+    /// Parts are refused while `is_spilling`.
+    pub fn set_spilling(&self, is_spilling: bool) {
+        self.is_spilling.store(is_spilling, Relaxed);
+    }
+
+    /// Returns all memory once `upload` has stored what occupied it, and then accepts parts again.
     pub async fn spill_records(&self, upload: impl Future<Output = Result<()>>) -> Result<()> {
-        self.is_spilling.store(true, Relaxed);
         upload.await?;
-        self.permit.lock().set_cost(0);
+        self.permits.lock().iter_mut().for_each(|permit| permit.set_cost(0));
         sleep(YIELD_DURATION).await;
-        self.is_spilling.store(false, Relaxed);
+        self.set_spilling(false);
         Ok(())
     }
 }

@@ -243,7 +243,7 @@ impl Attachment {
             drop(admission);
             return self.start_resend_check(check, commit, digest, may_be_stored);
         }
-        self.check_size_limit(commit.page_count)?;
+        self.check_size_limit(&admission, commit.page_count)?;
         self.limits.check_ingest_rate()?;
         let charge = match self.find_throttling_cause(&admission, byte_count) {
             Some(cause) => Err(cause.to_string()),
@@ -262,6 +262,7 @@ impl Attachment {
         let time = admission.last_time.max(wall_time);
         admission.last_lsn = commit.lsn;
         admission.last_time = time;
+        admission.last_page_count = commit.page_count;
         admission.digests.record_digest(commit.previous_lsn, digest);
         admission.end_stream();
         let payload = LogPayload::Commit { commit: Arc::new(commit), time };

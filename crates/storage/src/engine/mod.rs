@@ -33,6 +33,7 @@ use pagestore_types::{ApiError, DatabaseId, DatabaseLimits, ServerAddress};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::{
+    sync::watch,
     task::coop::consume_budget,
     time::{Instant, timeout},
 };
@@ -59,6 +60,8 @@ const CONCURRENT_ATTACH_RANGE: (u64, u64) = (192, 1024);
 const HANDOVER_WAIT: Duration = Duration::from_millis(250);
 /// The same during a read period, which also includes the successor's attach.
 const READ_PERIOD_WAIT: Duration = Duration::from_millis(900);
+/// A prefetch that is stuck in a disk call starts nothing further, so nobody waits for it.
+const PREFETCH_CANCELLATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the engine runs on.
 pub struct StorageServices {
@@ -93,9 +96,16 @@ struct Slot {
     attempt_count: AtomicU64,
     /// Holds the number and error of the last failed attach.
     operation_lock: tokio::sync::Mutex<Option<(u64, ApiError)>>,
+    /// Each prefetch of a database that is not attached has a receiver.
+    prefetches: watch::Sender<()>,
 }
 
 impl Slot {
+    async fn end_prefetches(&self) {
+        self.prefetches.send_replace(());
+        _ = timeout(PREFETCH_CANCELLATION_TIMEOUT, self.prefetches.closed()).await;
+    }
+
     /// Returns the active attachment, after waiting for one that is shutting down.
     async fn get_settled_attachment(&self) -> Option<Arc<Attachment>> {
         let attachment = self.attachment.load_full()?;

@@ -80,7 +80,12 @@ impl StorageEngine {
             hot_set.load_layers(&layers, Priority::Handover, load_timeout).await;
             return Ok(());
         }
-        let prefetch = prefetch_layers(self.files.clone(), database_id, hot_set, load_timeout);
+        let slot = self.slots.write().entry(database_id).or_default().clone();
+        let (files, cancellation) = (self.files.clone(), slot.prefetches.subscribe());
+        let prefetch = async move {
+            let _slot = slot;
+            prefetch_layers(files, database_id, hot_set, load_timeout, cancellation).await
+        };
         self.run_task(Priority::Handover, database_id, "prefetch", prefetch).await
     }
 
@@ -94,8 +99,13 @@ impl StorageEngine {
         self.run_release(database_id, Some(successor), true).await
     }
 
-    /// Ends the read period of a database, if it has one, and waits for the end of its shutdown.
+    /// Ends the prefetches and the read period of a database, if it has any, and waits for the end of
+    /// its shutdown.
     pub async fn finish_release(&self, database_id: DatabaseId) {
+        let slot = self.slots.read().get(&database_id).cloned();
+        if let Some(slot) = slot {
+            slot.end_prefetches().await;
+        }
         if let Some(attachment) = self.get_attachment(database_id).filter(|it| !it.is_active()) {
             attachment.end_read_period();
             _ = attachment.wait_for_shutdown().await;

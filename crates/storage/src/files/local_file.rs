@@ -10,7 +10,7 @@ use std::{
     collections::BTreeMap,
     io,
     ops::Range,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, Weak, atomic::Ordering},
     time::Duration,
 };
@@ -18,7 +18,7 @@ use std::{
 use bytes::Bytes;
 use pagestore_layers::{FileContent, LayerHandle};
 use pagestore_manifest::{LayerId, ObjectName};
-use pagestore_platform::{DiskFile, is_disk_unavailable};
+use pagestore_platform::{Backoff, DiskFile, is_disk_unavailable};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -27,6 +27,8 @@ use crate::{byte_budget::Reservation, process::Priority};
 
 const TEMPORARY_EXTENSION: &str = "tmp";
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_UNLINK_DELAY: Duration = Duration::from_millis(500);
+const MAX_UNLINK_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) struct LocalFile {
     store: Arc<LayerStore>,
@@ -116,13 +118,20 @@ impl LocalFile {
         let (store, path) = (self.store.clone(), std::mem::take(&mut self.path));
         Some(async move {
             let _ = store.reach_failpoint("local_file.before_unlink").await;
-            if let Ok((disk, guard)) = store.enter_disk(Priority::Flush, "unlink file")
-                && let Err(error) = disk.remove_file(&path, guard).await
-                && error.kind() != io::ErrorKind::NotFound
-            {
-                tracing::warn!(?path, %error, "cannot remove a local layer file");
-            }
-            drop(reservation);
+            let Err(error) = store.unlink_file(&path).await else { return };
+            tracing::warn!(?path, %error, "cannot remove a local layer file yet");
+            let task_store = store.clone();
+            let retry = async move {
+                let environment = &task_store.process.environment;
+                let mut backoff = Backoff::new(environment, MIN_UNLINK_DELAY, MAX_UNLINK_DELAY);
+                loop {
+                    backoff.sleep().await;
+                    if task_store.unlink_file(&path).await.is_ok() {
+                        return drop(reservation);
+                    }
+                }
+            };
+            let _ = store.spawn(&store.scope, Priority::Flush, "unlink", retry);
         })
     }
 }
@@ -256,6 +265,17 @@ impl LayerStore {
             if let Some(layer) = layer {
                 layer.set_local_file(file);
             }
+        }
+    }
+
+    /// Succeeds once the gate is closed, because the file is then removed with its directory.
+    async fn unlink_file(&self, path: &Path) -> io::Result<()> {
+        let Ok((disk, guard)) = self.enter_disk(Priority::Flush, "unlink file") else {
+            return Ok(());
+        };
+        match disk.remove_file(path, guard).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
         }
     }
 

@@ -107,6 +107,15 @@ impl Drop for CancelGuard<'_> {
     }
 }
 
+/// Schedules an orphan sweep when it is dropped.
+struct SweepGuard<'a>(Option<&'a LayerStore>);
+
+impl Drop for SweepGuard<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|store| store.schedule_orphan_sweep());
+    }
+}
+
 pub(crate) struct LayerStore {
     pub database_id: DatabaseId,
     pub generation: Generation,
@@ -264,7 +273,7 @@ impl LayerStore {
     }
 
     /// Uploads an immutable object. An attempt that failed can still land, even after the object
-    /// has been deleted, so any failed PUT in the meantime schedules an orphan sweep.
+    /// has been deleted, so any failed PUT in the meantime schedules an orphan sweep. So does a cancellation.
     pub async fn put_object(
         &self,
         priority: Priority,
@@ -274,10 +283,9 @@ impl LayerStore {
         let (bucket, _guard) = self.enter_bucket(priority, "write object")?;
         let count_failures = || bucket.get_statistics().put.failure_count;
         let earlier_failure_count = count_failures();
+        let mut sweep_guard = SweepGuard(Some(self));
         let outcome = bucket.put(key, content).await;
-        if count_failures() != earlier_failure_count {
-            self.schedule_orphan_sweep();
-        }
+        sweep_guard.0.take_if(|_| count_failures() == earlier_failure_count);
         Ok(outcome?)
     }
 

@@ -1,0 +1,166 @@
+//! What one database holds or leaves behind does not block the others, and is given back.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagestore_bucket::{Interception, MemoryFaults, RequestKind};
+use pagestore_manifest::{MAX_BRANCH_COUNT, read_manifest, replace_manifest};
+use pagestore_reference::{Commit, Operation, Record, encode_records};
+use pagestore_storage::StorageConfig;
+use pagestore_types::{
+    CommitHeader, DatabaseId, DatabaseSettings, ErrorCode, Lsn, StreamId, StreamState,
+};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+#[tokio::test(start_paused = true)]
+async fn stuck_large_final_flushes_do_not_delay_a_small_one() {
+    let mut config = StorageConfig::new(1 << 30, 0);
+    config.max_final_flush_bytes = 4 << 20;
+    let (cluster, a, b, mut small) = start_cluster(config).await;
+    let mut pauses = Vec::new();
+    for _ in 0..3 {
+        let mut database = cluster.create_database(&a).await;
+        let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
+        let records = (0..8000).map(|page| Record { page, operation: operation.clone() }).collect();
+        database.commit(Commit { lsn: 1, page_count: 8000, records }).await;
+        pauses.push(a.pause_at("shutdown.before_release", &database));
+        a.start_release(&database, &b);
+    }
+    small.commit_additions(4).await;
+    sleep(Duration::from_secs(1)).await;
+    expect_prompt(small.move_between(&a, &b)).await;
+    small.verify(&[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_parts_of_an_unfinished_commit_do_not_block_a_stream() {
+    let config = StorageConfig::new(1 << 30, 0);
+    let (_cluster, a, _, mut database) = start_cluster(config.clone()).await;
+    let _parts = a.engine.reserve_memory(DatabaseId(1), config.max_commit_bytes * 3 / 4).unwrap();
+    expect_timely(database.commit_as_stream(create_additions(1, 4, 0..4))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn steady_streams_take_turns_with_one_that_waits_for_memory() {
+    const PART_COUNT: u64 = 120;
+    let (cluster, a, _, _) = start_cluster(StorageConfig::new(512 << 20, 0)).await;
+    let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
+    let records =
+        Vec::from_iter((0..1000).map(|page| Record { page, operation: operation.clone() }));
+    let part = encode_records(&records).remove(0);
+    // A stream sends two parts per second while it may.
+    let send_stream = async |part_count| {
+        let (database, id) = (cluster.create_database(&a).await, StreamId(1));
+        let header = CommitHeader { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 1000 };
+        database.attachment.begin_stream(id, database.epoch, header).await.unwrap();
+        for index in 0..part_count {
+            let add_part = || database.attachment.add_stream_part(id, index, part.clone());
+            while add_part().await.is_err() {
+                sleep(Duration::from_millis(100)).await;
+            }
+            sleep(Duration::from_millis(500)).await;
+        }
+        let state = database.start_stream_commit((id, part_count)).await.unwrap();
+        assert_eq!(state, Ok(StreamState::Committed { durable_lsn: Lsn(1) }));
+    };
+    let send_short_stream = async {
+        sleep(Duration::from_secs(2)).await;
+        expect_timely(send_stream(2)).await;
+    };
+    tokio::join!(join_all([PART_COUNT; 4].map(&send_stream)), send_short_stream);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_size_limit_applies_to_commits_in_progress() {
+    let set_limit = async |database: &Database| {
+        let change =
+            |it: &mut DatabaseSettings| it.limits.max_size_bytes = Some(10 * PAGE_BYTES as u64);
+        database.attachment.change_settings(change).await.unwrap();
+    };
+    let (_cluster, _a, _, mut database) = start_cluster(create_small_config()).await;
+    database.commit_additions(100).await;
+    let stream = database.send_stream(&create_additions(2, 200, [0])).await;
+    set_limit(&database).await;
+    let outcome = database.start_stream_commit(stream).await.unwrap();
+    assert_eq!(outcome.unwrap_err().code, ErrorCode::TooLarge);
+
+    // A database above its limit may keep its size, until a commit that shrinks it is admitted.
+    database.commit_as_stream(create_additions(2, 100, [0])).await;
+    let submit = |lsn, page_count| {
+        let commit = encode_commit(lsn - 1, &create_additions(lsn, page_count, [0]));
+        database.attachment.submit_commit(database.epoch, commit).map_err(|error| error.code)
+    };
+    let _tickets = [submit(3, 100).unwrap(), submit(4, 5).unwrap()];
+    assert_eq!(submit(5, 100).err(), Some(ErrorCode::TooLarge));
+}
+
+#[tokio::test(start_paused = true)]
+async fn purged_branches_do_not_count_against_the_branch_limit() {
+    let (cluster, a, _, mut parent) = start_cluster(create_manual_config()).await;
+    a.engine.release(parent.id, Some(a.address.clone())).await.unwrap();
+    let bucket = cluster.store.connect();
+    let stored = read_manifest(&bucket, parent.id).await.unwrap().unwrap();
+    let mut manifest = stored.manifest.clone();
+    manifest.branch_ids = (1..=MAX_BRANCH_COUNT as u128).map(DatabaseId).collect();
+    for &id in &manifest.branch_ids {
+        let mut tombstone = pagestore_manifest::Manifest::new(id, PAGE_SIZE, None, None);
+        tombstone.origin_id = Some(parent.id);
+        tombstone.mark_deleted();
+        pagestore_manifest::create_manifest(&bucket, tombstone).await.unwrap();
+    }
+    replace_manifest(&bucket, &stored, manifest).await.unwrap();
+    parent.attach(&a).await;
+    expect_timely(parent.create_branch(0, &a)).await.unwrap();
+    assert_eq!(cluster.read_manifest(&parent).await.branch_ids.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_unlink_is_repeated_and_its_file_stays_counted() {
+    let (_cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(3).await;
+    wait_for_background_work().await;
+    let used_bytes = a.engine.get_statistics().local_disk_bytes;
+    assert_eq!(a.disk.list_files().len(), 3);
+    a.disk.set_failing(true);
+    expect_timely(database.attachment.evict()).await.unwrap();
+    wait_for_background_work().await;
+    assert_eq!(a.engine.get_statistics().local_disk_bytes, used_bytes);
+    a.disk.set_failing(false);
+    wait_for_background_work().await;
+    assert_eq!((a.disk.list_files(), a.engine.get_statistics().local_disk_bytes), (vec![], 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_copy_whose_upload_a_move_has_cancelled_is_swept() {
+    let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    wait_for_background_work().await;
+    let upload = cluster.intercept(&a, RequestKind::Put, ".manifest", Interception::StallThenApply);
+    let attachment = database.attachment.clone();
+    tokio::spawn(async move { attachment.raise_name_version(1).await });
+    upload.wait_until_reached().await;
+    database.move_between(&a, &b).await;
+    database.attachment.raise_name_version(2).await.unwrap();
+    drop(upload);
+    sleep(Duration::from_secs(600)).await;
+    let keys = cluster.store.list_keys(&format!("databases/{}/layers/", database.id));
+    assert_eq!(keys.iter().filter(|key| key.ends_with(".manifest")).count(), 1, "{keys:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prefetch_starts_nothing_once_its_server_is_told_of_the_deletion() {
+    let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(60).await;
+    wait_for_background_work().await;
+    let hot_set = a.engine.prepare_move(database.id).await.unwrap();
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(500)));
+    let (engine, id) = (b.engine.clone(), database.id);
+    let prefetch = tokio::spawn(async move { engine.prefetch(id, hot_set, Duration::MAX).await });
+    sleep(Duration::from_millis(1200)).await;
+    a.engine.delete(id).await.unwrap();
+    assert!(!prefetch.is_finished());
+    expect_prompt(b.engine.finish_release(id)).await;
+    cluster.expect_no_operations(&b, &database, || {}).await;
+    assert_eq!(b.disk.list_files(), []);
+}
