@@ -5,6 +5,7 @@ use std::{fmt, ops::Range, time::SystemTime};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
+use tokio::sync::Semaphore;
 
 use crate::{ListedObject, ObjectVersion, Payload};
 
@@ -120,6 +121,11 @@ pub(crate) trait Backend: Send + Sync {
     async fn delete(&self, keys: &[&str]) -> Result<(), RequestError>;
 
     async fn list(&self, request: ListRequest<'_>) -> Result<ListPage, RequestError>;
+
+    /// Each request holds one of these permits, which bounds the number of connections.
+    fn get_request_permits(&self) -> Option<&Semaphore> {
+        None
+    }
 
     fn get_bucket_name(&self) -> Option<&str> {
         None

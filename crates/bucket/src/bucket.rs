@@ -21,7 +21,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all};
 use pagestore_platform::{ClockReading, ClockSource, Environment};
 use pagestore_types::{ClusterId, envelope::FormatLevel};
 use tokio::time::Instant;
@@ -33,6 +33,7 @@ use crate::{
     cluster::BucketPairing,
     memory::OverlayBackend,
     request_context::REQUEST_TARGET,
+    retry::apply_timeout,
     routing::{Endpoint, Routes},
     statistics::BucketCounters,
     store_check::SEQUENCE_KEY,
@@ -41,6 +42,11 @@ use crate::{
 
 /// The `Date` header has whole seconds, and HTTP servers reuse its value for up to a second.
 const DATE_UNCERTAINTY: Duration = Duration::from_secs(2);
+/// A page of 2 MiB at the lowest supported rate.
+const MAX_LISTING_TRANSFER_TIME: Duration = Duration::from_secs(64);
+/// A bulk delete shows no progress. This allows for a key's transfer in both directions at the
+/// lowest supported rate, and for a store that deletes one key at a time.
+const DELETION_TIME_PER_KEY: Duration = Duration::from_millis(20);
 
 /// A handle to the object storage of a cluster. Clones share connections and counters.
 #[derive(Clone)]
@@ -108,6 +114,18 @@ impl Bucket {
 
     pub fn get_statistics(&self) -> BucketStatistics {
         self.counters.get_statistics()
+    }
+
+    /// Returns the bytes of objects that this process has sent and received so far, including those
+    /// of requests in progress and of the pools that [`Self::with_format_level_of`] has joined.
+    pub fn count_transferred_bytes(&self) -> u64 {
+        let endpoints = self.routes.get_backends().iter();
+        endpoints.map(|endpoint| endpoint.identity.transferred_bytes.load(Relaxed)).sum()
+    }
+
+    /// Returns whether any store has refused a write for lack of space within `max_age`.
+    pub fn was_full_within(&self, max_age: Duration) -> bool {
+        self.routes.get_backends().iter().any(|endpoint| endpoint.identity.was_full_within(max_age))
     }
 
     /// Reads a whole object. Returns `None` if `key` does not exist.
@@ -264,7 +282,9 @@ impl Bucket {
     async fn delete_from_backend(&self, endpoint: &Endpoint, keys: &[&str]) -> Result<()> {
         for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
             let attempt = || {
-                let request = self.retry_policy.run_with_timeout(endpoint.backend.delete(batch));
+                let timeout = self.retry_policy.request_timeout
+                    + DELETION_TIME_PER_KEY * (batch.len() as u32 - 1);
+                let request = apply_timeout(timeout, endpoint.backend.delete(batch));
                 self.send_verified(endpoint, RequestKind::Delete, request)
             };
             self.retry_policy.run_with_retries(RequestKind::Delete, batch[0], attempt).await?;
@@ -298,7 +318,10 @@ impl Bucket {
                 cursor: cursor.as_ref(),
             };
             let attempt = || {
-                let request = self.retry_policy.run_with_timeout(endpoint.backend.list(request));
+                // Each piece of the response extends the timeout, as each piece of an upload does.
+                let timeout = self.retry_policy.request_timeout;
+                let request = self.upload_timer.run_upload(timeout, endpoint.backend.list(request));
+                let request = apply_timeout(timeout + MAX_LISTING_TRANSFER_TIME, request);
                 self.send_verified(endpoint, RequestKind::List, request)
             };
             let mut page =
@@ -351,7 +374,11 @@ impl Bucket {
                 ClockReading { time: time.into(), arrival_time: Instant::now(), uncertainty };
             environment.record_clock_reading(ClockSource::ObjectStore, reading);
         }
-        let content = policy.receive_body(download.byte_count, download.body).await?;
+        let count_chunk = |chunk: &Bytes| {
+            _ = endpoint.identity.transferred_bytes.fetch_add(chunk.len() as u64, Relaxed)
+        };
+        let body = download.body.inspect_ok(count_chunk).boxed();
+        let content = policy.receive_body(download.byte_count, body).await?;
         self.count_bytes(RequestKind::Get, download.byte_count);
         Ok(Some(StoredObject { content, version: download.version }))
     }
@@ -396,6 +423,10 @@ impl Bucket {
         kind: RequestKind,
         request: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
+        let _permit = match endpoint.backend.get_request_permits() {
+            None => None,
+            Some(permits) => Some(self.retry_policy.acquire_permit(permits).await?),
+        };
         let counters = self.counters.get_counters(kind);
         counters.request_count.fetch_add(1, Relaxed);
         let start_time = Instant::now();

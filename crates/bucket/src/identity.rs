@@ -41,6 +41,10 @@ pub(crate) struct StoreIdentity {
     /// The start of the latest check that has succeeded.
     verification_time_us: AtomicU64,
     failure_time_us: AtomicU64,
+    /// When the store last refused a write for lack of space, or 0.
+    full_disk_time_us: AtomicU64,
+    /// The bytes of objects sent and received so far, also by requests in progress.
+    pub transferred_bytes: AtomicU64,
 }
 
 impl Default for StoreIdentity {
@@ -54,6 +58,8 @@ impl Default for StoreIdentity {
             last_check_time_us: 0.into(),
             verification_time_us: 0.into(),
             failure_time_us: 0.into(),
+            full_disk_time_us: 0.into(),
+            transferred_bytes: 0.into(),
         }
     }
 }
@@ -82,6 +88,15 @@ impl StoreIdentity {
     /// Returns whether a write has been recorded since the previous call.
     pub fn take_has_written(&self) -> bool {
         self.has_written.swap(false, SeqCst)
+    }
+
+    pub fn record_full_disk(&self) {
+        self.full_disk_time_us.store(self.get_time_us(), SeqCst);
+    }
+
+    pub fn was_full_within(&self, max_age: Duration) -> bool {
+        let time_us = self.full_disk_time_us.load(SeqCst);
+        time_us > 0 && self.compute_age(time_us) < max_age
     }
 
     pub fn record_failure(&self) {

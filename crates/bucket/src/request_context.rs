@@ -17,6 +17,6 @@ pub const WRITE_SEQUENCE_HEADER: &str = "x-pagestore-write-sequence";
 tokio::task_local! {
     /// The cluster id is `None` until the start-up check has identified the cluster.
     pub(crate) static REQUEST_TARGET: (Option<ClusterId>, Arc<StoreIdentity>);
-    /// Set during a PUT.
+    /// Set during a PUT or a listing.
     pub(crate) static UPLOAD_PROGRESS: Arc<UploadProgress>;
 }

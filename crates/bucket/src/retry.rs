@@ -6,7 +6,10 @@ use bytes::Bytes;
 use futures::{TryStreamExt, stream::BoxStream};
 use pagestore_platform::Backoff;
 use pagestore_types::compute_checksum;
-use tokio::time::Instant;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::Instant,
+};
 
 use crate::{
     BucketError, RequestKind, Result,
@@ -38,6 +41,17 @@ impl RetryPolicy {
         request: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
         apply_timeout(self.request_timeout, request).await
+    }
+
+    pub(crate) async fn acquire_permit<'a>(
+        &self,
+        permits: &'a Semaphore,
+    ) -> Result<SemaphorePermit<'a>, RequestError> {
+        let result = tokio::time::timeout(self.request_timeout, permits.acquire()).await;
+        result.ok().and_then(Result::ok).ok_or_else(|| {
+            let reason = "all connections that the limit on file descriptors allows are busy";
+            RequestError::Transient(reason.to_owned())
+        })
     }
 
     /// Receives a response body of `byte_count` bytes, for as long as it makes progress.
@@ -97,7 +111,7 @@ impl RetryPolicy {
     }
 }
 
-async fn apply_timeout<T>(
+pub(crate) async fn apply_timeout<T>(
     timeout: Duration,
     request: impl Future<Output = Result<T, RequestError>>,
 ) -> Result<T, RequestError> {

@@ -158,7 +158,9 @@ impl Node {
                 encode_result(finalization.finalize_cluster().await)
             }
             Heartbeat(heartbeat) => encode_result(leader.fleet.handle_heartbeat(heartbeat).await),
-            LogServer(request) => leader.log_servers.handle_request(request).await,
+            LogServer(request) => {
+                leader.log_servers.handle_request(request, &leader.term.catalog).await
+            }
             PrepareShutdown { server, log_id } => {
                 encode_result(leader.servers.prepare_shutdown(&server, log_id).await)
             }

@@ -148,17 +148,25 @@ impl FileTable {
         Some(self.spare_files.remove(index))
     }
 
-    /// Forgets and returns a file that is unusable, or has been spare for `max_idle_time`.
-    pub fn take_removable_file(&mut self, max_idle_time: Duration) -> Option<FileNumber> {
-        self.unusable_files.pop().or_else(|| self.take_unreserved_file(max_idle_time))
+    /// Forgets and returns a file that cannot be reused. It may still contain segments.
+    pub fn take_unusable_file(&mut self) -> Option<FileNumber> {
+        self.unusable_files.pop()
     }
 
-    /// Forgets and returns a file that is not writable, and has been spare for `min_idle_time`.
-    pub fn take_unreserved_file(&mut self, min_idle_time: Duration) -> Option<FileNumber> {
+    /// Forgets and returns a file that is erased, is not writable, and has been spare for
+    /// `max_idle_time`.
+    pub fn take_removable_file(&mut self, max_idle_time: Duration) -> Option<FileNumber> {
         let file = self.take_spare_file(|file| {
-            file.reservation == Reservation::None && file.idle_start.elapsed() >= min_idle_time
+            file.reservation == Reservation::None
+                && file.obsolete_time.is_none()
+                && file.idle_start.elapsed() >= max_idle_time
         });
         file.map(|file| file.number)
+    }
+
+    /// Forgets and returns a spare file that is not writable.
+    pub fn take_unreserved_file(&mut self) -> Option<FileNumber> {
+        self.take_spare_file(|file| file.reservation == Reservation::None).map(|file| file.number)
     }
 
     /// Forgets and returns a spare file that must be erased.

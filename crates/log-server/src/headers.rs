@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use pagestore_commit_log::LogState;
+use pagestore_commit_log::{LogError, LogHeader, LogState};
 use pagestore_types::{ApiError, LogId};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,6 +19,7 @@ pub(crate) const MAX_CONCURRENT_READS: usize = 32;
 pub(crate) async fn refresh_header(node: &Node, log_id: LogId) -> Result<(), ApiError> {
     let header = timeout(READ_TIMEOUT, node.headers.get_header(log_id))
         .await
+        .inspect(|result| record_header_state(node, log_id, result))
         .map_err(|_| format!("no response within {READ_TIMEOUT:?}"))
         .and_then(|result| result.map_err(|error| error.to_string()))
         .map_err(|cause| {
@@ -37,6 +38,14 @@ pub(crate) async fn refresh_header(node: &Node, log_id: LogId) -> Result<(), Api
     node.replicas.lock().apply_header(log_id, view);
     node.file_manager_wakeup.notify_one();
     Ok(())
+}
+
+fn record_header_state(node: &Node, log_id: LogId, result: &Result<LogHeader, LogError>) {
+    match result {
+        Ok(_) => node.replicas.lock().set_headerless(log_id, false),
+        Err(LogError::Corrupt { .. }) => node.replicas.lock().set_headerless(log_id, true),
+        Err(_) => {}
+    }
 }
 
 pub(crate) async fn poll_headers(node: Arc<Node>) {

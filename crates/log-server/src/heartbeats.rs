@@ -105,7 +105,9 @@ impl Heartbeats {
 
     async fn send_heartbeat(&self) -> Result<LogServerHeartbeatReply, ApiError> {
         let node = &self.node;
+        let headerless_logs = node.replicas.lock().list_headerless_logs();
         let heartbeat = LogServerHeartbeat {
+            headerless_logs,
             member: node.member.clone(),
             zone: node.settings.zone.clone(),
             is_draining: node.is_draining.load(Relaxed),

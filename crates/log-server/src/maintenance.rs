@@ -142,7 +142,7 @@ async fn copy_untrimmed_segments(node: &Node) -> Option<()> {
             .flatten()
             .any(|range| range.contains(&record.position))
     });
-    let take_target = || node.replicas.lock().files.take_unreserved_file(Duration::ZERO);
+    let take_target = || node.replicas.lock().files.take_unreserved_file();
     let target = match take_target() {
         Some(target) => target,
         None => create_spare_file(node).await.ok().and_then(|()| take_target())?,
@@ -165,8 +165,16 @@ async fn overwrite_file(node: &Node, number: FileNumber, content: Bytes) -> Opti
     result.ok()
 }
 
+/// A removal leaves the content on the device, so it comes after the erasure.
 async fn remove_excess_file(node: &Node) {
-    let number = node.replicas.lock().files.take_removable_file(MAX_SPARE_IDLE_TIME);
+    let unusable_number = node.replicas.lock().files.take_unusable_file();
+    if let Some(name) = unusable_number.map(|number| number.get_name())
+        && let Err(error) = node.disk.write_file(&name, BLANK_FILE.clone()).await
+    {
+        tracing::warn!(name, %error, "cannot erase a journal file before its removal");
+    }
+    let number = unusable_number
+        .or_else(|| node.replicas.lock().files.take_removable_file(MAX_SPARE_IDLE_TIME));
     if let Some(name) = number.map(|number| number.get_name())
         && let Err(error) = node.disk.remove_file(&name).await
     {

@@ -42,6 +42,8 @@ pub(crate) enum FailureKind {
 struct Replica {
     /// Whether the header has been read, which proves that the log belongs to this object store.
     has_header: bool,
+    /// The last read has found the header missing or damaged.
+    is_headerless: bool,
     is_fenced: bool,
     trim_position: u64,
     synced_end: u64,
@@ -102,6 +104,22 @@ impl Replicas {
                 self.files.trim_log(log_id, trim_position);
             }
         }
+    }
+
+    pub fn set_headerless(&mut self, log_id: LogId, is_headerless: bool) {
+        if let Some(replica) = self.logs.get_mut(&log_id)
+            && !std::mem::replace(&mut replica.is_headerless, is_headerless)
+            && is_headerless
+        {
+            tracing::warn!(%log_id, "a log has no valid header, so its segments are kept");
+        }
+    }
+
+    /// Returns the logs with untrimmed segments and no valid header.
+    pub fn list_headerless_logs(&self) -> Vec<LogId> {
+        let logs =
+            self.logs.iter().filter(|(_, it)| it.is_headerless && it.get_watermark().is_some());
+        logs.map(|(&log_id, _)| log_id).collect()
     }
 
     pub fn is_fenced(&self, log_id: LogId) -> bool {

@@ -7,6 +7,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 /// A table of this length occupies 512 KiB of kernel memory.
 const DESCRIPTOR_TABLE_LENGTH: u64 = 65_536;
 
+/// Returns the soft limit on open file descriptors.
+pub fn get_descriptor_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
 /// Raises the soft limit on open file descriptors to the hard limit, and returns it.
 ///
 /// It also grows the kernel's descriptor table in one step. In a multi-threaded process each later

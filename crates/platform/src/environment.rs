@@ -32,7 +32,7 @@ pub(crate) trait Host: Send + Sync {
 impl Environment {
     /// Returns an environment with TCP, the system clock and a cryptographically secure generator.
     pub fn system() -> Self {
-        Self::new(Arc::new(TcpNetwork), Arc::new(SystemHost))
+        Self::new(Arc::new(TcpNetwork::default()), Arc::new(SystemHost))
     }
 
     pub(crate) fn new(network: Arc<dyn Network>, host: Arc<dyn Host>) -> Self {

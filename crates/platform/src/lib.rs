@@ -6,6 +6,7 @@
 mod affinity;
 mod backoff;
 mod cluster_clock;
+mod copy_on_write;
 mod cpu_plan;
 mod descriptor_limit;
 mod disk;
@@ -23,7 +24,8 @@ mod write_fault;
 pub use affinity::{create_cpu_set, list_allowed_cpus, set_affinity};
 pub use backoff::Backoff;
 pub use cluster_clock::{ClockReading, ClockSource, TimeBounds};
-pub use descriptor_limit::raise_descriptor_limit;
+pub use copy_on_write::disable_copy_on_write;
+pub use descriptor_limit::{get_descriptor_limit, raise_descriptor_limit};
 pub use disk::{
     DirectoryEntry, Disk, DiskCaller, DiskFile, DiskOperation, DiskOperationKind, DiskOptions,
     MemoryDisk, OperationGuard, SystemDisk, get_disk_queue_age, is_disk_unavailable,
@@ -32,7 +34,7 @@ pub use disk::{
 pub use environment::Environment;
 pub use executor::{Executor, get_runtime_busy_time};
 pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};
-pub use network::{AcceptedConnection, Listener, Network, Stream, TcpNetwork};
+pub use network::{AcceptedConnection, Listener, NameResolver, Network, Stream, TcpNetwork};
 pub use process::replace_process_image;
 pub use reactors::Reactors;
 pub use runtimes::{RuntimeConfig, Runtimes};

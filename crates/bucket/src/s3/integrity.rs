@@ -8,7 +8,6 @@ use md5::{Digest, Md5};
 use crate::{
     ObjectVersion, Payload,
     backend::{Download, RequestError},
-    upload_timeout::UploadProgress,
 };
 
 /// The MD5 of an object. As a request extension, it is sent as `Content-MD5`.
@@ -20,12 +19,10 @@ impl ContentDigest {
         Self(content.get_chunks().iter().fold(Md5::new(), Md5::chain_update).finalize().into())
     }
 
-    /// The download counts as progress of the current upload.
     pub async fn from_download(mut download: Download) -> Result<Self, RequestError> {
         let mut hasher = Md5::new();
         while let Some(chunk) = download.body.try_next().await? {
             hasher.update(&chunk);
-            UploadProgress::record_activity();
         }
         Ok(Self(hasher.finalize().into()))
     }

@@ -23,10 +23,12 @@ use object_store::{
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
+use pagestore_platform::get_descriptor_limit;
+use tokio::sync::Semaphore;
 
 pub(crate) use self::range::RangeIgnored;
 use self::{
-    credentials::create_credential_provider,
+    credentials::{RenewableCredentials, create_credential_provider},
     errors::{classify_error, classify_list_error, find_error_response},
     integrity::ContentDigest,
     transport::{ChecksumConfirmed, ListingRequest, ListingStatus, SharedTransport},
@@ -35,6 +37,7 @@ use crate::{
     Bucket, BucketConfig, ConfigError, ListedObject, ObjectVersion, Payload,
     backend::{Backend, Download, ListCursor, ListPage, ListRequest, Precondition, RequestError},
     cluster::BucketPairing,
+    request_context::REQUEST_TARGET,
     routing::Routes,
     upload_timeout::UploadProgress,
 };
@@ -43,6 +46,10 @@ use crate::{
 const MAX_FRAME_BYTES: usize = 256 << 10;
 /// How often one request is sent to a store that accepts altered content.
 const MAX_UPLOAD_COUNT: usize = 4;
+/// A page server has three pools, and an eighth of its descriptors for them.
+const DESCRIPTORS_PER_POOLED_CONNECTION: u64 = 24;
+/// For each store of a pool.
+const MIN_CONNECTION_COUNT: usize = 8;
 
 impl Bucket {
     /// Creates an independent connection pool, without sending a request.
@@ -50,40 +57,66 @@ impl Bucket {
     /// A connection is driven by the runtime that opened it, so runtimes with different priorities
     /// should not share a pool.
     pub fn connect(config: &BucketConfig) -> Result<Self, ConfigError> {
+        let connection_count = get_descriptor_limit() / DESCRIPTORS_PER_POOLED_CONNECTION;
+        Self::connect_with_limit(config, connection_count.min(u32::MAX.into()) as usize)
+    }
+
+    /// Like [`Self::connect`], with about `max_connection_count` connections to all stores together.
+    pub fn connect_with_limit(
+        config: &BucketConfig,
+        max_connection_count: usize,
+    ) -> Result<Self, ConfigError> {
         if config.s3_endpoints.is_empty() {
             return Err(ConfigError::NoEndpoints);
         }
         let authorities_pem = config.read_ca_file()?;
         let authorities_pem = authorities_pem.as_deref();
         let get_variable = |name: &str| std::env::var(name).ok();
+        let credentials =
+            Arc::new(create_credential_provider(config, authorities_pem, get_variable)?);
         let builder = AmazonS3Builder::new()
-            .with_credentials(create_credential_provider(config, authorities_pem, get_variable)?)
+            .with_credentials(credentials.clone())
             .with_region(&config.s3_region)
             .with_checksum_algorithm(Checksum::CRC64NVME)
             // A hidden retry makes a successful conditional write look like a lost race.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let log_endpoints = match (&config.s3_log_bucket, &config.s3_log_endpoints[..]) {
+            (None, _) => &[],
+            (Some(_), []) => &config.s3_endpoints[..],
+            (Some(_), endpoints) => endpoints,
+        };
+        let store_count = config.s3_endpoints.len() + log_endpoints.len();
+        let options = BackendOptions {
+            config,
+            builder,
+            authorities_pem,
+            credentials,
+            max_connection_count: (max_connection_count / store_count).max(MIN_CONNECTION_COUNT),
+        };
         let create_backends = |endpoints: &[String], bucket_name: &str| {
             (endpoints.iter())
-                .map(|endpoint| {
-                    create_backend(config, builder.clone(), authorities_pem, endpoint, bucket_name)
-                })
+                .map(|endpoint| create_backend(options.clone(), endpoint, bucket_name))
                 .collect::<Result<Vec<_>, _>>()
         };
-        let log_backends = match (&config.s3_log_bucket, config.s3_log_endpoints.as_slice()) {
-            (None, _) => Vec::new(),
-            (Some(bucket_name), []) => create_backends(&config.s3_endpoints, bucket_name)?,
-            (Some(bucket_name), endpoints) => create_backends(endpoints, bucket_name)?,
-        };
+        let log_backends =
+            create_backends(log_endpoints, config.s3_log_bucket.as_deref().unwrap_or_default())?;
         let main_backends = create_backends(&config.s3_endpoints, &config.s3_bucket)?;
         Ok(Self::new(Routes::new(main_backends, log_backends))
             .with_pairing(BucketPairing::from_config(config)))
     }
 }
 
-fn create_backend(
-    config: &BucketConfig,
+#[derive(Clone)]
+struct BackendOptions<'a> {
+    config: &'a BucketConfig,
     builder: AmazonS3Builder,
-    authorities_pem: Option<&[u8]>,
+    authorities_pem: Option<&'a [u8]>,
+    credentials: Arc<RenewableCredentials>,
+    max_connection_count: usize,
+}
+
+fn create_backend(
+    BackendOptions { config, builder, authorities_pem, credentials, max_connection_count }: BackendOptions<'_>,
     endpoint: &str,
     bucket_name: &str,
 ) -> Result<Arc<dyn Backend>, ConfigError> {
@@ -97,12 +130,18 @@ fn create_backend(
         .with_bucket_name(bucket_name)
         .with_s3_express(is_directory_bucket)
         .with_virtual_hosted_style_request(is_directory_bucket)
-        .with_http_connector(SharedTransport::new(&url, authorities_pem)?);
+        .with_http_connector(SharedTransport::new(
+            &url,
+            authorities_pem,
+            credentials,
+            max_connection_count,
+        )?);
     Ok(Arc::new(S3Backend {
         client: builder.clone().with_unsigned_payload(true).build()?,
         payload_signing_client: builder.build()?,
         bucket_name: bucket_name.to_owned(),
         is_directory_bucket,
+        request_permits: Semaphore::new(max_connection_count),
         allows_versioning: config.s3_allow_versioning,
         verifies_crc: AtomicBool::new(false),
         has_versioning: AtomicBool::new(false),
@@ -115,6 +154,7 @@ struct S3Backend {
     payload_signing_client: AmazonS3,
     bucket_name: String,
     is_directory_bucket: bool,
+    request_permits: Semaphore,
     allows_versioning: bool,
     /// The response to the last upload has confirmed its CRC-64.
     verifies_crc: AtomicBool,
@@ -153,7 +193,7 @@ impl S3Backend {
             .then(|| ContentDigest::from_payload(content))
             .inspect(|digest| _ = options.extensions.insert(*digest));
         let response = client.put_opts(&parse_key(key)?, frames.collect(), options).await;
-        let response = response.map_err(classify_error)?;
+        let response = response.inspect_err(record_full_store).map_err(classify_error)?;
         self.record_store_properties(&response);
         let version = parse_version(response.e_tag)?;
         if response.extensions.get::<ChecksumConfirmed>().is_some() {
@@ -274,12 +314,25 @@ impl Backend for S3Backend {
         Ok(page)
     }
 
+    fn get_request_permits(&self) -> Option<&Semaphore> {
+        Some(&self.request_permits)
+    }
+
     fn get_bucket_name(&self) -> Option<&str> {
         Some(&self.bucket_name)
     }
 
     fn retains_deleted_objects(&self) -> bool {
         self.has_versioning.load(Relaxed) && !self.allows_versioning
+    }
+}
+
+/// MinIO reports a full disk with status 507, and the object server with the code `StorageFull`.
+fn record_full_store(error: &object_store::Error) {
+    let is_full =
+        |(status, body): (u16, &str)| status == 507 || body.contains("StorageFull</Code>");
+    if find_error_response(error).is_some_and(is_full) {
+        _ = REQUEST_TARGET.try_with(|(_, identity)| identity.record_full_disk());
     }
 }
 

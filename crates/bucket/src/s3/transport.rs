@@ -1,7 +1,7 @@
 //! The HTTP transport under the S3 library. It sees what the library hides: redirects, cached
 //! responses, the progress of an upload, and whether a listing is complete.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use http::{
@@ -17,12 +17,15 @@ use object_store::{
         HttpResponseBody, HttpService,
     },
 };
+use pagestore_platform::NameResolver;
 use rand::seq::SliceRandom;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use serde::Deserialize;
 use url::{Host, Url};
 
-use super::{integrity::ContentDigest, range::normalize_range_response};
+use super::{
+    credentials::RenewableCredentials, integrity::ContentDigest, range::normalize_range_response,
+};
 use crate::{
     request_context::{CLUSTER_ID_HEADER, REQUEST_TARGET, WRITE_SEQUENCE_HEADER},
     upload_timeout::UploadProgress,
@@ -76,16 +79,21 @@ pub(super) struct SharedTransport(HttpClient);
 
 impl SharedTransport {
     /// `authorities_pem` replaces the certificate authorities of the system.
-    pub fn new(endpoint: &Url, authorities_pem: Option<&[u8]>) -> reqwest::Result<Self> {
+    pub fn new(
+        endpoint: &Url,
+        authorities_pem: Option<&[u8]>,
+        credentials: Arc<RenewableCredentials>,
+        max_connection_count: usize,
+    ) -> reqwest::Result<Self> {
         let is_plaintext = endpoint.scheme() == "http";
         let mut builder = reqwest::Client::builder()
             .user_agent(concat!("pagestore/", env!("CARGO_PKG_VERSION")))
             .redirect(reqwest::redirect::Policy::none())
-            .dns_resolver(ShufflingResolver)
+            .dns_resolver(ShufflingResolver::default())
             .http1_only()
             .https_only(!is_plaintext)
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
-            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS);
+            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS.min(max_connection_count));
         if is_plaintext || authorities_pem.is_some() {
             let pem = authorities_pem.unwrap_or_default();
             builder = builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem)?);
@@ -93,7 +101,7 @@ impl SharedTransport {
         if is_loopback(endpoint) {
             builder = builder.no_proxy();
         }
-        Ok(Self(HttpClient::new(Transport { client: builder.build()? })))
+        Ok(Self(HttpClient::new(Transport { client: builder.build()?, credentials })))
     }
 }
 
@@ -112,13 +120,14 @@ pub(super) fn is_loopback(url: &Url) -> bool {
 }
 
 /// Spreads connections over all addresses of an endpoint.
-struct ShufflingResolver;
+#[derive(Default)]
+struct ShufflingResolver(Arc<NameResolver>);
 
 impl Resolve for ShufflingResolver {
     fn resolve(&self, name: Name) -> Resolving {
+        let resolver = self.0.clone();
         Box::pin(async move {
-            let mut addresses: Vec<_> =
-                tokio::net::lookup_host((name.as_str(), 0)).await?.collect();
+            let mut addresses = resolver.resolve_address(&format!("{}:0", name.as_str())).await?;
             addresses.shuffle(&mut rand::rng());
             Ok(Box::new(addresses.into_iter()) as Addrs)
         })
@@ -128,6 +137,7 @@ impl Resolve for ShufflingResolver {
 #[derive(Debug)]
 struct Transport {
     client: reqwest::Client,
+    credentials: Arc<RenewableCredentials>,
 }
 
 impl Transport {
@@ -158,6 +168,10 @@ impl Transport {
             }))
         });
         let response = self.client.execute(request.try_into()?).await?;
+        // Stores report expired credentials with either status, and with several error codes.
+        if matches!(response.status(), StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN) {
+            self.credentials.discard_cache();
+        }
         if matches!(response.status().as_u16(), 200..300 | 404 | 412) {
             let write_sequence = get_header(response.headers(), WRITE_SEQUENCE_HEADER);
             identity.set_needs_check(write_sequence.is_none());
@@ -190,6 +204,10 @@ impl HttpService for Transport {
         {
             head.extensions.insert(date);
         }
+        let body = body.map_frame(|frame| {
+            UploadProgress::record_activity();
+            frame
+        });
         let mut body = HttpResponseBody::new(body.map_err(wrap_transport_error));
         if is_listing && head.status.is_success() {
             let document = body.bytes().await?;

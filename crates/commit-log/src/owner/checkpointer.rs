@@ -10,7 +10,7 @@
 //! It is the owner's only writer of the header, so it also changes the destination of the segments:
 //! it prepares the new one before step 1, and names it in step 4.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use pagestore_bucket::Bucket;
 use pagestore_types::Ensemble;
@@ -25,6 +25,7 @@ use super::{
     replication::{Destination, ReplicatorCommand},
     rewrite::rewrite_runs,
     shared::SharedState,
+    watermark::store_watermark,
 };
 use crate::{
     LogClosed, LogError, LogHeader,
@@ -117,9 +118,14 @@ impl Checkpointer {
 
     /// Returns whether `destination` is ready to be named.
     async fn prepare_change(&self, destination: Destination) -> bool {
-        // A prepared destination is required until the CAS. During an outage of the store, that
-        // would only add a condition to commits.
-        if self.shared.ensure_header_open().await.is_err() {
+        // A prepared destination is required until the CAS. While the store refuses reads or
+        // writes, that would only add a condition to commits.
+        let position = *self.shared.durable_position.borrow();
+        let write = store_watermark(&self.shared.bucket, self.shared.log_id, position);
+        if !matches!(
+            tokio::join!(biased; self.shared.ensure_header_open(), write),
+            (Ok(()), Ok(()))
+        ) {
             return false;
         }
         let (ready, result) = oneshot::channel();
@@ -134,29 +140,56 @@ impl Checkpointer {
         _ = self.commands.send(ReplicatorCommand::ApplyHeader { destination, trim_position }).await;
     }
 
-    async fn write_checkpoint(&mut self, destination: Destination) -> Result<(), LogError> {
-        let shared = &self.shared.clone();
-        let snapshot = Arc::new(shared.ledger.lock().begin_checkpoint(&shared.config));
-        let (trim_position, pack_bytes) =
-            (snapshot.trim_position, shared.config.rewritten_pack_bytes);
+    /// Cancels the prepared change to `destination` once another is desired, so that commits do not
+    /// depend on it while an outage delays the checkpoint. It never returns.
+    async fn cancel_obsolete_change(&self, destination: &mut Destination) -> Infallible {
+        let current = Destination::from_header(&self.current.header);
+        if *destination != current {
+            let mut desired = self.shared.desired_destination.subscribe();
+            _ = desired.wait_for(|desired| desired != destination).await;
+            *destination = current;
+            self.apply_header().await;
+        }
+        pending().await
+    }
+
+    /// Stores the packs and the checkpoint object for the header with `version`.
+    async fn store_objects(
+        &self,
+        snapshot: &Arc<CheckpointSnapshot>,
+        version: u64,
+    ) -> Result<RetainedPacks, LogError> {
+        let shared = &self.shared;
+        let pack_bytes = shared.config.rewritten_pack_bytes;
         let plan_checkpoint = move |snapshot: &CheckpointSnapshot| {
             let is_in_segment = |run: &Run| run.get_pack_sequence().is_none();
             (snapshot.list_retained_packs(), plan_packs(&snapshot.runs, is_in_segment, pack_bytes))
         };
-        let (retained_packs, plans) = shared.analyze_snapshot(&snapshot, plan_checkpoint).await?;
+        let (retained_packs, plans) = shared.analyze_snapshot(snapshot, plan_checkpoint).await?;
         let relocations = Arc::new(rewrite_runs(shared, plans, snapshot.next_pack_sequence).await?);
 
         // Nothing may fail between the PUT and the CAS: a later attempt would reuse the key.
         shared.environment.failpoints.reach("log.checkpoint.before_store", None).await?;
-        let version = self.current.header.version + 1;
-        let checkpoint = (!snapshot.runs.is_empty()).then_some(version);
-        if checkpoint.is_some() {
+        if !snapshot.runs.is_empty() {
             let store = |bucket| {
                 let (runs, relocations) = (snapshot.runs.clone(), relocations.clone());
                 store_checkpoint(shared.clone(), bucket, version, runs, relocations)
             };
             shared.run_job(store).await??;
         }
+        Ok(retained_packs)
+    }
+
+    async fn write_checkpoint(&mut self, mut destination: Destination) -> Result<(), LogError> {
+        let shared = &self.shared.clone();
+        let snapshot = Arc::new(shared.ledger.lock().begin_checkpoint(&shared.config));
+        let (trim_position, version) = (snapshot.trim_position, self.current.header.version + 1);
+        let checkpoint = (!snapshot.runs.is_empty()).then_some(version);
+        let retained_packs = tokio::select! {
+            biased;
+            result = self.store_objects(&snapshot, version) => result?,
+            never = self.cancel_obsolete_change(&mut destination) => match never {},
+        };
         let is_change = destination != Destination::from_header(&self.current.header);
         let edit = |header: &mut LogHeader| {
             header.trim_position = trim_position;

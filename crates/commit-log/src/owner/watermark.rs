@@ -5,8 +5,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagestore_bucket::RetryPolicy;
-use pagestore_types::envelope::StoredFormat;
+use pagestore_bucket::{Bucket, BucketError, RetryPolicy};
+use pagestore_types::{LogId, envelope::StoredFormat};
 use tokio::time::{Instant, sleep_until};
 
 use super::{replication::Destination, shared::SharedState};
@@ -36,12 +36,19 @@ pub(super) async fn write_watermarks(shared: Arc<SharedState>) {
         // Log servers keep watermarks of their own, and a header proves everything below its trim.
         if shared.get_current_destination() == Destination::Store
             && shared.ledger.lock().statistics.untrimmed_segment_count > 0
+            && store_watermark(&bucket, shared.log_id, position).await.is_err()
         {
-            let key = ObjectName::Watermark(position).get_key(shared.log_id);
-            let content = Watermark { log_id: shared.log_id, position }.encode();
-            if bucket.put(&key, content).await.is_err() {
-                durable_position.mark_changed();
-            }
+            durable_position.mark_changed();
         }
     }
+}
+
+/// Every segment below `position` must be durable, in any destination.
+pub(super) async fn store_watermark(
+    bucket: &Bucket,
+    log_id: LogId,
+    position: u64,
+) -> Result<(), BucketError> {
+    let key = ObjectName::Watermark(position).get_key(log_id);
+    bucket.put(&key, Watermark { log_id, position }.encode()).await
 }

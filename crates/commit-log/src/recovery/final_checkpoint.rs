@@ -1,8 +1,9 @@
 //! Ends a log with a checkpoint that a process other than its owner writes.
 //!
 //! Each attempt numbers its objects from a random start, far above any number of the owner. No
-//! attempt overwrites another's objects, the owner's cleanup keeps them, and only the trim of the
-//! sealed log deletes them. The header CAS decides which attempt counts.
+//! attempt overwrites another's objects, and the owner's cleanup keeps them. An attempt that fails
+//! before its CAS deletes them, and otherwise the trim of the sealed log does. The header CAS decides
+//! which attempt counts.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
@@ -11,7 +12,7 @@ use pagestore_types::LogId;
 
 use crate::{
     LogError, LogState,
-    format::{EncodedContainer, HeaderCas, Run, StoredHeader},
+    format::{EncodedContainer, HeaderCas, ObjectName, Run, StoredHeader},
     packing::{encode_checkpoint, encode_pack, plan_packs},
     run_table::RunTable,
 };
@@ -29,13 +30,21 @@ pub(super) struct FinalCheckpoint<'a> {
     runs: RunTable,
     /// The memory of the runs that are not in a pack yet.
     buffered_bytes: u64,
+    first_number: u64,
     next_number: u64,
 }
 
 impl<'a> FinalCheckpoint<'a> {
     pub fn new(bucket: &'a Bucket, environment: &Environment, log_id: LogId) -> Self {
         let next_number = FIRST_RANDOM_NUMBER + environment.generate_u64() / 2;
-        Self { bucket, log_id, runs: RunTable::default(), buffered_bytes: 0, next_number }
+        Self {
+            bucket,
+            log_id,
+            runs: RunTable::default(),
+            buffered_bytes: 0,
+            first_number: next_number,
+            next_number,
+        }
     }
 
     /// Each run must be in a pack or have its content.
@@ -50,6 +59,16 @@ impl<'a> FinalCheckpoint<'a> {
             self.store_objects(packs).await?;
         }
         Ok(())
+    }
+
+    /// Ends an attempt that has sent no CAS. A seal that cannot succeed is retried until an operator
+    /// acts, and each attempt would otherwise leave a copy of the tail.
+    pub async fn delete_packs(self) {
+        let get_key = |number| ObjectName::Pack(number).get_key(self.log_id);
+        let keys: Vec<_> = (self.first_number..self.next_number).map(get_key).collect();
+        if let Err(error) = self.bucket.delete(&keys).await {
+            tracing::warn!(log_id = %self.log_id, %error, "cannot delete the packs of a failed seal");
+        }
     }
 
     /// Stores the checkpoint, and replaces `current` by a sealed header that names it.

@@ -106,26 +106,36 @@ impl LogRecovery {
         let _permit =
             self.tail_copy_permits.acquire().await.expect("the semaphore is never closed");
         let mut checkpoint = FinalCheckpoint::new(&self.bucket, &self.environment, log_id);
-        let mut next_checkpoint = listing.read_next_checkpoint(&self.bucket, header).await?;
-        next_checkpoint.match_runs(&checkpoint_runs);
-        checkpoint.append_runs(checkpoint_runs).await?;
-        let mut end = header.trim_position;
-        loop {
-            let segments = replicas.read_segments(end).await?;
-            if segments.is_empty() {
-                break;
+        let copy_tail = async {
+            let mut next_checkpoint = listing.read_next_checkpoint(&self.bucket, header).await?;
+            next_checkpoint.match_runs(&checkpoint_runs);
+            checkpoint.append_runs(checkpoint_runs).await?;
+            let mut end = header.trim_position;
+            loop {
+                let segments = replicas.read_segments(end).await?;
+                if segments.is_empty() {
+                    break;
+                }
+                end += segments.len() as u64;
+                for segment in segments {
+                    next_checkpoint.match_runs(&segment.runs);
+                    checkpoint.append_runs(segment.runs).await?;
+                }
             }
-            end += segments.len() as u64;
-            for segment in segments {
-                next_checkpoint.match_runs(&segment.runs);
-                checkpoint.append_runs(segment.runs).await?;
+            replicas.verify_end(end).await?;
+            listing.check_header_is_current(header, end)?;
+            if !next_checkpoint.is_contained_in_log() {
+                return Err(create_outdated_header_error(header, header.version));
             }
-        }
-        replicas.verify_end(end).await?;
-        listing.check_header_is_current(header, end)?;
-        if !next_checkpoint.is_contained_in_log() {
-            return Err(create_outdated_header_error(header, header.version));
-        }
+            Ok(end)
+        };
+        let end = match copy_tail.await {
+            Ok(end) => end,
+            Err(error) => {
+                checkpoint.delete_packs().await;
+                return Err(error);
+            }
+        };
         checkpoint.seal_header(&self.environment, current, end).await
     }
 }

@@ -171,6 +171,9 @@ impl FailureDetector {
         {
             return false;
         }
+        if observation.slowness.is_saturated_by_transfers(now) {
+            return false;
+        }
         let is_comparable =
             |fast_load| is_comparable_load(observation.slowness.peak_load, fast_load);
         let was_fast = is_comparable(observation.slowness.fast_load);

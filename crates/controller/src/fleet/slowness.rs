@@ -16,6 +16,8 @@ const READ_RATE_MARGIN_PER_S: u64 = 1000;
 const INGEST_MARGIN_BYTES_PER_S: u64 = 1 << 20;
 /// The probes show the effect of a load within this time.
 const LOAD_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
+/// Transfers to and from the store explain slowness for this long, because queues drain slowly.
+const TRANSFER_EFFECT_PERIOD: Duration = Duration::from_secs(3);
 
 /// The latency of a ping, and that of the server's read of object storage.
 pub(super) type ProbeLatencies = [Option<Duration>; 2];
@@ -33,12 +35,19 @@ pub(super) struct Slowness {
     recent_load: (LoadRates, Duration),
     /// The highest rates during the series. An overload can lower the rates that it has caused.
     pub peak_load: LoadRates,
+    store_bytes_per_s: u64,
+    /// The values of `store_bytes_per_s` that belong to `fast_load` and `recent_load`.
+    fast_store_bytes_per_s: u64,
+    recent_store_bytes_per_s: u64,
+    /// When the server last had slow probes and far more transfers than `fast_store_bytes_per_s`.
+    saturation_time: Option<Duration>,
 }
 
 impl Slowness {
     pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat) {
         self.heartbeat_round_trip = heartbeat.round_trip_ms.map(Duration::from_millis);
         self.store_latency = heartbeat.store_probe_latency_ms.map(Duration::from_millis);
+        self.store_bytes_per_s = heartbeat.load.store_bytes_per_s;
     }
 
     /// The part of a ping that a heartbeat shares may be the controller's own link, which no client uses.
@@ -62,9 +71,22 @@ impl Slowness {
         };
         if is_slow {
             self.recent_load = (self.fast_load, now);
+            self.recent_store_bytes_per_s = self.fast_store_bytes_per_s;
+            let max_bytes_per_s = self.fast_store_bytes_per_s.saturating_mul(MAX_LOAD_RATIO);
+            if self.store_bytes_per_s > max_bytes_per_s.saturating_add(INGEST_MARGIN_BYTES_PER_S) {
+                self.saturation_time = Some(now);
+            }
         } else if now - self.recent_load.1 >= LOAD_CONFIRMATION_DELAY {
             self.fast_load = std::mem::replace(&mut self.recent_load, (load, now)).0;
+            self.fast_store_bytes_per_s =
+                std::mem::replace(&mut self.recent_store_bytes_per_s, self.store_bytes_per_s);
         }
+    }
+
+    /// Returns whether the server's own transfers, such as those of a streamed commit, a move or a
+    /// compaction, may have filled its link.
+    pub fn is_saturated_by_transfers(&self, now: Duration) -> bool {
+        self.saturation_time.is_some_and(|time| now - time < TRANSFER_EFFECT_PERIOD)
     }
 
     /// Returns for how long every comparison has found a slow probe.

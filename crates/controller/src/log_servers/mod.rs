@@ -15,14 +15,17 @@ use std::time::Duration;
 
 use pagestore_protocol::{
     Response,
-    control::{LogServerInfo, LogServerRequest, LogServerState, ReplicationInfo},
+    control::{
+        LogServerHeartbeat, LogServerInfo, LogServerRequest, LogServerState, ReplicationInfo,
+    },
 };
-use pagestore_types::{ApiError, ServerId};
+use pagestore_types::{ApiError, LogId, ServerId};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{family::Family, gauge::Gauge};
 use tokio::time::sleep;
 
 use self::registry::Registry;
+use crate::catalog::{Catalog, CatalogState};
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -32,9 +35,14 @@ pub(crate) struct LogServers {
 }
 
 impl LogServers {
-    pub async fn handle_request(&self, request: LogServerRequest) -> Result<Response, ApiError> {
+    pub async fn handle_request(
+        &self,
+        request: LogServerRequest,
+        catalog: &Catalog,
+    ) -> Result<Response, ApiError> {
         Ok(match request {
-            LogServerRequest::Heartbeat(heartbeat) => {
+            LogServerRequest::Heartbeat(mut heartbeat) => {
+                discount_abandoned_logs(&mut heartbeat, &catalog.get_state());
                 Response::encode_json(&self.registry.lock().record_heartbeat(*heartbeat)?)
             }
             LogServerRequest::GetLastHeartbeat { server } => {
@@ -76,6 +84,18 @@ impl LogServers {
             info = self.registry.lock().describe_server(id)?;
         }
     }
+}
+
+/// A log that neither the store nor the catalog knows is from before a restore of the store. No seal
+/// or recovery will ask for its segments, so it must not delay a drain.
+fn discount_abandoned_logs(heartbeat: &mut LogServerHeartbeat, state: &CatalogState) {
+    let is_abandoned = |log_id: &&LogId| {
+        !state.retired_logs.contains(*log_id)
+            && state.servers.values().all(|server| server.log_id != **log_id)
+    };
+    let abandoned_count = heartbeat.headerless_logs.iter().filter(is_abandoned).count();
+    heartbeat.load.stored_log_count =
+        heartbeat.load.stored_log_count.saturating_sub(abandoned_count);
 }
 
 pub(crate) fn register_replication_gauges(

@@ -23,6 +23,7 @@ fn create_heartbeat(id: &str) -> LogServerHeartbeat {
         may_be_member: false,
         is_stopping: false,
         failure: None,
+        headerless_logs: Vec::new(),
         state_version: 0,
         load: LogServerLoad::default(),
     }

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use pagestore_bucket::MemoryFaults;
-use pagestore_commit_log::{LogHeader, LogState};
+use pagestore_commit_log::{CommitLog, LogConfig, LogHeader, LogState};
+use pagestore_log_protocol::{MemberConnection, MemberRequest};
 use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
@@ -172,9 +173,7 @@ async fn no_read_waits_for_the_store_during_a_planned_restart() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_log_server_drain_waits_for_an_unsealed_log_whose_owner_has_failed() {
-    let cluster = Cluster::start(0).await;
+async fn start_log_server(cluster: &Cluster) -> LogServer {
     let settings = LogServerSettings {
         controller_addresses: vec![format!("{CONTROLLER}:1")],
         ..LogServerSettings::new("log-server".parse().unwrap(), "log-server:1")
@@ -186,7 +185,21 @@ async fn a_log_server_drain_waits_for_an_unsealed_log_whose_owner_has_failed() {
         disk: Arc::new(SimulatedJournalDisk::default()),
         journal_runtime: tokio::runtime::Handle::current(),
     };
-    let log_server = LogServer::start(settings, services).await.unwrap();
+    LogServer::start(settings, services).await.unwrap()
+}
+
+/// Returns `None` if the drain does not finish within 4 s.
+async fn drain_log_server(cluster: &Cluster) -> Option<LogServerState> {
+    let request = LogServerRequest::Drain { server: "log-server".parse().unwrap() };
+    let call = cluster.call_controller(CONTROLLER, ControllerRequest::LogServer(request));
+    let info: LogServerInfo = timeout(Duration::from_secs(4), call).await.ok()?.ok()?;
+    Some(info.state)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_server_drain_waits_for_an_unsealed_log_whose_owner_has_failed() {
+    let cluster = Cluster::start(0).await;
+    let log_server = start_log_server(&cluster).await;
     let member = LogMember { incarnation: Incarnation(1), ..log_server.get_member().clone() };
     let create_member = |id: &str| LogMember { id: id.parse().unwrap(), ..member.clone() };
     let store_header = |log_id: LogId, state, ids: [&str; 3]| {
@@ -201,12 +214,6 @@ async fn a_log_server_drain_waits_for_an_unsealed_log_whose_owner_has_failed() {
         };
         cluster.store.set_object(&format!("logs/{log_id}/header"), header.encode());
     };
-    let drain = async || {
-        let request = LogServerRequest::Drain { server: member.id.clone() };
-        let call = cluster.call_controller(CONTROLLER, ControllerRequest::LogServer(request));
-        let info: LogServerInfo = timeout(Duration::from_secs(4), call).await.ok()?.ok()?;
-        Some(info.state)
-    };
     sleep(Duration::from_secs(1)).await;
     store_header(LogId(1), LogState::Open, ["first", "second", "third"]);
     for (state, expected) in [
@@ -215,6 +222,32 @@ async fn a_log_server_drain_waits_for_an_unsealed_log_whose_owner_has_failed() {
         (LogState::Sealed { end: 0 }, Some(LogServerState::Drained)),
     ] {
         store_header(LogId(2), state, ["first", "second", "log-server"]);
-        assert_eq!(drain().await, expected, "{state:?}");
+        assert_eq!(drain_log_server(&cluster).await, expected, "{state:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_without_a_header_delays_a_log_server_drain_only_if_the_catalog_has_it() {
+    for (is_in_catalog, expected) in [(false, Some(LogServerState::Drained)), (true, None)] {
+        let cluster = Cluster::start(1).await;
+        let log_server = start_log_server(&cluster).await;
+        let environment = Environment::simulated(&cluster.network, "owner");
+        let (bucket, owner_id) = (cluster.store.connect(), "owner".parse().unwrap());
+        let log = CommitLog::create(bucket, environment.clone(), owner_id, LogConfig::default());
+        let log_id = match is_in_catalog {
+            true => cluster.list_processes().await[0].1,
+            false => log.await.unwrap().get_id(),
+        };
+        let LogMember { address, incarnation, .. } = log_server.get_member().clone();
+        let token = ADMIN_TOKEN.into();
+        let mut connection =
+            MemberConnection::connect(&environment, &address, &token).await.unwrap();
+        let open = MemberRequest::Open { log_id, incarnation, first_position: 0 };
+        for request in [open, MemberRequest::Append { position: 0, content: "segment".into() }] {
+            connection.call(&request).await.unwrap();
+        }
+        cluster.store.remove_object(&format!("logs/{log_id}/header"));
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(drain_log_server(&cluster).await, expected);
     }
 }

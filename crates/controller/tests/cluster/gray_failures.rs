@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
-use pagestore_client::{Client, ClientConfig};
+use pagestore_client::{Client, ClientConfig, Lsn, Operation, RecordBatchBuilder};
 use pagestore_platform::Environment;
 use pagestore_protocol::{Access, control::ServerState};
 use tokio::{
@@ -17,6 +17,8 @@ use crate::harness::*;
 const DETECTION_TARGET: Duration = Duration::from_secs(5);
 const EXTRA_LATENCY: Duration = Duration::from_millis(300);
 const FAULT_DURATION: Duration = Duration::from_secs(60);
+const PAGE_BYTES: usize = 512;
+const PAGES_PER_PART: u64 = 2048;
 const MAX_NORMAL_LATENCY: Duration = Duration::from_millis(150);
 
 async fn start_cluster(server_count: usize) -> Cluster {
@@ -202,6 +204,34 @@ async fn a_server_that_slows_down_under_a_higher_load_keeps_its_databases() {
         results.into_iter().for_each(Result::unwrap);
     }
     assert_eq!(cluster.list_processes().await, processes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_slows_down_under_its_own_transfers_keeps_its_databases() {
+    let cluster = start_cluster(2).await;
+    let mut counters = cluster.create_counters(1, 0).await;
+    let database = cluster.client.open_database(cluster.create_counter("bulk", 0).await.id);
+    let writer = database.await.unwrap().open_writer().await.unwrap();
+    let processes = cluster.list_processes().await;
+    measure_pause(&mut counters, async {
+        cluster.store.set_extra_latency("server-0/", EXTRA_LATENCY);
+        let environment = Environment::simulated(&cluster.network, "writer");
+        let create_part = async |index: u64| {
+            sleep(Duration::from_millis(100)).await;
+            let (mut builder, mut data) = (RecordBatchBuilder::default(), vec![0; PAGE_BYTES]);
+            for page in index * PAGES_PER_PART..(index + 1) * PAGES_PER_PART {
+                data.chunks_mut(8).for_each(|chunk| {
+                    chunk.copy_from_slice(&environment.generate_u64().to_le_bytes())
+                });
+                builder.push(page, Operation::Image { data: &data });
+            }
+            Ok(builder.finish())
+        };
+        let read_records = || stream::iter(0..80).then(create_part);
+        writer.commit_stream(Lsn(1000), 80 * PAGES_PER_PART, read_records).await.unwrap();
+        assert_eq!(cluster.list_processes().await, processes);
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -42,6 +42,7 @@ struct State {
     sync_latency: Duration,
     fails_syncs: bool,
     capacity_bytes: Option<usize>,
+    unerased_removal_count: usize,
 }
 
 /// A [`JournalDisk`] on which a write is torn until its sync has succeeded.
@@ -82,6 +83,11 @@ impl SimulatedJournalDisk {
                 *block = content.into();
             }
         }
+    }
+
+    /// Returns how many files were removed with content, which a real device would keep.
+    pub fn count_unerased_removals(&self) -> usize {
+        self.state.lock().unerased_removal_count
     }
 
     /// Returns the total size of the files.
@@ -144,6 +150,9 @@ impl JournalDisk for SimulatedJournalDisk {
     }
 
     async fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.state.lock().files.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+        let mut state = self.state.lock();
+        let file = state.files.remove(name).ok_or(io::ErrorKind::NotFound)?;
+        state.unerased_removal_count += usize::from(!file.blocks.is_empty());
+        Ok(())
     }
 }

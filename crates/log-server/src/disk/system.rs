@@ -5,17 +5,19 @@ use std::{
     io::{self, ErrorKind, Read},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    thread,
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use pagestore_node::claim_directory;
+use pagestore_platform::disable_copy_on_write;
 use parking_lot::Mutex;
 use rustix::{
     fs::{Advice, OFlags, fadvise, fcntl_setfl},
     io::Errno,
 };
-use tokio::task::spawn_blocking;
+use tokio::sync::oneshot;
 
 use super::JournalDisk;
 use crate::format::{BLOCK_BYTES, STATE_FILE_NAMES};
@@ -45,6 +47,7 @@ impl SystemJournalDisk {
             }
             TryLockError::Error(error) => error,
         })?;
+        disable_copy_on_write(&directory_lock);
         // A process that was killed may have created a file without syncing its directory entry.
         directory_lock.sync_all()?;
         Ok(Self { directory, active_file: Mutex::default(), _directory_lock: directory_lock })
@@ -56,7 +59,12 @@ impl SystemJournalDisk {
         operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let path = self.directory.join(name);
-        spawn_blocking(move || operation(&path)).await?
+        // Tokio's blocking pool would panic if no thread can be created.
+        let (sender, receiver) = oneshot::channel();
+        thread::Builder::new()
+            .name("disk".to_owned())
+            .spawn(move || sender.send(operation(&path)))?;
+        receiver.await.map_err(io::Error::other)?
     }
 }
 

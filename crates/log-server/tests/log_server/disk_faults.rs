@@ -352,3 +352,21 @@ async fn old_copy_is_reported_after_starts_on_empty_disks() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn backlog_and_damaged_files_are_erased_before_their_removal() {
+    for is_damaged in [false, true] {
+        let mut fixture = Fixture::start().await;
+        let (mut connection, _) = fixture.open_log(0).await.unwrap();
+        append_segments(&mut connection, 0..64, MEBIBYTE).await.unwrap();
+        if is_damaged {
+            fixture.disk.corrupt_blocks(|name, index| name.starts_with("journal") && index == 0);
+            fixture.restart_server().await;
+        }
+        fixture.disk.set_sync_latency(Duration::from_secs(2));
+        fixture.seal_log().await;
+        sleep(Duration::from_secs(300)).await;
+        assert!(fixture.disk.count_bytes() < 4 * JOURNAL_FILE_BYTES);
+        assert_eq!(fixture.disk.count_unerased_removals(), 0, "is_damaged: {is_damaged}");
+    }
+}

@@ -1,4 +1,7 @@
-use std::io;
+use std::io::{
+    self,
+    ErrorKind::{QuotaExceeded, StorageFull},
+};
 
 use hyper::StatusCode;
 
@@ -67,6 +70,11 @@ impl S3Error {
             Self::ConditionalRequestConflict => (409, "ConditionalRequestConflict"),
             Self::EntityTooLarge(_) => (400, "EntityTooLarge"),
             Self::IncompleteBody => (400, "IncompleteBody"),
+            Self::InternalError(ref error)
+                if matches!(error.kind(), StorageFull | QuotaExceeded) =>
+            {
+                (500, "StorageFull")
+            }
             Self::InternalError(_) => (500, "InternalError"),
             Self::InvalidAccessKeyId => (403, "InvalidAccessKeyId"),
             Self::InvalidArgument(_) => (400, "InvalidArgument"),

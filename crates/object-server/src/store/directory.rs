@@ -9,6 +9,7 @@ use std::{
 };
 
 use pagestore_node::{claim_directory, list_directory_entries};
+use pagestore_platform::disable_copy_on_write;
 use rustix::fs::{AtFlags, Mode, OFlags};
 
 use super::header::MAGIC;
@@ -62,6 +63,8 @@ impl Directory {
         claim_directory(root, "object-server", has_unmarked_layout)?;
         let path = std::path::absolute(root)?.join(OBJECTS_DIRECTORY);
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        disable_copy_on_write(&File::open(root)?);
+        disable_copy_on_write(&File::open(&path)?);
         File::open(root)?.sync_all()?;
         let lock_path = root.join(LOCK_FILE);
         let lock_file = open_or_create_file(&lock_path)?;

@@ -222,3 +222,65 @@ async fn transfers_complete_on_a_slow_link() {
     bucket.put("key", content.clone()).await.unwrap();
     assert!(bucket.get("key").await.unwrap().unwrap().content == content);
 }
+
+#[tokio::test]
+async fn listing_completes_while_it_makes_progress() {
+    const PIECE_COUNT: usize = 30;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        _ = stream.read(&mut [0; 4096]).await.unwrap();
+        let body = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";
+        let head =
+            format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len() + PIECE_COUNT);
+        stream.write_all(format!("{head}{body}").as_bytes()).await.unwrap();
+        for _ in 0..PIECE_COUNT {
+            sleep(Duration::from_millis(100)).await;
+            stream.write_all(b" ").await.unwrap();
+        }
+    });
+    let policy =
+        RetryPolicy { request_timeout: Duration::from_millis(2500), retry_period: Duration::ZERO };
+    let bucket = Bucket::connect(&BucketConfig::new(url, "key", "secret")).unwrap();
+    assert_eq!(bucket.with_retry_policy(policy).list("").await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn concurrent_requests_stay_within_the_connection_limit() {
+    const MAX_CONNECTION_COUNT: usize = 8;
+    let (server, counts) = (TestServer::start().await, Arc::new([0, 0].map(AtomicUsize::new)));
+    let gateway_counts = counts.clone();
+    let config = start_gateway(&server, move |exchange| {
+        let counts = gateway_counts.clone();
+        async move {
+            let [active_count, max_count] = &*counts;
+            max_count.fetch_max(active_count.fetch_add(1, Relaxed) + 1, Relaxed);
+            sleep(Duration::from_millis(20)).await;
+            let response = exchange.forward_request().await;
+            active_count.fetch_sub(1, Relaxed);
+            response
+        }
+    });
+    let policy = RetryPolicy { request_timeout: Duration::from_secs(60), ..RetryPolicy::default() };
+    let bucket = Bucket::connect_with_limit(&config.await, MAX_CONNECTION_COUNT).unwrap();
+    let bucket = bucket.with_retry_policy(policy);
+    let read_key = async |_| assert_eq!(bucket.get("key").await, Ok(None));
+    stream::iter(0..64).for_each_concurrent(None, read_key).await;
+    assert!(counts[1].load(Relaxed) <= MAX_CONNECTION_COUNT);
+}
+
+#[tokio::test]
+async fn only_a_full_disk_is_recorded_as_one() {
+    for (status, code, expected) in
+        [(500, "StorageFull", true), (507, "Other", true), (500, "InternalError", false)]
+    {
+        let server = TestServer::start().await;
+        let body = format!("<Error><Code>{code}</Code></Error>");
+        let refuse = move |_| std::future::ready(create_response(status, body.clone()));
+        let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
+        let bucket = Bucket::connect(&start_gateway(&server, refuse).await).unwrap();
+        bucket.clone().with_retry_policy(policy).put("key", "content").await.unwrap_err();
+        assert_eq!(bucket.was_full_within(Duration::from_secs(600)), expected);
+    }
+}

@@ -92,7 +92,7 @@ mod tests {
     fn accepted_stream_outlives_its_first_runtime() {
         let create_runtime = || Builder::new_current_thread().enable_all().build().unwrap();
         let (mut stream, mut peer) = create_runtime().block_on(async {
-            let mut listener = TcpNetwork.listen("127.0.0.1:0").await.unwrap();
+            let mut listener = TcpNetwork::default().listen("127.0.0.1:0").await.unwrap();
             let peer = std::net::TcpStream::connect(listener.get_local_address()).unwrap();
             (listener.accept().await.unwrap().into_stream().await.unwrap(), peer)
         });

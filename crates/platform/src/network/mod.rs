@@ -1,6 +1,7 @@
 //! Reliable byte streams between processes.
 
 mod migrating_stream;
+mod resolver;
 mod tcp;
 
 use std::io;
@@ -8,6 +9,7 @@ use std::io;
 use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use resolver::NameResolver;
 pub use tcp::TcpNetwork;
 
 /// A bidirectional byte stream.

@@ -5,20 +5,25 @@ use std::{io, net::SocketAddr};
 use async_trait::async_trait;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
-use super::{AcceptedConnection, Listener, Network, Stream, migrating_stream::MigratingStream};
+use super::{
+    AcceptedConnection, Listener, NameResolver, Network, Stream, migrating_stream::MigratingStream,
+};
 
 /// Large enough for the clients of a failed server to reconnect at once. The kernel caps it at
 /// `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 8192;
 
 /// TCP with `TCP_NODELAY` set on every stream.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct TcpNetwork;
+#[derive(Default)]
+pub struct TcpNetwork {
+    resolver: NameResolver,
+}
 
 #[async_trait]
 impl Network for TcpNetwork {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        configure_stream(TcpStream::connect(address).await?)
+        let socket_addresses = self.resolver.resolve_address(address).await?;
+        configure_stream(TcpStream::connect(&socket_addresses[..]).await?)
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {

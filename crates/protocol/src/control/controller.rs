@@ -473,6 +473,8 @@ pub struct ServerLoad {
     pub local_disk_limit_bytes: u64,
     pub read_p99_us: u64,
     pub commit_p99_us: u64,
+    /// The bytes sent to and received from object storage, for any purpose.
+    pub store_bytes_per_s: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

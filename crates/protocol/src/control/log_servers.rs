@@ -44,6 +44,9 @@ pub struct LogServerHeartbeat {
     /// Why the log server accepts no appends.
     pub failure: Option<String>,
     pub load: LogServerLoad,
+    /// The stored logs whose headers are missing or damaged in object storage.
+    #[serde(default)]
+    pub headerless_logs: Vec<LogId>,
     /// A version that the data directory has reached. One with a lower version is an old copy.
     #[serde(default)]
     pub state_version: u64,

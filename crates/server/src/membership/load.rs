@@ -87,6 +87,8 @@ fn create_report(server: &ServerState, previous: &LoadSample, current: &LoadSamp
         local_disk_limit_bytes: config.local_disk_bytes,
         read_p99_us: read_latency.estimate_p99_us(),
         commit_p99_us: commit_latency.estimate_p99_us(),
+        // The heartbeat adds it.
+        store_bytes_per_s: 0,
     };
     let shortages = (current.resources.iter().zip(&previous.resources))
         .filter_map(|(report, earlier)| report.find_shortage(earlier, elapsed.max(SAMPLE_INTERVAL)))

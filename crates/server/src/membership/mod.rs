@@ -25,7 +25,7 @@ use pagestore_node::ProcessMarker;
 use pagestore_platform::{ClockReading, ClockSource, Environment};
 use pagestore_protocol::{
     CallFailure, ControllerLink,
-    control::{ControllerRequest, Heartbeat, HeartbeatReply},
+    control::{ControllerRequest, Heartbeat, HeartbeatReply, ServerLoad},
 };
 use pagestore_types::{ApiError, DatabaseLimits, ServerAddress, Zone, envelope::FormatLevel};
 use tokio::{
@@ -141,6 +141,8 @@ impl Membership {
         marker: Arc<ProcessMarker>,
         reports: watch::Receiver<LoadReport>,
     ) {
+        // After a panic nothing would notice a seal, so the process must be replaced.
+        let _fence_guard = self.fenced.clone().drop_guard();
         // The cause of a refusal can be that the marker was lost.
         let restore_marker = async {
             loop {
@@ -156,6 +158,7 @@ impl Membership {
             monitor.run_ownership_checks(),
             monitor.run_latency_probes(),
             store_heartbeats,
+            monitor.probe_all_stores(&marker),
             restore_marker
         );
     }
@@ -170,6 +173,7 @@ impl Membership {
         handle_acceptance: impl Fn(),
         set_default_limits: impl Fn(DatabaseLimits),
     ) {
+        let _fence_guard = self.fenced.clone().drop_guard();
         let mut interval = INITIAL_HEARTBEAT_INTERVAL;
         let (mut was_accepted, mut round_trip) = (None, None);
         while !self.fenced.is_cancelled() {
@@ -257,7 +261,10 @@ impl Membership {
             stored_heartbeat_sequence: self.store_monitor.get_sequence(),
             supported_format_level: FormatLevel::LATEST,
             format_level: self.bucket.get_format_level(),
-            load: report.load,
+            load: ServerLoad {
+                store_bytes_per_s: self.store_monitor.measure_transfer_rate(),
+                ..report.load
+            },
             shortages: report.shortages.clone(),
             busiest_databases: report.has_changed().then(|| report.busiest_databases.clone()),
         }

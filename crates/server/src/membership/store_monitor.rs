@@ -12,6 +12,7 @@ use std::{
 
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::{CommitLog, LogStatistics};
+use pagestore_node::ProcessMarker;
 use pagestore_protocol::control::StoredHeartbeat;
 use parking_lot::Mutex;
 use tokio::{
@@ -31,6 +32,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(750);
 /// No small commit waits for a checkpoint, whose objects are large. Its writes count as stalled only
 /// after this time.
 const WRITE_GRACE_PERIOD: Duration = Duration::from_secs(10);
+/// A write that the store refuses for lack of space is sent again within this time.
+const FULL_STORE_PERIOD: Duration = Duration::from_secs(5);
+const TRANSFER_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct StoreMonitor {
     log: CommitLog,
@@ -38,6 +42,8 @@ pub(super) struct StoreMonitor {
     progress: Mutex<LogProgress>,
     sequence: AtomicU64,
     probe_latency: Mutex<Option<Duration>>,
+    /// A time, the transferred bytes until then, and the rate in the interval before.
+    transfer_sample: Mutex<(Instant, u64, u64)>,
     /// From this time on, heartbeats are written to the store.
     write_start_time: watch::Sender<Instant>,
 }
@@ -51,10 +57,13 @@ pub(super) struct LogHealth {
 
 impl StoreMonitor {
     pub fn new(log: CommitLog, bucket: Bucket, write_start_time: Instant) -> Self {
-        let progress = Mutex::new(LogProgress::new());
+        let has_several_stores = bucket.split_into_stores().count() > 1;
+        let all_stores_write_time = has_several_stores.then(Instant::now);
+        let progress = Mutex::new(LogProgress { all_stores_write_time, ..LogProgress::new() });
         let write_start_time = watch::Sender::new(write_start_time);
         let (sequence, probe_latency) = Default::default();
-        Self { log, bucket, progress, sequence, probe_latency, write_start_time }
+        let transfer_sample = Mutex::new((Instant::now(), bucket.count_transferred_bytes(), 0));
+        Self { log, bucket, progress, sequence, probe_latency, transfer_sample, write_start_time }
     }
 
     /// Returns the sequence of the latest stored heartbeat whose write has begun.
@@ -67,7 +76,24 @@ impl StoreMonitor {
     }
 
     pub fn measure_health(&self) -> LogHealth {
-        self.progress.lock().measure_health(self.log.get_statistics())
+        let is_store_full = self.bucket.was_full_within(FULL_STORE_PERIOD);
+        let mut progress = self.progress.lock();
+        if is_store_full {
+            progress.restart_stalls();
+        }
+        progress.measure_health(self.log.get_statistics())
+    }
+
+    /// Returns the bytes per second to and from the store, over the last complete interval.
+    pub fn measure_transfer_rate(&self) -> u64 {
+        let (sample_time, sample_bytes, bytes_per_s) = &mut *self.transfer_sample.lock();
+        if sample_time.elapsed() >= TRANSFER_SAMPLE_INTERVAL {
+            let byte_count = self.bucket.count_transferred_bytes();
+            *bytes_per_s =
+                ((byte_count - *sample_bytes) as f64 / sample_time.elapsed().as_secs_f64()) as u64;
+            (*sample_time, *sample_bytes) = (Instant::now(), byte_count);
+        }
+        *bytes_per_s
     }
 
     pub fn get_probe_latency(&self) -> Option<Duration> {
@@ -102,6 +128,19 @@ impl StoreMonitor {
             {
                 self.progress.lock().read_stall_start = None;
             }
+        }
+    }
+
+    /// Another server can take over only if it can write to every store, whereas its heartbeats go
+    /// to one. The probe stores the process marker again.
+    pub async fn probe_all_stores(&self, marker: &ProcessMarker) {
+        while self.progress.lock().all_stores_write_time.is_some() {
+            self.wait_for_write_start().await;
+            let start_time = Instant::now();
+            if let Ok(Ok(())) = timeout(REQUEST_TIMEOUT, marker.store_marker()).await {
+                self.progress.lock().all_stores_write_time = Some(Instant::now());
+            }
+            sleep_until(start_time + STORED_HEARTBEAT_INTERVAL).await;
         }
     }
 
@@ -146,6 +185,8 @@ struct LogProgress {
     stored_object_count: u64,
     write_stall_start: Option<Instant>,
     last_write_time: Instant,
+    /// When a probe last wrote to every store. `None` if there is only one.
+    all_stores_write_time: Option<Instant>,
     backlog_stall_start: Option<Instant>,
     probe_stall_start: Option<Instant>,
     read_stall_start: Option<Instant>,
@@ -158,9 +199,18 @@ impl LogProgress {
             stored_object_count: 0,
             write_stall_start: None,
             last_write_time: Instant::now(),
+            all_stores_write_time: None,
             backlog_stall_start: None,
             probe_stall_start: None,
             read_stall_start: None,
+        }
+    }
+
+    /// A full store refuses the same writes from every server, although small probes may succeed.
+    fn restart_stalls(&mut self) {
+        (self.backlog_stall_start, self.write_stall_start) = (None, None);
+        for start_time in [&mut self.probe_stall_start, &mut self.read_stall_start] {
+            *start_time = start_time.map(|_| Instant::now());
         }
     }
 
@@ -190,13 +240,59 @@ impl LogProgress {
             self.read_stall_start,
         ];
         let stall = start_times.into_iter().flatten().map(|time| time.elapsed()).max();
-        LogHealth { stall: stall.unwrap_or_default(), write_age: self.last_write_time.elapsed() }
+        let write_time =
+            self.last_write_time.min(self.all_stores_write_time.unwrap_or(self.last_write_time));
+        LogHealth { stall: stall.unwrap_or_default(), write_age: write_time.elapsed() }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use pagestore_bucket::{Interception, MemoryStore, RequestFilter, RequestKind};
+    use pagestore_commit_log::LogConfig;
+    use pagestore_platform::{Environment, SimulatedNetwork};
+    use pagestore_types::ClusterId;
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn write_age_covers_every_store() {
+        for failing_index in [None, Some(0), Some(1)] {
+            let stores = [MemoryStore::new(), MemoryStore::new()];
+            let bucket = MemoryStore::connect_to_all(&stores);
+            let environment = Environment::simulated(&SimulatedNetwork::new(0), "server");
+            let (id, config) = ("server".parse().unwrap(), LogConfig::default());
+            let log =
+                CommitLog::create(bucket.clone(), environment.clone(), id, config).await.unwrap();
+            let process_id = log.get_id().into();
+            let marker =
+                ProcessMarker::create(bucket.clone(), &environment, ClusterId(1), process_id).await;
+            let monitor = StoreMonitor::new(log, bucket, Instant::now());
+            let filter = RequestFilter::new(RequestKind::Put, "");
+            let _failure = failing_index
+                .map(|index: usize| stores[index].intercept_requests(filter, Interception::Fail));
+            let (_sender, reports) = watch::channel(LoadReport::default());
+            let probes = async {
+                tokio::join!(monitor.store_heartbeats(reports), monitor.probe_all_stores(&marker))
+            };
+            timeout(Duration::from_secs(10), probes).await.unwrap_err();
+            let is_recent = monitor.measure_health().write_age < Duration::from_secs(1);
+            assert_eq!(is_recent, failing_index.is_none(), "{failing_index:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stall_counts_from_the_last_refusal_of_a_full_store() {
+        let mut progress = LogProgress::new();
+        let statistics =
+            LogStatistics { backlog_bytes: 9, pending_write_count: 1, ..Default::default() };
+        progress.measure_health(statistics);
+        tokio::time::advance(Duration::from_secs(60)).await;
+        progress.restart_stalls();
+        assert_eq!(progress.measure_health(statistics).stall, Duration::ZERO);
+        tokio::time::advance(Duration::from_secs(2)).await;
+        assert_eq!(progress.measure_health(statistics).stall, Duration::from_secs(2));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn stall_lasts_while_a_backlog_makes_no_progress() {

@@ -1,11 +1,14 @@
 //! Selects the one source of credentials that the configuration names. No source is a fallback.
 
+mod renewal;
+
 use object_store::{
     Certificate, ClientOptions, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredentialProvider},
+    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
 };
 use url::Url;
 
+pub(super) use self::renewal::RenewableCredentials;
 use super::transport::is_loopback;
 use crate::{BucketConfig, ConfigError, CredentialSource};
 
@@ -16,7 +19,7 @@ pub(super) fn create_credential_provider(
     config: &BucketConfig,
     authorities_pem: Option<&[u8]>,
     get_variable: impl Fn(&str) -> Option<String>,
-) -> Result<AwsCredentialProvider, ConfigError> {
+) -> Result<RenewableCredentials, ConfigError> {
     let source = match (config.s3_credentials, config.s3_instance_credentials) {
         (source, false) => source,
         (None | Some(CredentialSource::Instance), true) => Some(CredentialSource::Instance),
@@ -47,7 +50,8 @@ pub(super) fn create_credential_provider(
         .with_client_options(create_client_options(source, &settings, authorities_pem)?);
     let builder =
         settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
-    Ok(builder.build()?.credentials().clone())
+    let is_static = matches!(source, None | Some(CredentialSource::Environment));
+    Ok(RenewableCredentials::new(builder, is_static)?)
 }
 
 /// Reads the variables that the platform sets for `source`. Each required one must be present,

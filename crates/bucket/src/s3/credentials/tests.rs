@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use object_store::CredentialProvider;
 use pagestore_platform::Environment;
 use pagestore_tls::TlsConfig;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -40,7 +41,7 @@ fn create_provider(
     source: CredentialSource,
     authorities_pem: Option<&[u8]>,
     variables: &[(&str, &str)],
-) -> Result<AwsCredentialProvider, ConfigError> {
+) -> Result<RenewableCredentials, ConfigError> {
     let config = BucketConfig {
         s3_credentials: Some(source),
         s3_access_key_id: None,
@@ -52,7 +53,7 @@ fn create_provider(
     })
 }
 
-async fn assert_credentials(provider: Result<AwsCredentialProvider, ConfigError>) {
+async fn assert_credentials(provider: Result<RenewableCredentials, ConfigError>) {
     let credential = provider.unwrap().get_credential().await.unwrap();
     assert_eq!(
         (&*credential.key_id, &*credential.secret_key, credential.token.as_deref()),
@@ -132,5 +133,28 @@ fn source_without_its_variables_is_refused() {
     for source in [Environment, WebIdentity, Container] {
         let result = create_provider(source, None, &[("AWS_ROLE_ARN", "role")]);
         assert!(matches!(result, Err(ConfigError::MissingVariable(_))), "{source:?}");
+    }
+}
+
+#[tokio::test]
+async fn refused_credentials_are_fetched_again_and_outlast_their_service() {
+    const NEW_CREDENTIALS: &str = r#"{"AccessKeyId": "new", "SecretAccessKey": "secret",
+        "Token": "token", "Expiration": "2999-01-01T00:00:00Z"}"#;
+    for (exchanges, expected_id) in [
+        (&[("GET", JSON_CREDENTIALS), ("GET", NEW_CREDENTIALS)], "new"),
+        (&[("GET", JSON_CREDENTIALS), ("GET", "invalid")], "id"),
+    ] {
+        let address = start_mock(TlsConfig::default(), exchanges).await;
+        let token_file = create_token_file();
+        let variables = [
+            ("AWS_CONTAINER_CREDENTIALS_FULL_URI", &*format!("http://{address}/credentials")),
+            ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", token_file.to_str().unwrap()),
+        ];
+        let provider = create_provider(CredentialSource::Container, None, &variables).unwrap();
+        for _ in 0..2 {
+            assert_eq!(provider.get_credential().await.unwrap().key_id, "id");
+        }
+        provider.discard_cache();
+        assert_eq!(provider.get_credential().await.unwrap().key_id, expected_id);
     }
 }

@@ -178,3 +178,42 @@ async fn a_confirmation_that_is_no_longer_polled_delays_no_other() {
     }
     stuck_confirmation.await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn quorum_that_returns_during_a_write_outage_ends_the_fallback() {
+    // The second case is a full disk that still accepts the smallest objects.
+    for (failing_keys, has_tail) in [(&[""][..], false), (&[".pack", ".segment"], true)] {
+        let cluster = Cluster::start().await;
+        cluster.measure_commits(1..=3).await;
+        if !has_tail {
+            advance_until_idle().await;
+        }
+        let fail_puts = |key: &&str| cluster.intercept_owner_puts(key, Interception::Fail);
+        let failures: Vec<_> = failing_keys.iter().map(fail_puts).collect();
+        (0..2).for_each(|index| cluster.network.isolate_host(&get_host(index)));
+        sleep(Duration::from_secs(1)).await;
+        cluster.network.heal_all();
+        sleep(Duration::from_secs(2)).await;
+        assert!(cluster.measure_commits(4..=10).await <= REPLICATED_LATENCY);
+        drop(failures);
+        advance_until_idle().await;
+        assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=10));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_seal_leaves_no_copy_of_the_tail() {
+    let mut cluster = Cluster::start().await;
+    let _failure = cluster.intercept_owner_puts(".pack", Interception::Fail);
+    for database_id in (0..300).map(DatabaseId) {
+        cluster.append(database_id, create_commit(1, &[60_000])).await.unwrap();
+    }
+    cluster.isolate_owner();
+    for index in 0..2 {
+        cluster.restart_on_disk(index, Default::default()).await;
+    }
+    cluster.store.take_requests();
+    cluster.seal_and_read(FIRST).await.unwrap_err();
+    assert!(cluster.store.take_requests().iter().any(|request| request.key.ends_with(".pack")));
+    assert_eq!(cluster.list_keys(".pack"), [""; 0]);
+}

@@ -44,8 +44,24 @@ pub(super) fn detect_direct_alignment(directory: &Path) -> io::Result<Option<usi
     let probe = create_open_options(true).write(true).create(true).open(&path);
     // A rejected `O_DIRECT` open can still have created the file.
     let _ = fs::remove_file(&path);
+    select_alignment(directory, probe)
+}
+
+/// `probe` is the result of creating a file in `directory` with `O_DIRECT`.
+fn select_alignment(directory: &Path, probe: io::Result<File>) -> io::Result<Option<usize>> {
+    use ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+
     let probe = match probe {
         Ok(probe) => probe,
+        // A server works without writes to its cache, and an existing file shows the alignment too.
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded | ReadOnlyFilesystem) => {
+            let mut paths = fs::read_dir(directory)?.flatten().map(|entry| entry.path());
+            let open_file = |path| create_open_options(true).read(true).open(path).ok();
+            let Some(file) = paths.find(|path| path.is_file()).and_then(open_file) else {
+                return Ok(None);
+            };
+            file
+        }
         Err(error) if error.kind() == ErrorKind::InvalidInput => return Ok(None),
         Err(error) => return Err(error),
     };
@@ -188,4 +204,21 @@ async fn wait_for_completion(
         device.stalled_read_count.fetch_sub(1, Relaxed);
     });
     Err(create_stall_error())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_or_read_only_disk_has_the_same_alignment() {
+        let directory = tempfile::tempdir().unwrap();
+        let select = |kind: ErrorKind| select_alignment(directory.path(), Err(kind.into()));
+        assert_eq!(select(ErrorKind::StorageFull).unwrap(), None);
+        fs::write(directory.path().join("marker"), "").unwrap();
+        let expected = detect_direct_alignment(directory.path()).unwrap();
+        assert_eq!(select(ErrorKind::StorageFull).unwrap(), expected);
+        assert_eq!(select(ErrorKind::ReadOnlyFilesystem).unwrap(), expected);
+        select(ErrorKind::PermissionDenied).unwrap_err();
+    }
 }
