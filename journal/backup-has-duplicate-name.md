@@ -14,17 +14,18 @@ A listing pages by name, so a rename takes a database past the cursor. The backu
 
 ## Fix
 
-Each page has a checksum of all databases' rename counters, which the catalog maintains as an index. `list_all_databases` starts again if it changes.
-The backup takes all names from its last listing.
+`list_all_databases` names a snapshot, and the controller serves all its pages from the catalog of the first request. The backup takes all names from
+its last listing.
 
 ## Rejected
 
-Paging by id misses a parent that is deleted after the cursor and its branch before it. A plain counter of renames differs between controllers,
-because a snapshot of the catalog does not have it.
+The first fix gave each page a checksum of all rename counters, and started again if it changed. The tester of the backup and catalog fixes, a model,
+showed that 11 renames per second then failed a listing of 8,000 databases over a link of 80 ms. Paging by id misses a parent that is deleted after
+the cursor and its branch before it.
 
 ## Cost
 
-A rename restarts a listing of several pages. The protocol has one more optional field.
+The controller keeps up to 64 versions of its persistent maps. A listing starts again after a change of the leader.
 
 ## Test
 

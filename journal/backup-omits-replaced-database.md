@@ -14,7 +14,7 @@ and `delete --keep 1` then removed its last backup.
 ## Fix
 
 The backup works in passes (`crates/backup/src/create/passes.rs`). Each lists the databases and copies the ids that are new. There are at least two,
-and it ends only after a pass in which no listed database disappeared. What still disappears in pass 32 is a failure.
+and it ends only after a pass in which no listed database disappeared with a successor. What still disappears in pass 32 is a failure.
 
 ## Rejected
 

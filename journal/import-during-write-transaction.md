@@ -13,7 +13,8 @@ The import tested only SQLite's shared range, which a writer locks only once it 
 
 ## Fix
 
-After taking its shared lock, the import also tests the pending and reserved bytes.
+After taking its shared lock, the import also tests the pending and reserved bytes. The tester of the backup and catalog fixes, a model, found that this
+missed WAL mode, so it now tests the write lock in the `-shm` file too.
 
 ## Cost
 

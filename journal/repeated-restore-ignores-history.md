@@ -20,7 +20,7 @@ Changing the retention of the existing database cannot bring expired versions ba
 
 ## Cost
 
-None.
+A restore with `--keep-history` that 0.2.0 has started cannot be resumed. Delete its unfinished imports, and start again.
 
 ## Test
 

@@ -198,30 +198,39 @@ impl Client {
         limit: Option<usize>,
         include_importing: bool,
     ) -> Result<DatabaseList, ApiError> {
-        self.call_controller(ControllerRequest::ListDatabases { cursor, limit, include_importing })
-            .await
+        self.call_controller(ControllerRequest::ListDatabases {
+            cursor,
+            limit,
+            include_importing,
+            snapshot_id: None,
+        })
+        .await
     }
 
-    /// Returns the whole catalog, in name order. It has each database that exists throughout the call
-    /// exactly once, also if that is renamed meanwhile.
+    /// Returns the whole catalog, in name order, as it was at one moment during the call.
     pub async fn list_all_databases(
         &self,
         include_importing: bool,
     ) -> Result<Vec<DatabaseInfo>, ApiError> {
-        let deadline = tokio::time::Instant::now() + self.0.config.request_timeout;
-        let mut list = self.list_databases(None, None, include_importing).await?;
-        while let Some(cursor) = list.next_cursor.take() {
-            let page = self.list_databases(Some(cursor), None, include_importing).await?;
-            if page.rename_checksum == list.rename_checksum {
-                list.databases.extend(page.databases);
-                list.next_cursor = page.next_cursor;
-            } else if tokio::time::Instant::now() < deadline {
-                list = self.list_databases(None, None, include_importing).await?;
-            } else {
-                return Err(ApiError::unavailable("renames keep interrupting the listing"));
+        let snapshot_id = Some(self.0.config.environment.generate_u64());
+        let (mut databases, mut cursor) = (Vec::new(), None);
+        loop {
+            let request = ControllerRequest::ListDatabases {
+                cursor,
+                limit: None,
+                include_importing,
+                snapshot_id,
+            };
+            let list: DatabaseList = self.call_controller(request).await?;
+            if list.is_restarted {
+                databases.clear();
+            }
+            databases.extend(list.databases);
+            cursor = list.next_cursor;
+            if cursor.is_none() {
+                return Ok(databases);
             }
         }
-        Ok(list.databases)
     }
 
     /// Like [`Self::get_database`], but it needs the admin token and no running server, and finds an

@@ -19,7 +19,8 @@ use crate::{
     PageSource, Result, TransferError,
     source::{CHUNK_BYTES, MAX_CONCURRENT_CHUNKS, run_blocking},
     sqlite_file::{
-        AUXILIARY_SUFFIXES, SqliteHeader, acquire_shared_lock, find_pending_log, read_header,
+        AUXILIARY_SUFFIXES, SqliteHeader, acquire_shared_lock, ensure_no_wal_writer,
+        find_pending_log, read_header,
     },
 };
 
@@ -81,6 +82,7 @@ impl PageFile {
                 log_path.display()
             ));
         }
+        ensure_no_wal_writer(&canonical_path)?;
         let header = read_header(&file, path)?;
         let page_size = select_page_size(header.as_ref().map(|header| header.page_size))
             .map_err(|reason| TransferError::refuse_file(path, reason))?;

@@ -19,6 +19,8 @@ const MAGIC: &[u8] = b"SQLite format 3\0";
 const HEADER_BYTES: usize = 100;
 /// `PENDING_BYTE` and `RESERVED_BYTE` in SQLite's `os.h`. A write transaction locks one of them.
 const WRITER_LOCK_BYTES: Range<libc::off_t> = 0x4000_0000..0x4000_0002;
+/// `WAL_WRITE_LOCK` in the `-shm` file.
+const WAL_WRITER_LOCK_BYTES: Range<libc::off_t> = 120..121;
 /// `SHARED_SIZE` bytes from `SHARED_FIRST` on.
 const SHARED_LOCK_BYTES: Range<libc::off_t> = 0x4000_0002..0x4000_0200;
 
@@ -70,6 +72,20 @@ pub(crate) fn acquire_shared_lock(file: &File, path: &Path) -> Result<()> {
     match has_writer.map_err(TransferError::wrap_io("lock", path))? {
         true => Err(TransferError::refuse_file(path, "is locked by an SQLite writer")),
         false => Ok(()),
+    }
+}
+
+/// Fails if a connection in WAL mode has an open write transaction on `database_path`.
+pub(crate) fn ensure_no_wal_writer(database_path: &Path) -> Result<()> {
+    let mut path = database_path.to_owned();
+    path.as_mut_os_string().push("-shm");
+    let lock = describe_lock(libc::F_RDLCK, WAL_WRITER_LOCK_BYTES);
+    match File::open(&path).and_then(|file| has_conflicting_lock(&file, lock)) {
+        Ok(true) => Err(TransferError::refuse_file(database_path, "is locked by an SQLite writer")),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            Err(TransferError::wrap_io("read", &path)(error))
+        }
+        _ => Ok(()),
     }
 }
 

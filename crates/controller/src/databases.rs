@@ -5,9 +5,7 @@ use std::sync::Arc;
 use pagestore_manifest::Ownership;
 use pagestore_protocol::{
     Principal,
-    control::{
-        CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState, DatabaseUpdate,
-    },
+    control::{CreateOptions, DatabaseInfo, DatabaseSelector, DatabaseState, DatabaseUpdate},
 };
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, ServerId};
 
@@ -21,8 +19,6 @@ use crate::{
     routes::LookupPermits,
 };
 
-const DEFAULT_LIST_LIMIT: usize = 1000;
-const MAX_LIST_LIMIT: usize = 1000;
 const MAX_IMPORT_KEY_BYTES: usize = 256;
 
 impl Leader {
@@ -166,27 +162,6 @@ impl Leader {
             Err(_) => self.catalog.transact(|state| describe(state)).await,
             result => result,
         }
-    }
-
-    pub fn list_databases(
-        &self,
-        cursor: Option<DatabaseName>,
-        limit: Option<usize>,
-        include_importing: bool,
-    ) -> Result<DatabaseList, ApiError> {
-        let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
-        if !(1..=MAX_LIST_LIMIT).contains(&limit) {
-            let message = format!("limit {limit} must be from 1 to {MAX_LIST_LIMIT}");
-            return Err(ApiError::invalid_argument(message));
-        }
-        let state = self.catalog.get_state();
-        let mut records = state
-            .iter_databases_after(cursor)
-            .filter(|record| record.is_created() && (include_importing || !record.is_importing));
-        let databases: Vec<_> =
-            records.by_ref().take(limit).map(|record| describe_database(&state, record)).collect();
-        let next_cursor = records.next().and(databases.last()).map(|last| last.name.clone());
-        Ok(DatabaseList { databases, next_cursor, rename_checksum: state.rename_checksum })
     }
 
     /// Returns the id with a confirmation that no other controller has rebound the name.

@@ -1,6 +1,6 @@
 //! The requests that delete and purge databases, and list those that can be undeleted.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, iter::successors};
 
 use pagestore_manifest::{
     BranchReferences, Manifest, ManifestError, get_manifest_key, read_manifest,
@@ -123,8 +123,9 @@ impl Leader {
         tombstone: Manifest,
     ) -> Result<BTreeSet<DatabaseId>, ApiError> {
         // The branches from before an undelete have the data too.
-        let mut first = tombstone;
+        let (mut own_ids, mut first) = (BTreeSet::from([tombstone.database_id]), tombstone);
         while let Some(former_id) = first.get_former_id() {
+            own_ids.insert(former_id);
             first = self.term.read_manifest(former_id).await?;
         }
         let is_being_created = |key: &str| {
@@ -136,7 +137,18 @@ impl Leader {
             Err(ManifestError::Corrupt { key, .. }) if is_being_created(&key) => {
                 Err(ApiError::unavailable(format!("the branch of object {key} is being created")))
             }
-            result => Ok(result?.descendant_ids),
+            result => {
+                let BranchReferences { mut descendant_ids, parent_ids, .. } = result?;
+                // After a restore, the first id is that of the layers which the whole family shares.
+                let may_descend = |id: &DatabaseId| {
+                    let get_parent = |id: &DatabaseId| *parent_ids.get(id)?;
+                    successors(get_parent(id), get_parent)
+                        .take(parent_ids.len())
+                        .any(|id| own_ids.contains(&id) || !parent_ids.contains_key(&id))
+                };
+                descendant_ids.retain(|id| own_ids.len() == 1 || may_descend(id));
+                Ok(descendant_ids)
+            }
         }
     }
 

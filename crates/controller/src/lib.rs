@@ -27,6 +27,7 @@ mod deletions;
 mod finalization;
 mod fleet;
 mod leader;
+mod listing;
 mod log_servers;
 mod metrics;
 mod node;

@@ -107,8 +107,8 @@ impl Node {
                 let selector = DatabaseSelector { id: Some(id), ..database };
                 encode_result(leader.get_database(&selector, Some(lookup_permits)).await)
             }
-            ListDatabases { cursor, limit, include_importing } => {
-                encode_result(leader.list_databases(cursor, limit, include_importing))
+            ListDatabases { cursor, limit, include_importing, snapshot_id } => {
+                encode_result(leader.list_databases(cursor, limit, include_importing, snapshot_id))
             }
             MoveDatabase { database, server } => {
                 encode_result(leader.move_database(&database, &server).await)
@@ -150,7 +150,7 @@ impl Node {
                 encode_result(leader.servers.update_defaults(update).await)
             }
             ListUsage { cursor, limit } => {
-                let databases = leader.list_databases(cursor, limit, true)?;
+                let databases = leader.list_databases(cursor, limit, true, None)?;
                 encode_result(Ok(collect_usage(&leader.term, &leader.fleet, databases).await))
             }
             FinalizeCluster => {

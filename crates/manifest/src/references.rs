@@ -41,6 +41,8 @@ pub struct BranchReferences {
     pub descendant_ids: BTreeSet<DatabaseId>,
     /// The direct branches that have been purged, as have all their descendants.
     pub purged_branch_ids: BTreeSet<DatabaseId>,
+    /// The parent of every descendant that is a branch. A restore gives it another origin.
+    pub parent_ids: BTreeMap<DatabaseId, Option<DatabaseId>>,
     /// The least time until the next search, which bounds the request rate.
     pub repetition_delay: Duration,
 }
@@ -63,6 +65,7 @@ impl BranchReferences {
             let Some((branch_id, result)) = reads.next().await else { return Ok(references) };
             let (descendant, catalog) = result?;
             let id = descendant.database_id;
+            references.parent_ids.insert(id, descendant.branch_point.map(|point| point.parent_id));
             let branches = descendant.branch_ids.iter().map(|&id| (branch_id, id));
             unread.extend(branches.filter(|&branch| visited.insert(branch)));
             // The id of a purged branch without descendants is removed, so no search reads it again.

@@ -3,26 +3,62 @@
 //! A database that is deleted before its copy may continue under another id, as a branch or after
 //! an undelete. So each *pass* copies what a new listing adds, and the last listing gives the names.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use futures::StreamExt;
 use pagestore_client::{DatabaseInfo, DatabaseState};
+use pagestore_manifest::read_existing_manifest;
 use pagestore_types::{ApiError, DatabaseId, ErrorCode};
 
 use super::database::DatabaseCopier;
 use crate::{
-    DatabaseFailure,
+    Cluster, DatabaseFailure,
     index::{DatabaseEntry, Index},
     report::OutageDetector,
 };
 
 /// A busy cluster has new databases in every listing. After this many passes, only a database that
-/// has disappeared before its copy causes another.
+/// was deleted before its copy and has a successor causes another.
 const MAX_REGULAR_PASS_COUNT: usize = 3;
-/// The databases that disappear in the last possible pass are failures.
+/// Such databases are failures in the last possible pass.
 const MAX_PASS_COUNT: usize = 32;
 
 type Results = BTreeMap<DatabaseId, Result<DatabaseEntry, ApiError>>;
+
+enum CopyOutcome {
+    Copied(Box<DatabaseEntry>),
+    Deleted,
+    /// A branch or an undelete has given its data another id.
+    DeletedWithSuccessor,
+}
+
+async fn copy_database(
+    copier: Arc<DatabaseCopier>,
+    info: &DatabaseInfo,
+) -> Result<CopyOutcome, ApiError> {
+    match copier.clone().copy_database(info).await {
+        Err(error) if error.code == ErrorCode::DatabaseNotFound => {}
+        result => return result.map(|entry| CopyOutcome::Copied(entry.into())),
+    }
+    let Cluster { client, bucket } = &copier.cluster;
+    match client.get_catalog_entry(info.id).await {
+        Ok(info) if info.state != DatabaseState::Deleting => {
+            return Err(ApiError::unavailable(format!(
+                "database {} has a tombstone, but the catalog has not deleted it",
+                info.id
+            )));
+        }
+        Err(error) if error.code != ErrorCode::DatabaseNotFound => return Err(error),
+        _ => {}
+    }
+    Ok(match read_existing_manifest(bucket, info.id).await?.manifest.branch_ids.is_empty() {
+        true => CopyOutcome::Deleted,
+        false => CopyOutcome::DeletedWithSuccessor,
+    })
+}
 
 pub(super) async fn copy_all_databases(copier: &Arc<DatabaseCopier>) -> Result<Index, ApiError> {
     let (client, job) = (&copier.cluster.client, &copier.job);
@@ -42,20 +78,21 @@ pub(super) async fn copy_all_databases(copier: &Arc<DatabaseCopier>) -> Result<I
 
         let mut copies = job.run_tasks(new_databases, |database| {
             let copier = copier.clone();
-            async move { (database.id, copier.copy_database(&database).await) }
+            async move { (database.id, copy_database(copier, &database).await) }
         });
+        let (mut ended_ids, mut has_successors) = (BTreeSet::new(), false);
         while let Some((id, result)) = copies.next().await {
             job.update_progress(|progress| progress.finished_database_count += 1);
+            outage_detector.record_result(result.as_ref().err())?;
             match result {
-                Err(error) if error.code == ErrorCode::DatabaseNotFound => {}
-                result => {
-                    outage_detector.record_result(result.as_ref().err())?;
-                    results.insert(id, result);
-                }
+                Ok(CopyOutcome::Copied(entry)) => _ = results.insert(id, Ok(*entry)),
+                Ok(CopyOutcome::DeletedWithSuccessor) => has_successors = true,
+                Ok(CopyOutcome::Deleted) => _ = ended_ids.insert(id),
+                Err(error) => _ = results.insert(id, Err(error)),
             }
         }
-        let is_whole = listing.iter().all(|info| results.contains_key(&info.id));
-        if (is_whole && is_last_regular_pass) || pass_count == MAX_PASS_COUNT {
+        if (is_last_regular_pass && !has_successors) || pass_count == MAX_PASS_COUNT {
+            listing.retain(|info| !ended_ids.contains(&info.id));
             return Ok(create_index(listing, results));
         }
     }

@@ -3,7 +3,7 @@
 //! The shared layers go to a temporary *origin* database, of which all members become branches. Once
 //! it is purged, the cluster deletes each of its layers with the last reference, as for any parent.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
 use pagestore_client::{DatabaseInfo, DatabaseState, DatabaseUpdate};
@@ -15,11 +15,14 @@ use pagestore_types::{
     ApiError, BranchPoint, DatabaseId, DatabaseName, WriterEpochStart, WriterToken,
     envelope::StoredFormat,
 };
+use tokio::time::timeout;
 
 use super::target::{FileSet, Restorer, UploadedLayers, create_object_name};
 use crate::{BackedUpDatabase, index::DatabaseEntry};
 
 const LAYER_LIST_LENGTH: usize = 256;
+/// It follows a failure, which may be an outage of the controller.
+const PUBLICATION_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 type Outcome = (DatabaseName, Result<BackedUpDatabase, ApiError>);
 
@@ -64,11 +67,24 @@ impl Restorer {
             }
         }
         let errors = self.restore_members(members, shared_files).await;
-        outcomes.extend(restored_databases.into_iter().map(|database| {
-            let error = errors.as_ref().map_or_else(Some, |errors| errors.get(&database.id));
-            (database.name.clone(), error.cloned().map_or(Ok(database), Err))
-        }));
+        for database in restored_databases {
+            let mut error = errors.as_ref().map_or_else(Some, |errors| errors.get(&database.id));
+            // A concurrent call may have finished it, and purged the origin that this one was using.
+            if error.is_some() && self.is_published(database.id).await {
+                error = None;
+            }
+            outcomes.push((database.name.clone(), error.cloned().map_or(Ok(database), Err)));
+        }
         outcomes
+    }
+
+    async fn is_published(&self, id: DatabaseId) -> bool {
+        let request = self.cluster.client.get_catalog_entry(id);
+        timeout(PUBLICATION_CHECK_TIMEOUT, request).await.is_ok_and(|result| {
+            result.is_ok_and(|info| {
+                matches!(info.state, DatabaseState::Active | DatabaseState::Moving)
+            })
+        })
     }
 
     /// Returns the errors of single members by their new ids, or an error that concerns all.
@@ -80,7 +96,9 @@ impl Restorer {
         let new_ids = members.iter().map(|member| (member.entry.database.id, member.target.id));
         let mut family = Family { new_ids: new_ids.collect(), ..Family::default() };
         members.retain(|member| member.target.state == DatabaseState::Importing);
-        if let Some(member) = members.first().filter(|_| !shared_files.is_empty()) {
+        // The origin also lets the purge of a member find its branches.
+        let needs_origin = !shared_files.is_empty() || family.new_ids.len() > 1;
+        if let Some(member) = members.first().filter(|_| needs_origin) {
             let member_ids = family.new_ids.values().copied().collect();
             let origin_id = self.create_origin(&member_ids, member.target.page_size).await?;
             // They wait for each other, and the controller deletes idle imports that are unprotected.

@@ -85,7 +85,7 @@ impl BackupStore {
     }
 }
 
-/// Groups the databases that are connected by layers of a common origin.
+/// Groups the databases that are connected by their parents, or by layers of a common origin.
 fn group_families(entries: Vec<DatabaseEntry>) -> Vec<Vec<DatabaseEntry>> {
     // A disjoint-set forest. Ids are random, so linking by id keeps it shallow.
     let mut parent_ids = BTreeMap::new();
@@ -96,9 +96,11 @@ fn group_families(entries: Vec<DatabaseEntry>) -> Vec<Vec<DatabaseEntry>> {
         id
     };
     for entry in &entries {
-        for origin in entry.manifest.layers.iter().filter_map(|layer| layer.origin) {
+        let origin_ids = entry.manifest.layers.iter().filter_map(|it| Some(it.origin?.database_id));
+        for related_id in origin_ids.chain(entry.manifest.branch_point.map(|point| point.parent_id))
+        {
             let [left, right] =
-                [entry.database.id, origin.database_id].map(|id| find_root(&parent_ids, id));
+                [entry.database.id, related_id].map(|id| find_root(&parent_ids, id));
             if left != right {
                 parent_ids.insert(left.max(right), left.min(right));
             }

@@ -16,6 +16,7 @@ use pagestore_types::{ApiError, DatabaseId, ErrorCode, PageSize};
 use super::target::Restorer;
 
 const NAME_PREFIX: &str = "shared-layers-";
+const MAX_PURGE_RETRY_COUNT: usize = 8;
 
 impl Restorer {
     /// Creates the origin of `member_ids`, or returns the one of an earlier call.
@@ -51,11 +52,18 @@ impl Restorer {
         let purge_origin = |(id, _)| {
             let restorer = self.clone();
             async move {
-                let purge = async {
+                let purge = async || {
                     restorer.clone().set_protection(id, false).await?;
                     restorer.cluster.client.purge_database(id).await.map(drop)
                 };
-                match purge.await {
+                let mut result = purge().await;
+                // Each concurrent call protects it at most once.
+                for _ in 0..MAX_PURGE_RETRY_COUNT {
+                    if result.as_ref().is_err_and(|it| it.code == ErrorCode::PermissionDenied) {
+                        result = purge().await;
+                    }
+                }
+                match result {
                     Err(error) if error.code == ErrorCode::DatabaseNotFound => Ok(()),
                     result => result,
                 }

@@ -403,7 +403,9 @@ async fn sqlite_file_with_a_pending_wal_or_journal_is_refused() {
     std::os::unix::fs::symlink("a", fixture.get_path("link")).unwrap();
     fixture.expect_failure("import a", "a-wal").await;
     fixture.expect_failure("import link", "a-wal").await;
-    connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE); BEGIN IMMEDIATE").unwrap();
+    fixture.expect_failure("import a", "locked by an SQLite writer").await;
+    connection.execute_batch("ROLLBACK").unwrap();
     fixture.run_command("import a").await;
 
     // The small cache makes the open transaction write to the file. The copy is what a crash leaves.

@@ -52,8 +52,6 @@ pub(crate) struct CatalogState {
 
     // The remaining fields are indexes over `databases`.
     names: OrdMap<DatabaseName, DatabaseId>,
-    /// The wrapping sum of [`get_rename_term`] over all databases.
-    pub rename_checksum: u32,
     /// The databases that have an operation.
     pub busy_databases: OrdSet<DatabaseId>,
     /// By `server`.
@@ -62,11 +60,6 @@ pub(crate) struct CatalogState {
     pub incoming: ServerIndex,
     /// By `home_server`.
     pub displaced: ServerIndex,
-}
-
-/// Returns a number that changes with each rename, and is 0 before the first.
-fn get_rename_term(record: &DatabaseRecord) -> u32 {
-    (record.id.0 as u32 | 1).wrapping_mul(record.counters.name_version as u32)
 }
 
 impl CatalogState {
@@ -150,8 +143,6 @@ impl CatalogState {
             old_name.map(|name| self.names.remove(name));
             self.names.extend(new_name.map(|name| (name.clone(), id)));
         }
-        let [old_term, new_term] = records.map(|record| record.map_or(0, get_rename_term));
-        self.rename_checksum = self.rename_checksum.wrapping_sub(old_term).wrapping_add(new_term);
         if new.is_some_and(|record| record.operation.is_some()) {
             self.busy_databases.insert(id);
         } else {

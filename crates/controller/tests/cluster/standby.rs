@@ -88,7 +88,12 @@ async fn start_with_former_leader() -> (Cluster, DatabaseInfo) {
 #[tokio::test(start_paused = true)]
 async fn a_former_leader_refuses_listings_and_the_cluster_status() {
     for request in [
-        ControllerRequest::ListDatabases { cursor: None, limit: None, include_importing: false },
+        ControllerRequest::ListDatabases {
+            cursor: None,
+            limit: None,
+            include_importing: false,
+            snapshot_id: None,
+        },
         ControllerRequest::ListServers,
         ControllerRequest::GetCluster,
     ] {

@@ -34,6 +34,9 @@ pub enum ControllerRequest {
         limit: Option<usize>,
         #[serde(default)]
         include_importing: bool,
+        /// A random number. All pages with the same one come from the catalog of the first.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        snapshot_id: Option<u64>,
     },
     /// -> [`DatabaseInfo`], once `server` serves the database.
     MoveDatabase { database: DatabaseSelector, server: ServerId },
@@ -260,9 +263,9 @@ pub enum DatabaseState {
 pub struct DatabaseList {
     pub databases: Vec<DatabaseInfo>,
     pub next_cursor: Option<DatabaseName>,
-    /// Differs between two pages if a rename may have taken a database past the cursor.
+    /// The controller no longer has the catalog of `snapshot_id`, so this is the first page again.
     #[serde(default)]
-    pub rename_checksum: u32,
+    pub is_restarted: bool,
 }
 
 /// Changes to [`DatabaseDefaults`]. `None` keeps a default, and `Some(None)` clears it.

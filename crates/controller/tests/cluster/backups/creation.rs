@@ -73,12 +73,15 @@ async fn a_listing_has_each_database_once_during_renames() {
     create_empty_databases(&cluster, 3000).await;
     let id = cluster.create_counter("a", 0).await.id;
     let rename_repeatedly = async {
-        for name in ["z", "a"].repeat(50) {
-            rename_database(&cluster, id, name).await;
+        loop {
+            rename_database(&cluster, id, "z").await;
+            rename_database(&cluster, id, "a").await;
         }
     };
+    // Several renames fall between two pages.
+    cluster.network.set_response_delay(CONTROLLER, Duration::from_millis(20));
     let list_repeatedly = async {
-        loop {
+        for _ in 0..20 {
             let databases = cluster.client.list_all_databases(false).await.unwrap();
             assert_eq!(databases.iter().filter(|info| info.id == id).count(), 1);
             assert_eq!(databases.len(), 3001);
@@ -86,8 +89,29 @@ async fn a_listing_has_each_database_once_during_renames() {
     };
     tokio::select! {
         biased;
-        () = rename_repeatedly => {}
-        never = list_repeatedly => never,
+        () = list_repeatedly => {}
+        never = rename_repeatedly => never,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_is_complete_although_short_lived_databases_disappear_in_every_pass() {
+    let (cluster, backups) = (Cluster::start(1).await, Backups::new());
+    cluster.create_counter("orders", 0).await;
+    cluster.store.set_extra_latency(SLOW_COMMAND, Duration::from_secs(1));
+    let replace_repeatedly = async {
+        let mut previous_id = None;
+        for index in 0.. {
+            let id = cluster.create_counter(&format!("temporary-{index}"), 0).await.id;
+            if let Some(id) = previous_id.replace(id) {
+                cluster.client.purge_database(id).await.unwrap();
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        report = backups.create_backup(&cluster) => assert_eq!(list_names(&report), ["orders"]),
+        () = replace_repeatedly => unreachable!(),
     }
 }
 

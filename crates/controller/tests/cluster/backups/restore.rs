@@ -139,12 +139,13 @@ async fn a_slower_restore_leaves_the_protection_of_a_published_database_unchange
         };
         let stall = stall_slow_command(&cluster, kind, key);
         let restore = backups.restore_databases(&cluster, SLOW_COMMAND, options);
-        _ = run_during_stall(stall, restore, async {
+        let report = run_during_stall(stall, restore, async {
             backups.restore_all(&cluster, "fast").await;
             let update = DatabaseUpdate { is_protected: Some(is_protected), ..Default::default() };
             cluster.client.update_database(parse_name("orders"), update).await.unwrap();
         })
         .await;
+        assert_eq!(report.unwrap().failures, []);
         let info = cluster.client.get_database(parse_name("orders")).await.unwrap();
         assert_eq!(info.is_protected, is_protected);
     }
@@ -194,4 +195,22 @@ async fn a_restore_with_history_does_not_accept_the_result_of_one_without() {
     let report = backups.restore_databases(&cluster, "second", options).await.unwrap();
     assert_eq!(list_names(&report), ["unlimited"]);
     assert!(report.failures[0].message.contains("already_exists"), "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_purge_of_a_restored_database_names_exactly_its_branches() {
+    let (source, backups) = (Cluster::start(1).await, Backups::new());
+    let counter = source.create_counter("orders", 0).await;
+    create_branch(&source, counter.id, "staging", None).await;
+    create_branch(&source, counter.id, "compacted", None).await.compact().await.unwrap();
+    backups.create_backup(&source).await;
+
+    let cluster = start_other_cluster(MemoryStore::new()).await;
+    backups.restore_all(&cluster, "restore").await;
+    for (name, expected_branches) in
+        [("staging", vec![]), ("orders", vec![parse_name("compacted")])]
+    {
+        let result = cluster.client.purge_database(parse_name(name)).await.unwrap();
+        assert_eq!(result.remaining_branches, expected_branches);
+    }
 }
