@@ -198,7 +198,8 @@ async fn reserve_commit(
     (holder_id, duration_ms, wait_ms): (u64, u32, u32),
 ) -> bool {
     let transaction = json!({
-        "accepts_later_lsn": true, "wait_ms": wait_ms, "owned_epoch": EPOCH, "writer_token": "1".repeat(32),
+        "accepts_later_lsn": true, "wait_ms": wait_ms, "owned_epoch": EPOCH,
+        "writer_token": holder_id.to_string().repeat(32),
     });
     let message = json!({
         "type": "reserve_commit", "holder_id": holder_id, "previous_lsn": 1,
