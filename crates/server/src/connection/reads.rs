@@ -215,9 +215,14 @@ impl Connection {
         }
     }
 
+    /// Repeats the checks of the arrival, because a client decides how long its reads stay queued.
+    fn authorize_read(&self, read: &DurableRead) -> Result<(), ApiError> {
+        check_token(&self.principal, &self.server.environment, &read.attachment)?;
+        self.server.ownership_lease.check_lease(self.turn.start_time)
+    }
+
     pub(super) fn send_pages(&mut self, read: &DurableRead, pages: &[Bytes]) {
-        if let Err(error) = check_token(&self.principal, &self.server.environment, &read.attachment)
-        {
+        if let Err(error) = self.authorize_read(read) {
             return self.send_error(read.request_id, &error);
         }
         read.attachment.count_served_pages(pages.len());
@@ -226,13 +231,13 @@ impl Connection {
     }
 
     /// Reserves `byte_count` bytes for a read that leaves a queue, unless its caller has given up or
-    /// its token has ended.
+    /// may no longer read.
     pub(super) fn admit_queued_read(
         &mut self,
         read: &DurableRead,
         byte_count: usize,
     ) -> Result<(), ApiError> {
-        check_token(&self.principal, &self.server.environment, &read.attachment)?;
+        self.authorize_read(read)?;
         if let Some(deadline_ms) = read.request.deadline_ms
             && self.turn.start_time - read.arrival_time > Duration::from_millis(deadline_ms.into())
         {

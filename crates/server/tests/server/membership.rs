@@ -247,3 +247,22 @@ async fn server_that_restarts_without_a_controller_enforces_the_default_limits()
     let status: pagestore_types::DatabaseStatus = status.decode_json().unwrap();
     assert_eq!(status.limits.max_size_bytes, Some(1 << 20));
 }
+
+#[tokio::test(start_paused = true)]
+async fn queued_reads_end_with_the_confirmation_of_their_server() {
+    let cluster = Cluster::new();
+    let controller = cluster.start_controller().await;
+    let (_node, id, mut client) = start_owner(&cluster).await;
+    drop(controller);
+    cluster.store.set_disconnected("server-0", true);
+    let request_ids = client.send_batch((0..20).map(|_| create_read(id, 1, [0; 128]))).await;
+    sleep(Duration::from_secs(35)).await;
+    let mut served_count = 0;
+    for request_id in request_ids {
+        match client.receive(request_id).await {
+            Ok(_) => served_count += 1,
+            outcome => assert_error(outcome, ErrorCode::Unavailable, "confirmed"),
+        }
+    }
+    assert!(served_count <= 2, "{served_count} reads were served");
+}
