@@ -9,3 +9,15 @@ Found by a tester of the known issues, a model.
 **Fix.** A read that begins in those 10 s leaves the queue with `throttled` at their end, or after 1 s if that is later. The backlog of the pause itself is kept.
 
 **Test.** `overload::excess_reads_do_not_outlast_the_catch_up_of_a_new_owner`.
+
+## Reads behind commits
+
+**Symptom.** On a saturated server, reads of a database that also committed 20 MB/s waited for 8 and 19 s.
+
+**Cause.** Its connection held up to 32 MiB of commits, which the server read at that database's share.
+
+**Fix.** A writer whose backlog exceeds 512 KiB moves to a second connection.
+
+**Cost.** One more connection for each group of databases with such a writer, and one pause of its pipeline at the change.
+
+**Test.** `writing::only_a_large_backlog_leaves_the_connection_of_the_reads`.

@@ -3,6 +3,8 @@
 //! Invariants:
 //! - The commits in flight are a prefix of the queue, on one connection, and their responses are
 //!   handled in that order. The first retryable error abandons the rest, whatever they report.
+//! - A backlog above `MAX_SHARED_BACKLOG_BYTES` moves to the bulk connection, once nothing is in flight.
+//!   It stays there, so that no read waits behind it while the server takes it slowly.
 //! - A resend is safe because the server recognizes a stored commit by epoch, `previous_lsn` and
 //!   `lsn`, and the queue never changes the content behind those.
 
@@ -21,6 +23,7 @@ use crate::{
     commit_queue::{CommitQueue, create_stopped_error, decode_acknowledgement},
     config::MAX_TIMEOUT,
     retry::Retry,
+    route::Route,
 };
 
 /// After a failure, no more than this is resent until a commit has been acknowledged.
@@ -28,6 +31,7 @@ const PROBE_WINDOW_BYTES: usize = 256 << 10;
 /// After `throttled` the window is half of what was in flight. It then grows by one part in this many
 /// of the acknowledged bytes, so that about one window in twenty is refused and sent again.
 const WINDOW_GROWTH_DIVISOR: usize = 32;
+const MAX_SHARED_BACKLOG_BYTES: usize = 512 << 10;
 /// About the p99 of a write to Amazon S3.
 const MAX_UNQUEUED_LATENCY: Duration = Duration::from_millis(150);
 
@@ -44,6 +48,7 @@ struct Pipeline {
     record_bytes: usize,
     /// What the server is estimated to have room for.
     window_bytes: usize,
+    is_bulk: bool,
 }
 
 impl Pipeline {
@@ -105,17 +110,24 @@ impl CommitSender {
     }
 
     async fn send_commits(&self) -> Result<(), ApiError> {
-        let route = self.database.get_route();
+        let (mut route, mut is_bulk) = (self.database.get_route().clone(), false);
         while self.wait_for_commit().await {
+            if !is_bulk && self.has_large_backlog() {
+                (route, is_bulk) = (Arc::new(route.create_bulk_route()), true);
+            }
             let mut retry = Retry::new(MAX_TIMEOUT, MAX_TIMEOUT);
-            let mut pipeline =
-                Pipeline { commits: VecDeque::new(), record_bytes: 0, window_bytes: usize::MAX };
+            let mut pipeline = Pipeline {
+                commits: VecDeque::new(),
+                record_bytes: 0,
+                window_bytes: usize::MAX,
+                is_bulk,
+            };
             loop {
                 let token = route.controller.connector.get_token();
                 let (round, connection) = route.get_connection(&retry).await;
                 let result = match connection {
                     Ok(connection) => {
-                        self.drain_queue(&connection, &mut pipeline, &mut retry).await
+                        self.drain_queue(&route, &connection, &mut pipeline, &mut retry).await
                     }
                     Err(error) => Err(error),
                 };
@@ -137,6 +149,10 @@ impl CommitSender {
             }
         }
         Ok(())
+    }
+
+    fn has_large_backlog(&self) -> bool {
+        self.queue.lock().get_buffered_bytes() > MAX_SHARED_BACKLOG_BYTES
     }
 
     /// Fails if the writer has ended, or if its token has been refused and not replaced.
@@ -191,16 +207,18 @@ impl CommitSender {
         }
     }
 
-    /// Sends commits on `connection` until the queue is empty or one of them fails.
+    /// Sends commits on `connection` until the queue is empty or needs the bulk connection, or one fails.
     async fn drain_queue(
         &self,
+        route: &Arc<Route>,
         connection: &Connection,
         pipeline: &mut Pipeline,
         retry: &mut Retry,
     ) -> Result<(), ApiError> {
-        let route = self.database.get_route();
         loop {
-            self.fill_pipeline(connection, pipeline, retry.failure_count > 0);
+            if pipeline.is_bulk || !self.has_large_backlog() {
+                self.fill_pipeline(connection, pipeline, retry.failure_count > 0);
+            }
             let Some(oldest) = pipeline.commits.front_mut() else {
                 return Ok(());
             };

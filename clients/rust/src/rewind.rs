@@ -56,11 +56,19 @@ impl Database {
         version: VersionQuery,
         expected_lsn: Option<Lsn>,
     ) -> Result<Lsn, ApiError> {
+        let holder_id = self.get_config().environment.generate_u64();
+        // This only asks for the server's limits, before any writer is fenced.
+        let limits = self.reserve_commit(holder_id, Lsn::ZERO, Duration::ZERO).await?;
+        if limits.max_streamed_commit_bytes == 0 {
+            return Err(ApiError::invalid_argument(format!(
+                "a rewind requires release 0.2.0 or later, and server {} runs 0.1.0",
+                self.get_server().id
+            )));
+        }
         let target = match version {
             VersionQuery::Lsn(Lsn::ZERO) => self.find_version(version).await?,
             _ => self.select_version(Some(version)).await?,
         };
-        let holder_id = self.get_config().environment.generate_u64();
         let rewind =
             Rewind { database: self.with_retry_budget(false), target, holder_id, expected_lsn };
         rewind.announce_rewind().await?;

@@ -16,7 +16,7 @@ use pagestore_protocol::{
     control::{ControllerRequest, ServerRequest},
     detect_protocol, serve_requests,
 };
-use pagestore_types::{Generation, ServerAddress, StreamState};
+use pagestore_types::{Generation, ReservationOutcome, ServerAddress, StreamState};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -119,6 +119,18 @@ impl Model {
             {
                 let state = self.stream_answers.pop_front().unwrap_or(Ok(StreamState::Open))?;
                 Ok(Response::encode_json(&state))
+            }
+            // This is the answer of release 0.1.0.
+            Request::Server { request, .. }
+                if matches!(*request, ServerRequest::ReserveCommit(_)) =>
+            {
+                Ok(Response::encode_json(&ReservationOutcome {
+                    is_granted: false,
+                    durable_lsn: self.get_durable_lsn(),
+                    writer_epoch: self.get_epoch(),
+                    max_commit_bytes: 1 << 20,
+                    max_streamed_commit_bytes: 0,
+                }))
             }
             Request::GetStatus { .. } => Ok(Response::encode_json(&DatabaseStatus {
                 branch_point: None,

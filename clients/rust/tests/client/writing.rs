@@ -185,3 +185,21 @@ async fn idle_writer_learns_of_its_fence_within_a_second() {
         assert_eq!(cluster.lock_model().get_request_count("controller-a"), 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_large_backlog_leaves_the_connection_of_the_reads() {
+    let (cluster, writer) = start_writer().await;
+    let data = create_page(1);
+    for (commit_count, expected_connection_count) in [(100, 1), (2000, 2), (2000, 2)] {
+        for _ in 0..commit_count {
+            let mut records = RecordBatchBuilder::default();
+            records.push(0, Operation::Image { data: &data });
+            drop(writer.submit(writer.get_submitted_lsn().next(), 1, records.finish()).unwrap());
+            tokio::task::yield_now().await;
+        }
+        writer.wait_until_durable(writer.get_submitted_lsn()).await.unwrap();
+        let model = cluster.lock_model();
+        assert_eq!(model.connection_counts["server-a"], expected_connection_count);
+        assert_eq!(model.received_commit_count, model.commits.len());
+    }
+}

@@ -214,3 +214,35 @@ fn vacuum_into_fills_an_empty_file_that_the_application_has_open() {
     assert_eq!(output.as_file().metadata().unwrap().len(), 8192);
     assert_integrity(&Connection::open(output.path()).unwrap());
 }
+
+/// A known issue: SQLite makes no call to the VFS for the first page.
+#[test]
+#[should_panic(expected = "user_version is stale")]
+fn an_authorizer_that_is_replaced_in_a_transaction_gives_no_stale_header() {
+    let cluster = TestCluster::start(1);
+    let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
+    connection.execute_batch("BEGIN; SELECT * FROM other.items").unwrap();
+    // SAFETY: the connection is open, and a null callback removes the authorizer.
+    unsafe { sqlite3_set_authorizer(connection.handle(), None, std::ptr::null_mut()) };
+    connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; COMMIT").unwrap();
+    cluster.open_connection("first", "").execute_batch("PRAGMA user_version = 1").unwrap();
+    let version = connection.query_row("PRAGMA other.user_version", [], |row| row.get::<_, i64>(0));
+    assert!(!matches!(version, Ok(0)), "user_version is stale");
+}
+
+/// A known issue: the commit waits for the first phase of the WAL database, and so for the second of `main`.
+#[test]
+#[should_panic(expected = "the database in memory has committed")]
+fn a_failed_commit_rolls_back_a_database_in_memory_beside_a_later_wal_database() {
+    let cluster = TestCluster::start(1);
+    let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
+    let sql = format!(
+        "ATTACH '{}/local.db' AS local; PRAGMA local.journal_mode = WAL; CREATE TABLE local.notes(text);
+         BEGIN IMMEDIATE; INSERT INTO main.items VALUES (1); INSERT INTO other.items VALUES (1)",
+        cluster.directory.path().display()
+    );
+    connection.execute_batch(&sql).unwrap();
+    cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
+    connection.execute_batch("COMMIT").unwrap_err();
+    assert_eq!(count_rows(&connection), [0, 0], "the database in memory has committed");
+}
