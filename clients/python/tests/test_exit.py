@@ -45,9 +45,9 @@ PROGRAMS = {
         open_writer()
     """,
     "exit_handler_before_import": """
-        atexit.register(submit_commits, 3)
+        atexit.register(submit_commits, 500)
         open_writer()
-        submit_commits(int(sys.argv[2]) - 3)
+        submit_commits(int(sys.argv[2]) - 500)
     """,
     "multiprocessing_worker": """
         pool = multiprocessing.get_context("fork").Pool(1, open_writer)
