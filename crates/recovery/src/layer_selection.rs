@@ -112,6 +112,16 @@ impl Selection {
             self.layers.iter().any(|selected| selected.name == layer.descriptor.name)
         });
         let is_flush = |layer: &StoredLayer| matches!(&layer.run_position, Some(RunPosition::LastOfFlush { files }) if files.len() == 1);
+        // A merge is the last file of its run also if it covers only the first partition.
+        let merges = selected.clone().filter(|layer| {
+            layer.run_position == Some(RunPosition::Last) && !layer.descriptor.is_image()
+        });
+        if let Some(StoredLayer { descriptor, commits, .. }) =
+            merges.max_by_key(|layer| layer.descriptor.end_lsn)
+            && commits.last().is_none_or(|commit| !has_last_page(descriptor, commit.page_count))
+        {
+            return Err(format!("layer {} may be the merge of a first partition", descriptor.name));
+        }
         let page_count = self.flushed.page_count;
         if selected.clone().all(is_flush)
             || selected.any(|it| has_last_page(&it.descriptor, page_count))
@@ -258,6 +268,8 @@ mod tests {
         assert_eq!(select_sequences(&layers, None), None);
         let check_last_page = |layers| select_layers(layers, None).unwrap().check_last_page(layers);
         assert!(check_last_page(&layers[..1]).is_err());
+        let split = [create_delta(&[0, 2]), create_layer(DELTA, &[0], &[2, 4])];
+        assert!(check_last_page(&split).is_err());
         let whole_delta = [create_delta(&[0, 2])];
         assert_eq!(check_last_page(&whole_delta), Ok(()));
     }
