@@ -7,5 +7,6 @@
   if a read returns the same bytes. An altered object is replaced by CAS on its ETag.
 - **Rejected:** refusing stores that accept a wrong digest, because they can be made nearly safe, and clusters on them must still start.
 - **Cost:** an MD5 per upload on stores without CRC-64, and a download per upload if their ETags are opaque too.
-- **Remains:** on a store that verifies no digest, the altered object is visible until it is replaced, and stays if the node fails in between.
+- **Remains:** on a store that verifies no digest, the altered object is visible until it is replaced. After a conditional write it stays if the node fails, or if
+  the response is lost or slower than a second request, which takes the object for another writer's. Replacing it then could overwrite a real competitor.
 - **Tests:** `altered_upload_is_replaced_on_a_store_without_crc_and_sha256`.

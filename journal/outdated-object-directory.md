@@ -8,6 +8,8 @@
 - **Fix:** a process has one sequence per store. Status 404 and 412 carry it, and a page server probes every store each 500 ms. After a start, requests of nodes
   wait for 1 s. A request is compared with the highest number that was reported to a node, so the writes of start-up checks hide nothing. When a process first
   serves a node, its sequence skips to the current time, so two diverged directories refuse each other's nodes.
+- **Failed first:** the skipped numbers were only in memory. A tester, a model, showed that a copy on which any node had run since then had the higher
+  sequence, and was accepted. They are now in a file (`copy_is_an_outage_although_other_nodes_have_used_it_later`).
 - **Cost:** each restart of an object server adds up to 1 s to the outage. With several stores, a page server sends each two GETs a second.
 - **Remains:** a copy is accepted if no running node that can reach it has seen a missing write.
 - **Tests:** `idle_node_learns_the_write_sequence_for_all_its_connection_pools`, `no_request_of_a_node_is_executed_in_the_first_second`,

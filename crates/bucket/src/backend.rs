@@ -64,6 +64,9 @@ pub(crate) enum RequestError {
     /// A retry may succeed. A write may have been applied.
     #[error("{0}")]
     Transient(String),
+    /// Like `Transient`, but the store is running: it throttles, or has failed this one request.
+    #[error("{0}")]
+    Busy(String),
     #[error("{0}")]
     Permanent(String),
 }

@@ -410,9 +410,7 @@ impl Bucket {
         let request = pin!(request);
         let request = self.count_request(endpoint, kind, request);
         match self.get_cluster_id() {
-            Some(id) => {
-                endpoint.identity.run_verified(request, || self.verify_store(endpoint, id)).await
-            }
+            Some(cluster_id) => self.run_verified(endpoint, cluster_id, request).await,
             None => request.await,
         }
     }
@@ -433,9 +431,13 @@ impl Bucket {
         let target = (self.get_cluster_id(), endpoint.identity.clone());
         let result = REQUEST_TARGET.scope(target, request).await;
         counters.duration_us.fetch_add(start_time.elapsed().as_micros() as u64, Relaxed);
-        if matches!(result, Err(RequestError::Transient(_) | RequestError::Permanent(_))) {
+        if let Err(error) = &result
+            && !matches!(error, RequestError::PreconditionFailed)
+        {
             counters.failure_count.fetch_add(1, Relaxed);
-            endpoint.identity.record_failure();
+            if !matches!(error, RequestError::Busy(_)) {
+                endpoint.identity.record_failure();
+            }
         }
         result
     }

@@ -3,31 +3,27 @@
 //! A store that comes back empty or older accepts writes that vanish when it gets its data back, and
 //! reports objects as absent. The object server refuses such requests itself, because they name the
 //! cluster and the write sequence. Any other store holds both as objects; see `store_check`. A store
-//! cannot restart without a failed request or a pause, so those are read:
-//! - before a request, if any request has failed since the last read;
-//! - beside a request, if the last read is older than [`CHECK_INTERVAL`];
-//! - after a response, if a request has failed meanwhile or the last read is older than
-//!   [`MAX_EVIDENCE_AGE`].
-//!
-//! There is no lock, and a request waits only for its own reads. All connection pools of a process
-//! can therefore share the state, whatever the priorities of their runtimes.
+//! cannot restart without a pause or a failed connection, so a result counts only with checks that
+//! started after the last such failure, and shortly before the request or later.
 
 use std::{
-    pin::pin,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     time::Duration,
 };
 
 use tokio::time::Instant;
 
-use crate::backend::RequestError;
+use crate::evidence::Evidence;
 
-/// Shorter than any restart of a store.
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A request that takes longer may have waited for a restart without failing.
-const MAX_EVIDENCE_AGE: Duration = Duration::from_secs(1);
+/// The check of one object, and since when reads of that object have failed.
+#[derive(Default)]
+pub(crate) struct CheckedObject {
+    pub evidence: Evidence,
+    pub read_failure_time: parking_lot::Mutex<Option<Instant>>,
+}
 
-/// What a process knows about one store. Times are microseconds since `creation_time`.
+/// What a process knows about one store. All its connection pools share it.
+/// Times are microseconds since `creation_time`.
 pub(crate) struct StoreIdentity {
     creation_time: Instant,
     /// The highest write sequence that the object server has reported.
@@ -37,9 +33,9 @@ pub(crate) struct StoreIdentity {
     has_written: AtomicBool,
     /// The last response had no write sequence, so the store does not check requests itself.
     needs_check: AtomicBool,
-    last_check_time_us: AtomicU64,
-    /// The start of the latest check that has succeeded.
-    verification_time_us: AtomicU64,
+    pub marker: CheckedObject,
+    pub sequence: CheckedObject,
+    /// The last failure that a restart of the store may have caused.
     failure_time_us: AtomicU64,
     /// When the store last refused a write for lack of space, or 0.
     full_disk_time_us: AtomicU64,
@@ -55,8 +51,8 @@ impl Default for StoreIdentity {
             stored_sequence: 0.into(),
             has_written: false.into(),
             needs_check: false.into(),
-            last_check_time_us: 0.into(),
-            verification_time_us: 0.into(),
+            marker: CheckedObject::default(),
+            sequence: CheckedObject::default(),
             failure_time_us: 0.into(),
             full_disk_time_us: 0.into(),
             transferred_bytes: 0.into(),
@@ -103,50 +99,9 @@ impl StoreIdentity {
         self.failure_time_us.fetch_max(self.get_time_us(), SeqCst);
     }
 
-    /// Runs `request`, and fails unless a recent `check` has succeeded.
-    pub async fn run_verified<T, F: Future<Output = Result<(), RequestError>>>(
-        &self,
-        request: impl Future<Output = Result<T, RequestError>>,
-        check: impl Fn() -> F,
-    ) -> Result<T, RequestError> {
-        let request = pin!(request);
-        let value = if !self.needs_check() {
-            request.await?
-        } else if !self.is_verified_within(Duration::MAX) {
-            self.run_check(&check).await?;
-            request.await?
-        } else if self.is_check_due() {
-            let (check_result, result) = futures::join!(self.run_check(&check), request);
-            check_result.and(result)?
-        } else {
-            request.await?
-        };
-        if self.needs_check() && !self.is_verified_within(MAX_EVIDENCE_AGE) {
-            self.run_check(&check).await?;
-        }
-        Ok(value)
-    }
-
-    /// Under load one request renews the evidence before it expires, so that the others need not.
-    fn is_check_due(&self) -> bool {
-        !self.is_verified_within(CHECK_INTERVAL)
-            || self.compute_age(self.last_check_time_us.load(SeqCst)) >= CHECK_INTERVAL / 2
-    }
-
-    async fn run_check<F: Future<Output = Result<(), RequestError>>>(
-        &self,
-        check: &impl Fn() -> F,
-    ) -> Result<(), RequestError> {
-        let start_time_us = self.get_time_us();
-        self.last_check_time_us.store(start_time_us, SeqCst);
-        Box::pin(check()).await.inspect_err(|_| self.record_failure())?;
-        self.verification_time_us.fetch_max(start_time_us, SeqCst);
-        Ok(())
-    }
-
-    fn is_verified_within(&self, max_age: Duration) -> bool {
-        let time_us = self.verification_time_us.load(SeqCst);
-        time_us > self.failure_time_us.load(SeqCst) && self.compute_age(time_us) < max_age
+    /// Returns the time of the last failure, or else of the creation.
+    pub fn get_failure_time(&self) -> Instant {
+        self.creation_time + Duration::from_micros(self.failure_time_us.load(SeqCst))
     }
 
     fn compute_age(&self, time_us: u64) -> Duration {

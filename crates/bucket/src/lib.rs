@@ -9,6 +9,7 @@ mod bucket;
 mod cluster;
 mod config;
 mod error;
+mod evidence;
 mod identity;
 mod memory;
 mod object;

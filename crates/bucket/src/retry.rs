@@ -50,7 +50,7 @@ impl RetryPolicy {
         let result = tokio::time::timeout(self.request_timeout, permits.acquire()).await;
         result.ok().and_then(Result::ok).ok_or_else(|| {
             let reason = "all connections that the limit on file descriptors allows are busy";
-            RequestError::Transient(reason.to_owned())
+            RequestError::Busy(reason.to_owned())
         })
     }
 

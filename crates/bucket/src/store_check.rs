@@ -1,27 +1,60 @@
 //! The evidence that a third-party store has the data of the cluster: its cluster marker, and a
 //! write sequence that is at least the one that this process has read before.
 
-use std::{sync::atomic::Ordering::SeqCst, time::Duration};
+use std::{
+    pin::pin,
+    sync::atomic::Ordering::SeqCst,
+    time::{Duration, SystemTime},
+};
 
 use futures::future::{join_all, pending};
 use pagestore_types::{ClusterId, envelope::StoredFormat};
-use tokio::time::{sleep, timeout};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Bucket, CLUSTER_KEY, ClusterMarker, RequestKind, Result, StoredObject,
     backend::{ListRequest, MAX_KEYS_PER_REQUEST, RequestError},
+    identity::CheckedObject,
     routing::Endpoint,
 };
 
-/// A decimal number that rises while page servers write to the store.
+/// How long before a request the marker may have been read. It is shorter than any restart.
+const MAX_MARKER_AGE: Duration = Duration::from_millis(100);
+const MAX_SEQUENCE_AGE: Duration = Duration::from_millis(500);
+/// The same before a response. A request that takes longer may have waited for a restart.
+const MAX_AGE_AT_RESPONSE: Duration = Duration::from_secs(1);
+/// An object whose reads have failed for this long is replaced by a listing as evidence.
+const MAX_READ_FAILURE_TIME: Duration = Duration::from_secs(1);
+
 pub(crate) const SEQUENCE_KEY: &str = "write-sequence";
 const SEQUENCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Half of the period in which a started object server waits for the proof of missing writes.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A number that rises while page servers write to the store.
+#[derive(Serialize, Deserialize)]
+struct WriteSequence(u64);
+
+impl StoredFormat for WriteSequence {
+    const MAGIC: [u8; 4] = *b"PSWS";
+    const FORMAT_VERSION: u32 = 1;
+}
+
 /// An absent object is sequence 0. Returns `None` for a damaged one.
 fn parse_sequence(object: Option<&StoredObject>) -> Option<u64> {
-    object.map_or(Some(0), |object| str::from_utf8(&object.content).ok()?.parse().ok())
+    object.map_or(Some(0), |object| Some(WriteSequence::decode(&object.content).ok()?.0))
+}
+
+/// A damaged marker is accepted, because it shows no loss of other objects.
+fn check_marker(object: Option<StoredObject>, expected: ClusterId) -> Result<(), String> {
+    let object = object.ok_or_else(|| format!("it has no object {CLUSTER_KEY:?}"))?;
+    match ClusterMarker::decode(&object.content) {
+        Ok(ClusterMarker { cluster_id, .. }) if cluster_id != expected => {
+            Err(format!("it belongs to cluster {cluster_id}"))
+        }
+        _ => Ok(()),
+    }
 }
 
 impl Bucket {
@@ -64,12 +97,18 @@ impl Bucket {
     async fn raise_stored_sequence(&self, previous_sequence: &mut Option<u64>) -> Result<bool> {
         let object = self.get(SEQUENCE_KEY).await?;
         let seen_sequence = self.routes.get_backends()[0].identity.stored_sequence.load(SeqCst);
-        let sequence = parse_sequence(object.as_ref()).unwrap_or(0).max(seen_sequence);
-        if previous_sequence.replace(sequence).is_some_and(|previous| previous != sequence) {
-            return Ok(false);
-        }
-        let next_sequence = sequence.saturating_add(1);
-        let content = next_sequence.to_string().into_bytes();
+        let sequence = match parse_sequence(object.as_ref()) {
+            Some(sequence)
+                if previous_sequence.replace(sequence).is_some_and(|it| it != sequence) =>
+            {
+                return Ok(false);
+            }
+            Some(sequence) => sequence,
+            // Other nodes may have read any earlier number, but none above the time in microseconds.
+            None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
+        };
+        let next_sequence = sequence.max(seen_sequence).saturating_add(1);
+        let content = WriteSequence(next_sequence).encode();
         // A conflict means that another process has raised it.
         let _ = match object {
             Some(object) => self.replace(SEQUENCE_KEY, &object.version, content).await?,
@@ -79,57 +118,102 @@ impl Bucket {
         Ok(true)
     }
 
-    /// Fails if the store is empty, belongs to another cluster than `expected`, or is an older copy.
-    /// A damaged marker or sequence is accepted, because it shows no loss of other objects.
-    pub(crate) async fn verify_store(
+    /// Runs `request`, and fails if the store is empty, is an older copy, or belongs to another
+    /// cluster than `cluster_id`.
+    pub(crate) async fn run_verified<T>(
         &self,
         endpoint: &Endpoint,
-        expected: ClusterId,
-    ) -> Result<(), RequestError> {
-        let seen_sequence = endpoint.identity.stored_sequence.load(SeqCst);
-        let read_object = |key| {
-            self.count_request(
-                endpoint,
-                RequestKind::Get,
-                self.download_object(endpoint, key, None),
-            )
+        cluster_id: ClusterId,
+        request: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        let (request, identity) = (pin!(request), &endpoint.identity);
+        let verify = |max_ages| Box::pin(self.verify_store(endpoint, cluster_id, max_ages));
+        let value = if identity.needs_check() {
+            // After a failure the checks come first, so that nothing is written into a wrong store.
+            verify([Duration::MAX; 2]).await?;
+            let (verification, result) =
+                tokio::join!(biased; verify([MAX_MARKER_AGE, MAX_SEQUENCE_AGE]), request);
+            verification.and(result)?
+        } else {
+            request.await?
         };
-        let (marker, sequence) = match tokio::join!(biased; read_object(CLUSTER_KEY), read_object(SEQUENCE_KEY))
-        {
-            (Ok(marker), Ok(object)) => (marker, parse_sequence(object.as_ref())),
-            (Err(error), Err(_)) => return self.find_marker_in_listing(endpoint, error).await,
-            (Err(error), _) | (_, Err(error)) => return Err(error),
-        };
-        let finding = match (marker.map(|object| ClusterMarker::decode(&object.content)), sequence)
-        {
-            (None, _) => format!("it has no object {CLUSTER_KEY:?}"),
-            (Some(Ok(ClusterMarker { cluster_id, .. })), _) if cluster_id != expected => {
-                format!("it belongs to cluster {cluster_id}")
-            }
-            (_, Some(sequence)) if sequence < seen_sequence => {
-                format!("its object {SEQUENCE_KEY:?} is {sequence}, but has been {seen_sequence}")
-            }
-            _ => {
-                endpoint.identity.stored_sequence.fetch_max(sequence.unwrap_or(0), SeqCst);
-                return Ok(());
-            }
-        };
-        Err(RequestError::Transient(format!(
-            "the store lacks the data of cluster {expected}: {finding}; start the store on the right \
-             disk or, after restoring a backup, restart all nodes"
-        )))
+        if identity.needs_check() {
+            verify([MAX_AGE_AT_RESPONSE; 2]).await?;
+        }
+        Ok(value)
     }
 
-    /// A store that fails only GETs must not stop commits, so a listed marker is evidence too.
-    async fn find_marker_in_listing(
+    /// Waits for checks that started after the last failure, and at most the given times ago.
+    async fn verify_store(
         &self,
         endpoint: &Endpoint,
-        read_error: RequestError,
+        cluster_id: ClusterId,
+        [max_marker_age, max_sequence_age]: [Duration; 2],
     ) -> Result<(), RequestError> {
+        let (identity, timeout) = (&endpoint.identity, self.retry_policy.request_timeout);
+        let (now, failure_time) = (Instant::now(), identity.get_failure_time());
+        let compute_min_time = |max_age: Duration| now - max_age.min(now - failure_time);
+        let create_error = |finding| {
+            identity.record_failure();
+            RequestError::Transient(format!(
+                "the store lacks the data of cluster {cluster_id}: {finding}; start the store on the \
+                 right disk or, after restoring a backup, restart all nodes"
+            ))
+        };
+        let verify_marker = || async {
+            let object = self.read_checked_object(endpoint, CLUSTER_KEY, &identity.marker).await?;
+            object.map_or(Ok(()), |object| check_marker(object, cluster_id).map_err(create_error))
+        };
+        let verify_sequence = || async {
+            let seen_sequence = identity.stored_sequence.load(SeqCst);
+            let object =
+                self.read_checked_object(endpoint, SEQUENCE_KEY, &identity.sequence).await?;
+            match object.and_then(|object| parse_sequence(object.as_ref())) {
+                Some(sequence) if sequence < seen_sequence => Err(create_error(format!(
+                    "its object {SEQUENCE_KEY:?} is {sequence}, but has been {seen_sequence}"
+                ))),
+                // The sequence of another cluster's store must not be recorded.
+                Some(sequence) if sequence > seen_sequence => {
+                    identity.marker.evidence.wait_for_check(now, timeout, verify_marker).await?;
+                    identity.stored_sequence.fetch_max(sequence, SeqCst);
+                    Ok(())
+                }
+                _ => Ok(()),
+            }
+        };
+        let (marker_result, sequence_result) = tokio::join!(
+            biased;
+            identity.marker.evidence.wait_for_check(compute_min_time(max_marker_age), timeout, verify_marker),
+            identity.sequence.evidence.wait_for_check(compute_min_time(max_sequence_age), timeout, verify_sequence),
+        );
+        marker_result.and(sequence_result)
+    }
+
+    /// Returns `None` if `key` stays unreadable while a listing has the marker. A store that fails
+    /// only GETs, or only those of one object, must not stop commits.
+    async fn read_checked_object(
+        &self,
+        endpoint: &Endpoint,
+        key: &str,
+        state: &CheckedObject,
+    ) -> Result<Option<Option<StoredObject>>, RequestError> {
+        let (start_time, download) = (Instant::now(), self.download_object(endpoint, key, None));
+        let error = match self.count_request(endpoint, RequestKind::Get, download).await {
+            Ok(object) => {
+                *state.read_failure_time.lock() = None;
+                return Ok(Some(object));
+            }
+            Err(error) => error,
+        };
+        if state.read_failure_time.lock().get_or_insert(start_time).elapsed()
+            < MAX_READ_FAILURE_TIME
+        {
+            return Err(error);
+        }
         let (prefix, page_size) = (CLUSTER_KEY, MAX_KEYS_PER_REQUEST);
         let request = ListRequest { prefix, is_delimited: false, page_size, cursor: None };
         let listing = self.retry_policy.run_with_timeout(endpoint.backend.list(request));
         let page = self.count_request(endpoint, RequestKind::List, listing).await?;
-        page.objects.iter().any(|object| object.key == CLUSTER_KEY).then_some(()).ok_or(read_error)
+        page.objects.iter().any(|object| object.key == CLUSTER_KEY).then_some(None).ok_or(error)
     }
 }

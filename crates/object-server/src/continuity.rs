@@ -9,9 +9,8 @@
 
 use std::{
     collections::HashMap,
-    ops::Range,
     sync::{
-        OnceLock,
+        Once,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
     time::{Duration, Instant, SystemTime},
@@ -39,8 +38,7 @@ pub(crate) struct ContinuityCheck {
     /// No node has received a higher sequence number from this directory. Writes of other clients,
     /// such as the start-up check, do not raise it, so they cannot hide missing ones.
     reported_sequence: AtomicU64,
-    /// The numbers that this process has skipped, which only another directory can have reported.
-    skipped_sequences: OnceLock<Range<u64>>,
+    sequence_skip: Once,
     /// The decoded marker of each bucket. The id is `None` if this release cannot decode it.
     markers: RwLock<HashMap<String, (Version, Option<ClusterId>)>>,
     /// When a node last reported a sequence number above that of the store, and that number.
@@ -55,7 +53,7 @@ impl ContinuityCheck {
             startup_end_time: Instant::now()
                 + if is_empty { Duration::ZERO } else { STARTUP_PERIOD },
             reported_sequence: store.get_write_sequence().into(),
-            skipped_sequences: OnceLock::new(),
+            sequence_skip: Once::new(),
             markers: RwLock::default(),
             missing_write: RwLock::default(),
         }
@@ -71,14 +69,14 @@ impl ContinuityCheck {
         let Some(cluster_id) = parse_header(headers, CLUSTER_ID_HEADER) else { return Ok(()) };
         self.check_cluster_id(store, bucket, cluster_id)?;
         let seen_sequence = parse_header(headers, WRITE_SEQUENCE_HEADER).unwrap_or(0);
-        self.check_sequence(seen_sequence)?;
+        self.check_sequence(store, seen_sequence)?;
         if Instant::now() < self.startup_end_time {
             tokio::time::sleep_until(self.startup_end_time.into()).await;
-            self.check_sequence(seen_sequence)?;
+            self.check_sequence(store, seen_sequence)?;
         }
-        self.skipped_sequences.get_or_init(|| {
+        self.sequence_skip.call_once(|| {
             let time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-            store.skip_sequences(time.as_micros() as u64)
+            store.skip_sequences(time.as_micros() as u64);
         });
         Ok(())
     }
@@ -123,10 +121,9 @@ impl ContinuityCheck {
         }
     }
 
-    fn check_sequence(&self, seen_sequence: u64) -> Result<(), S3Error> {
+    fn check_sequence(&self, store: &Store, seen_sequence: u64) -> Result<(), S3Error> {
         let stored_sequence = self.reported_sequence.load(SeqCst);
-        let is_skipped = self.skipped_sequences.get().is_some_and(|it| it.contains(&seen_sequence));
-        if seen_sequence > stored_sequence || is_skipped {
+        if seen_sequence > stored_sequence || store.is_sequence_skipped(seen_sequence) {
             *self.missing_write.write() = Some((Instant::now(), seen_sequence));
         }
         match *self.missing_write.read() {
@@ -151,10 +148,11 @@ mod tests {
     #[test]
     fn refusal_ends_when_no_node_reports_a_missing_write() {
         let directory = tempfile::tempdir().unwrap();
-        let check = ContinuityCheck::new(&Store::open(directory.path(), 1).unwrap());
+        let store = Store::open(directory.path(), 1).unwrap();
+        let check = ContinuityCheck::new(&store);
         check.reported_sequence.store(5, SeqCst);
-        check.check_sequence(6).unwrap_err();
+        check.check_sequence(&store, 6).unwrap_err();
         check.missing_write.write().as_mut().unwrap().0 -= REFUSAL_PERIOD;
-        check.check_sequence(5).unwrap();
+        check.check_sequence(&store, 5).unwrap();
     }
 }

@@ -57,7 +57,12 @@ fn classify_response(error: &object_store::Error) -> RequestError {
     {
         reason = format!("{reason}: {cause}");
     }
-    if is_permanent { RequestError::Permanent(reason) } else { RequestError::Transient(reason) }
+    match find_error_response(error) {
+        _ if is_permanent => RequestError::Permanent(reason),
+        Some((429 | 500, _)) => RequestError::Busy(reason),
+        Some((503, body)) if body.contains("<Code>SlowDown") => RequestError::Busy(reason),
+        _ => RequestError::Transient(reason),
+    }
 }
 
 /// An endpoint that already selects a bucket takes a listing for a GET of the bucket's name.

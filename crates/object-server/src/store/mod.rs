@@ -21,6 +21,7 @@ mod object;
 mod pool;
 mod recovery;
 mod scheduler;
+mod skipped_sequences;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -30,7 +31,7 @@ use std::{
     io,
     ops::Range,
     panic::resume_unwind,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -54,6 +55,7 @@ use self::{
     pool::FilePool,
     recovery::RecoveredObject,
     scheduler::{BULK_PIECE_SIZE, DiskScheduler, MAX_SMALL_TRANSFER_SIZE},
+    skipped_sequences::SkippedSequences,
     upload::{CompleteUpload, Upload},
 };
 pub(crate) use self::{
@@ -115,6 +117,8 @@ pub(crate) struct Store {
     sequences: Mutex<Sequences>,
     /// Above the sequence number of every completed write. A restart does not lower it.
     write_sequence: AtomicU64,
+    skipped_sequences: RwLock<SkippedSequences>,
+    root: PathBuf,
     inventory: Inventory,
     scheduler: Arc<DiskScheduler>,
     buffers: BufferPool,
@@ -134,10 +138,14 @@ impl Store {
             index.insert_object(key, Arc::new(object));
         }
         let next_sequence = recovered.inventory.get_next_sequence();
+        let skipped_sequences = SkippedSequences::load(path, next_sequence)?;
+        let next = next_sequence.max(skipped_sequences.get_min_next_sequence());
         Ok(Self {
+            skipped_sequences: RwLock::new(skipped_sequences),
+            root: std::path::absolute(path)?,
             index: RwLock::new(index),
             key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
-            sequences: Mutex::new(Sequences { next: next_sequence, pending: BTreeSet::new() }),
+            sequences: Mutex::new(Sequences { next, pending: BTreeSet::new() }),
             write_sequence: next_sequence.into(),
             inventory: recovered.inventory,
             scheduler: Arc::new(DiskScheduler::new(bulk_io_depth)),
@@ -165,13 +173,25 @@ impl Store {
         self.write_sequence.load(SeqCst)
     }
 
-    /// Gives later writes a sequence number of at least `min_sequence`. Returns the values that
-    /// [`Self::get_write_sequence`] will therefore never have.
-    pub fn skip_sequences(&self, min_sequence: u64) -> Range<u64> {
+    /// Gives later writes a sequence number of at least `min_sequence`, and durably records the
+    /// values that [`Self::get_write_sequence`] will therefore never have.
+    pub fn skip_sequences(&self, min_sequence: u64) {
         let sequences = &mut *self.sequences.lock();
-        let first_skipped = sequences.next + 1;
-        sequences.next = sequences.next.max(min_sequence);
-        first_skipped..sequences.next + 1
+        if min_sequence <= sequences.next {
+            return;
+        }
+        let mut skipped = self.skipped_sequences.read().clone();
+        skipped.add_range(sequences.next + 1..min_sequence + 1);
+        // After a failure the file may have the range, so the numbers are skipped in any case.
+        if let Err(error) = skipped.store(&self.root) {
+            tracing::warn!(%error, "cannot record the skipped sequence numbers");
+        }
+        *self.skipped_sequences.write() = skipped;
+        sequences.next = min_sequence;
+    }
+
+    pub fn is_sequence_skipped(&self, sequence: u64) -> bool {
+        self.skipped_sequences.read().contains(sequence)
     }
 
     pub fn find_object(&self, key: &str) -> Option<Arc<Object>> {

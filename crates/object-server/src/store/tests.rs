@@ -297,3 +297,21 @@ fn version_precondition_distinguishes_an_absent_key_from_another_version() {
     assert!(matches!(check_version(None), Err(CommitError::NotFound)));
     assert!(matches!(check_version(Some(Version(2))), Err(CommitError::PreconditionFailed)));
 }
+
+#[test]
+fn write_sequence_is_never_a_skipped_one() {
+    for is_file_ignored in [false, true] {
+        let directory = TempDir::new().unwrap();
+        open_store(&directory).skip_sequences(100);
+        let path = directory.path().join("skipped-sequences");
+        let content = fs::read(&path).unwrap();
+        if is_file_ignored {
+            fs::remove_file(&path).unwrap();
+        }
+        put_object(&open_store(&directory), "key", &[1]);
+        fs::write(&path, content).unwrap();
+        let store = open_store(&directory);
+        assert!(!store.is_sequence_skipped(store.get_write_sequence()));
+        assert_eq!(store.is_sequence_skipped(50), !is_file_ignored);
+    }
+}

@@ -139,3 +139,15 @@ async fn abandoned_directory_is_an_outage_although_it_has_more_writes() {
     let _server = switch_directory(server, "data", |_| {}).await;
     assert_unavailable(&bucket, "a node has seen write").await;
 }
+
+#[tokio::test]
+async fn copy_is_an_outage_although_other_nodes_have_used_it_later() {
+    let (server, bucket) = start_with_copy().await;
+    bucket.put("key", "content").await.unwrap();
+    let server = switch_directory(server, "copy", |_| {}).await;
+    connect_node(&server).await.put("other", "content").await.unwrap();
+    let server = switch_directory(server, "copy", |_| {}).await;
+    assert_unavailable(&bucket, "a node has seen write").await;
+    let _server = switch_directory(server, "data", |_| {}).await;
+    assert_eq!(bucket.get("key").await.unwrap().unwrap().content, "content");
+}

@@ -5,9 +5,10 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use futures::future::try_join_all;
 use hyper::{Method, header::IF_MATCH};
 use pagestore_bucket::{
     Bucket, BucketConfig, BucketError, CLUSTER_ID_HEADER, CLUSTER_KEY, RetryPolicy,
@@ -31,6 +32,8 @@ struct ThirdPartyStore {
     /// As MinIO does for a missing key.
     ignores_if_match: AtomicBool,
     fails_reads: AtomicBool,
+    /// Requests for keys with this suffix get status 500.
+    failing_suffix: Mutex<Option<&'static str>>,
     marker_read_count: AtomicUsize,
 }
 
@@ -47,6 +50,10 @@ impl ThirdPartyStore {
                 let Some(address) = address.filter(|_| !is_failing) else {
                     return create_response(503, "");
                 };
+                let path = exchange.request.uri().path();
+                if store.failing_suffix.lock().is_some_and(|suffix| path.ends_with(suffix)) {
+                    return create_response(500, "");
+                }
                 let is_marker_read = is_read && exchange.request.uri().path().ends_with("/cluster");
                 store.marker_read_count.fetch_add(is_marker_read.into(), SeqCst);
                 exchange.server_address = address;
@@ -136,13 +143,13 @@ async fn each_endpoint_is_checked_on_each_connection_pool() {
 }
 
 #[tokio::test]
-async fn intact_store_needs_no_marker_read_for_a_range_or_a_write() {
+async fn writes_continue_while_reads_fail_and_a_range_needs_no_check() {
     let disk = TestServer::start().await;
     let (store, config) = ThirdPartyStore::start(&disk).await;
     let bucket = connect_node(&config).await;
     store.fails_reads.store(true, SeqCst);
     bucket.get("key").await.unwrap_err();
-    bucket.put("key", "content").await.unwrap();
+    wait_until(async || bucket.put("key", "content").await.is_ok()).await;
 
     store.fails_reads.store(false, SeqCst);
     store.marker_read_count.store(0, SeqCst);
@@ -176,4 +183,49 @@ async fn older_copy_of_one_store_is_an_outage_for_a_node_that_has_not_written() 
     store.set_disk(Some(&disk));
     idle_store.put("key", "content").await.unwrap();
     assert_eq!(first_disk.connect().get("write-sequence").await, Ok(None));
+}
+
+#[tokio::test]
+async fn damaged_or_unreadable_evidence_stops_no_write() {
+    let disk = TestServer::start().await;
+    let (store, config) = ThirdPartyStore::start(&disk).await;
+    let (bucket, other_client) = (connect_node(&config).await, disk.connect());
+    let read_sequence = async || Some(other_client.get("write-sequence").await.unwrap()?.content);
+    let writer = bucket.clone();
+    let maintenance = tokio::spawn(async move { writer.maintain_write_sequences().await });
+    wait_until(async || read_sequence().await.is_some()).await;
+    maintenance.abort();
+    let content = read_sequence().await.unwrap();
+    for index in 0..content.len() {
+        let mut damaged = content.to_vec();
+        damaged[index] ^= 4;
+        for stored in [damaged, content.to_vec()] {
+            other_client.put("write-sequence", stored).await.unwrap();
+            store.set_disk(None);
+            bucket.get("key").await.unwrap_err();
+            store.set_disk(Some(&disk));
+            bucket.put("key", "content").await.unwrap();
+        }
+    }
+    for suffix in ["/write-sequence", "/cluster"] {
+        *store.failing_suffix.lock() = Some(suffix);
+        sleep(Duration::from_millis(500)).await;
+        bucket.put("key", "content").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn failing_requests_do_not_multiply_the_checks() {
+    let disk = TestServer::start().await;
+    let (store, config) = ThirdPartyStore::start(&disk).await;
+    let bucket = connect_node(&config).await;
+    *store.failing_suffix.lock() = Some("/failing");
+    store.marker_read_count.store(0, SeqCst);
+    let start_time = Instant::now();
+    for _ in 0..20 {
+        bucket.get("failing").await.unwrap_err();
+        try_join_all((0..8).map(|_| bucket.get("key"))).await.unwrap();
+    }
+    let max_count = start_time.elapsed().as_millis() as usize / 50 + 1;
+    assert!(store.marker_read_count.load(SeqCst) <= max_count);
 }

@@ -101,3 +101,24 @@ async fn store_that_ignores_ranges_is_refused() {
     });
     assert_startup_refused(&config.await, "a store that supports ranges").await;
 }
+
+/// The retry cannot tell the altered object from that of another writer.
+#[tokio::test]
+#[should_panic(expected = "expected a successful write")]
+async fn altered_upload_with_a_lost_response_is_replaced_on_a_store_without_digests() {
+    let (server, put_count) = (TestServer::start().await, AtomicUsize::new(0));
+    let config = start_gateway(&server, move |mut exchange| {
+        let is_first_put =
+            exchange.request.method() == Method::PUT && put_count.fetch_add(1, SeqCst) == 0;
+        if is_first_put {
+            *exchange.request.body_mut() = "altered".into();
+            exchange.remove_signed_header(CRC_HEADER);
+        }
+        async move {
+            let response = exchange.forward_request().await;
+            if is_first_put { create_response(502, "") } else { response }
+        }
+    });
+    let bucket = Bucket::connect(&config.await).unwrap();
+    expect_written(bucket.create("key", "content").await);
+}
