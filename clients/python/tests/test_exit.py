@@ -45,9 +45,10 @@ PROGRAMS = {
         open_writer()
     """,
     "exit_handler_before_import": """
-        atexit.register(submit_commits, 500)
+        atexit.register(lambda: os._exit(writer.durable_lsn < writer.submitted_lsn))
+        atexit.register(submit_commits, 3)
         open_writer()
-        submit_commits(int(sys.argv[2]) - 500)
+        submit_commits(int(sys.argv[2]) - 3)
     """,
     "multiprocessing_worker": """
         pool = multiprocessing.get_context("fork").Pool(1, open_writer)
