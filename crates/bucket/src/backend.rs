@@ -130,6 +130,11 @@ pub(crate) trait Backend: Send + Sync {
         None
     }
 
+    /// Returns whether the store may accept an upload that was altered on its way.
+    fn may_store_altered_uploads(&self) -> bool {
+        false
+    }
+
     fn get_bucket_name(&self) -> Option<&str> {
         None
     }

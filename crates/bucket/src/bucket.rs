@@ -268,6 +268,16 @@ impl Bucket {
                 Some(object) if content.is_equal_to(&object.content) => {
                     Ok(WriteOutcome::Written(object.version))
                 }
+                // An earlier or concurrent request for this write has stored it.
+                Some(object)
+                    if endpoint.backend.may_store_altered_uploads()
+                        && content.has_altered_copy(&object.content) =>
+                {
+                    let precondition = Precondition::Version(object.version);
+                    self.send_put(endpoint, key, content, &precondition)
+                        .await
+                        .map(WriteOutcome::Written)
+                }
                 _ if precondition
                     .is_satisfied_by(current.as_ref().map(|object| &object.version)) =>
                 {

@@ -204,14 +204,18 @@ impl S3Backend {
             return Ok(UploadOutcome::Intact(version));
         }
         UploadProgress::record_activity();
-        // An object that has been replaced or deleted since is no longer needed.
-        let download = self.get(key, None).await?.filter(|download| download.version == version);
-        Ok(match download {
-            Some(download) => match ContentDigest::from_download(download).await? == digest {
-                true => UploadOutcome::Intact(version),
-                false => UploadOutcome::Altered(version),
-            },
-            None => UploadOutcome::Intact(version),
+        // An object that has been deleted or replaced since is no longer needed, but a second request
+        // for this write may have replaced it by the right bytes.
+        let Some(download) = self.get(key, None).await? else {
+            return Ok(UploadOutcome::Intact(version));
+        };
+        let stored_version = download.version.clone();
+        Ok(if ContentDigest::from_download(download).await? == digest {
+            UploadOutcome::Intact(stored_version)
+        } else if stored_version == version {
+            UploadOutcome::Altered(version)
+        } else {
+            UploadOutcome::Intact(version)
         })
     }
 
@@ -316,6 +320,10 @@ impl Backend for S3Backend {
 
     fn get_request_permits(&self) -> Option<&Semaphore> {
         Some(&self.request_permits)
+    }
+
+    fn may_store_altered_uploads(&self) -> bool {
+        !self.verifies_crc.load(Relaxed)
     }
 
     fn get_bucket_name(&self) -> Option<&str> {

@@ -102,16 +102,16 @@ async fn store_that_ignores_ranges_is_refused() {
     assert_startup_refused(&config.await, "a store that supports ranges").await;
 }
 
-/// The retry cannot tell the altered object from that of another writer.
-#[tokio::test]
-#[should_panic(expected = "expected a successful write")]
-async fn altered_upload_with_a_lost_response_is_replaced_on_a_store_without_digests() {
+/// Creates an object. The store verifies no digest, receives `altered` in the first upload, and its
+/// response to that is lost.
+async fn create_with_lost_response(altered: &'static str) {
+    const CONTENT: &str = "PSXX content with a checksum";
     let (server, put_count) = (TestServer::start().await, AtomicUsize::new(0));
     let config = start_gateway(&server, move |mut exchange| {
         let is_first_put =
             exchange.request.method() == Method::PUT && put_count.fetch_add(1, SeqCst) == 0;
         if is_first_put {
-            *exchange.request.body_mut() = "altered".into();
+            *exchange.request.body_mut() = altered.into();
             exchange.remove_signed_header(CRC_HEADER);
         }
         async move {
@@ -120,5 +120,18 @@ async fn altered_upload_with_a_lost_response_is_replaced_on_a_store_without_dige
         }
     });
     let bucket = Bucket::connect(&config.await).unwrap();
-    expect_written(bucket.create("key", "content").await);
+    expect_written(bucket.create("key", CONTENT).await);
+    assert_eq!(bucket.get("key").await.unwrap().unwrap().content, CONTENT);
+}
+
+#[tokio::test]
+async fn upload_with_an_altered_byte_and_a_lost_response_is_replaced() {
+    create_with_lost_response("PSXX content wath a checksum").await;
+}
+
+/// The retry cannot tell the altered object from that of another writer.
+#[tokio::test]
+#[should_panic(expected = "expected a successful write")]
+async fn upload_with_many_altered_bytes_and_a_lost_response_is_replaced() {
+    create_with_lost_response("PSXX content WITH A checksum").await;
 }
