@@ -244,3 +244,16 @@ async fn watermarks_delay_no_commit_and_are_trimmed() {
     assert_eq!(fixture.list_keys(".watermark"), [""; 0]);
     assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=10));
 }
+
+/// A commit is acknowledged before its watermark is stored.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the loss is not reported")]
+async fn lost_segment_of_the_last_moment_is_reported() {
+    let fixture = Fixture::new().await;
+    let _stall = fixture.intercept_owner_puts(".watermark", Interception::Stall);
+    let ticket = fixture.append(FIRST, create_small_commit(1));
+    sleep(Duration::from_secs(1)).await;
+    fixture.store.remove_object(&fixture.get_segment_key(0));
+    let result = fixture.recover(FIRST, 0).await;
+    assert!(result.is_err() || !ticket.is_durable(), "the loss is not reported");
+}

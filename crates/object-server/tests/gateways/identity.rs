@@ -229,3 +229,27 @@ async fn failing_requests_do_not_multiply_the_checks() {
     let max_count = start_time.elapsed().as_millis() as usize / 50 + 1;
     assert!(store.marker_read_count.load(SeqCst) <= max_count);
 }
+
+/// A page server that starts on the copy knows no earlier sequence.
+#[tokio::test]
+#[should_panic(expected = "the copy is accepted")]
+async fn older_copy_is_an_outage_although_a_new_node_has_written_to_it() {
+    let (disk, copy) = (TestServer::start().await, TestServer::start().await);
+    let (store, config) = ThirdPartyStore::start(&disk).await;
+    let bucket = connect_node(&config).await;
+    let marker = disk.connect().get(CLUSTER_KEY).await.unwrap().unwrap();
+    copy.connect().put(CLUSTER_KEY, marker.content).await.unwrap();
+    for current_disk in [&disk, &copy] {
+        store.set_disk(Some(current_disk));
+        let writer = connect_node(&config).await;
+        let maintenance = tokio::spawn(async move { writer.maintain_write_sequences().await });
+        let other_client = current_disk.connect();
+        wait_until(async || other_client.get("write-sequence").await.unwrap().is_some()).await;
+        maintenance.abort();
+        store.set_disk(None);
+        bucket.get("key").await.unwrap_err();
+        store.set_disk(Some(current_disk));
+        _ = bucket.get("key").await;
+    }
+    assert!(bucket.put("key", "content").await.is_err(), "the copy is accepted");
+}
