@@ -4,6 +4,8 @@
 - **Cause:** an undelete inherits every layer from the former id, and usage left out all inherited layers.
 - **Fix:** `Manifest::is_own_layer`, for the owner and the controller. An inherited layer counts unless the database is a branch, the layer ends at or below the
   branch point, and the last former id has not written it.
+- **Failed:** the first fix took the database that holds the shared layers of a restored family for a former id, and charged each branch for them. A tester of the
+  fixes, a model, found that. The generation in their names tells them apart.
 - **Remains:** a branch that was undeleted twice is not charged for the images that it made at its branch point before the first deletion. The manifest names
   only the last former id.
 - **Cost:** none.

@@ -135,9 +135,15 @@ impl<L: LayerHandle> LayerMap<L> {
         self.plan_oldest_images(self.iter_due_partitions(erasure_lsn, false))
     }
 
-    /// Plans only those of [`Self::plan_retention_images`] that erase data which is due.
+    /// Plans only those of [`Self::plan_retention_images`] that erase data which is due, by the age of
+    /// their last image. Busy partitions are due again in every period, and would otherwise keep the others waiting.
     pub fn plan_erasure_images(&self, erasure_lsn: Lsn) -> impl Iterator<Item = CompactionJob<L>> {
-        self.plan_oldest_images(self.iter_due_partitions(erasure_lsn, true))
+        let mut partitions = Vec::from_iter(self.iter_due_partitions(erasure_lsn, true));
+        partitions.sort_by_cached_key(|pages| {
+            let image = self.get_partition(*pages.start()).find_image(self.oldest_lsn);
+            image.map(|image| image.get_descriptor().end_lsn)
+        });
+        self.plan_oldest_images(partitions.into_iter())
     }
 
     fn plan_oldest_images(

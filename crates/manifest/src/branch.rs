@@ -88,10 +88,15 @@ impl Manifest {
                 (manifest.get_undelete_hold_id(), now.saturating_add(duration));
             manifest.version_holds.push(VersionHold { id, lsn: oldest_lsn, expiration_time });
         }
-        if !has_had_no_writer(self.database_id, &self.writer_epochs, self.flushed.lsn) {
-            manifest.writer_epochs[0].token = WriterToken(self.database_id.0);
-        }
+        manifest.writer_epochs[0].token = self.select_first_token(manifest.database_id);
         manifest
+    }
+
+    /// Returns the token of the first epoch of `new_id`, under which an undelete or a restore continues
+    /// this database. It preserves the result of [`has_had_no_writer`].
+    pub fn select_first_token(&self, new_id: DatabaseId) -> WriterToken {
+        let is_new = has_had_no_writer(self.database_id, &self.writer_epochs, self.flushed.lsn);
+        WriterToken(if is_new { new_id.0 } else { self.database_id.0 })
     }
 
     fn inherit_layer(&self, layer: &LayerDescriptor, last_commit: CommitInfo) -> LayerDescriptor {

@@ -11,7 +11,7 @@ use pagestore_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{LayerDescriptor, ObjectName};
+use crate::{LayerDescriptor, ObjectName, RESTORED_GENERATION};
 
 /// Keeps the id of the hold of an undelete apart from a `hold_id` that a client derives from the database id.
 const UNDELETE_HOLD_MASK: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -163,7 +163,9 @@ impl Manifest {
     pub fn is_own_layer(&self, layer: &LayerDescriptor) -> bool {
         let Some(origin) = layer.origin else { return true };
         self.branch_point.is_none_or(|point| layer.end_lsn > point.lsn)
-            || self.get_former_id() == Some(origin.database_id)
+            // The origin of a restored branch is no former id, but holds the layers of its family.
+            || (self.get_former_id() == Some(origin.database_id)
+                && layer.name.generation != RESTORED_GENERATION)
     }
 
     /// Returns the id of the hold that keeps the history for one retention after an undelete.

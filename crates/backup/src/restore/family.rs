@@ -12,8 +12,7 @@ use pagestore_manifest::{
     RESTORED_GENERATION, generate_first_epoch, read_existing_manifest,
 };
 use pagestore_types::{
-    ApiError, BranchPoint, DatabaseId, DatabaseName, WriterEpochStart, WriterToken,
-    envelope::StoredFormat,
+    ApiError, BranchPoint, DatabaseId, DatabaseName, WriterEpochStart, envelope::StoredFormat,
 };
 use tokio::time::timeout;
 
@@ -224,7 +223,7 @@ impl Restorer {
             writer_epochs: vec![WriterEpochStart {
                 epoch,
                 start_lsn: source.flushed.lsn,
-                token: WriterToken(id.0),
+                token: source.select_first_token(id),
             }],
             branch_point: source.branch_point.map(map_parent),
             origin_id: family.origin_id,

@@ -170,3 +170,26 @@ async fn a_deletion_ends_the_prefetch_of_a_move() {
         assert_eq!(download.get_match_count(), request_count, "is_purge {is_purge}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the prefetch has continued")]
+async fn a_deletion_ends_a_prefetch_that_an_earlier_leader_has_started() {
+    let mut cluster = Cluster::start(2).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.increment().await.unwrap();
+    cluster.call_server(0, counter.id, ServerRequest::Flush).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let filter = RequestFilter::new(RequestKind::Get, ".delta");
+    let download = cluster.store.intercept_requests(filter, Interception::Fail);
+    tokio::select! {
+        biased;
+        () = download.wait_until_reached() => {}
+        _ = cluster.client.move_database(counter.id, get_server_id(1)) => {}
+    }
+    cluster.restart_controller().await;
+    let _failpoint = cluster.pause_at("move.before_prefetch", None);
+    cluster.client.purge_database(counter.id).await.unwrap();
+    let request_count = download.get_match_count();
+    sleep(Duration::from_secs(30)).await;
+    assert!(download.get_match_count() == request_count, "the prefetch has continued");
+}

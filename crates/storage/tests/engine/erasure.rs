@@ -14,17 +14,21 @@ use tokio::{
 
 use crate::support::*;
 
-const SECRET: &[u8] = b"a deleted row";
+pub const SECRET: &[u8] = b"a deleted row";
 const PAGE_COUNT: u64 = 200;
 
-async fn write_data(database: &mut Database, pages: impl IntoIterator<Item = u64>, data: &[u8]) {
+pub async fn write_data(
+    database: &mut Database,
+    pages: impl IntoIterator<Item = u64>,
+    data: &[u8],
+) {
     let operation = Operation::Write { offset: 100, data: data.to_vec() };
     let records = pages.into_iter().map(|page| Record { page, operation: operation.clone() });
     let lsn = database.history.get_last_lsn() + 1;
     database.commit(Commit { lsn, page_count: PAGE_COUNT, records: records.collect() }).await;
 }
 
-fn has_secret(cluster: &Cluster, database: &Database) -> bool {
+pub fn has_secret(cluster: &Cluster, database: &Database) -> bool {
     let keys = cluster.list_layer_keys(database);
     let mut objects = keys.iter().filter_map(|key| cluster.store.get_object(key));
     objects.any(|content| content.windows(SECRET.len()).any(|window| window == SECRET))

@@ -12,7 +12,7 @@ use crate::support::{Cluster, Database, Server, create_manual_config, start_clus
 const RETENTION_S: u64 = 1000;
 
 /// Does what the controller does for a deletion, and for an undelete after `deleted_s`.
-async fn delete_and_undelete(
+pub async fn delete_and_undelete(
     cluster: &Cluster,
     server: &Server,
     database: &mut Database,

@@ -214,3 +214,19 @@ async fn the_purge_of_a_restored_database_names_exactly_its_branches() {
         assert_eq!(result.remaining_branches, expected_branches);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_keeps_whether_a_database_has_had_a_writer_and_who_pays_for_shared_layers() {
+    let (backups, cluster) = back_up_family().await;
+    assert_eq!(backups.restore_all(&cluster, "fast").await.failures, []);
+    for (name, is_branch) in [("orders", false), ("test", true)] {
+        let database = cluster.client.open_database(parse_name(name)).await.unwrap();
+        let manifest = cluster.get_manifest(database.get_id()).await;
+        assert!(!manifest.layers.is_empty());
+        let expected_epoch = Some(pagestore_types::WriterEpoch::ZERO);
+        let condition = pagestore_client::WriterCondition { expected_epoch, expected_lsn: None };
+        let outcome = database.open_epoch_if(pagestore_types::WriterToken(1), condition).await;
+        let is_charged = manifest.layers.iter().any(|layer| manifest.is_own_layer(layer));
+        assert_eq!((outcome.is_ok(), is_charged), (is_branch, !is_branch), "{name}");
+    }
+}
