@@ -8,12 +8,12 @@
 use bytes::Bytes;
 use pagestore_bucket::Bucket;
 use pagestore_types::{
-    DatabaseId,
+    DatabaseId, Lsn,
     envelope::{FormatError, FormatLevel, StoredFormat},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Manifest, ManifestError, get_layer_prefix};
+use crate::{Manifest, ManifestError, RESTORED_GENERATION, get_layer_prefix};
 
 /// An encoded manifest. Below format level 3, a copy is stored without this envelope.
 #[derive(Serialize, Deserialize)]
@@ -61,6 +61,25 @@ pub fn parse_copy_version(key: &str) -> Option<u64> {
 pub(crate) async fn store_copy(bucket: &Bucket, manifest: &Manifest) -> Result<(), ManifestError> {
     let content = ManifestCopy::encode_manifest(manifest, bucket.get_format_level());
     Ok(bucket.put(&get_copy_key(manifest.database_id, manifest.version), content).await?)
+}
+
+/// Stores a copy of `manifest`, which must have been stored, and deletes the earlier ones. It is for a
+/// writer that is not an owner.
+pub async fn replace_copies(bucket: &Bucket, manifest: &Manifest) -> Result<(), ManifestError> {
+    store_copy(bucket, manifest).await?;
+    let objects = bucket.list(&get_layer_prefix(manifest.database_id)).await?;
+    let mut keys = Vec::from_iter(objects.into_iter().map(|object| object.key));
+    keys.retain(|key| parse_copy_version(key).is_some_and(|version| version < manifest.version));
+    Ok(bucket.delete(&keys).await?)
+}
+
+/// Returns whether `manifest` may be the empty one with which a restore from a backup begins. Unlike
+/// any other earlier version, that shows neither the origin nor the inherited layers of its database.
+pub fn may_precede_restore(manifest: &Manifest) -> bool {
+    manifest.origin_id.is_none()
+        && manifest.generation < RESTORED_GENERATION
+        && manifest.flushed.lsn == Lsn::ZERO
+        && !manifest.is_purged()
 }
 
 pub async fn read_manifest_copy(

@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use crate::{
     LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, copy::find_latest_copy_version,
-    get_manifest_key, list_database_ids, read_latest_copy, read_manifest,
+    get_manifest_key, list_database_ids, may_precede_restore, read_latest_copy, read_manifest,
 };
 
 const MAX_CONCURRENT_READS: usize = 16;
@@ -119,7 +119,9 @@ pub(crate) async fn find_branch_ids(
     let read_origin = |id| async move {
         let manifest = match read_manifest(bucket, id).await {
             Ok(Some(stored)) => Some(stored.manifest),
-            Ok(None) | Err(ManifestError::Corrupt { .. }) => read_latest_copy(bucket, id).await?,
+            Ok(None) | Err(ManifestError::Corrupt { .. }) => {
+                read_latest_copy(bucket, id).await?.filter(|copy| !may_precede_restore(copy))
+            }
             Err(error) => return Err(error),
         };
         Ok((id, manifest.map(|manifest| manifest.origin_id)))
@@ -144,13 +146,17 @@ async fn read_descendant(
         let mut stored = read_manifest(bucket, id).await?;
         // Any earlier manifest of a branch lists all that the current one inherits, except the empty one
         // with which a restore begins. That has no origin.
-        if stored
-            .as_ref()
-            .is_some_and(|it| it.manifest.origin_id.is_none() && !it.manifest.is_purged())
-            && let Some(version) = find_latest_copy_version(bucket, id).await?
-        {
+        if stored.as_ref().is_some_and(|stored| may_precede_restore(&stored.manifest)) {
+            let version = find_latest_copy_version(bucket, id).await?;
             stored = read_manifest(bucket, id).await?;
-            stored.iter().try_for_each(|stored| stored.check_version(version))?;
+            if let Some(version) = version {
+                stored.iter().try_for_each(|stored| stored.check_version(version))?;
+            } else if stored.as_ref().is_some_and(|stored| may_precede_restore(&stored.manifest)) {
+                // A purge removes the copies, so it may have replaced a tombstone that has branches.
+                let reason = "it is empty and has no copy, so it may be outdated".into();
+                let (key, source) = (get_manifest_key(id), FormatError::Malformed(reason));
+                return Err(ManifestError::Corrupt { key, source });
+            }
         }
         let error = match stored {
             Some(stored) => match LayerCatalog::load(bucket, &stored.manifest).await {

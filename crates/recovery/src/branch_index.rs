@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
-use pagestore_manifest::{LayerCatalog, Manifest, ManifestError, read_latest_copy, read_manifest};
+use pagestore_manifest::{
+    LayerCatalog, Manifest, ManifestError, may_precede_restore, read_latest_copy, read_manifest,
+};
 use pagestore_types::DatabaseId;
 
 use crate::{RecoveryError, cluster::DATABASE_CONCURRENCY};
@@ -15,6 +17,8 @@ type Ids = BTreeSet<DatabaseId>;
 struct Entry {
     is_copy: bool,
     is_purged: bool,
+    /// It is a copy that may be from before a restore, which has given the database an origin.
+    is_origin_unknown: bool,
     origin_id: Option<DatabaseId>,
     branch_ids: Ids,
     /// The databases whose layers it lists, or `None` if a layer list is unreadable.
@@ -80,7 +84,8 @@ impl BranchIndex {
 
     pub fn get_origin_id(&self, id: DatabaseId) -> Option<DatabaseId> {
         let find_parent = || Some(*self.branch_ids.iter().find(|(_, ids)| ids.contains(&id))?.0);
-        self.entries.get(&id).map_or_else(find_parent, |entry| entry.origin_id)
+        let entry = self.entries.get(&id).filter(|entry| !entry.is_origin_unknown);
+        entry.map_or_else(find_parent, |entry| entry.origin_id)
     }
 
     /// Returns the branches of `id`, and the descendants with its layers to which they do not lead.
@@ -133,10 +138,14 @@ async fn load_entry(bucket: &Bucket, id: DatabaseId) -> Result<Option<Entry>, Ma
         Err(error) => return Err(error),
     };
     let Some(manifest) = manifest else { return Ok(None) };
+    let is_origin_unknown = is_copy && may_precede_restore(&manifest);
     Ok(Some(Entry {
+        is_origin_unknown,
         is_copy,
         is_purged: manifest.is_purged(),
-        layer_owner_ids: list_layer_owner_ids(bucket, &manifest).await?,
+        layer_owner_ids: list_layer_owner_ids(bucket, &manifest)
+            .await?
+            .filter(|_| !is_origin_unknown),
         origin_id: manifest.origin_id,
         branch_ids: manifest.branch_ids,
     }))

@@ -14,11 +14,9 @@ use pagestore_client::{CreateOptions, DatabaseInfo, DatabaseState, DatabaseUpdat
 use pagestore_layers::{BlockAddress, rename_layer_file};
 use pagestore_manifest::{
     CasOutcome, Extent, LayerId, Manifest, ObjectName, Ownership, RESTORED_GENERATION,
-    StoredManifest, get_copy_key, get_layer_prefix, read_manifest, replace_manifest,
+    StoredManifest, get_layer_prefix, read_manifest, replace_copies, replace_manifest,
 };
-use pagestore_types::{
-    ApiError, DatabaseId, DatabaseName, LogId, PageSize, envelope::StoredFormat,
-};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, LogId, PageSize};
 
 use crate::{
     BackupId, BackupStore, Cluster, Job,
@@ -114,9 +112,7 @@ impl Restorer {
             change(&mut manifest);
             if manifest == stored.manifest {
                 // The copy exposes a store that goes back to the manifest of the empty database.
-                return Ok(bucket
-                    .put(&get_copy_key(target.id, manifest.version), manifest.encode())
-                    .await?);
+                return Ok(replace_copies(bucket, &manifest).await?);
             }
             if let Ownership::Owned { .. } = manifest.ownership {
                 client.open_database(target.id).await?.detach().await?;

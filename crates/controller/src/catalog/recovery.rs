@@ -238,6 +238,13 @@ impl CatalogRecovery {
         self.state.pending_purges.contains(&id)
     }
 
+    /// Returns false only if the catalog proves that no import or restore of `id` has finished.
+    pub fn may_be_restored(&self, id: DatabaseId) -> bool {
+        self.state.databases.get(&id).is_none_or(|record| {
+            record.import_key.is_some() && !(record.is_importing && self.is_head_current)
+        })
+    }
+
     /// Returns whether the catalog lists `id` as a database that no import or restore is still filling.
     pub fn is_published(&self, id: DatabaseId) -> bool {
         self.state.databases.get(&id).is_some_and(|record| !record.is_importing)

@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 
 use pagestore_manifest::{
-    LayerCatalog, Manifest, ObjectName, Ownership, RESTORED_GENERATION, read_manifest_copy,
+    LayerCatalog, Manifest, ObjectName, Ownership, RESTORED_GENERATION, may_precede_restore,
+    read_manifest_copy,
 };
 use pagestore_types::{Generation, Lsn, ServerAddress, envelope::FormatLevel};
 
@@ -180,6 +181,11 @@ impl DatabaseRecovery<'_> {
         let layers = self.read_layers(objects, base.page_size).await?;
         match append_flushes(base, &layers, logged_lsns).map_err(Failure::Damage)? {
             (_, Lsn::ZERO) if !has_copy => Err(Failure::Damage("no flush is stored".into())),
+            (manifest, Lsn::ZERO)
+                if may_precede_restore(&manifest) && self.catalog.may_be_restored(self.id) =>
+            {
+                Err(Failure::Damage("its copy is empty, and may be older than its restore".into()))
+            }
             rebuilt => Ok(rebuilt),
         }
     }

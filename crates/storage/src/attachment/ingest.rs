@@ -203,8 +203,8 @@ impl Attachment {
             let Some(logged) = take_front_entry() else { return };
             let (mut payload, mut charged_bytes, mut own_layer) = (None, 0, None);
             if let Some(logged) = logged {
-                let is_durable =
-                    self.ensure_generation_copy().await.is_ok() && logged.durability.await.is_ok();
+                let is_durable = self.ensure_generation_copy(Priority::Foreground).await.is_ok()
+                    && logged.durability.await.is_ok();
                 if !is_durable || self.store.reach_failpoint(APPLY_FAILPOINT).await.is_err() {
                     self.start_shutdown(ShutdownMode::Abandon);
                     return;

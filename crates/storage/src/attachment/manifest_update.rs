@@ -19,7 +19,11 @@ use pagestore_platform::Backoff;
 use pagestore_types::envelope::{FormatLevel, StoredFormat};
 
 use super::{Attachment, ShutdownMode};
-use crate::{Result, files::Layer, process::Priority};
+use crate::{
+    Result,
+    files::{FLUSH_TASK, Layer},
+    process::Priority,
+};
 
 const MAX_CONCURRENT_LIST_UPLOADS: usize = 64;
 
@@ -111,13 +115,20 @@ impl Attachment {
         Ok(())
     }
 
+    /// Commits wait for the copy, so it is stored at once, while the store is known to be available.
+    pub(crate) fn start_generation_copy(self: &Arc<Self>) {
+        let (attachment, priority) = (self.clone(), Priority::Handover);
+        let copy = async move { _ = attachment.ensure_generation_copy(priority).await };
+        self.spawn_task(&self.scopes.maintenance, priority, FLUSH_TASK, copy);
+    }
+
     /// Stores a copy of the manifest unless this generation has one. Fails only once shutdown has begun.
-    pub(super) async fn ensure_generation_copy(&self) -> Result<()> {
+    pub(super) async fn ensure_generation_copy(&self, priority: Priority) -> Result<()> {
         if self.store.has_generation_copy() {
             return Ok(());
         }
         let current = self.manifest.load_full();
-        self.store_copy_with_retries(Priority::Foreground, &current.stored.manifest).await
+        self.store_copy_with_retries(priority, &current.stored.manifest).await
     }
 
     /// Fails only once shutdown has begun.

@@ -322,18 +322,19 @@ impl Takeover {
             }
         };
         self.attachments.log.mark_covered(store.database_id, previous.generation, Coverage::All);
-        store.objects.lock().copy_request_count += 1;
         self.files.counters.attaches.add(1);
         if stored.manifest.may_have_orphans {
             store.schedule_orphan_sweep();
         }
-        Ok(Attachment::new(
+        let attachment = Attachment::new(
             store.clone(),
             self.attachments.clone(),
             CommittedManifest { stored, catalog },
             map,
             digests,
-        ))
+        );
+        attachment.start_generation_copy();
+        Ok(attachment)
     }
 
     /// Seals `log_id` if it belongs to an earlier process of this server. Whether the log of

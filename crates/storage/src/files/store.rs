@@ -54,7 +54,7 @@ pub(crate) struct ObjectTracker {
     pub deletable_keys: Vec<String>,
     /// The versions of the manifest that are known to have a copy.
     pub copy_versions: BTreeSet<u64>,
-    /// Above zero until a copy is stored that has the generation and the inherited layers of the
+    /// Above zero until a copy is stored that has the inherited layers of the
     /// manifest, and at format level 1 also its flushes.
     pub copy_request_count: usize,
     /// When to search the store for objects that this tracker does not know.

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream;
 use pagestore_bucket::create_cluster_at_level;
-use pagestore_manifest::{Manifest, get_manifest_key};
+use pagestore_manifest::{Manifest, get_copy_key, get_manifest_key, read_latest_copy};
 use pagestore_platform::Environment;
 use pagestore_recovery::Outcome;
 use pagestore_types::{
-    CommitHeader, DatabaseId, ErrorCode, Lsn, Operation, RecordBatchBuilder, WriterToken,
-    envelope::FormatLevel,
+    CommitHeader, DatabaseId, ErrorCode, Lsn, Operation, PageSize, RecordBatchBuilder, WriterToken,
+    envelope::{FormatLevel, StoredFormat},
 };
 use tokio::time::sleep;
 
@@ -131,4 +132,60 @@ async fn a_rebuild_does_not_end_below_its_copy() {
     snapshot.objects.retain(|key, _| *key != last_key && !key.ends_with("/manifest"));
     let findings = snapshot.run_recovery(false).await.unwrap();
     assert!(findings.iter().map(|it| it.outcome).eq([Outcome::NotRecovered]), "{findings:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_database_has_the_copy_that_commits_wait_for_right_after_its_move() {
+    let cluster = Cluster::start(2).await;
+    for counter in cluster.create_counters(8, 0).await {
+        cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
+        sleep(2 * STORE_LATENCY).await;
+        let copy = read_latest_copy(&cluster.bucket, counter.id).await.unwrap().unwrap();
+        assert_eq!(copy.generation, cluster.get_manifest(counter.id).await.generation);
+    }
+}
+
+/// Restores a branch whose only layer is truncated, and so stays under the id of a purged origin.
+/// Returns its id, and its first manifest.
+async fn restore_shared_layer(cluster: &Cluster) -> (DatabaseId, Bytes) {
+    let counter = cluster.create_counter("orders", 0).await;
+    add_flushed_commit(&counter.database).await;
+    create_branch(cluster, counter.id, "branch", Some(1))
+        .await
+        .set_retention(Some(900))
+        .await
+        .unwrap();
+    prepare_restore(cluster, "branch").await.await;
+    let id = cluster.client.get_database(parse_name("restored")).await.unwrap().id;
+    assert!(cluster.get_manifest(id).await.origin_id.is_some());
+    (id, Manifest::new(id, PageSize::MIN, None, None).encode())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_database_is_rebuilt_with_its_retention_and_never_as_empty() {
+    let cluster = Cluster::start(1).await;
+    let (id, first_content) = restore_shared_layer(&cluster).await;
+    assert_eq!(rebuild_manifest(&cluster, id).await.retention_s, Some(900));
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    snapshot.objects.retain(|key, _| !key.contains(&id.to_string()));
+    snapshot.objects.insert(get_copy_key(id, 0), first_content);
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    assert!(findings.iter().map(|it| it.outcome).eq([Outcome::NotRecovered]), "{findings:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_manifest_of_a_restore_in_place_of_its_tombstone_frees_no_layer() {
+    let cluster = Cluster::start(1).await;
+    let (id, first_content) = restore_shared_layer(&cluster).await;
+    let branch_id = create_branch(&cluster, id, "descendant", None).await.get_id();
+    cluster.client.purge_database(id).await.unwrap();
+    cluster.wait_until_settled().await;
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    snapshot.objects.insert(get_manifest_key(id), first_content);
+    let mut cluster = snapshot.create_cluster();
+    snapshot.start_nodes(&mut cluster).await.unwrap();
+    sleep(super::CLEANUP_DURATION).await;
+    assert_eq!(read_version(&cluster, branch_id).await, Ok(1));
 }
