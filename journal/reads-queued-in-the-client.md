@@ -21,3 +21,7 @@ Found by a tester of the known issues, a model.
 **Cost.** One more connection for each group of databases with such a writer, and one pause of its pipeline at the change.
 
 **Test.** `writing::only_a_large_backlog_leaves_the_connection_of_the_reads`.
+
+**Open.** This has not been shown to end the waits. In a debug build, on a machine with a load average above 120, with 16,000 other reads/s and 300 commits/s,
+reads still waited for up to 9.9 s, and for 0.4 s in a database without commits. A threshold of 16 KiB gave 10.3 s. From the code, the two connections
+take alternate turns on the database's one account in the server's turn queue, so each turn of reads waits for the cost of a turn of commits.
