@@ -1,7 +1,7 @@
 from os import PathLike
 from typing import TypeAlias, final
 
-__all__ = ["Client", "Database", "Records", "Writer"]
+__all__ = ["Client", "CommitStream", "Database", "Records", "Writer"]
 
 _Selector: TypeAlias = tuple[str, str | None]
 _Version: TypeAlias = tuple[int, bool]
