@@ -21,7 +21,7 @@ impl Retry {
         request: ControllerRequest,
         should_retry: impl Fn(&ApiError) -> bool,
     ) -> Result<T, ApiError> {
-        let request = Request::Controller(Box::new(request));
+        let request = Request::Controller(Box::new(request)).into_call(&link.connector.environment);
         let mut previous_message = None;
         loop {
             let mut error = match self.try_each_controller(link, &request).await {

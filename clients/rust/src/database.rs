@@ -452,6 +452,7 @@ impl Database {
 
     fn create_server_request(&self, request: ServerRequest) -> Request {
         Request::Server { database_id: self.get_id(), request: Box::new(request) }
+            .into_call(&self.shared.config.environment)
     }
 }
 

@@ -225,7 +225,11 @@ impl Leader {
                 let check = |state: &mut Transaction| {
                     check_rename(state, selector, new_name, update.request_id)
                 };
-                self.catalog.transact(check).await?.0.id.into()
+                let (record, is_needed) = self.catalog.transact(check).await?;
+                if is_needed {
+                    self.term.ensure_finalized("a rename")?;
+                }
+                record.id.into()
             }
             Some(new_name) => {
                 self.rename_database(selector, new_name, update.request_id).await?.into()

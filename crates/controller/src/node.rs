@@ -9,7 +9,7 @@ use pagestore_commit_log::LogRecovery;
 use pagestore_node::{Acceptor, AuthenticatedConnection, ProcessMarker, create_monitoring_router};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
-    Authenticator, ConnectionLimits, Request,
+    Authenticator, CompletedCalls, ConnectionLimits, Request,
     control::{ControllerRequest, DatabaseInfo, DatabaseSelector},
     serve_requests,
 };
@@ -85,6 +85,7 @@ pub(crate) struct Node {
     pub bucket: Bucket,
     pub authenticator: Authenticator,
     pub metrics: Arc<Metrics>,
+    pub completed_calls: CompletedCalls,
     marker: Arc<ProcessMarker>,
     runtimes: Vec<Handle>,
     /// `None` on a standby.
@@ -130,6 +131,7 @@ pub async fn start(
         bucket,
         authenticator: authenticator.clone(),
         metrics: Arc::new(Metrics::new()),
+        completed_calls: CompletedCalls::default(),
         marker,
         runtimes: [&reactors[..], &[Handle::current()]].concat(),
         leader: watch::Sender::new(None),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagestore_protocol::{
-    Principal, Request, Response,
+    CallKey, Principal, Request, Response,
     control::{ControllerRequest, DatabaseSelector, DeletionMode},
 };
 use pagestore_types::{ApiError, ErrorCode};
@@ -39,6 +39,24 @@ impl Leader {
 
 impl Node {
     pub async fn handle_request(
+        &self,
+        principal: Principal,
+        lookup_permits: &LookupPermits,
+        request: Request,
+    ) -> Result<Response, ApiError> {
+        let Request::Call { call_id, request } = request else {
+            return self.execute_request(principal, lookup_permits, request).await;
+        };
+        let key = CallKey::new(call_id, &request);
+        if let Some(response) = self.completed_calls.find_response(key) {
+            return Ok(response);
+        }
+        let result = self.execute_request(principal, lookup_permits, *request).await;
+        self.completed_calls.record_result(key, &result);
+        result
+    }
+
+    async fn execute_request(
         &self,
         principal: Principal,
         lookup_permits: &LookupPermits,

@@ -4,6 +4,7 @@
 //! then either [`serve_requests`] or its own loop over [`FrameReader`] and [`FrameWriter`].
 
 mod access;
+mod calls;
 mod connection;
 pub mod control;
 mod controller_link;
@@ -23,6 +24,7 @@ mod store_locations;
 mod token;
 
 pub use access::{Access, DatabaseGrant, MAX_TOKEN_GENERATION, Permission, Principal};
+pub use calls::{CallKey, CompletedCalls};
 pub use connection::{Connection, PendingResponse};
 pub use controller_link::{CallFailure, ControllerLink};
 pub use detection::{DetectedProtocol, detect_protocol};

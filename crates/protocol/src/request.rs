@@ -52,6 +52,8 @@ pub enum Request {
     Server { database_id: DatabaseId, request: Box<ServerRequest> },
     /// A control message for the controller. Answered with JSON.
     Controller(Box<ControllerRequest>),
+    /// A control message with the field `call_id`. See [`Request::into_call`].
+    Call { call_id: u64, request: Box<Request> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -130,6 +132,7 @@ impl Request {
             }
             Self::Server { database_id, request } => request.get_required_permission(*database_id),
             Self::Controller(request) => request.get_required_permission(),
+            Self::Call { request, .. } => request.get_required_permission(),
         }
     }
 
@@ -203,11 +206,13 @@ impl Request {
                 batch: read_batch(&mut fields, &frame.payload),
             },
             kind::GET_STATUS => Self::GetStatus { database_id: read_database_id(&mut fields)? },
-            kind::SERVER_CONTROL => Self::Server {
-                database_id: read_database_id(&mut fields)?,
-                request: fields.read_json()?,
-            },
-            kind::CONTROLLER_CONTROL => Self::Controller(fields.read_json()?),
+            kind::SERVER_CONTROL => {
+                let (database_id, json) = (read_database_id(&mut fields)?, fields.0);
+                Self::Server { database_id, request: fields.read_json()? }.decode_call_id(json)?
+            }
+            kind::CONTROLLER_CONTROL => {
+                Self::Controller(fields.read_json()?).decode_call_id(&frame.payload)?
+            }
             kind => {
                 return Err(ApiError::invalid_argument(format!(
                     "frame kind {kind} is not a request"
@@ -302,6 +307,7 @@ impl FrameWriter {
             Request::Controller(request) => {
                 self.push_frame(kind::CONTROLLER_CONTROL, request_id, &[], &[encode_json(request)]);
             }
+            Request::Call { call_id, request } => self.push_call(request_id, *call_id, request),
         }
     }
 

@@ -127,6 +127,7 @@ impl Server {
         let (report_sender, reports) = watch::channel(LoadReport::default());
         let state = Arc::new(ServerState {
             load_reports: reports.clone(),
+            completed_calls: Default::default(),
             limits: ConnectionLimits {
                 max_commit_bytes: settings.storage.max_commit_bytes as usize,
                 ..ConnectionLimits::default()

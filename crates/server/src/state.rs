@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_platform::{Environment, Executor};
-use pagestore_protocol::{ConnectionLimits, ControllerLink, Principal};
+use pagestore_protocol::{CompletedCalls, ConnectionLimits, ControllerLink, Principal};
 use pagestore_storage::{AttachMode, Attachment, StorageEngine};
 use pagestore_types::{ApiError, DatabaseId};
 use tokio::{sync::watch, time::timeout};
@@ -37,6 +37,7 @@ pub(crate) struct ServerState {
     pub settings: ServerSettings,
     pub limits: ConnectionLimits,
     pub environment: Environment,
+    pub completed_calls: CompletedCalls,
     pub engine: Arc<StorageEngine>,
     pub foreground: Executor,
     pub load_reports: watch::Receiver<LoadReport>,

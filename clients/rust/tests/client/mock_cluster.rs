@@ -89,6 +89,10 @@ impl Model {
         host: &'static str,
         request: Request,
     ) -> Result<Response, ApiError> {
+        let request = match request {
+            Request::Call { request, .. } => *request,
+            request => request,
+        };
         if let Request::Controller(request) = request {
             return self.handle_controller_request(host, *request);
         }

@@ -275,13 +275,13 @@ async fn update_database(
     {
         confirm_retention(&database, &arguments.database.name, retention_s).await?;
     }
-    let info = client.update_database(database.get_id(), update).await?;
     let limits_text = match limits {
         Some(limits) => {
             format!("\nLimits in force: {}.", format_limits(database.update_limits(limits).await?))
         }
         None => String::new(),
     };
+    let info = client.update_database(database.get_id(), update).await?;
     if let Some(Retention(retention_s)) = retention {
         database.set_retention(retention_s).await?;
     }

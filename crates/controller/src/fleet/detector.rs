@@ -133,7 +133,7 @@ impl FailureDetector {
         if suspension_reason.is_some() {
             self.suspension_time = now;
         }
-        if !has_lease || is_majority(&Observation::is_stalled) {
+        if !has_lease || is_majority(&|it| it.is_stalled() || it.has_read_stall(now)) {
             self.store_fault_time = now;
         }
         if !has_lease || is_majority(&|observation| observation.has_fault(now, timeout)) {
@@ -232,11 +232,18 @@ impl FailureDetector {
         if !is_recent(self.log_store_success_time) {
             return None;
         }
+        let has_store_recovered =
+            now - self.store_fault_time.max(self.log_store_failure_time) >= STORE_RECOVERY_PERIOD;
         if observation.stall >= timeout.mul_f64(STALL_TIMEOUT_RATIO).min(STORE_RECOVERY_PERIOD)
-            && now - self.store_fault_time.max(self.log_store_failure_time) >= STORE_RECOVERY_PERIOD
+            && has_store_recovered
             && is_recent(destination_write_time)
         {
             return Some("it cannot reach its commit log, and other servers can");
+        }
+        if observation.store_isolation_time.is_some_and(|time| now - time >= timeout)
+            && has_store_recovered
+        {
+            return Some("it cannot read a part of the object store, and other servers can");
         }
 
         let isolation = observation.measure_link_failure(now)?.min(now - self.isolation_time);

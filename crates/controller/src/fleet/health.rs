@@ -30,6 +30,8 @@ const FAILURE_HISTORY_DURATION: Duration = Duration::from_secs(300);
 /// within the longest one.
 const MIN_AVOIDANCE_PERIOD: Duration = Duration::from_secs(20);
 const MAX_AVOIDANCE_PERIOD: Duration = Duration::from_secs(320);
+/// It leaves a process time to restart, and the failure detector time to act first.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A server that has this many databases to attach at once is in a takeover.
 const MIN_TAKEOVER_DATABASE_COUNT: usize = 32;
 /// For this long after a takeover, clients may be waiting in the server's accept queue.
@@ -227,7 +229,12 @@ impl HealthMonitor {
             live_log_ids.contains(&log_id)
                 || !(state.has_log_ended(log_id) || observation.is_silent(now, failure_timeout))
         });
+        let has_store_reader = (live_servers().filter(|server| server.is_schedulable()))
+            .any(|server| self.observations[&server.log_id].reads_whole_store(now));
         for observation in self.observations.values_mut() {
+            let is_isolated = has_store_reader && observation.has_read_stall(now);
+            observation.store_isolation_time =
+                is_isolated.then(|| observation.store_isolation_time.unwrap_or(now));
             if observation.has_fault(now, failure_timeout) || observation.is_slow(now) {
                 observation.stable_start_time = now;
             }
@@ -309,6 +316,16 @@ impl HealthMonitor {
     pub fn is_presumed_dead(&self, log_id: LogId) -> bool {
         let observation = self.observations.get(&log_id);
         observation.is_some_and(|it| it.is_presumed_dead(self.now, self.failure_timeout))
+    }
+
+    /// Returns whether the address of the process refuses connections, and it has neither sent nor stored
+    /// a heartbeat for `EXIT_TIMEOUT`.
+    pub fn has_exited(&self, log_id: LogId) -> bool {
+        self.observations.get(&log_id).is_some_and(|observation| {
+            observation.is_refused(self.now)
+                && self.now - observation.heartbeat_time >= EXIT_TIMEOUT
+                && observation.is_dead(self.now, EXIT_TIMEOUT)
+        })
     }
 
     pub fn is_any_server_in_contact(&self) -> bool {

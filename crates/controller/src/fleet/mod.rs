@@ -203,6 +203,18 @@ impl Fleet {
         }
     }
 
+    /// Declares a process down that has evidently exited, even if all others are silent too.
+    pub async fn fence_if_exited(&self, server: &ServerRecord) -> Result<(), ApiError> {
+        if !self.health.lock().has_exited(server.log_id) {
+            return Ok(());
+        }
+        let mark_down = self.term.catalog.transact(|transaction| {
+            self.mark_down(transaction, server, "it refuses connections, and a purge waits for it");
+            Ok(())
+        });
+        mark_down.await
+    }
+
     fn mark_down(&self, transaction: &mut Transaction, server: &ServerRecord, evidence: &str) {
         let (id, log_id) = (&server.id, server.log_id);
         let Some(server) = transaction.get_live_process(id, log_id).cloned() else { return };

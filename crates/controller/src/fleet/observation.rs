@@ -17,6 +17,9 @@ const REFUSAL_VALIDITY: Duration = Duration::from_millis(300);
 /// fraction of the failure timeout. One that is behind a firewall has stored a heartbeat by then.
 const REFUSED_TIMEOUT_FRACTION: f64 = 0.4;
 const MIN_STALL: Duration = Duration::from_secs(1);
+/// If a fault of the store is shared, every server reports the lower stall before any reports the higher.
+const MAX_HEALTHY_READ_STALL: Duration = Duration::from_millis(500);
+const MIN_READ_STALL: Duration = Duration::from_millis(1500);
 /// It exceeds the time for which one slow probe is the latest.
 const MIN_SLOWNESS: Duration = Duration::from_secs(1);
 /// Lookups that are at most this far apart come from clients that keep retrying.
@@ -61,6 +64,10 @@ pub(super) struct Observation {
     /// When the process last had many databases to attach. It is busy and its caches are cold then.
     pub takeover_time: Option<Duration>,
     pub stall: Duration,
+    /// `None` for a server before release 0.3.0.
+    read_stall: Option<Duration>,
+    /// Since when it has been unable to read a part of the store while another server reads all of it.
+    pub store_isolation_time: Option<Duration>,
     pub log_write_time: Duration,
     pub load: ServerLoad,
     /// The time of the latest heartbeat that reported no shortage.
@@ -92,6 +99,8 @@ impl Observation {
             active_database_count: 0,
             takeover_time: None,
             stall: Duration::ZERO,
+            read_stall: None,
+            store_isolation_time: None,
             log_write_time: Duration::ZERO,
             load: ServerLoad::default(),
             headroom_time: now,
@@ -107,6 +116,7 @@ impl Observation {
         self.heartbeat_time = now;
         self.stored_sequence = Some(heartbeat.stored_heartbeat_sequence);
         self.stall = Duration::from_millis(heartbeat.storage_stall_ms);
+        self.read_stall = heartbeat.store_read_stall_ms.map(Duration::from_millis);
         self.log_write_time = now.saturating_sub(Duration::from_millis(heartbeat.log_write_age_ms));
         if heartbeat.shortages.is_empty() {
             self.headroom_time = now;
@@ -203,9 +213,19 @@ impl Observation {
         self.stall >= MIN_STALL
     }
 
+    /// Its own transfers can delay the probes as much, and would on any other server.
+    pub fn has_read_stall(&self, now: Duration) -> bool {
+        self.read_stall >= Some(MIN_READ_STALL) && !self.slowness.is_saturated_by_transfers(now)
+    }
+
+    pub fn reads_whole_store(&self, now: Duration) -> bool {
+        self.read_stall.is_some_and(|stall| stall < MAX_HEALTHY_READ_STALL) && !self.is_overdue(now)
+    }
+
     pub fn has_fault(&self, now: Duration, failure_timeout: Duration) -> bool {
         self.is_silent(now, failure_timeout)
             || self.is_stalled()
+            || self.store_isolation_time.is_some()
             || self.measure_link_failure(now).is_some()
     }
 

@@ -148,7 +148,13 @@ impl Attempt {
     /// Returns once `owner` can acknowledge no further commit of the database.
     async fn stop_owner(&self, owner: ServerAddress, log_id: LogId) -> Result<(), ApiError> {
         match self.term.catalog.get_state().get_live_process(&owner.id, log_id).cloned() {
-            Some(server) => self.delete_on_server(&server).await,
+            Some(server) => {
+                let result = self.delete_on_server(&server).await;
+                if result.is_err() {
+                    self.fleet.fence_if_exited(&server).await?;
+                }
+                result
+            }
             None => self.term.ensure_log_sealed(log_id).await,
         }
     }

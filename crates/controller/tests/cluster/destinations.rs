@@ -73,3 +73,41 @@ async fn the_reports_about_one_database_do_not_change_where_others_are_placed() 
         assert_eq!(counts[0] == 0, is_avoided, "{counts:?}");
     }
 }
+
+/// Fails a server's requests for everything but the commit logs, as if they had a bucket of their own.
+fn refuse_main_bucket(cluster: &Cluster, index: usize) -> [InterceptionHandle; 2] {
+    ["databases/", "probes/"].map(|prefix| refuse_requests(cluster, index, prefix))
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_server_that_reaches_only_its_log_is_fenced_within_5_seconds() {
+    let cluster = Cluster::start(3).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    sleep(Duration::from_secs(15)).await;
+    let processes = cluster.list_processes().await;
+    let _faults = refuse_main_bucket(&cluster, 0);
+    sleep(Duration::from_secs(5)).await;
+    // The fault does not affect the next process of the server.
+    assert_ne!(cluster.get_server(0).await.log_id, processes[0].1);
+    assert_eq!(cluster.list_processes().await[1..], processes[1..]);
+    counter.verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_of_the_store_that_most_servers_cannot_read_causes_no_failover() {
+    for affected_count in [2, 3] {
+        let cluster = Cluster::start(3).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        sleep(Duration::from_secs(15)).await;
+        let processes = cluster.list_processes().await;
+        let mut faults =
+            Vec::from_iter((0..affected_count).map(|it| refuse_main_bucket(&cluster, it)));
+        sleep(Duration::from_secs(30)).await;
+        // The servers notice the end of the fault at different times.
+        while faults.pop().is_some() {
+            sleep(Duration::from_secs(4)).await;
+        }
+        assert_eq!(cluster.list_processes().await, processes);
+        counter.verify().await;
+    }
+}

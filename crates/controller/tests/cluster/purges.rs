@@ -107,3 +107,16 @@ async fn the_audit_does_not_suspect_a_database_in_its_grace_period() {
     assert!(requests.iter().any(|request| request.key == "databases/"));
     assert!(requests.iter().all(|request| request.key != get_manifest_key(id)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_fences_its_owner_if_every_server_has_exited() {
+    let mut cluster = Cluster::start(2).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let mut other = cluster.create_counter("other", 0).await;
+    cluster.kill_server(0).await;
+    cluster.kill_server(1).await;
+    cluster.client.purge_database(id).await.unwrap();
+    assert_ne!(cluster.get_server(1).await.state, ServerState::Down);
+    cluster.start_server(0);
+    other.verify().await;
+}

@@ -5,10 +5,12 @@ use std::time::Duration;
 use pagestore_client::{DatabaseInfo, DeletionMode, DeletionResult};
 use pagestore_controller::describe_catalog_object;
 use pagestore_manifest::{Manifest, create_manifest};
-use pagestore_protocol::control::{ControllerRequest, CreateOptions, ServerRequest};
+use pagestore_protocol::control::{
+    ControllerRequest, CreateOptions, DatabaseUpdate, ServerRequest,
+};
 use pagestore_types::{DatabaseId, ErrorCode, PageSize};
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     branches::{add_value, read_value},
@@ -204,4 +206,44 @@ async fn a_create_that_finds_a_tombstone_creates_the_database_again() {
         assert!(new_id.is_string() && new_id != id, "{body}: {new_id}");
         sleep(Duration::from_secs(1)).await;
     }
+}
+
+/// Runs `call`, whose first attempt reaches `host` only after 20 s, on a connection that the client abandons.
+async fn delay_first_attempt<T>(cluster: &Cluster, host: &str, call: impl Future<Output = T>) -> T {
+    cluster.network.set_link_delay("client", host, Duration::from_secs(20));
+    let end_delay = async {
+        sleep(Duration::from_millis(10)).await;
+        cluster.network.set_link_delay("client", host, Duration::ZERO);
+    };
+    let start_time = Instant::now();
+    let result = tokio::join!(call, end_delay).0;
+    assert!((1..10).contains(&start_time.elapsed().as_secs()), "{:?}", start_time.elapsed());
+    result
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_attempt_of_a_finished_call_does_not_revert_the_retention() {
+    let cluster = Cluster::start(1).await;
+    let database = cluster.create_counter("orders", 0).await.database;
+    delay_first_attempt(&cluster, "server-0", database.set_retention(Some(1))).await.unwrap();
+    database.set_retention(None).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(database.get_status().await.unwrap().retention_s, None);
+    database.set_retention(Some(1)).await.unwrap();
+    assert_eq!(database.get_status().await.unwrap().retention_s, Some(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_attempt_of_a_finished_call_does_not_revert_the_protection() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let set_protected = |is_protected| {
+        let update = DatabaseUpdate { is_protected: Some(is_protected), ..Default::default() };
+        cluster.client.update_database(id, update)
+    };
+    set_protected(true).await.unwrap();
+    delay_first_attempt(&cluster, CONTROLLER, set_protected(false)).await.unwrap();
+    set_protected(true).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster.client.get_database(id).await.unwrap().is_protected);
 }

@@ -1,11 +1,13 @@
 //! Administration of databases.
 
+use std::time::Duration;
+
 use axum::Json;
 use pagestore_client::{Client, Database};
 use pagestore_protocol::control::{CreateOptions, DatabaseList, DatabaseSelector, DatabaseUpdate};
 use pagestore_types::{
-    ApiError, DatabaseDiagnostics, DatabaseName, LimitsUpdate, PageSize, ServerId,
-    deserialize_present,
+    ApiError, DatabaseDiagnostics, DatabaseName, DatabaseStatus, ErrorCode, LimitsUpdate, PageSize,
+    ServerId, deserialize_present,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -22,6 +24,10 @@ use crate::{
 const MAX_LISTED_COUNT: usize = 1000;
 /// How many pages of the catalog one search call reads.
 const MAX_SEARCHED_PAGE_COUNT: usize = 20;
+/// An arbitrary constant, so that the retry of an update releases the hold of an earlier attempt.
+const UPDATE_HOLD_ID: u64 = 0x7c1e_5a90_d3b4_62f8;
+/// It exceeds the timeouts of all remaining steps of an update.
+const UPDATE_HOLD_DURATION: Duration = Duration::from_secs(60);
 
 /// Lists databases in name order.
 #[utoipa::path(
@@ -212,22 +218,67 @@ pub(super) async fn update_database(
     let dry_run = DatabaseUpdate { is_dry_run: true, ..rename.clone() };
     let mut info = client.update_database(parameters.into_database()?, dry_run).await?;
     let selector = DatabaseSelector { name: Some(info.name.clone()), id: Some(info.id) };
+    let (database, previous) = (client.open_database_from_info(info.clone()), info.clone());
+    if limits != LimitsUpdate::default() {
+        database.update_limits(limits).await?;
+    }
     let flags = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
     if flags != DatabaseUpdate::default() {
-        info = client.update_database(selector.clone(), flags).await?;
+        info = client.update_database(info.id, flags).await?;
     }
-    if limits != LimitsUpdate::default() {
-        client.open_database_from_info(info.clone()).update_limits(limits).await?;
-    }
+    // Another request can still take the new name, so until the rename no history may expire.
+    let mut held_status = None;
     if let Some(retention_s) = retention_s {
-        client.open_database_from_info(info.clone()).set_retention(retention_s).await?;
+        if rename.name.as_ref().is_some_and(|name| *name != info.name) {
+            held_status = hold_history(&database, retention_s).await?;
+        }
+        database.set_retention(retention_s).await?;
     }
     let mut details = DatabaseDetails::fetch(&client, info).await?;
-    // The rename is last, so that the retry after any earlier error finds the database.
-    if rename.name.is_some() {
-        details.summary.name = client.update_database(selector, rename).await?.name;
+    if rename.name.is_none() {
+        return Ok(Json(details));
     }
-    Ok(Json(details))
+    // The rename is last, so that the retry after any earlier error finds the database.
+    let outcome = client.update_database(selector, rename).await;
+    match &outcome {
+        Ok(renamed) => details.summary.name = renamed.name.clone(),
+        Err(error) if error.is_retryable() => return Err(error.clone().into()),
+        Err(_) => {
+            if let Some(status) = &held_status {
+                database.set_retention(status.retention_s).await?;
+            }
+            let flags = DatabaseUpdate {
+                is_protected: is_protected.and(Some(previous.is_protected)),
+                is_pinned: is_pinned.and(Some(previous.is_pinned)),
+                ..DatabaseUpdate::default()
+            };
+            client.update_database(previous.id, flags).await?;
+        }
+    }
+    if let Some(status) = held_status {
+        // The hold expires if this fails.
+        _ = database.hold_version(UPDATE_HOLD_ID, status.oldest_lsn, Duration::ZERO).await;
+    }
+    Ok(Json(outcome.map(|_| details)?))
+}
+
+/// Returns the status before a change to `retention_s`, or `None` if that is no change. It keeps every
+/// version of that status readable for `UPDATE_HOLD_DURATION`.
+async fn hold_history(
+    database: &Database,
+    retention_s: Option<u64>,
+) -> Result<Option<DatabaseStatus>, ApiError> {
+    let status = database.get_status().await?;
+    if status.retention_s == retention_s {
+        return Ok(None);
+    }
+    match database.hold_version(UPDATE_HOLD_ID, status.oldest_lsn, UPDATE_HOLD_DURATION).await {
+        // The current retention has just raised `oldest_lsn`.
+        Err(error) if error.code == ErrorCode::LsnExpired => {
+            Err(ApiError::unavailable(error.message))
+        }
+        result => result.map(|()| Some(status)),
+    }
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -387,6 +387,9 @@ pub struct Heartbeat {
     pub log_id: LogId,
     /// How long the commit log has had pending work without any successful object store request.
     pub storage_stall_ms: u64,
+    /// The longest time for which reads from one endpoint of one bucket have had no success.
+    #[serde(default)]
+    pub store_read_stall_ms: Option<u64>,
     /// The time since the last successful write to the storage of the commit log.
     #[serde(default)]
     pub log_write_age_ms: u64,
@@ -428,6 +431,7 @@ impl Heartbeat {
             server,
             log_id,
             storage_stall_ms: 0,
+            store_read_stall_ms: Some(0),
             log_write_age_ms: 0,
             stored_heartbeat_sequence: 0,
             store_probe_latency_ms: None,

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use pagestore_protocol::{Access, Frame, Permission, Principal, Request, RequestId, Response};
+use pagestore_protocol::{
+    Access, CallKey, Frame, Permission, Principal, Request, RequestId, Response,
+};
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_types::{ApiError, DatabaseId};
 
@@ -25,7 +27,7 @@ impl Connection {
         let request = Request::decode_from(self.principal, frame);
         self.turn.input_cost_bytes += match request {
             Ok(Request::ReadPages(_)) => READ_REQUEST_COST_BYTES,
-            Ok(Request::Server { .. }) => {
+            Ok(Request::Server { .. } | Request::Call { .. }) => {
                 CONTROL_REQUEST_COST_BYTES + JSON_COST_FACTOR * frame.payload.len()
             }
             _ => OTHER_REQUEST_COST_BYTES + RECORD_COST_FACTOR * frame.payload.len(),
@@ -107,6 +109,24 @@ impl Connection {
                     create_query(&self.server, self.principal, database_id, *request);
                 self.respond_later(request_id, heap_bytes, response)?;
             }
+            Request::Call { call_id, request } => {
+                let (key, server) = (CallKey::new(call_id, &request), self.server.clone());
+                let Request::Server { database_id, request } = *request else {
+                    return self.dispatch_request(request_id, *request);
+                };
+                if let Some(response) = server.completed_calls.find_response(key) {
+                    self.output.push_response(request_id, &response);
+                    return Ok(());
+                }
+                let response = start_administrative_operation(
+                    &server,
+                    database_id,
+                    *request,
+                    self.has_process_id,
+                )?
+                .inspect(move |result| server.completed_calls.record_result(key, result));
+                self.pending.push(response.map(move |it| Event::Response(request_id, it)).boxed());
+            }
             Request::Controller(_) => {
                 return Err(ApiError::invalid_argument(format!(
                     "the request is for a controller, but this is page server {}",
@@ -144,6 +164,7 @@ async fn get_status(
 fn get_consumer(request: &Request) -> Option<Consumer> {
     let (class, database_id) = match request {
         Request::Ping | Request::Controller(_) => return None,
+        Request::Call { request, .. } => return get_consumer(request),
         Request::ReadPages(read) => (WorkClass::Read, read.database_id),
         Request::GetStatus { database_id } | Request::Server { database_id, .. } => {
             (WorkClass::Read, *database_id)

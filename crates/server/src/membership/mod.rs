@@ -10,6 +10,7 @@
 
 mod load;
 mod store_monitor;
+mod store_reachability;
 
 use std::{
     sync::{
@@ -62,6 +63,7 @@ pub(crate) struct Membership {
     bucket: Bucket,
     link: ControllerLink,
     store_monitor: StoreMonitor,
+    store_reachability: store_reachability::StoreReachability,
     registration: watch::Sender<Registration>,
     refusal_signal: Notify,
     pub takeover_memory_bytes: watch::Sender<u64>,
@@ -86,6 +88,7 @@ impl Membership {
         Self {
             address,
             zone,
+            store_reachability: store_reachability::StoreReachability::new(&bucket),
             store_monitor: StoreMonitor::new(log.clone(), bucket.clone(), write_start_time),
             log,
             bucket,
@@ -157,6 +160,7 @@ impl Membership {
             biased;
             monitor.run_ownership_checks(),
             monitor.run_latency_probes(),
+            self.store_reachability.run_probes(),
             store_heartbeats,
             monitor.probe_all_stores(&marker),
             restore_marker
@@ -254,6 +258,7 @@ impl Membership {
             zone: self.zone.clone(),
             log_id: self.log.get_id(),
             storage_stall_ms: convert_to_ms(log_health.stall),
+            store_read_stall_ms: Some(convert_to_ms(self.store_reachability.measure_stall())),
             log_write_age_ms: convert_to_ms(log_health.write_age),
             store_probe_latency_ms: self.store_monitor.get_probe_latency().map(convert_to_ms),
             round_trip_ms: round_trip.map(convert_to_ms),

@@ -1,0 +1,66 @@
+//! An HTTP update that has a rename among its fields.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagestore_platform::Environment;
+use pagestore_types::envelope::FormatLevel;
+use serde_json::Value;
+use tokio::time::sleep;
+
+use crate::{branches::read_value, harness::*};
+
+const UPDATE: &str = r#"{"name": "archive", "retention_s": 0, "is_pinned": true, "request_id": 1}"#;
+
+async fn call_orders(cluster: &Cluster, method: &str, body: &'static str) -> Value {
+    cluster.call_http_api(CONTROLLER, method, "/v1/databases/orders", body).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rename_that_needs_the_finalization_changes_no_other_field() {
+    let cluster = Cluster::new();
+    let environment = Environment::simulated(&cluster.network, "creator");
+    pagestore_bucket::create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V1)
+        .await
+        .unwrap();
+    let cluster = cluster.start_nodes(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let expected = (call_orders(&cluster, "GET", "").await, cluster.get_manifest(id).await);
+    assert_eq!(call_orders(&cluster, "PATCH", UPDATE).await["error"]["code"], "invalid_argument");
+    assert_eq!((call_orders(&cluster, "GET", "").await, cluster.get_manifest(id).await), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rename_that_loses_its_new_name_keeps_the_history_and_the_flags() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.verify().await;
+    let expected = call_orders(&cluster, "GET", "").await;
+    let pause = cluster.pause_at("rename.before_catalog", None);
+    let take_name = async {
+        pause.wait_until_reached().await;
+        cluster.create_counter("archive", 0).await;
+        sleep(Duration::from_secs(3)).await;
+        counter.database.compact().await.unwrap();
+        pause.release();
+    };
+    let reply = tokio::join!(call_orders(&cluster, "PATCH", UPDATE), take_name).0;
+    assert_eq!(reply["error"]["code"], "already_exists");
+    assert_eq!(call_orders(&cluster, "GET", "").await, expected);
+    assert_eq!(read_value(&counter.database, 1).await, 1);
+    assert_eq!(cluster.get_manifest(counter.id).await.version_holds, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_attempts_of_an_update_all_succeed() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let send_attempt = async |index: u64| {
+        sleep(Duration::from_millis(3 * index)).await;
+        call_orders(&cluster, "PATCH", UPDATE).await
+    };
+    for reply in join_all((0..100).map(send_attempt)).await {
+        assert_eq!(reply["name"], "archive", "{reply}");
+    }
+    assert_eq!(cluster.get_manifest(id).await.version_holds, []);
+}
