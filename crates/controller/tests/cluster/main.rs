@@ -19,6 +19,7 @@ mod harness;
 mod http_input;
 mod http_updates;
 mod imports;
+mod known_issues;
 mod limits;
 mod outdated_manifests;
 mod overlap;

@@ -1,0 +1,82 @@
+//! Each test asserts the right behavior, and fails because of a known issue of the README.
+
+use std::time::Duration;
+
+use pagestore_protocol::{
+    Request,
+    control::{ControllerRequest, DatabaseInfo, DatabaseUpdate},
+};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cached name cannot be opened")]
+async fn an_interrupted_rename_leaves_the_cached_name_usable() {
+    let mut cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let update = DatabaseUpdate { name: Some(parse_name("archive")), ..Default::default() };
+    let rename = ControllerRequest::UpdateDatabase { database: id.into(), update };
+    cluster.run_until_failpoint(rename, &cluster.pause_at("rename.before_catalog", None)).await;
+    cluster.restart_controller().await;
+    sleep(Duration::from_secs(120)).await;
+    cluster.client.open_database(parse_name("orders")).await.unwrap();
+    cluster.crash_controller(CONTROLLER);
+    let result = cluster.client.open_database(parse_name("orders")).await;
+    assert!(result.is_ok(), "the cached name cannot be opened");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the second deployment has taken over")]
+async fn a_controller_with_another_admin_token_does_not_take_over_while_no_leader_runs() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.terminate_controller(CONTROLLER).await;
+    cluster.start_controller_with_token(STANDBY, "token-of-another-deployment").await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert!(!cluster.get_controller(STANDBY).is_active(), "the second deployment has taken over");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late attempt has reverted the protection")]
+async fn a_delayed_attempt_of_a_finished_call_has_no_effect_on_the_next_leader() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.start_controller(STANDBY).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let send_call = async |cluster: &Cluster, host, is_protected: bool| {
+        let update = DatabaseUpdate { is_protected: Some(is_protected), ..Default::default() };
+        let message = ControllerRequest::UpdateDatabase { database: id.into(), update };
+        let request = Request::Controller(message.into()).into();
+        let call = Request::Call { call_id: is_protected.into(), request };
+        let deadline = Instant::now() + Duration::from_secs(10);
+        cluster.connect(host).await.unwrap().send(&call, deadline).await.unwrap();
+    };
+    send_call(&cluster, CONTROLLER, false).await;
+    send_call(&cluster, CONTROLLER, true).await;
+    cluster.terminate_controller(CONTROLLER).await;
+    cluster.get_controller(STANDBY).wait_until_active().await;
+    send_call(&cluster, STANDBY, false).await;
+    let is_protected = cluster.client.get_database(id).await.unwrap().is_protected;
+    assert!(is_protected, "the late attempt has reverted the protection");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the other database has not returned")]
+async fn the_reports_about_one_database_delay_no_refill_of_another() {
+    let cluster = Cluster::start(2).await;
+    let counters = cluster.create_counters(2, 0).await;
+    sleep(Duration::from_secs(3)).await;
+    for _ in 0..12 {
+        let report = ControllerRequest::GetDatabase {
+            database: counters[0].id.into(),
+            unreachable_server: Some(get_server_id(0)),
+            is_catalog_only: false,
+        };
+        cluster.call_controller::<DatabaseInfo>(CONTROLLER, report).await.unwrap();
+        sleep(Duration::from_millis(250)).await;
+    }
+    cluster.client.drain_server(get_server_id(0)).await.unwrap();
+    cluster.client.activate_server(get_server_id(0)).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    let server = cluster.client.get_database(counters[1].id).await.unwrap().server;
+    assert_eq!(server.id, get_server_id(0), "the other database has not returned");
+}
