@@ -13,6 +13,7 @@ use crate::{Access, DatabaseGrant, Permission};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "`Request` boxes the whole message")]
 pub enum ControllerRequest {
     /// -> [`DatabaseInfo`]. Idempotent.
     CreateDatabase { name: DatabaseName, options: CreateOptions },
