@@ -41,9 +41,9 @@ const MIN_IMAGE_INTERVAL: usize = 256;
 /// The result of [`MemoryLayer::append`].
 #[derive(Debug)]
 pub struct AppendOutcome {
-    /// The size of the layer.
-    pub byte_count: u64,
-    /// The growth of [`MemoryContent::get_memory_bytes`].
+    /// [`MemoryContent::get_memory_bytes`], which is what the layer is charged.
+    pub memory_bytes: u64,
+    /// The growth of `memory_bytes`.
     pub added_memory_bytes: u64,
     /// The pages that are due for a replayed image, in order. Reading them makes it.
     pub long_pages: Vec<u64>,
@@ -272,7 +272,7 @@ impl MemoryLayer {
         mut long_pages: Vec<u64>,
     ) -> AppendOutcome {
         let &Commit { previous_lsn, lsn, page_count, .. } = commit;
-        let (byte_count, added_memory_bytes) = self.update(|content| {
+        let (memory_bytes, added_memory_bytes) = self.update(|content| {
             let previous_commit = content.get_last_commit();
             assert_eq!(previous_commit.lsn, previous_lsn, "commits must form a chain");
             if page_count < previous_commit.page_count {
@@ -290,11 +290,11 @@ impl MemoryLayer {
             let added_memory_bytes =
                 (content.byte_count + excess_bytes).saturating_sub(content.memory_bytes);
             content.memory_bytes += added_memory_bytes;
-            (content.byte_count, added_memory_bytes)
+            (content.memory_bytes, added_memory_bytes)
         });
         long_pages.sort_unstable();
         long_pages.dedup();
-        AppendOutcome { byte_count, added_memory_bytes, long_pages }
+        AppendOutcome { memory_bytes, added_memory_bytes, long_pages }
     }
 
     /// Returns whether a page can have a replayed image after `position` of its records.

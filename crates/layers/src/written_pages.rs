@@ -39,9 +39,13 @@ impl<L: LayerHandle> LayerMap<L> {
             end_page = end_page.min(result.end_page);
         }
         for layer in self.memory_layers.iter().filter(|layer| layer.start_lsn < lsn) {
-            let content = layer.lock_content();
-            let pages = content.iter_pages().filter(|page| (first_page..end_page).contains(page));
-            ranges.extend(pages.map(get_page_range));
+            let mut pages = Vec::from_iter(layer.lock_content().iter_pages());
+            pages.retain(|page| (first_page..end_page).contains(page));
+            pages.sort_unstable();
+            let mut runs = (pages.chunk_by(|page, next| *next == page + 1))
+                .map(|run| run[0]..run[run.len() - 1].saturating_add(1));
+            ranges.extend(runs.by_ref().take(MAX_RANGE_COUNT));
+            end_page = runs.next().map_or(end_page, |run| run.start);
         }
 
         ranges.retain_mut(|range| {

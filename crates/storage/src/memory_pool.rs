@@ -27,6 +27,8 @@ pub(crate) struct MemoryPool {
     pub new_files: Resource,
     pub downloads: Resource,
     pub replays: Resource,
+    /// The records of reads that replay megabytes for one page.
+    pub large_reads: Resource,
     /// Asks housekeeping to flush layers and shrink the cache before its next tick.
     pub pressure: Notify,
     /// Notified when a flush has returned memory.
@@ -63,6 +65,7 @@ impl MemoryPool {
                 "replay_bytes",
                 (shared_memory_bytes / 6).max(file_buffer_bytes),
             ),
+            large_reads: create_resource("large_read_bytes", shared_memory_bytes / 8),
             log_tail: create_resource("log_tail_bytes", config.get_max_outage_bytes()),
             has_store_outage: AtomicBool::new(false),
             pressure: Notify::new(),
@@ -132,12 +135,22 @@ impl MemoryPool {
             new_files,
             downloads,
             replays,
+            large_reads,
             ..
         } = self;
-        [unflushed, large_commits, log_tail, file_buffers, new_files, downloads, replays]
-            .into_iter()
-            .map(Resource::get_usage)
-            .sum()
+        [
+            unflushed,
+            large_commits,
+            log_tail,
+            file_buffers,
+            new_files,
+            downloads,
+            replays,
+            large_reads,
+        ]
+        .into_iter()
+        .map(Resource::get_usage)
+        .sum()
     }
 
     /// Makes the cache smaller by `byte_count`, for a process that is near its limit.

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::{Attachment, ingest::AdmissionState};
 use crate::{files::LayerStore, memory_pool::MemoryPool};
 
-const MAX_QUEUED_ENTRY_COUNT: usize = 65_536;
+pub(super) const MAX_QUEUED_ENTRY_COUNT: usize = 65_536;
 /// A database is charged a quarter more than it uses, up to this. Most small commits then need no
 /// lock that other databases share.
 const MAX_PREPAID_BYTES: u64 = 32 << 10;
@@ -280,8 +280,7 @@ impl Attachment {
         } else if read_depth >= self.store.config.compaction.get_max_read_depth() {
             Some(ThrottlingCause::Compaction(read_depth))
         } else {
-            (admission.count_queued_entries() >= MAX_QUEUED_ENTRY_COUNT)
-                .then_some(ThrottlingCause::Queue)
+            admission.is_queue_full().then_some(ThrottlingCause::Queue)
         }
     }
 }

@@ -187,7 +187,7 @@ impl Attachment {
                     Some(self.start_stream(id, epoch, header, token_generation, None));
                 return Ok(StreamState::Open);
             }
-            self.create_resend_check(&mut admission, epoch, header)
+            self.create_resend_check(&mut admission, epoch, header)?
         };
         let digest = check.stored_digest;
         let durable_lsn = self.check_resent_header(check).await?;

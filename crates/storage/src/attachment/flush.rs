@@ -11,10 +11,12 @@ use std::{
     time::Duration,
 };
 
+use futures::future::OptionFuture;
 use pagestore_layers::MemoryContent;
 use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
 use pagestore_types::Lsn;
+use tokio::sync::oneshot;
 
 use super::{Attachment, DurableState, epoch_history::select_flushed_epochs};
 use crate::{
@@ -48,22 +50,34 @@ impl Attachment {
     pub async fn flush(self: &Arc<Self>) -> Result<()> {
         self.ensure_active()?;
         let attachment = self.clone();
+        let (mut caller, _receiver) = oneshot::channel::<()>();
         let flush = async move {
             let target = {
                 let mut applied = attachment.applied.lock();
                 attachment.freeze(&mut applied);
                 applied.frozen.clone()
             };
-            // The background task takes over if this flush fails.
-            let outcome = attachment.flush_through(&target).await;
+            // The background task takes over if this flush fails, or its caller stops waiting.
+            let outcome = attachment.flush_through(&target, Some(&mut caller)).await;
             attachment.schedule_flush();
             outcome
         };
         self.run_task(&self.scopes.flush, Priority::Flush, FLUSH_TASK, flush).await
     }
 
-    async fn flush_through(self: &Arc<Self>, target: &DurableState) -> Result<()> {
+    /// Once `caller` is closed, it starts no further flush.
+    async fn flush_through(
+        self: &Arc<Self>,
+        target: &DurableState,
+        mut caller: Option<&mut oneshot::Sender<()>>,
+    ) -> Result<()> {
         while !target.is_covered_by(&self.manifest.load().stored.manifest) {
+            let cancellation = OptionFuture::from(caller.as_mut().map(|caller| caller.closed()));
+            let _flusher = tokio::select! {
+                biased;
+                Some(()) = cancellation => return Err(self.store.create_refusal()),
+                guard = self.flush_lock.lock() => guard,
+            };
             self.flush_oldest_layers().await?;
         }
         Ok(())
@@ -96,7 +110,7 @@ impl Attachment {
             Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(5));
         loop {
             let target = self.applied.lock().frozen.clone();
-            if let Err(error) = self.flush_through(&target).await {
+            if let Err(error) = self.flush_through(&target, None).await {
                 self.record_background_error("flush", &error);
                 backoff.sleep().await;
                 continue;
@@ -110,10 +124,10 @@ impl Attachment {
         }
     }
 
-    /// Flushes as many frozen layers as one job may buffer, and the frozen writer epochs.
+    /// Flushes as many frozen layers as one job may buffer, and the frozen writer epochs. The caller
+    /// holds `flush_lock`.
     async fn flush_oldest_layers(self: &Arc<Self>) -> Result<()> {
         let store = &self.store;
-        let _flusher = self.flush_lock.lock().await;
         let frozen = self.applied.lock().frozen.clone();
         let map = self.load_map()?;
         let max_bytes = store.config.get_max_buffered_file_bytes();

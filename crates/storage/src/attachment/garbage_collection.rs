@@ -10,7 +10,7 @@ use pagestore_manifest::{
 };
 use pagestore_platform::TimeBounds;
 use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery, envelope::FormatLevel};
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
     Attachment, TokenValidity, read::create_expired_error, revocation::check_token_generation,
@@ -33,6 +33,22 @@ const MAX_ERASURE_PERIOD_S: u64 = 24 * 3600;
 /// outage, the file gets a [`DurabilityMark`].
 const MAX_UNMARKED_DELAY_US: u64 = 60_000_000;
 const MAX_DURABILITY_MARK_COUNT: usize = 256;
+
+/// A flush or a revocation waits for the manifest behind at most this many updates of each queue.
+const MAX_CONCURRENT_HISTORY_UPDATES: usize = 4;
+
+/// Where changes of holds and retention wait while their requests can still be cancelled.
+pub(super) struct HistoryUpdateQueues {
+    database_tokens: Arc<Semaphore>,
+    admin: Arc<Semaphore>,
+}
+
+impl Default for HistoryUpdateQueues {
+    fn default() -> Self {
+        let create_queue = || Arc::new(Semaphore::new(MAX_CONCURRENT_HISTORY_UPDATES));
+        Self { database_tokens: create_queue(), admin: create_queue() }
+    }
+}
 
 /// Returns the time before which history has expired, and the lowest LSN that is held anyway.
 fn get_retention_limits(manifest: &Manifest, now: Timestamp) -> Option<(Timestamp, Lsn)> {
@@ -63,7 +79,7 @@ impl Attachment {
     /// Sets how long history is kept. `None` keeps all of it.
     pub async fn set_retention(self: &Arc<Self>, retention_s: Option<u64>) -> Result<()> {
         let now = self.store.process.environment.get_cluster_time().latest;
-        self.update_history_settings(move |manifest| {
+        self.update_history_settings(&self.history_update_queues.admin, move |manifest| {
             if let Some(retention_s) = retention_s.filter(|&it| Some(it) != manifest.retention_s)
                 && let Some(hold) = find_undelete_hold(manifest)
             {
@@ -100,7 +116,9 @@ impl Attachment {
         };
         let token_generation = token.map(|token| token.generation);
         let stores_generation = self.store.get_format_level() >= FormatLevel::V3;
-        self.update_history_settings(move |manifest| {
+        let HistoryUpdateQueues { database_tokens, admin } = &self.history_update_queues;
+        let queue = if token_generation.is_some() { database_tokens } else { admin };
+        self.update_history_settings(queue, move |manifest| {
             check_token_generation(manifest, token_generation)?;
             if hold_id == manifest.get_undelete_hold_id() {
                 let message = format!("hold_id {hold_id} is reserved; choose one at random");
@@ -139,7 +157,7 @@ impl Attachment {
         // `oldest_lsn` is never above the flushed LSN.
         self.flush().await?;
         let now = self.store.process.environment.get_cluster_time().earliest;
-        self.update_history_settings(move |manifest| {
+        self.update_history_settings(&self.history_update_queues.admin, move |manifest| {
             if let Some(hold) = find_undelete_hold(manifest) {
                 hold.lsn = hold.lsn.max(lsn);
             }
@@ -157,11 +175,23 @@ impl Attachment {
     /// Also stores a copy, so that a manifest that is rebuilt, or goes back, cannot undo `change`.
     async fn update_history_settings(
         self: &Arc<Self>,
+        queue: &Arc<Semaphore>,
         change: impl FnOnce(&mut Manifest) -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        self.update_settings(change).await?;
+        // Both tasks outlive a cancelled request, so they share its permit.
+        let permit =
+            Arc::new(self.wait_while_active(queue.clone().acquire_owned(), Duration::MAX).await?);
+        let update_permit = permit.clone();
+        self.update_settings(move |manifest| {
+            drop(update_permit);
+            change(manifest)
+        })
+        .await?;
         let attachment = self.clone();
-        let copy = async move { attachment.store_current_copy(Priority::Foreground).await };
+        let copy = async move {
+            let _permit = permit;
+            attachment.store_current_copy(Priority::Foreground).await
+        };
         self.run_task(&self.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy).await
     }
 

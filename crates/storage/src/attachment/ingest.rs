@@ -25,7 +25,9 @@ use tokio::{sync::oneshot, task::yield_now, time::Instant};
 
 use super::{
     Attachment, CommitDigests, CommitTicket, DurableState, ShutdownMode,
-    backpressure::UnflushedMemory, open_layers::OpenPeriod, record_writer_epoch,
+    backpressure::{MAX_QUEUED_ENTRY_COUNT, UnflushedMemory},
+    open_layers::OpenPeriod,
+    record_writer_epoch,
 };
 use crate::{Result, files::LayerStore, process::Priority};
 
@@ -77,7 +79,7 @@ pub(super) struct AdmissionState {
     /// Slows the sender down while flushes or compactions are behind.
     pub pacer: TokenBucket,
     queue: VecDeque<QueuedEntry>,
-    /// The number of the entry at the front of `queue`, among all that were ever queued.
+    /// How many entries have left `queue`, which is the number of the entry at its front.
     front_number: u64,
     has_ingest_task: bool,
 }
@@ -104,8 +106,8 @@ impl AdmissionState {
         }
     }
 
-    pub fn count_queued_entries(&self) -> usize {
-        self.queue.len()
+    pub fn is_queue_full(&self) -> bool {
+        self.queue.len() >= MAX_QUEUED_ENTRY_COUNT
     }
 
     /// Returns the entry `number`, unless it has left the queue or the ingest task is responsible for it.
@@ -118,6 +120,21 @@ impl AdmissionState {
     pub fn take_unattended_entry(&mut self, last_number: u64) -> Option<LoggedEntry> {
         self.get_unattended_entry(last_number)?;
         self.queue.front_mut()?.logged.take()
+    }
+
+    /// Before the queue grows, removes the barriers for which nothing waits. The front entry stays,
+    /// because the ingest task may have taken its payload.
+    fn remove_abandoned_barriers(&mut self) {
+        let length = self.queue.len();
+        // Tickets find their entries by number only while no ingest task runs.
+        if self.has_ingest_task && length == self.queue.capacity() {
+            let mut is_front = true;
+            self.queue.retain(|entry| {
+                std::mem::take(&mut is_front) || entry.logged.is_some() || !entry.reply.is_closed()
+            });
+            self.front_number += (length - self.queue.len()) as u64;
+            self.queue.reserve(self.queue.len());
+        }
     }
 
     /// Refuses every queued entry. They may still become durable, which their senders find out
@@ -155,6 +172,7 @@ impl Attachment {
             let _ = reply.send(Ok(admission.last_lsn));
             return ticket;
         }
+        admission.remove_abandoned_barriers();
         let is_small =
             matches!(payload, Some((LogPayload::Commit { .. }, ..=MAX_TICKET_COMMIT_BYTES)));
         let (database_id, generation) = (self.get_id(), self.store.generation);
@@ -276,7 +294,7 @@ impl Attachment {
                     }
                 };
                 used_bytes = outcome.added_memory_bytes;
-                (open_bytes, long_pages) = (Some(outcome.byte_count), outcome.long_pages);
+                (open_bytes, long_pages) = (Some(outcome.memory_bytes), outcome.long_pages);
                 durable.commit =
                     CommitInfo { lsn: commit.lsn, time: *time, page_count: commit.page_count };
                 self.ingested_bytes.add(commit.get_byte_count() as u64);

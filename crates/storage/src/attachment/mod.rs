@@ -106,6 +106,9 @@ pub struct Attachment {
     /// Held from the choice of the next manifest until its layer map is published.
     manifest_lock: tokio::sync::Mutex<()>,
     flush_lock: tokio::sync::Mutex<()>,
+    history_update_queues: garbage_collection::HistoryUpdateQueues,
+    /// Held by a listing that sorts the pages of large memory layers.
+    listing_lock: tokio::sync::Mutex<()>,
     is_flush_scheduled: AtomicBool,
     maintenance: MaintenanceState,
     reference_searches: branch::ReferenceSearchSchedule,
@@ -172,6 +175,8 @@ impl Attachment {
             manifest: ArcSwap::from_pointee(committed),
             manifest_lock: tokio::sync::Mutex::new(()),
             flush_lock: tokio::sync::Mutex::new(()),
+            history_update_queues: Default::default(),
+            listing_lock: tokio::sync::Mutex::new(()),
             is_flush_scheduled: AtomicBool::new(false),
             shutdown: OnceLock::new(),
             last_error: Mutex::new(None),

@@ -18,6 +18,9 @@ use crate::{
     process::Priority,
 };
 
+/// A database with more unflushed bytes runs one listing at a time.
+const MAX_UNLOCKED_LISTING_BYTES: u64 = 256 << 10;
+
 pub(super) fn create_expired_error(lsn: Lsn, oldest_lsn: Lsn) -> ApiError {
     ApiError::lsn_expired(format!("lsn {lsn} is below oldest_lsn {oldest_lsn}"))
 }
@@ -108,6 +111,12 @@ impl Attachment {
         if lsn > self.get_durable_lsn() {
             return Err(self.create_not_durable_error(lsn));
         }
+        // A search copies the page numbers of a memory layer, a fraction of what that is charged.
+        let _guard = if self.admission.lock().memory.get_byte_count() > MAX_UNLOCKED_LISTING_BYTES {
+            self.wait_while_active(self.listing_lock.lock(), Duration::MAX).await?
+        } else {
+            None
+        };
         let map = self.load_map()?;
         if lsn < map.oldest_lsn {
             return Err(create_expired_error(lsn, map.oldest_lsn));

@@ -23,6 +23,8 @@ const GROUP_LENGTH: usize = 1 << 15;
 const MAX_CONCURRENT_PAGE_COUNT: usize = 16;
 /// The memory of a page that is known to equal the stored one.
 const BYTES_PER_PAGE: u64 = 96;
+/// The memory of a check's task and of its barrier.
+pub(super) const BYTES_PER_CHECK: u64 = 2048;
 
 /// The end of the log when a request arrived, and what was known then about the commit at its LSN.
 pub(super) struct ResendCheck {
@@ -30,6 +32,7 @@ pub(super) struct ResendCheck {
     epoch: WriterEpoch,
     header: CommitHeader,
     pub stored_digest: Option<CommitDigest>,
+    _memory: Permit,
 }
 
 fn create_conflict_error(CommitHeader { previous_lsn, lsn, .. }: CommitHeader) -> ApiError {
@@ -50,10 +53,21 @@ impl Attachment {
         admission: &mut AdmissionState,
         epoch: WriterEpoch,
         header: CommitHeader,
-    ) -> ResendCheck {
+    ) -> Result<ResendCheck> {
+        admission.ensure_queue_capacity()?;
+        let resource = &self.services.resend_checks;
+        let consumer = Consumer::new(WorkClass::Commit, self.get_id());
+        let permit = resource.try_acquire(consumer, BYTES_PER_CHECK);
+        let _memory = permit.ok_or_else(|| resource.record_refusal())?;
         let stored_digest =
             admission.digests.find_digest(header.lsn).filter(|it| it.lsn <= admission.last_lsn);
-        ResendCheck { barrier: self.enqueue(admission, None), epoch, header, stored_digest }
+        Ok(ResendCheck {
+            barrier: self.enqueue(admission, None),
+            epoch,
+            header,
+            stored_digest,
+            _memory,
+        })
     }
 
     /// The ticket resolves to the durable LSN if `commit`, which has `digest`, is stored.
@@ -84,8 +98,14 @@ impl Attachment {
             }
             Ok(durable_lsn)
         };
-        let (reply, ticket) = CommitTicket::create();
-        let task = async move { drop(reply.send(compare.await)) };
+        let (mut reply, ticket) = CommitTicket::create();
+        let task = async move {
+            tokio::select! {
+                biased;
+                () = reply.closed() => {}
+                result = compare => drop(reply.send(result)),
+            }
+        };
         self.store.spawn(&self.scopes.requests, Priority::Foreground, "resend check", task)?;
         Ok(ticket)
     }
@@ -102,7 +122,7 @@ impl Attachment {
     /// Returns the durable LSN if the log has a commit of the epoch with the LSNs and the page count
     /// of `check`, or if only the digest of the commit at that LSN can still tell.
     pub(super) async fn check_resent_header(&self, check: ResendCheck) -> Result<Lsn> {
-        let ResendCheck { barrier, epoch, header, stored_digest } = check;
+        let ResendCheck { barrier, epoch, header, stored_digest, _memory } = check;
         let CommitHeader { previous_lsn, lsn, page_count } = header;
         let end_lsn = barrier.await?;
         let durable = self.confirm_durable_state().await?;

@@ -11,13 +11,15 @@ use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
 use pagestore_types::{DatabaseId, DatabaseLimits};
 use parking_lot::Mutex;
 
-use super::{open_layers::OpenLayers, panic_backoff::PanicBackoffs};
+use super::{open_layers::OpenLayers, panic_backoff::PanicBackoffs, resend::BYTES_PER_CHECK};
 use crate::{StorageConfig, process::Priority};
 
 /// More would fill the foreground run queue, in which the commit log and ingest wait too.
 const MAX_FOREGROUND_HANDOVER_COUNT: u64 = 16;
 /// Bounds the connections to object storage when thousands of databases are released at once.
 const MAX_CONCURRENT_RELEASES: u64 = 256;
+/// A pipelining writer resends up to 1,024 commits after a reconnection.
+const MIN_RESEND_CHECK_COUNT: u64 = 2048;
 
 pub(crate) struct AttachmentServices {
     pub log: CommitLog,
@@ -31,6 +33,7 @@ pub(crate) struct AttachmentServices {
     pub(super) final_flush_memory: Resource,
     /// For small final flushes alone, while large ones hold `final_flush_memory`.
     pub(super) final_flush_reserve: Resource,
+    pub(super) resend_checks: Resource,
     foreground_handovers: Resource,
 }
 
@@ -60,6 +63,10 @@ impl AttachmentServices {
             final_flush_reserve: Resource::new(
                 "final_flush_reserve_bytes",
                 config.max_final_flush_bytes / 16,
+            ),
+            resend_checks: scheduler.create_resource(
+                "resend_check_bytes",
+                (config.shared_memory_bytes / 32).max(MIN_RESEND_CHECK_COUNT * BYTES_PER_CHECK),
             ),
             foreground_handovers: Resource::new(
                 "foreground_handovers",

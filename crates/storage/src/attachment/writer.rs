@@ -105,6 +105,15 @@ impl AdmissionState {
         }
         Ok(())
     }
+
+    /// Bounds the barriers and epochs in the queue, which stay there if their request is cancelled.
+    pub(super) fn ensure_queue_capacity(&self) -> Result<()> {
+        if self.is_queue_full() {
+            let error = ApiError::throttled(ThrottlingCause::Queue.to_string());
+            return Err(error.with_retry_after_ms(THROTTLED_RETRY_AFTER_MS));
+        }
+        Ok(())
+    }
 }
 
 impl Attachment {
@@ -126,6 +135,7 @@ impl Attachment {
                 return Err(self.store.create_refusal());
             }
             admission.ensure_not_paused()?;
+            admission.ensure_queue_capacity()?;
             if let Some(epoch) = admission.find_epoch(token) {
                 (Ok(epoch), false, self.enqueue(&mut admission, None))
             } else if let Err(error) = condition.check_state(self.get_id(), &admission) {
@@ -237,7 +247,7 @@ impl Attachment {
         }
         admission.ensure_not_paused()?;
         if is_within_log || !admission.is_next_commit(epoch, commit.previous_lsn) {
-            let check = self.create_resend_check(&mut admission, epoch, commit.get_header());
+            let check = self.create_resend_check(&mut admission, epoch, commit.get_header())?;
             let may_be_stored = commit.lsn <= admission.last_lsn
                 && epoch == get_last_epoch(&admission.writer_epochs);
             drop(admission);

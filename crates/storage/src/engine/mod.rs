@@ -94,6 +94,9 @@ pub enum AttachMode {
 struct Slot {
     attachment: ArcSwapOption<Attachment>,
     attempt_count: AtomicU64,
+    /// Held by the one task that attaches for clients. Their other requests wait here, where a
+    /// cancellation leaves nothing behind.
+    client_attach_lock: Arc<tokio::sync::Mutex<()>>,
     /// Holds the number and error of the last failed attach.
     operation_lock: tokio::sync::Mutex<Option<(u64, ApiError)>>,
     /// Each prefetch of a database that is not attached has a receiver.
@@ -307,8 +310,17 @@ impl StorageEngine {
         {
             return Err(create_not_owner_error(database_id, Some(destination)));
         }
+        let slot = self.slots.write().entry(database_id).or_default().clone();
+        let arrival_number = slot.attempt_count.load(Ordering::SeqCst);
+        let client_guard = match mode {
+            AttachMode::Ordered => None,
+            _ => Some(slot.client_attach_lock.clone().lock_owned().await),
+        };
+        if let Some(attachment) = slot.attachment.load_full().filter(|it| it.is_active()) {
+            return Ok(attachment);
+        }
         self.run_operation(database_id, "attach", |engine, slot| async move {
-            let arrival_number = slot.attempt_count.load(Ordering::SeqCst);
+            let _client_guard = client_guard;
             let mut last_failure = slot.operation_lock.lock().await;
             // A failure whose attempt began after this request arrived is its answer too.
             if let Some((number, error)) = last_failure.as_ref()

@@ -185,7 +185,7 @@ impl ReplayWriter<'_> {
         let layer = self.open_layer.get_or_insert_with(create_layer);
         let commit = Commit { batches: std::mem::take(&mut self.slice).0, ..header };
         let now = store.process.environment.get_cluster_time().latest;
-        if layer.append(&commit, time, now).byte_count >= self.run_bytes {
+        if layer.append(&commit, time, now).memory_bytes >= self.run_bytes {
             self.start_run().await?;
         }
         Ok(())

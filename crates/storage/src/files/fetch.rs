@@ -17,6 +17,7 @@ use pagestore_manifest::{LayerCatalog, Manifest, Ownership, read_existing_manife
 use pagestore_platform::is_disk_unavailable;
 use pagestore_scheduler::Overloaded;
 use pagestore_types::{ApiError, envelope::FormatError};
+use tokio::sync::oneshot;
 
 use super::{Layer, shared_window::WindowRole};
 use crate::{Result, cache::CachedLayer, process::Priority};
@@ -58,31 +59,35 @@ impl Layer {
         let store = &self.store;
         let decode =
             |stored: Bytes| Ok((Block::decode(address, &stored, &self.get_identity())?, stored));
-        let (block, stored) =
-            match self.read_local(priority, address.extent.get_range(), decode).await {
-                Ok((block, stored)) => {
-                    store.counters.disk_block_reads.add(1);
-                    (block, Some(stored))
+        match self.read_local(priority, address.extent.get_range(), decode).await {
+            Ok((block, stored)) => {
+                store.counters.disk_block_reads.add(1);
+                self.cache_block(address, block.clone(), Some(&stored));
+                Ok(block)
+            }
+            // A read from the store costs ten times the CPU, so redirecting would spread the overload.
+            Err(LocalMiss::Overloaded(error)) if priority == Priority::Foreground => {
+                Err(error.into())
+            }
+            Err(_) => {
+                if priority == Priority::Foreground {
+                    // A refusal must cost no task on the threads that also serve commits.
+                    store.remote.reads.check_overload(store.get_consumer(priority))?;
                 }
-                // A read from the store costs ten times the CPU, so redirecting would spread the overload.
-                Err(LocalMiss::Overloaded(error)) if priority == Priority::Foreground => {
-                    return Err(error.into());
-                }
-                Err(_) => {
-                    if priority == Priority::Foreground {
-                        // A refusal must cost no task on the threads that also serve commits.
-                        store.remote.reads.check_overload(store.get_consumer(priority))?;
+                // The refusal of one block drops the fetches of its whole read. Those that have begun
+                // still cache their blocks, so that a retry makes progress.
+                let (layer, (caller, _receiver)) = (self.clone(), oneshot::channel::<()>());
+                let fetch = async move {
+                    if caller.is_closed() {
+                        return Err(layer.store.create_refusal());
                     }
-                    let fetch = self.clone().fetch_remote_block(priority, address);
-                    (
-                        Box::pin(store.run_task(&store.scope, priority, "remote read", fetch))
-                            .await?,
-                        None,
-                    )
-                }
-            };
-        self.cache_block(address, block.clone(), stored.as_deref());
-        Ok(block)
+                    let block = layer.clone().fetch_remote_block(priority, address).await?;
+                    layer.cache_block(address, block.clone(), None);
+                    Ok(block)
+                };
+                Box::pin(store.run_task(&store.scope, priority, "remote read", fetch)).await
+            }
+        }
     }
 
     pub(super) async fn read_local<T>(

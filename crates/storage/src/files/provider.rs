@@ -11,6 +11,7 @@ use pagestore_layers::{
     BaseKey, Block, BlockAddress, BlockKind, BlockSource, LayerHandle, PageReplay,
 };
 use pagestore_manifest::LayerId;
+use pagestore_scheduler::Permit;
 use pagestore_types::Lsn;
 use rustc_hash::FxHashMap;
 
@@ -21,6 +22,8 @@ use super::{
 use crate::{Result, process::Priority};
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
+/// A search that fetches more bytes of chunks at once first waits for their memory.
+const MAX_UNCHARGED_CHUNK_BYTES: u64 = 1 << 20;
 const MIN_SCAN_WINDOW_BYTES: u64 = 32 * 1024;
 const MAX_SCAN_WINDOW_BYTES: u64 = 512 * 1024;
 
@@ -34,9 +37,26 @@ type ReplayRequest = Box<((u64, Lsn), PageReplay)>;
 pub(crate) struct PinnedBlocks {
     blocks: FxHashMap<BaseKey, Block>,
     replay_results: FxHashMap<(u64, Lsn), Bytes>,
+    memory: Option<Permit>,
 }
 
 impl PinnedBlocks {
+    /// Charges the chunks of `requests` if they are large. Only the first charge waits, because a wait
+    /// while holding one could last forever.
+    async fn reserve_memory(&mut self, provider: &CacheProvider<'_>, requests: &[BlockRequest]) {
+        let addresses = requests.iter().map(|(_, address)| address);
+        let chunks = addresses.filter(|address| matches!(address.kind, BlockKind::Chunk { .. }));
+        let byte_count: u64 = chunks.map(|address| u64::from(address.extent.length)).sum();
+        if let Some(permit) = &mut self.memory {
+            permit.set_cost(permit.get_cost() + byte_count);
+        } else if byte_count > MAX_UNCHARGED_CHUNK_BYTES {
+            let CacheProvider { store, priority } = *provider;
+            let permit = store.memory.large_reads.acquire(store.get_consumer(priority), byte_count);
+            self.memory = Some(Box::pin(permit).await);
+            store.memory.pressure.notify_one();
+        }
+    }
+
     /// Yields the thread between two attempts, and runs the replay that the first has requested.
     async fn run_requested_replay(&mut self, request: Option<ReplayRequest>) {
         tokio::task::yield_now().await;
@@ -231,6 +251,7 @@ impl BlockProvider for CacheProvider<'_> {
             pinned.blocks.extend([fetch_block(requests.remove(0)).await?]);
             return Ok(());
         }
+        pinned.reserve_memory(self, &requests).await;
         let mut blocks =
             stream::iter(requests).map(fetch_block).buffer_unordered(MAX_CONCURRENT_FETCHES);
         while let Some(block) = blocks.try_next().await? {

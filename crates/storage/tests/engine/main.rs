@@ -24,6 +24,7 @@ mod page_versions;
 mod panics;
 mod random_histories;
 mod read_period;
+mod request_memory;
 mod resends;
 mod retention;
 mod shared_resources;

@@ -1,4 +1,4 @@
-//! The memory of recovery, measured by an allocator that counts the bytes of each thread.
+//! The memory of recovery and of requests, measured by an allocator that counts the bytes of each thread.
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
@@ -17,6 +17,7 @@ use crate::support::{
 
 thread_local! {
     static ALLOCATED_BYTES: Cell<i64> = const { Cell::new(0) };
+    static PEAK_BYTES: Cell<i64> = const { Cell::new(0) };
 }
 
 struct CountingAllocator;
@@ -25,6 +26,7 @@ struct CountingAllocator;
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + layout.size() as i64);
+        PEAK_BYTES.set(PEAK_BYTES.get().max(ALLOCATED_BYTES.get()));
         // SAFETY: the caller upholds the same contract.
         unsafe { System.alloc(layout) }
     }
@@ -38,6 +40,14 @@ unsafe impl GlobalAlloc for CountingAllocator {
 
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+/// Returns the most memory that was allocated at once during `operation`.
+pub async fn measure_peak_bytes(operation: impl Future<Output = ()>) -> i64 {
+    let initial_bytes = ALLOCATED_BYTES.get();
+    PEAK_BYTES.set(initial_bytes);
+    operation.await;
+    PEAK_BYTES.get() - initial_bytes
+}
 
 #[tokio::test(start_paused = true)]
 async fn a_commit_whose_index_would_exceed_the_memory_is_refused() {

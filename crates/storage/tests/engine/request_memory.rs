@@ -1,0 +1,172 @@
+//! Legal requests, also cancelled ones, neither exhaust the memory nor block flushes.
+
+use std::time::Duration;
+
+use futures::{FutureExt, future::join_all};
+use pagestore_bucket::{Interception, MemoryFaults, RequestKind};
+use pagestore_manifest::{Manifest, create_manifest};
+use pagestore_reference::{self as reference, Operation, Record};
+use pagestore_storage::{AttachMode, StorageConfig};
+use pagestore_types::{DatabaseId, ErrorCode, Lsn};
+use tokio::time::{sleep, timeout};
+
+use crate::{memory::measure_peak_bytes, support::*};
+
+/// Starts `request` 20,000 times, in groups that are cancelled after a millisecond.
+async fn assert_cancellation_frees_memory<F: Future>(request: impl Fn() -> F) {
+    let peak_bytes = measure_peak_bytes(async {
+        for _ in 0..1000 {
+            let requests = join_all((0..20).map(|_| request()));
+            assert!(timeout(Duration::from_millis(1), requests).await.is_err());
+        }
+    });
+    let peak_bytes = peak_bytes.await;
+    assert!(peak_bytes < 1 << 20, "{peak_bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_whose_index_exceeds_its_estimate_are_flushed_before_commits_stall() {
+    let (cluster, server, ..) = start_cluster(StorageConfig::new(256 << 20, 0)).await;
+    let mut databases = Vec::new();
+    for _ in 0..6 {
+        databases.push(cluster.create_database(&server).await);
+    }
+    for lsn in 1..=20 * 8 {
+        let pages = (0..250).map(|index| lsn % 8 * 250 + index);
+        let operation = Operation::Write { offset: 0, data: vec![1] };
+        let records =
+            Vec::from_iter(pages.map(|page| Record { page, operation: operation.clone() }));
+        for database in &mut databases {
+            let commit = reference::Commit { lsn, page_count: 2000, records: records.clone() };
+            expect_timely(database.commit(commit)).await;
+        }
+    }
+    assert!(
+        server.engine.get_statistics().unflushed_bytes < cluster.config.max_unflushed_bytes / 3 * 2
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn holds_do_not_delay_a_flush_or_a_change_of_settings() {
+    let (cluster, _server, _, mut database) = start_cluster(create_manual_config()).await;
+    database.commit_additions(4).await;
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(5)));
+    let attachment = &database.attachment;
+    let hold =
+        |duration_s| attachment.hold_version(1, Lsn(1), Duration::from_secs(duration_s), None);
+    _ = timeout(Duration::from_millis(100), join_all((1..1000).map(hold))).await;
+    expect_prompt(attachment.flush()).await.unwrap();
+
+    let (outcomes, ()) = tokio::join!(join_all((1..1000).map(hold)), async {
+        sleep(Duration::from_millis(100)).await;
+        expect_prompt(attachment.change_settings(|it| it.token_generation += 1)).await.unwrap();
+    });
+    assert!(outcomes.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_are_cancelled_during_an_attach_retain_no_memory() {
+    let (cluster, server, ..) = start_cluster(create_manual_config()).await;
+    let id = DatabaseId(7);
+    let manifest = Manifest::new(id, PAGE_SIZE, None, Some(server.address.clone()));
+    create_manifest(&cluster.store.connect(), manifest).await.unwrap();
+    let stall = cluster.intercept(&server, RequestKind::Get, &id.to_string(), Interception::Stall);
+    assert_cancellation_frees_memory(|| server.engine.attach(id, AttachMode::OnDemand)).await;
+    stall.release();
+    expect_prompt(server.engine.attach(id, AttachMode::OnDemand)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_resends_retain_no_memory() {
+    let (_cluster, server, _, mut database) = start_cluster(create_manual_config()).await;
+    database.commit_additions(4).await;
+    let failpoint = server.pause_at("ingest.before_apply", &database);
+    let (_, ticket) = database.submit_next();
+    let commit = encode_commit(0, &database.history.get_commits()[0]);
+    let resend = || database.attachment.submit_commit(database.epoch, commit.clone());
+    assert_cancellation_frees_memory(|| resend().unwrap()).await;
+
+    // A writer's whole pipeline is accepted, but not any number of resends.
+    let tickets = Vec::from_iter((0..1024).map(|_| resend().unwrap()));
+    let outcomes = Vec::from_iter((0..4096).map(|_| resend()));
+    assert_eq!(outcomes[4095].as_ref().unwrap_err().code, ErrorCode::Throttled);
+    drop((outcomes, failpoint));
+    assert_eq!(ticket.unwrap().await, Ok(Lsn(2)));
+    assert!(join_all(tickets).await.iter().all(|outcome| *outcome == Ok(Lsn(2))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_flushes_retain_no_memory() {
+    let (_cluster, server, _, mut database) = start_cluster(create_manual_config()).await;
+    database.commit_additions(4).await;
+    let failpoint = server.pause_at("flush.before_upload", &database);
+    assert_cancellation_frees_memory(|| database.attachment.flush()).await;
+    drop(failpoint);
+    expect_prompt(database.attachment.flush()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_of_unflushed_pages_needs_eight_bytes_for_each() {
+    const PAGE_COUNT: u64 = 200_000;
+    let (_cluster, _server, _, mut database) = start_cluster(StorageConfig::new(8 << 30, 0)).await;
+    let pages = (0..PAGE_COUNT).filter(|page| page % 10 != 9);
+    database.commit(create_additions(1, PAGE_COUNT, pages)).await;
+    let (mut ranges, mut first_page) = (Vec::new(), 0);
+    while first_page != u64::MAX {
+        let listing = database.attachment.list_written_pages(first_page, Lsn(1)).map(|listing| {
+            let listing = listing.unwrap();
+            first_page = listing.end_page;
+            ranges.extend(listing.ranges);
+        });
+        let peak_bytes = measure_peak_bytes(listing).await;
+        assert!(peak_bytes < 10 * PAGE_COUNT as i64, "{peak_bytes} bytes");
+    }
+    assert!(ranges.into_iter().eq((0..PAGE_COUNT).step_by(10).map(|page| page..page + 9)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_replay_megabytes_wait_for_memory() {
+    const RECORD_COUNT: usize = 8000;
+    let mut config = StorageConfig::new(1 << 30, 0);
+    (config.max_concurrent_compactions, config.is_compression_enabled) = (0, false);
+    let (mut cluster, server, _, mut database) = start_cluster(config).await;
+    database.commit_additions(1).await;
+    database.attachment.flush().await.unwrap();
+    let operation = Operation::Write { offset: 12, data: vec![1; 500] };
+    let records = vec![Record { page: 0, operation }; RECORD_COUNT];
+    let commit = reference::Commit { lsn: 2, page_count: 1, records };
+    database.attachment.evict().await.unwrap();
+    let failpoint = server.pause_at("download.before_request", &database);
+    database.commit(commit).await;
+    // The flush of a recovery has no image of the page, because it does not wait for the base.
+    cluster.config.shared_memory_bytes = 0;
+    let server = cluster.crash_and_restart(&server, false).await;
+    database.attach(&server).await;
+    drop(failpoint);
+    let peak_bytes = measure_peak_bytes(async {
+        for outcome in join_all((0..16).map(|_| database.attachment.read_page(0, Lsn(2)))).await {
+            database.check_read(0, 2, outcome);
+        }
+    });
+    let (peak_bytes, read_bytes) = (peak_bytes.await, 500 * RECORD_COUNT as i64);
+    assert!((read_bytes..6 * read_bytes).contains(&peak_bytes), "{peak_bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_read_caches_the_blocks_that_it_has_requested() {
+    let mut config = StorageConfig::new(1 << 30, 0);
+    config.is_compression_enabled = false;
+    let (cluster, _server, _, mut database) = start_cluster(config).await;
+    let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
+    let records = (0..4000).map(|page| Record { page, operation: operation.clone() }).collect();
+    database.commit(reference::Commit { lsn: 1, page_count: 4000, records }).await;
+    database.attachment.flush().await.unwrap();
+    database.attachment.evict().await.unwrap();
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(10)));
+    // Each attempt is cancelled before the store answers, as when another page of its read is refused.
+    for _ in 0..3 {
+        _ = timeout(Duration::from_millis(1), database.attachment.read_page(0, Lsn(1))).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(database.attachment.try_read_page(0, Lsn(1)).unwrap().is_some());
+}
