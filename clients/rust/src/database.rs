@@ -31,6 +31,9 @@ use crate::{
     route::Route,
 };
 
+/// A cancelled query keeps its credit until the server answers, so a longer wait takes several requests.
+const MAX_CHANGE_WAIT: Duration = Duration::from_secs(10);
+
 /// The parameters of [`Database::query_changes`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ChangeQuery {
@@ -248,18 +251,27 @@ impl Database {
         let ChangeQuery { after_lsn, after_epoch, timeout, may_lag } = query;
         let timeout = timeout.min(MAX_TIMEOUT);
         let request_timeout = self.shared.config.request_timeout;
-        let create_request = |retry: &Retry| {
-            let timeout_ms = retry.get_remaining_ms(timeout);
-            self.create_server_request(ServerRequest::ReadChanges {
-                after_epoch,
-                after_lsn,
-                timeout_ms,
-                may_lag,
-            })
-        };
         let mut retry = Retry::new(timeout.saturating_add(request_timeout), request_timeout);
-        let response = self.shared.route.call(&mut retry, timeout, create_request).await?;
-        self.decode_with_name_version(response)
+        loop {
+            let server_wait = timeout.min(retry.start_time.elapsed() + MAX_CHANGE_WAIT);
+            let create_request = |retry: &Retry| {
+                self.create_server_request(ServerRequest::ReadChanges {
+                    after_epoch,
+                    after_lsn,
+                    timeout_ms: retry.get_remaining_ms(server_wait),
+                    may_lag,
+                })
+            };
+            let response = self.shared.route.call(&mut retry, timeout, create_request).await?;
+            let changes: ChangeSet = self.decode_with_name_version(response)?;
+            let has_changes = changes.lsn != after_lsn
+                || changes.is_start_unknown
+                || after_epoch.is_some_and(|epoch| epoch != changes.writer_epoch);
+            if has_changes || server_wait == timeout {
+                return Ok(changes);
+            }
+            retry.record_recovery();
+        }
     }
 
     /// Keeps `lsn` readable for `duration`, whatever the retention. A later call with the same

@@ -18,6 +18,8 @@ const MAX_CONCURRENT_READS: usize = 8;
 /// How many reads of one database wait in the server. By default, the databases of a connection
 /// then take at most half of its credit for waits.
 pub(crate) const MAX_SERVER_WAIT_COUNT: usize = 8;
+/// A cancelled read keeps its credit until the server answers, so a longer wait takes several requests.
+const MAX_SERVER_WAIT: Duration = Duration::from_secs(2);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Keeps a caller that retries at once from starving the reads in flight.
 const LOCAL_REFUSAL_DELAY: Duration = Duration::from_millis(1);
@@ -143,10 +145,16 @@ impl Database {
             let permit = timeout(poll_interval, self.get_wait_permits().acquire()).await.ok();
             // If another read has seen the LSN meanwhile, the permit goes to the next one at once.
             let permit = permit.filter(|_| was_known_durable || !is_known_durable());
-            let server_wait = if permit.is_some() { lsn_timeout } else { Duration::ZERO };
+            let server_wait = match permit {
+                Some(_) => lsn_timeout.min(retry.start_time.elapsed() + MAX_SERVER_WAIT),
+                None => Duration::ZERO,
+            };
             match self.send_read(read, server_wait, retry).await {
                 Err(error) if error.code == ErrorCode::LsnNotDurable => refusal = error,
                 result => return result.inspect(|pages| self.record_durable_lsn(pages.lsn)),
+            }
+            if permit.is_some() {
+                retry.record_recovery();
             }
         }
         // A former owner that has not noticed its fence answers this way too.

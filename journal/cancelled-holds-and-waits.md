@@ -1,0 +1,15 @@
+# Cancelled holds blocked flushes, and cancelled waits blocked other databases
+
+Found by the stress tester, a model.
+
+**Holds.** Each `hold_version` started a task that outlived its request and queued for the manifest, ahead of flushes and revocations. A request now waits
+for one of four permits of its database first, where a cancellation removes it, and its tasks keep the permit. Database tokens and the admin token
+have separate permits. One permit would also serialize the confirmation of ownership and the manifest copy of concurrent holds.
+
+**Waits.** The protocol has no cancellation, so a cancelled read kept its connection's credit for up to 300 s. The Rust client, and with it the HTTP API
+and the Python client, now waits 2 s per request for an LSN, and 10 s for changes. The latter is the poll interval of SQLite's change feed, which therefore sends
+no more requests than before.
+
+**Cost.** One request per 2 s or 10 s of a long wait.
+
+**Tests.** `request_memory::holds_do_not_delay_a_flush_or_a_change_of_settings`, `http_overload::cancelled_waits_soon_return_the_credit_of_their_connection`.
