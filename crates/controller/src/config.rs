@@ -46,7 +46,7 @@ pub struct ControllerConfig {
     #[arg(value_parser = humantime::parse_duration)]
     pub deletion_grace_period: Duration,
 
-    /// Further connections are refused with `throttled`
+    /// Further connections are refused with `throttled`. It is reduced to fit the limit on file descriptors.
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_CONNECTIONS)]
     pub max_connections: usize,
 

@@ -154,6 +154,7 @@ pub async fn start(
         limits: ConnectionLimits::default(),
         max_connections: node.config.max_connections,
         runtimes: reactors,
+        has_http_api: true,
         router: router.merge(monitoring_router),
     };
     let connection_node = node.clone();

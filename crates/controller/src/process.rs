@@ -19,7 +19,9 @@ pub fn run(
     let ControllerOptions { mut config, security, bucket } = options;
     config.store_location = Some(bucket.describe_location());
     let authenticator = security.load_authenticator()?;
-    raise_descriptor_limit()?;
+    // A quarter of the descriptors is for object storage, page servers and refusals.
+    let connection_limit = usize::try_from(raise_descriptor_limit()? / 4 * 3).unwrap_or(usize::MAX);
+    config.max_connections = config.max_connections.min(connection_limit);
     let reactor_count = RuntimeConfig::default().reactor_count.min(MAX_REACTOR_COUNT);
     let reactor_threads = Reactors::start(reactor_count, |_| None)?;
     let reactors = reactor_threads.get_runtimes().to_vec();

@@ -10,7 +10,7 @@ use axum::{
     http::{HeaderMap, header, request::Parts},
 };
 use pagestore_client::{Client, ClientConfig, Database, DatabaseInfo, DatabaseSelector};
-use pagestore_protocol::{Authenticator, Principal, control::DatabaseState};
+use pagestore_protocol::{Access, Authenticator, Principal, control::DatabaseState};
 use pagestore_types::ApiError;
 use quick_cache::sync::Cache;
 
@@ -92,6 +92,16 @@ impl Caller {
         }
     }
 
+    /// Refuses a read token before its commit takes memory that the database's writer needs.
+    pub(crate) fn ensure_write_access(&self) -> Result<(), ApiError> {
+        match self.principal {
+            Principal::Database(grant) if grant.access < Access::Write => {
+                Err(ApiError::permission_denied("the request requires write access"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn find_local_entry(&self, selector: &DatabaseSelector) -> Option<DatabaseInfo> {
         // A lookup can start a recovery, so a database token is limited to its own id beforehand.
         let id = match self.principal {
@@ -114,6 +124,7 @@ impl FromRequestParts<ApiState> for Caller {
             ApiError::unauthenticated("the request needs the header `Authorization: Bearer TOKEN`")
         })?;
         let (client, principal) = state.clients.get_client(token)?;
+        parts.extensions.insert(principal);
         Ok(Self { client, principal, local_lookup: state.local_lookup.clone() })
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use pagestore_types::{
-    Commit, Lsn, Operation, Record, RecordBatch, RecordBatchBuilder, WriterEpoch,
+    ApiError, Commit, Lsn, Operation, Record, RecordBatch, RecordBatchBuilder, WriterEpoch,
 };
 use serde::{
     Deserialize, Deserializer,
@@ -25,18 +25,57 @@ pub(crate) struct CommitRequest {
     page_count: u64,
     #[serde(deserialize_with = "encode_records")]
     #[schema(value_type = Vec<JsonRecord>)]
-    records: Vec<RecordBatch>,
+    records: ParsedRecords,
+}
+
+#[derive(Debug)]
+struct ParsedRecords {
+    batches: Vec<RecordBatch>,
+    /// The discarded ranges that `batches` lacks, each with the number of records there that precede it.
+    discards: Vec<(usize, Range<u64>)>,
+}
+
+impl ParsedRecords {
+    fn expand_discards(self) -> Result<Vec<RecordBatch>, ApiError> {
+        if self.discards.is_empty() {
+            return Ok(self.batches);
+        }
+        let (mut builder, mut record_count) = (RecordBatchBuilder::default(), 0);
+        let mut discards = self.discards.into_iter().peekable();
+        for batch in self.batches {
+            for record in batch.iter() {
+                while let Some((_, pages)) = discards.next_if(|(index, _)| *index == record_count) {
+                    builder.discard_pages(pages)?;
+                }
+                let record = record
+                    .map_err(|error| ApiError::invalid_argument(format!("records: {error}")))?;
+                builder.push(record.page, record.operation);
+                record_count += 1;
+            }
+        }
+        discards.try_for_each(|(_, pages)| builder.discard_pages(pages))?;
+        Ok(builder.finish())
+    }
 }
 
 impl CommitRequest {
-    pub(crate) fn into_commit(self) -> (WriterEpoch, Commit) {
+    /// Returns at least the bytes that [`Self::into_commit`] adds to the records.
+    pub(crate) fn get_discard_bytes(&self) -> usize {
+        let ranges = self.records.discards.iter().map(|(_, pages)| pages);
+        let Some(end_page) = ranges.clone().map(|pages| pages.end).max() else { return 0 };
+        let mut builder = RecordBatchBuilder::default();
+        builder.push(end_page, Operation::Discard);
+        builder.get_byte_count() * ranges.map(|pages| pages.end - pages.start).sum::<u64>() as usize
+    }
+
+    pub(crate) fn into_commit(self) -> Result<(WriterEpoch, Commit), ApiError> {
         let commit = Commit {
             previous_lsn: Lsn(self.previous_lsn),
             lsn: Lsn(self.lsn),
             page_count: self.page_count,
-            batches: self.records,
+            batches: self.records.expand_discards()?,
         };
-        (WriterEpoch(self.epoch), commit)
+        Ok((WriterEpoch(self.epoch), commit))
     }
 }
 
@@ -137,13 +176,13 @@ fn take_field<T>(name: &str, field: &mut Option<T>) -> Result<T, String> {
     field.take().ok_or_else(|| format!("missing field `{name}`"))
 }
 
-/// Encodes each record as soon as it is parsed, so that memory exceeds the size of the body only by
-/// the records of discarded pages, which are limited.
-fn encode_records<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<RecordBatch>, D::Error> {
+/// Encodes each record as soon as it is parsed, except for ranges of discarded pages, so that the
+/// result is smaller than the body.
+fn encode_records<'de, D: Deserializer<'de>>(input: D) -> Result<ParsedRecords, D::Error> {
     struct RecordsVisitor;
 
     impl<'de> Visitor<'de> for RecordsVisitor {
-        type Value = Vec<RecordBatch>;
+        type Value = ParsedRecords;
 
         fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
             formatter.write_str("an array of records")
@@ -152,8 +191,10 @@ fn encode_records<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<RecordBatch
         fn visit_seq<A: SeqAccess<'de>>(self, mut records: A) -> Result<Self::Value, A::Error> {
             let mut builder = RecordBatchBuilder::default();
             let (mut discarded_count, limit) = (0_u64, Record::MAX_DISCARDED_PAGE_COUNT);
+            let (mut discards, mut encoded_count) = (Vec::new(), 0);
             for index in 0_usize.. {
                 let Some(record) = records.next_element::<JsonRecord>()? else { break };
+                encoded_count += usize::from(!matches!(record.op, OperationKind::Discard));
                 let result = record.append_to(&mut builder).and_then(|pages| {
                     discarded_count =
                         discarded_count.saturating_add(pages.end.saturating_sub(pages.start));
@@ -162,11 +203,19 @@ fn encode_records<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<RecordBatch
                             "the commit discards {discarded_count} pages; the limit is {limit}"
                         ));
                     }
+                    match pages.end.saturating_sub(pages.start) {
+                        0 => {}
+                        1 => encoded_count += 1,
+                        _ => {
+                            discards.push((encoded_count, pages));
+                            return Ok(());
+                        }
+                    }
                     builder.discard_pages(pages).map_err(|error| error.message)
                 });
                 result.map_err(|error| de::Error::custom(format!("records[{index}]: {error}")))?;
             }
-            Ok(builder.finish())
+            Ok(ParsedRecords { batches: builder.finish(), discards })
         }
     }
 

@@ -90,6 +90,7 @@ impl LogServer {
             limits: ConnectionLimits::default(),
             max_connections: MAX_CONNECTIONS,
             runtimes: vec![Handle::current()],
+            has_http_api: false,
             router: create_monitoring_router(
                 move || health.check_health(),
                 move || encode_metrics(&metrics_node),

@@ -5,12 +5,13 @@
 //!   being told why they are refused. Any further connection is closed at once.
 //! - Part of `max_connections` is a reserve for the admin token, which nodes and operators use. Over
 //!   HTTP, their requests and `/health` and `/metrics` are answered even beyond the limit.
-//! - Every step before authentication has a timeout, so a silent client cannot keep its slot.
+//! - Every step before authentication has a timeout, and a connection that has not been admitted
+//!   with a valid token loses its slot when a new one needs it.
 //! - A connection ends when the admin token that is, or has signed, its token is removed.
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -27,12 +28,15 @@ use pagestore_types::ApiError;
 use tokio::{
     io::{AsyncWriteExt, copy, sink},
     runtime::Handle,
-    sync::Semaphore,
+    sync::{Semaphore, SemaphorePermit},
     task::JoinSet,
     time::{sleep, timeout},
 };
 
-use crate::http::{restrict_router, serve_http};
+use crate::{
+    http::{get_token, route_last_request, route_request, serve_http},
+    unauthenticated::{Registration, UnauthenticatedConnections},
+};
 
 const MAX_REFUSAL_COUNT: usize = 128;
 /// The reserve is an eighth of the connections, up to a few for each of hundreds of servers.
@@ -59,7 +63,17 @@ pub struct Acceptor {
     pub max_connections: usize,
     /// A connection stays on the runtime that had the fewest connections. Must not be empty.
     pub runtimes: Vec<Handle>,
+    /// Whether `router` has calls that need a token. Otherwise no HTTP connection is authenticated.
+    pub has_http_api: bool,
     pub router: Router,
+}
+
+/// What the connections of one [`Acceptor`] share.
+struct AcceptorState {
+    settings: Acceptor,
+    unreserved_permits: Semaphore,
+    /// Has one further reference for each HTTP call with the admin token that is in progress.
+    admin_calls: Arc<()>,
 }
 
 impl Acceptor {
@@ -70,13 +84,20 @@ impl Acceptor {
         S: FnOnce(AuthenticatedConnection) -> F + Clone + Send + 'static,
         F: Future<Output = ()> + Send + 'static,
     {
-        let acceptor = Arc::new(self);
-        let counts: Arc<[AtomicUsize]> = acceptor.runtimes.iter().map(|_| 0.into()).collect();
+        let max_connections = self.max_connections;
+        let counts: Arc<[AtomicUsize]> = self.runtimes.iter().map(|_| 0.into()).collect();
         let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSAL_COUNT));
-        let reserved_count = (acceptor.max_connections / 8).min(MAX_RESERVED_CONNECTIONS);
-        let unreserved_count =
-            (acceptor.max_connections - reserved_count).min(Semaphore::MAX_PERMITS);
-        let unreserved_permits = Arc::new(Semaphore::new(unreserved_count));
+        let reserved_count = (max_connections / 8).min(MAX_RESERVED_CONNECTIONS);
+        let unreserved_permits =
+            Semaphore::new((max_connections - reserved_count).min(Semaphore::MAX_PERMITS));
+        let state = Arc::new(AcceptorState {
+            settings: self,
+            unreserved_permits,
+            admin_calls: Arc::default(),
+        });
+        let runtimes = &state.settings.runtimes;
+        let unauthenticated = UnauthenticatedConnections::new(max_connections);
+        let acquire_slot = || ConnectionSlot::acquire(&counts, max_connections, &unauthenticated);
         let mut tasks = JoinSet::new();
         loop {
             let result = tokio::select! {
@@ -92,44 +113,84 @@ impl Acceptor {
                     continue;
                 }
             };
-            if let Some(slot) = ConnectionSlot::acquire(&counts, acceptor.max_connections) {
-                let runtime = &acceptor.runtimes[slot.runtime_index];
-                let (permits, serve) = (unreserved_permits.clone(), serve_connection.clone());
-                tasks.spawn_on(
-                    acceptor.clone().run_connection(connection, slot, permits, serve),
-                    runtime,
-                );
+            let mut slot = acquire_slot();
+            if slot.is_none() {
+                unauthenticated.evict_oldest_connection().await;
+                slot = acquire_slot();
+            }
+            if let Some(slot) = slot {
+                let runtime = &runtimes[slot.runtime_index];
+                let task = state.clone().run_connection(connection, slot, serve_connection.clone());
+                tasks.spawn_on(task, runtime);
             } else if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
-                let refusal = acceptor.clone().refuse_connection(connection);
+                let refusal = state.clone().refuse_connection(connection, serve_connection.clone());
                 let task = async move {
                     let _ = timeout(CLOSE_TIMEOUT, refusal).await;
                     drop(permit);
                 };
-                tasks.spawn_on(task, &acceptor.runtimes[0]);
+                tasks.spawn_on(task, &runtimes[0]);
             }
         }
     }
+}
 
+impl AcceptorState {
     fn create_refusal(&self) -> ApiError {
         ApiError::throttled(format!(
             "the node has reached max_connections {}",
-            self.max_connections
+            self.settings.max_connections
         ))
     }
 
-    fn create_restricted_router(self: &Arc<Self>) -> Router {
-        let acceptor = self.clone();
-        let is_admin_token = move |token: &str| {
-            acceptor.authenticator.authenticate(token, &acceptor.environment)
-                == Ok(Principal::Admin)
+    /// `registration` is `None` for a connection beyond the limit.
+    async fn serve_http_connection(
+        &self,
+        stream: Box<dyn Stream>,
+        registration: Option<&Registration>,
+    ) {
+        let Acceptor { authenticator, environment, has_http_api, router, .. } = &self.settings;
+        // The first valid token, and the permit with which the connection may stay open.
+        let admission = OnceLock::new();
+        let handle_request = |request| {
+            if admission.get().is_none()
+                && let Some(token) = get_token(&request).filter(|_| *has_http_api)
+                && let Ok(principal) = authenticator.authenticate(token, environment)
+            {
+                let permit = registration.and_then(|_| self.unreserved_permits.try_acquire().ok());
+                // A connection that is being refused stays evictable.
+                if permit.is_some() || principal == Principal::Admin {
+                    registration.map(Registration::mark_as_authenticated);
+                }
+                let _ = admission.set((principal, permit));
+            }
+            let (has_admin_token, may_stay_open) = match admission.get() {
+                Some((principal, permit)) => (*principal == Principal::Admin, permit.is_some()),
+                None => (false, registration.is_some()),
+            };
+            async move {
+                let _admin_call = has_admin_token.then(|| self.admin_calls.clone());
+                match may_stay_open {
+                    true => route_request(router, request).await,
+                    false => {
+                        route_last_request(router, request, has_admin_token, self.create_refusal())
+                            .await
+                    }
+                }
+            }
         };
-        restrict_router(self.router.clone(), is_admin_token, self.create_refusal())
+        serve_http(stream, handle_request).await;
     }
 
-    async fn refuse_connection(self: Arc<Self>, connection: Box<dyn AcceptedConnection>) {
+    async fn refuse_connection<F: Future<Output = ()>>(
+        self: Arc<Self>,
+        connection: Box<dyn AcceptedConnection>,
+        serve_connection: impl FnOnce(AuthenticatedConnection) -> F,
+    ) {
         match open_stream(connection).await {
-            Ok(DetectedProtocol::Http(stream)) => {
-                serve_http(stream, self.create_restricted_router()).await
+            Ok(DetectedProtocol::Http(stream)) => self.serve_http_connection(stream, None).await,
+            // The HTTP API executes a call as a client of its own node.
+            Ok(DetectedProtocol::Binary(stream)) if Arc::strong_count(&self.admin_calls) > 1 => {
+                self.serve_binary_connection(stream, None, serve_connection).await;
             }
             Ok(DetectedProtocol::Binary(stream)) => {
                 close_with_error(stream, FrameWriter::new(), &self.create_refusal()).await;
@@ -142,60 +203,75 @@ impl Acceptor {
         self: Arc<Self>,
         connection: Box<dyn AcceptedConnection>,
         slot: ConnectionSlot,
-        unreserved_permits: Arc<Semaphore>,
         serve_connection: impl FnOnce(AuthenticatedConnection) -> F,
     ) {
+        let registration = &slot.registration;
         // The boxes keep the state of these steps out of the task of an established connection.
-        match Box::pin(open_stream(connection)).await {
-            Ok(DetectedProtocol::Http(stream)) => {
-                let permit = unreserved_permits.try_acquire();
-                let router = if permit.is_ok() {
-                    self.router.clone()
-                } else {
-                    self.create_restricted_router()
-                };
-                Box::pin(serve_http(stream, router)).await;
+        match Box::pin(registration.run_until_evicted(open_stream(connection))).await {
+            Some(Ok(DetectedProtocol::Http(stream))) => {
+                registration.mark_as_http();
+                let serve = Box::pin(self.serve_http_connection(stream, Some(registration)));
+                registration.run_until_evicted(serve).await;
             }
-            Ok(DetectedProtocol::Binary(mut stream)) => {
-                let Self { authenticator, environment, limits, .. } = &*self;
-                let handshake = accept_handshake(&mut *stream, authenticator, environment, *limits);
-                match Box::pin(handshake).await {
-                    Ok(Authentication { principal, key_removal, has_process_id }) => {
-                        let permit = (principal != Principal::Admin)
-                            .then(|| unreserved_permits.try_acquire());
-                        if let Some(Err(_)) = permit {
-                            let refusal = self.create_refusal();
-                            return Box::pin(close_with_error(
-                                stream,
-                                FrameWriter::new(),
-                                &refusal,
-                            ))
-                            .await;
-                        }
-                        let runtime_index = slot.runtime_index;
-                        let connection = AuthenticatedConnection {
-                            stream,
-                            principal,
-                            has_process_id,
-                            runtime_index,
-                        };
-                        // The set polls its future only after a wake-up. A direct poll would take a
-                        // lock that all connections share, once per request.
-                        let mut key_removal =
-                            FuturesUnordered::from_iter([key_removal.cancelled_owned()]);
-                        tokio::select! {
-                            biased;
-                            _ = key_removal.next() => {}
-                            () = serve_connection(connection) => {}
-                        }
-                    }
-                    Err(error) => {
-                        tracing::debug!(%error, "handshake failed");
-                        let _ = timeout(CLOSE_TIMEOUT, Box::pin(discard_input(stream))).await;
-                    }
+            Some(Ok(DetectedProtocol::Binary(stream))) => {
+                self.serve_binary_connection(stream, Some(&slot), serve_connection).await;
+            }
+            Some(Err(error)) => tracing::debug!(%error, "cannot open a connection"),
+            None => {}
+        }
+    }
+
+    /// Returns a connection that may be served, and its permit unless it has the admin token. Any other
+    /// is told why it is refused.
+    async fn admit_stream(
+        &self,
+        mut stream: Box<dyn Stream>,
+        has_slot: bool,
+    ) -> Option<(Box<dyn Stream>, Authentication, Option<SemaphorePermit<'_>>)> {
+        let Acceptor { authenticator, environment, limits, .. } = &self.settings;
+        match accept_handshake(&mut *stream, authenticator, environment, *limits).await {
+            Ok(authentication) if authentication.principal == Principal::Admin => {
+                return Some((stream, authentication, None));
+            }
+            Ok(authentication) => {
+                if has_slot && let Ok(permit) = self.unreserved_permits.try_acquire() {
+                    return Some((stream, authentication, Some(permit)));
                 }
+                close_with_error(stream, FrameWriter::new(), &self.create_refusal()).await;
             }
-            Err(error) => tracing::debug!(%error, "cannot open a connection"),
+            Err(error) => {
+                tracing::debug!(%error, "handshake failed");
+                let _ = timeout(CLOSE_TIMEOUT, discard_input(stream)).await;
+            }
+        }
+        None
+    }
+
+    /// `slot` is `None` for a connection beyond the limit.
+    async fn serve_binary_connection<F: Future<Output = ()>>(
+        &self,
+        stream: Box<dyn Stream>,
+        slot: Option<&ConnectionSlot>,
+        serve_connection: impl FnOnce(AuthenticatedConnection) -> F,
+    ) {
+        let admission = Box::pin(async {
+            let admission = self.admit_stream(stream, slot.is_some());
+            let Some(ConnectionSlot { registration, .. }) = slot else { return admission.await };
+            let outcome = registration.run_until_evicted(admission).await.flatten();
+            outcome.filter(|_| registration.mark_as_authenticated())
+        });
+        let Some((stream, authentication, _permit)) = admission.await else { return };
+        let Authentication { principal, key_removal, has_process_id } = authentication;
+        let runtime_index = slot.map_or(0, |slot| slot.runtime_index);
+        let connection =
+            AuthenticatedConnection { stream, principal, has_process_id, runtime_index };
+        // The set polls its future only after a wake-up. A direct poll would take a lock that all
+        // connections share, once per request.
+        let mut key_removal = FuturesUnordered::from_iter([key_removal.cancelled_owned()]);
+        tokio::select! {
+            biased;
+            _ = key_removal.next() => {}
+            () = serve_connection(connection) => {}
         }
     }
 }
@@ -204,17 +280,26 @@ impl Acceptor {
 struct ConnectionSlot {
     counts: Arc<[AtomicUsize]>,
     runtime_index: usize,
+    registration: Registration,
 }
 
 impl ConnectionSlot {
     /// Only the accept loop increments the counts, so the check cannot race with an increment.
-    fn acquire(counts: &Arc<[AtomicUsize]>, max_connections: usize) -> Option<Self> {
+    fn acquire(
+        counts: &Arc<[AtomicUsize]>,
+        max_connections: usize,
+        unauthenticated: &Arc<UnauthenticatedConnections>,
+    ) -> Option<Self> {
         if counts.iter().map(|count| count.load(Relaxed)).sum::<usize>() >= max_connections {
             return None;
         }
         let runtime_index = (0..counts.len()).min_by_key(|&index| counts[index].load(Relaxed))?;
         counts[runtime_index].fetch_add(1, Relaxed);
-        Some(Self { counts: counts.clone(), runtime_index })
+        Some(Self {
+            counts: counts.clone(),
+            runtime_index,
+            registration: unauthenticated.register_connection(),
+        })
     }
 }
 

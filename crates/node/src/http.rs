@@ -1,6 +1,6 @@
 //! HTTP/1.1 on an accepted stream, and the endpoints that every node serves.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
 use axum::{
     Json, Router,
@@ -9,7 +9,12 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
-use hyper::{server::conn::http1, service::Service};
+use futures::FutureExt;
+use hyper::{
+    body::Incoming,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -23,12 +28,16 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_BUFFER_BYTES: usize = 128 << 10;
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub(crate) async fn serve_http(stream: Box<dyn Stream>, router: Router) {
+pub(crate) async fn serve_http<F: Future<Output = Response>>(
+    stream: Box<dyn Stream>,
+    handle_request: impl Fn(Request<Incoming>) -> F,
+) {
+    let service = service_fn(|request| handle_request(request).map(Ok::<_, Infallible>));
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(stream), service);
     if let Err(error) = connection.await {
         tracing::debug!(%error, "HTTP connection failed");
     }
@@ -49,24 +58,29 @@ pub fn create_monitoring_router(
     Router::new().route("/health", get(get_health)).route("/metrics", get(get_metrics))
 }
 
-/// Returns a router that passes monitoring requests and those with the admin token to `router`,
-/// answers all others with `refusal`, and closes the connection after one response.
-pub(crate) fn restrict_router(
-    router: Router,
-    is_admin_token: impl Fn(&str) -> bool + Clone + Send + Sync + 'static,
+pub(crate) fn get_token(request: &Request<Incoming>) -> Option<&str> {
+    let authorization = request.headers().get(header::AUTHORIZATION)?;
+    Some(authorization.to_str().ok()?.split_once(' ')?.1.trim())
+}
+
+pub(crate) async fn route_request(router: &Router, request: Request<Incoming>) -> Response {
+    TowerToHyperService::new(router.clone()).call(request).await.into_response()
+}
+
+/// Answers a request on a connection that may not stay open. It gets `refusal`, unless it is for
+/// monitoring or `has_admin_token`.
+pub(crate) async fn route_last_request(
+    router: &Router,
+    request: Request<Incoming>,
+    has_admin_token: bool,
     refusal: ApiError,
-) -> Router {
-    Router::new().fallback(async move |request: Request| {
-        let authorization = request.headers().get(header::AUTHORIZATION);
-        let token = authorization.and_then(|value| Some(value.to_str().ok()?.split_once(' ')?.1));
-        let is_allowed = ["/health", "/metrics"].contains(&request.uri().path())
-            || token.is_some_and(is_admin_token);
-        let response = match is_allowed {
-            true => TowerToHyperService::new(router).call(request).await.into_response(),
-            false => create_error_response(&refusal),
-        };
-        ([(header::CONNECTION, "close")], response)
-    })
+) -> Response {
+    let response = match has_admin_token || ["/health", "/metrics"].contains(&request.uri().path())
+    {
+        true => route_request(router, request).await,
+        false => create_error_response(&refusal),
+    };
+    ([(header::CONNECTION, "close")], response).into_response()
 }
 
 fn create_error_response(error: &ApiError) -> Response {

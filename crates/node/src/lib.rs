@@ -10,6 +10,7 @@ mod process;
 mod process_list;
 mod process_marker;
 mod security;
+mod unauthenticated;
 
 pub use acceptor::{Acceptor, AuthenticatedConnection, close_with_error};
 pub use data_directory::{claim_directory, list_directory_entries};

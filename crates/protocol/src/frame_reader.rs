@@ -53,9 +53,10 @@ impl FrameReader {
     }
 
     /// Limits the receive buffer to `max_read_bytes`, except for a frame that is larger.
-    #[must_use]
-    pub fn with_max_read_bytes(self, max_read_bytes: usize) -> Self {
-        Self { max_read_bytes: max_read_bytes.max(MIN_READ_BYTES), ..self }
+    #[inline]
+    pub fn set_max_read_bytes(&mut self, max_read_bytes: usize) {
+        self.max_read_bytes = max_read_bytes.max(MIN_READ_BYTES);
+        self.target_read_bytes = self.target_read_bytes.min(self.max_read_bytes);
     }
 
     /// Returns the number of bytes read from the stream so far.

@@ -1,5 +1,7 @@
 //! The resources of the network front end.
 
+use std::sync::{Arc, atomic::AtomicUsize};
+
 use pagestore_scheduler::{Resource, Scheduler};
 
 use crate::ServerSettings;
@@ -7,7 +9,14 @@ use crate::ServerSettings;
 /// The most administrative operations that a server runs at once.
 const MAX_CONTROL_OPERATIONS: u64 = 8192;
 
+/// What all connections retain without being charged to `buffer_memory`.
+pub(crate) struct AllowancePool {
+    pub used_bytes: AtomicUsize,
+    pub capacity_bytes: usize,
+}
+
 pub(crate) struct FrontEndResources {
+    pub allowances: Arc<AllowancePool>,
     /// What connections retain between their turns: responses that are being fetched or sent, frames
     /// that are arriving, and queued requests.
     pub buffer_memory: Resource,
@@ -29,6 +38,10 @@ impl FrontEndResources {
         disk_time.iter().for_each(|resource| scheduler.register_resource(resource.clone()));
         let buffer_bytes = settings.buffer_memory_bytes as u64;
         Self {
+            allowances: Arc::new(AllowancePool {
+                used_bytes: AtomicUsize::new(0),
+                capacity_bytes: settings.allowance_memory_bytes,
+            }),
             disk_time,
             buffer_memory: scheduler.create_resource("connection_buffer_bytes", buffer_bytes),
             wait_memory: scheduler

@@ -199,6 +199,7 @@ impl Server {
             limits: state.limits,
             max_connections: state.settings.max_connections,
             runtimes: reactors[..primary_reactor_count].to_vec(),
+            has_http_api: false,
             router: create_monitoring_router(
                 move || health.check_health(),
                 move || encode_metrics(&sources),

@@ -46,6 +46,8 @@ pub struct ServerSettings {
     pub drain_timeout: Duration,
     /// The memory for unsent responses and unadmitted commits, over all connections.
     pub buffer_memory_bytes: usize,
+    /// What all connections together may retain before `buffer_memory_bytes` applies.
+    pub allowance_memory_bytes: usize,
     /// The memory for reads and queries that wait, over all connections.
     pub wait_memory_bytes: usize,
     /// The longest time that a read waits for its reactor behind many others of its database.
@@ -79,6 +81,7 @@ impl ServerSettings {
             backpressure_timeout: Duration::from_secs(2),
             drain_timeout: MAX_DRAIN_TIMEOUT,
             buffer_memory_bytes: (memory_bytes / BUFFER_MEMORY_DIVISOR) as usize,
+            allowance_memory_bytes: (memory_bytes / BUFFER_MEMORY_DIVISOR) as usize,
             wait_memory_bytes: (memory_bytes / WAIT_MEMORY_DIVISOR) as usize,
             read_queue_timeout: READ_QUEUE_TIMEOUT,
             busy_poll: DEFAULT_BUSY_POLL,

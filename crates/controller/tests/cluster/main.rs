@@ -17,6 +17,7 @@ mod fleet;
 mod gray_failures;
 mod harness;
 mod http_input;
+mod http_overload;
 mod http_updates;
 mod imports;
 mod known_issues;

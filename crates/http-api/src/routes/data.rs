@@ -5,7 +5,6 @@ use std::time::Duration;
 use axum::{
     Json,
     body::Body,
-    extract::State,
     http::header,
     response::{IntoResponse, Response},
 };
@@ -17,7 +16,7 @@ use utoipa::ToSchema;
 
 use super::databases::open_database;
 use crate::{
-    body::{BodyBudget, JsonBody, MAX_COMMIT_BODY_BYTES, discard_body},
+    body::{BodyReservation, JsonBody, discard_body, receive_commit},
     caller::Caller,
     error::HttpResult,
     models::{Version, parse_time},
@@ -165,9 +164,14 @@ pub(super) struct Acknowledgement {
 pub(super) async fn append_commit(
     caller: Caller,
     parameters: Parameters,
-    JsonBody { value: request, .. }: JsonBody<CommitRequest, MAX_COMMIT_BODY_BYTES>,
+    reservation: BodyReservation,
+    body: Body,
 ) -> HttpResult<Json<Acknowledgement>> {
-    let (epoch, commit) = request.into_commit();
+    if let Err(error) = caller.ensure_write_access() {
+        discard_body(body.into_data_stream());
+        return Err(error.into());
+    }
+    let ((epoch, commit), _reservation) = receive_commit(body, reservation).await?;
     let durable_lsn = open_database(caller, parameters).await?.commit(epoch, commit).await?;
     Ok(Json(Acknowledgement { durable_lsn: durable_lsn.0 }))
 }
@@ -189,7 +193,7 @@ pub(super) async fn append_commit(
 pub(super) async fn stream_commit(
     caller: Caller,
     mut parameters: Parameters,
-    State(budget): State<BodyBudget>,
+    mut reservation: BodyReservation,
     body: Body,
 ) -> HttpResult<Json<Acknowledgement>> {
     let mut body = body.into_data_stream();
@@ -201,7 +205,7 @@ pub(super) async fn stream_commit(
             page_count: parameters.take_required("page_count")?,
         };
         let database = open_database(caller, parameters).await?;
-        let _reservation = budget.reserve_stream_buffer()?;
+        reservation.reserve_stream_buffer()?;
         let mut records = Some(decode_record_stream(&mut body).left_stream());
         let read_records = || {
             records.take().unwrap_or_else(|| {

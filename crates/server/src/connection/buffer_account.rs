@@ -1,9 +1,11 @@
 //! Charges the memory that one connection retains to the database that it serves.
 //!
 //! A connection reserves memory before it takes on a large request, and reports what it really
-//! retains after each turn. Within [`FREE_BYTES`] it never touches the shared resource.
+//! retains after each turn. Within its *allowance* it never touches the shared resource. That is
+//! [`FREE_BYTES`], unless all connections together retain too much within theirs.
 
 use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -11,14 +13,22 @@ use std::{
 use futures::{FutureExt, future::BoxFuture};
 use pagestore_scheduler::{Consumer, Overloaded, Permit, Resource};
 
+use crate::resources::{AllowancePool, FrontEndResources};
+
 /// What each connection may retain without being charged. One page of any size fits.
 const FREE_BYTES: usize = 65 << 10;
+/// The allowance while the pool is exhausted, and the unit in which its use is counted.
+const MIN_FREE_BYTES: usize = 4 << 10;
 /// Charges are multiples of this, so that most turns do not change them.
 const CHARGE_STEP_BYTES: usize = 32 << 10;
 
 pub(super) struct BufferAccount {
     resource: Resource,
     permit: Permit,
+    pool: Arc<AllowancePool>,
+    free_bytes: usize,
+    /// The part of `free_bytes` that is in use, and counted in `pool`.
+    pooled_bytes: usize,
     /// [`Self::set_usage`] has raised the charge, possibly above the consumer's share.
     has_forced_charge: bool,
     /// The reservation of [`Self::poll_reserve`] that waits in the resource's queue.
@@ -26,8 +36,12 @@ pub(super) struct BufferAccount {
 }
 
 impl BufferAccount {
-    pub fn new(resource: Resource, consumer: Consumer) -> Self {
+    pub fn new(resources: &FrontEndResources, consumer: Consumer) -> Self {
+        let resource = resources.buffer_memory.clone();
         Self {
+            pool: resources.allowances.clone(),
+            free_bytes: FREE_BYTES,
+            pooled_bytes: 0,
             permit: resource.force_acquire(consumer, 0),
             resource,
             has_forced_charge: false,
@@ -43,10 +57,36 @@ impl BufferAccount {
         }
     }
 
+    /// Returns the allowance for the next turn. A connection keeps what it already uses.
+    #[inline]
+    pub fn update_allowance(&mut self) -> usize {
+        let is_exhausted = self.pool.used_bytes.load(Relaxed) >= self.pool.capacity_bytes;
+        self.free_bytes = match is_exhausted {
+            true => (self.pooled_bytes + MIN_FREE_BYTES).min(self.free_bytes),
+            false => FREE_BYTES,
+        };
+        self.free_bytes
+    }
+
+    #[inline]
+    fn set_pooled_bytes(&mut self, byte_count: usize) {
+        let previous_bytes = std::mem::replace(&mut self.pooled_bytes, byte_count);
+        if byte_count != previous_bytes {
+            self.pool.used_bytes.fetch_add(byte_count.wrapping_sub(previous_bytes), Relaxed);
+        }
+    }
+
+    #[inline]
+    fn compute_charge(&self, byte_count: usize) -> u64 {
+        byte_count.saturating_sub(self.free_bytes).next_multiple_of(CHARGE_STEP_BYTES) as u64
+    }
+
     /// Replaces all reservations by the `byte_count` bytes that the connection retains.
     #[inline]
     pub fn set_usage(&mut self, byte_count: usize) {
-        let charge = compute_charge(byte_count);
+        let allowed_bytes = byte_count.min(self.free_bytes).saturating_sub(1);
+        self.set_pooled_bytes(allowed_bytes - allowed_bytes % MIN_FREE_BYTES);
+        let charge = self.compute_charge(byte_count);
         self.has_forced_charge |= charge > self.permit.get_cost();
         self.permit.set_cost(charge);
     }
@@ -54,7 +94,7 @@ impl BufferAccount {
     /// Reserves a total of `byte_count` bytes, if that is within the consumer's share.
     #[inline]
     pub fn try_reserve(&mut self, byte_count: usize) -> bool {
-        let increase = compute_charge(byte_count).saturating_sub(self.permit.get_cost());
+        let increase = self.compute_charge(byte_count).saturating_sub(self.permit.get_cost());
         if increase == 0 {
             return true;
         }
@@ -67,7 +107,7 @@ impl BufferAccount {
     /// its share. Otherwise a queue could grow into the charge for the other buffers in every turn.
     #[inline]
     pub fn try_reserve_for_queue(&mut self, byte_count: usize) -> bool {
-        if self.has_forced_charge && byte_count > FREE_BYTES {
+        if self.has_forced_charge && byte_count > self.free_bytes {
             if self.resource.try_acquire(self.permit.get_consumer(), 1).is_none() {
                 return false;
             }
@@ -77,7 +117,7 @@ impl BufferAccount {
     }
 
     /// Like [`Self::try_reserve`], but waits for up to `queue_timeout`. After `Pending`, it must be
-    /// polled until it is ready.
+    /// polled until it is ready, or cancelled.
     pub fn poll_reserve(
         &mut self,
         context: &mut Context<'_>,
@@ -87,14 +127,21 @@ impl BufferAccount {
         if self.request.is_none() && self.try_reserve(byte_count) {
             return Poll::Ready(Ok(()));
         }
+        let charge = self.compute_charge(byte_count);
         let request = self.request.get_or_insert_with(|| {
             let (resource, consumer) = (self.resource.clone(), self.permit.get_consumer());
-            let increase = compute_charge(byte_count) - self.permit.get_cost();
+            let increase = charge - self.permit.get_cost();
             async move { resource.acquire_within(consumer, increase, queue_timeout).await }.boxed()
         });
         let result = ready!(request.poll_unpin(context));
         self.request = None;
         Poll::Ready(result.map(|permit| self.permit.merge(permit)))
+    }
+
+    /// Ends the wait of [`Self::poll_reserve`].
+    #[inline]
+    pub fn cancel_request(&mut self) {
+        self.request = None;
     }
 
     /// Counts a request that is refused because [`Self::try_reserve`] failed.
@@ -110,7 +157,8 @@ impl BufferAccount {
     }
 }
 
-#[inline]
-fn compute_charge(byte_count: usize) -> u64 {
-    byte_count.saturating_sub(FREE_BYTES).next_multiple_of(CHARGE_STEP_BYTES) as u64
+impl Drop for BufferAccount {
+    fn drop(&mut self) {
+        self.set_pooled_bytes(0);
+    }
 }

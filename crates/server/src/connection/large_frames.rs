@@ -18,7 +18,11 @@ impl Connection {
     /// Ready when the next bytes may be received.
     #[inline]
     pub(super) fn poll_frame_admission(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        let Some(payload_bytes) = self.input.peek_large_frame() else { return Poll::Ready(()) };
+        let Some(payload_bytes) = self.input.peek_large_frame() else {
+            // The allowance may have grown while the frame waited.
+            self.buffer_account.cancel_request();
+            return Poll::Ready(());
+        };
         let total_bytes = self.get_retained_bytes() + payload_bytes;
         let max_pause = if self.is_refusing_large_frames { Duration::ZERO } else { MAX_PAUSE };
         let result = ready!(self.buffer_account.poll_reserve(context, total_bytes, max_pause));

@@ -86,6 +86,7 @@ enum Event {
     Read(ReadEvent),
     Write(WriteEvent),
     Response(RequestId, Result<Response, ApiError>),
+    QueryResult(RequestId, Response),
 }
 
 enum TurnOutcome {
@@ -169,7 +170,7 @@ impl Connection {
             has_process_id: connection.has_process_id,
             consumer,
             stream: MeteredStream::new(connection.stream),
-            input: FrameReader::new(MAX_REQUEST_FRAME_BYTES).with_max_read_bytes(MAX_READ_BYTES),
+            input: FrameReader::new(MAX_REQUEST_FRAME_BYTES),
             is_refusing_large_frames: false,
             output: FrameWriter::new(),
             output_gate: OutputGate::default(),
@@ -181,7 +182,7 @@ impl Connection {
             writes: WriteState::default(),
             assembler: CommitAssembler::default(),
             activity: ActivityMonitor::new(server.settings.idle_timeout),
-            buffer_account: BufferAccount::new(server.resources.buffer_memory.clone(), consumer),
+            buffer_account: BufferAccount::new(&server.resources, consumer),
             turn: Turn::start(None),
             turn_cost: MIN_TURN_COST,
             turn_duration: MAX_FIRST_TURN_DURATION,
@@ -267,6 +268,8 @@ impl Connection {
         if let Some(block_time) = self.output_block_time {
             self.shedder.blocked_time += self.turn.start_time - block_time;
         }
+        let free_bytes = self.buffer_account.update_allowance();
+        self.input.set_max_read_bytes(free_bytes.min(MAX_READ_BYTES));
         self.shedder.remove_expired_queues(self.turn.start_time);
         // The responses of a whole quantum, and the refusals beside them, fit in one write.
         self.stream.reset_quota(self.turn.quantum_bytes + INPUT_QUANTUM_BYTES / 2);
@@ -342,6 +345,9 @@ impl Connection {
                 Event::Read(event) => self.handle_read_event(event),
                 Event::Write(event) => self.handle_write_event(event),
                 Event::Response(request_id, result) => self.send_result(request_id, &result),
+                Event::QueryResult(request_id, response) => {
+                    self.send_query_result(request_id, response)
+                }
             }
         }
     }

@@ -10,6 +10,8 @@ use crate::token_lifetime::run_while_token_is_valid;
 
 /// What a wait occupies besides its future: its entry in `pending`, and its timer and wakers.
 const WAIT_OVERHEAD_BYTES: usize = 512;
+/// Refusing a smaller response would save little.
+const MAX_UNRESERVED_RESPONSE_BYTES: usize = 1024;
 
 impl Connection {
     /// Handles the event or the error of `operation` later. `heap_bytes` is the memory that it
@@ -42,7 +44,20 @@ impl Connection {
         heap_bytes: usize,
         response: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
     ) -> Result<(), ApiError> {
-        let event = response.map_ok(move |response| Event::Response(request_id, Ok(response)));
+        let event = response.map_ok(move |response| Event::QueryResult(request_id, response));
         self.start_wait(request_id, heap_bytes, event)
+    }
+
+    /// Every query can be repeated, so a large `response` is refused if there is no memory for it.
+    pub(super) fn send_query_result(&mut self, request_id: RequestId, response: Response) {
+        let is_refused = matches!(&response, Response::Json(content)
+            if content.len() > MAX_UNRESERVED_RESPONSE_BYTES
+                && !self.buffer_account.try_reserve(self.get_retained_bytes() + content.len()));
+        let result = if is_refused {
+            Err(self.buffer_account.record_refusal().into())
+        } else {
+            Ok(response)
+        };
+        self.send_result(request_id, &result);
     }
 }

@@ -22,6 +22,8 @@ use crate::{
 };
 
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
+/// An idle connection occupies about 5 KiB, and may retain 4 KiB that no resource accounts for.
+const MEMORY_BYTES_PER_CONNECTION: u64 = 32 << 10;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ServerConfig {
@@ -79,7 +81,7 @@ pub struct ServerConfig {
     #[arg(long, value_name = "BOOL", action = clap::ArgAction::Set, default_value_t = true)]
     pub balance_connections: bool,
 
-    /// The most open connections. It is reduced to fit the limit on file descriptors.
+    /// The most open connections. It is reduced to fit the limits on file descriptors and memory.
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_CONNECTIONS)]
     pub max_connections: usize,
 
@@ -166,7 +168,10 @@ impl ServerConfig {
         self.tuning.apply_overrides(&mut settings.storage)?;
         // An eighth of the descriptors is for layer files, and an eighth for object storage.
         let descriptor_share = usize::try_from(descriptor_limit / 8).unwrap_or(usize::MAX);
-        settings.max_connections = self.max_connections.min(descriptor_share.saturating_mul(6));
+        settings.max_connections = self
+            .max_connections
+            .min(descriptor_share.saturating_mul(6))
+            .min((memory_bytes / MEMORY_BYTES_PER_CONNECTION) as usize);
         settings.storage.max_open_file_count =
             settings.storage.max_open_file_count.min(descriptor_share);
         tracing::info!(

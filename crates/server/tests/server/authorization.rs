@@ -100,6 +100,17 @@ async fn database_tokens_cannot_use_up_the_connections_of_operators() {
     assert!(node.get_http("/health").await.starts_with("HTTP/1.1 200"));
 }
 
+#[tokio::test(start_paused = true)]
+async fn refused_database_tokens_do_not_keep_the_connections_of_operators() {
+    let node = TestServer::start_simulated(|settings| settings.max_connections = 32).await;
+    let mut clients = Vec::new();
+    for _ in 0..40 {
+        clients.push(connect_with_grant(&node, DatabaseId(1), Access::Read).await);
+    }
+    node.connect().await.call(Request::Ping).await.unwrap();
+    clients[0].call(Request::Ping).await.unwrap();
+}
+
 #[tokio::test]
 async fn handshake_needs_a_valid_token() {
     let node = TestServer::start(|_| {}).await;

@@ -1,8 +1,16 @@
 use std::time::Duration;
 
-use pagestore_protocol::{ConnectionLimits, Request, RequestId};
-use pagestore_types::ErrorCode::{self, Throttled, Unavailable};
-use tokio::{io::AsyncReadExt, time::sleep};
+use pagestore_platform::Stream;
+use pagestore_protocol::{ConnectionLimits, Request, RequestId, control::ServerRequest};
+use pagestore_server::ServerSettings;
+use pagestore_types::{
+    ErrorCode::{self, Throttled, Unavailable},
+    Lsn,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::{sleep, timeout},
+};
 
 use crate::support::*;
 
@@ -118,4 +126,97 @@ async fn pings_do_not_keep_an_unfinished_commit_open_but_its_parts_do() {
     }
     sleep(Duration::from_secs(30)).await;
     assert_eq!(node.get_metric("connections").await, 0);
+}
+
+async fn is_open(stream: &mut Box<dyn Stream>) -> bool {
+    timeout(Duration::from_millis(1), stream.read(&mut [0])).await.is_err()
+}
+
+async fn open_incomplete_http_requests(node: &TestServer, count: usize) -> Vec<Box<dyn Stream>> {
+    let mut streams = Vec::new();
+    for _ in 0..count {
+        let mut stream = node.open_stream().await;
+        stream.write_all(b"GET /health HTTP/1.1\r\n").await.unwrap();
+        streams.push(stream);
+    }
+    sleep(Duration::from_millis(100)).await;
+    streams
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_without_a_token_yield_their_slots() {
+    let node = TestServer::start_simulated(|settings| settings.max_connections = 16).await;
+    let mut first_client = node.connect().await;
+    let mut streams = open_incomplete_http_requests(&node, 8).await;
+    for _ in 0..8 {
+        streams.push(node.open_stream().await);
+    }
+    let mut clients = Vec::new();
+    for _ in 0..15 {
+        clients.push(node.connect().await);
+    }
+    for client in clients.iter_mut().chain([&mut first_client]) {
+        client.call(Request::Ping).await.unwrap();
+    }
+    let error = node.connect_with_token(ADMIN_TOKEN).await.err().unwrap();
+    assert_error(Err(error), Throttled, "max_connections 16");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_latest_incomplete_http_requests_keep_their_buffers() {
+    let node = TestServer::start_simulated(|settings| settings.max_connections = 4096).await;
+    let mut open_count = 0;
+    for stream in &mut open_incomplete_http_requests(&node, 200).await {
+        open_count += usize::from(is_open(stream).await);
+    }
+    assert_eq!(open_count, 64);
+    assert!(node.get_http("/health").await.starts_with("HTTP/1.1 200"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_query_results_stay_within_the_buffer_memory() {
+    const BUFFER_BYTES: usize = 1 << 20;
+    let node = TestServer::start_simulated(|it| it.buffer_memory_bytes = BUFFER_BYTES).await;
+    let id = node.create_database(1).await;
+    let query = ServerRequest::ReadChanges {
+        after_lsn: Lsn(1),
+        after_epoch: None,
+        timeout_ms: 10_000,
+        may_lag: true,
+    };
+    let query = create_control(id, query);
+    let mut stalled_client = node.connect().await;
+    stalled_client.send_batch(vec![query.clone(); 600]).await;
+    sleep(Duration::from_millis(100)).await;
+    // Each result has the records of this commit.
+    let mut client = node.connect().await;
+    assert_eq!(client.call(create_commit(id, 2, 1)).await, create_acknowledgement(2));
+    sleep(Duration::from_millis(100)).await;
+    let used_bytes = node.get_metric("connection_buffer_bytes").await as usize;
+    assert!((1..=BUFFER_BYTES).contains(&used_bytes), "{used_bytes} bytes");
+    client.call(query).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn incomplete_frames_of_many_connections_stay_within_the_memory() {
+    // The allowances and the buffers have 4 MiB each.
+    let configure = |it: &mut ServerSettings| *it = ServerSettings::new(it.id.clone(), 64 << 20, 0);
+    let node = TestServer::start_simulated(configure).await;
+    let (id, other_id) = (node.create_database(1).await, node.create_database(1).await);
+    let mut clients = Vec::new();
+    for _ in 0..300 {
+        let mut client = node.connect().await;
+        client.get_durable_lsn(id).await;
+        clients.push(client);
+    }
+    for client in &mut clients {
+        client.send_bytes(&encode_header(60_000, 3, RequestId(9))).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    let refusal = timeout(Duration::from_millis(100), clients[299].receive(RequestId(9))).await;
+    assert_error(refusal.unwrap(), Throttled, "connection_buffer_bytes");
+
+    let mut client = node.connect().await;
+    assert_pages(client.call(create_read(other_id, 1, [0])).await, 1, [0]);
+    assert_eq!(client.call(create_commit(other_id, 2, 4)).await, create_acknowledgement(2));
 }
