@@ -8,6 +8,7 @@ Found by the stress tester and two other testers, all models. Each case allocate
 | Change feeds that are not read | A query's result above 1 KiB needs a reservation, like a page. | `limits::unread_query_results_stay_within_the_buffer_memory` |
 | Reads of a page with 64 MiB of records | A read that fetches over 1 MiB of chunks waits for `large_read_bytes`. | `request_memory::reads_that_replay_megabytes_wait_for_memory` |
 | 12,000 connections with an incomplete frame | The free allowances come from a pool, and the memory limit bounds `--max-connections`. | `limits::incomplete_frames_of_many_connections_stay_within_the_memory` |
+| The image of a partition with 48 million pages | The pages are listed and written in parts, whose page numbers are at most as large as one file. | `request_memory::an_image_of_very_many_pages_lists_them_in_parts` |
 
 Deriving `--max-connections` from the full allowance would have left a server of 512 MiB about 1,900 connections, fewer than its databases.
 

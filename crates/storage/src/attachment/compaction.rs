@@ -36,6 +36,7 @@ use crate::{
 /// A batch is full at this many times the target layer size, which bounds the time of a step.
 const BATCH_LAYER_COUNT: u64 = 4;
 const MAX_JOBS_PER_BATCH: usize = 256;
+const INDEX_BLOCKS_PER_STEP: usize = 512;
 /// How long a step waits for a flush, after which its images read their pages from the files.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -196,8 +197,11 @@ impl Attachment {
                                 && pages.contains(&layer.descriptor.last_page)
                         },
                     ));
-                    self.create_images(&map, pages, lsn, &mut batch.versions, &mut uploader)
-                        .await?;
+                    let (mut first_page, versions) = (Some(*pages.start()), &mut batch.versions);
+                    while let Some(range) = first_page.map(|page| page..=*pages.end()) {
+                        first_page =
+                            self.create_images(&map, range, lsn, versions, &mut uploader).await?;
+                    }
                     image_count += 1;
                 }
                 CompactionJob::Rewrite { input } => {
@@ -264,18 +268,22 @@ impl Attachment {
     }
 
     /// Writes every page of one partition as of `lsn`. A partition that has outgrown one file is
-    /// split into several of equal size.
+    /// split into several of equal size. If its page numbers alone exceed the size of a file, this
+    /// writes only the lowest pages, and returns where the rest begins.
     async fn create_images(
         &self,
         map: &FileMap,
-        range: RangeInclusive<u64>,
+        mut range: RangeInclusive<u64>,
         lsn: Lsn,
         versions: &mut Versions,
         uploader: &mut Uploader<'_>,
-    ) -> Result<()> {
+    ) -> Result<Option<u64>> {
         let store = &self.store;
         let mut provider = ScanProvider::new(store, Priority::Compaction);
-        let pages = list_stored_pages(map, &mut provider, &range, lsn).await?;
+        let max_count = store.config.compaction.target_layer_bytes as usize / size_of::<u64>();
+        let last_page = *range.end();
+        let pages = list_stored_pages(map, &mut provider, &mut range, lsn, max_count).await?;
+        let next_first_page = (*range.end() < last_page).then(|| range.end() + 1);
         // Reading ahead would fetch all files for a few missing pages.
         if pages.iter().filter(|page| !versions.contains_key(page)).count() < pages.len() / 16 {
             provider.disable_read_ahead();
@@ -318,33 +326,57 @@ impl Attachment {
             descriptor.first_page = first_page;
             descriptor.last_page = remaining_pages.first().map_or(*range.end(), |page| page - 1);
             uploader.push(descriptor, content).await?;
-            let Some(&next_page) = remaining_pages.first() else { return Ok(()) };
+            let Some(&next_page) = remaining_pages.first() else { return Ok(next_first_page) };
             first_page = next_page;
             provider.drop_windows_below(first_page);
         }
     }
 }
 
-/// Returns the pages of one partition that may have data at `lsn`, in ascending order.
+/// Returns the pages in `range` that may have data at `lsn`, in ascending order. It lowers the end of
+/// `range` so that they are at most `max_count`.
 async fn list_stored_pages(
     map: &FileMap,
     provider: &mut ScanProvider<'_>,
-    range: &RangeInclusive<u64>,
+    range: &mut RangeInclusive<u64>,
     lsn: Lsn,
+    max_count: usize,
 ) -> Result<Vec<u64>> {
     let (mut pages, mut unreadable_layers) = (Vec::new(), Vec::new());
     for layer in map.list_visible_files(range, lsn) {
-        match provider.resolve(|source| source.list_index_entries(&layer)).await {
+        let add_pages = async {
+            let summary =
+                provider.resolve(|source| Some(source.get_summary(&layer)?.into_owned())).await?;
+            let blocks = &summary.index_blocks;
+            // The entries of a page can begin in the block before the first that starts with it.
+            let mut start =
+                blocks.partition_point(|block| block.first_page < *range.start()).saturating_sub(1);
+            while let end = blocks.partition_point(|block| block.first_page <= *range.end())
+                && start < end
+            {
+                let step = start..end.min(start + INDEX_BLOCKS_PER_STEP);
+                start = step.end;
+                let index = provider
+                    .resolve(|source| source.read_index_blocks(&layer, step.clone()))
+                    .await?;
+                pages.extend(index.iter().map(|it| it.get_page()).filter(|p| range.contains(p)));
+                // Each sort merges two ascending sequences.
+                pages.sort();
+                pages.dedup();
+                if let Some(&omitted_page) = pages.get(max_count) {
+                    *range = *range.start()..=omitted_page - 1;
+                    pages.truncate(max_count);
+                }
+                tokio::task::yield_now().await;
+            }
+            Result::<()>::Ok(())
+        };
+        match add_pages.await {
             Err(error) if error.code == ErrorCode::DataCorrupt => {
                 unreadable_layers.push((layer, error))
             }
-            index => pages
-                .extend(index?.iter().map(|entry| entry.get_page()).filter(|p| range.contains(p))),
+            result => result?,
         }
-        // Each sort merges two ascending sequences.
-        pages.sort();
-        pages.dedup();
-        tokio::task::yield_now().await;
     }
     // An index is not needed if every page that it could add has been dropped since.
     for (layer, error) in unreadable_layers {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, future::join_all};
 use pagestore_bucket::{Interception, MemoryFaults, RequestKind};
-use pagestore_manifest::{Manifest, create_manifest};
+use pagestore_manifest::{LayerCatalog, Manifest, create_manifest};
 use pagestore_reference::{self as reference, Operation, Record};
 use pagestore_storage::{AttachMode, StorageConfig};
 use pagestore_types::{DatabaseId, ErrorCode, Lsn};
@@ -169,4 +169,27 @@ async fn a_cancelled_read_caches_the_blocks_that_it_has_requested() {
         sleep(Duration::from_millis(100)).await;
     }
     assert!(database.attachment.try_read_page(0, Lsn(1)).unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_image_of_very_many_pages_lists_them_in_parts() {
+    const PAGE_COUNT: u64 = 6000;
+    let mut config = create_manual_config();
+    config.compaction.target_layer_bytes = 8 * 1000;
+    let (cluster, _server, _, mut database) = start_cluster(config).await;
+    // The last page comes first, so that one partition gets all pages.
+    database.commit(create_additions(1, PAGE_COUNT, [PAGE_COUNT - 1])).await;
+    database.attachment.flush().await.unwrap();
+    for (lsn, step) in [(2, 2), (3, 3)] {
+        let pages = (0..PAGE_COUNT).step_by(step);
+        database.commit_as_stream(create_additions(lsn, PAGE_COUNT, pages)).await;
+    }
+    database.attachment.compact().await.unwrap();
+    database.verify(&Vec::from_iter(0..PAGE_COUNT)).await;
+    let manifest = cluster.read_manifest(&database).await;
+    let catalog = LayerCatalog::load(&cluster.store.connect(), &manifest).await.unwrap();
+    let images = catalog.iter_layers(&manifest).filter(|layer| layer.is_image());
+    let first_pages = Vec::from_iter(images.map(|layer| layer.first_page));
+    // Each 1,500 pages have 1,000 with data.
+    assert!([1500, 3000, 4500].iter().all(|page| first_pages.contains(page)), "{first_pages:?}");
 }
