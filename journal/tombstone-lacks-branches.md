@@ -6,5 +6,6 @@
 - **Fix:** copies count too. A new tombstone also names every database that lists layers of an ancestor from which no links lead to it, and every one of which
   nothing is readable. Such ids can form a cycle, so the search for references visits each once. A recovery also adds a missing branch id to a readable
   manifest.
+  A fix tester, a model, found that an origin without any object was not examined (`the_tombstone_of_an_origin_without_objects_is_written_again`).
 - **Cost:** an unrelated unreadable database keeps the layers of such a tombstone until it is repaired or purged, and may be named as a remaining branch.
 - **Test:** the sweep in `damage/pairs.rs`, and `a_purge_without_a_manifest_keeps_the_layers_of_a_branch_without_one`.

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
 use pagestore_manifest::{
-    LayerCatalog, Manifest, ManifestError, may_precede_restore, read_latest_copy, read_manifest,
+    LayerCatalog, Manifest, ManifestError, Ownership, may_precede_restore, read_latest_copy,
+    read_manifest,
 };
-use pagestore_types::DatabaseId;
+use pagestore_types::{DatabaseId, LogId};
 
 use crate::{RecoveryError, cluster::DATABASE_CONCURRENCY};
 
@@ -17,6 +18,7 @@ type Ids = BTreeSet<DatabaseId>;
 struct Entry {
     is_copy: bool,
     is_purged: bool,
+    owner_log_id: Option<LogId>,
     /// It is a copy that may be from before a restore, which has given the database an origin.
     is_origin_unknown: bool,
     origin_id: Option<DatabaseId>,
@@ -78,8 +80,13 @@ impl BranchIndex {
         self.unknown_ids.remove(&id);
     }
 
-    pub fn iter_branch_ids(&self) -> impl Iterator<Item = DatabaseId> {
-        self.branch_ids.values().flatten().copied()
+    /// Yields both ends of every link.
+    pub fn iter_linked_ids(&self) -> impl Iterator<Item = DatabaseId> {
+        self.branch_ids.iter().flat_map(|(id, ids)| ids.iter().chain([id])).copied()
+    }
+
+    pub fn iter_owner_log_ids(&self) -> impl Iterator<Item = LogId> {
+        self.entries.values().filter_map(|entry| entry.owner_log_id)
     }
 
     pub fn get_origin_id(&self, id: DatabaseId) -> Option<DatabaseId> {
@@ -143,6 +150,10 @@ async fn load_entry(bucket: &Bucket, id: DatabaseId) -> Result<Option<Entry>, Ma
         is_origin_unknown,
         is_copy,
         is_purged: manifest.is_purged(),
+        owner_log_id: match manifest.ownership {
+            Ownership::Owned { log_id, .. } => Some(log_id),
+            _ => None,
+        },
         layer_owner_ids: list_layer_owner_ids(bucket, &manifest)
             .await?
             .filter(|_| !is_origin_unknown),

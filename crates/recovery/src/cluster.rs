@@ -41,8 +41,9 @@ impl ManifestIndex {
         }
         let Some(manifest) = repair.manifest.or(repair.outdated_manifest) else { return };
         // It may have replaced a tombstone, so it is no evidence against the catalog.
-        if !manifest.is_purged() && catalog.excludes_database(id)
-            || manifest.ownership != Ownership::Deleted && catalog.get_deletion(id).is_some()
+        if !manifest.is_purged() && catalog.excludes_database(id) && !catalog.is_purge_pending(id)
+            || manifest.ownership != Ownership::Deleted
+                && (catalog.get_deletion(id).is_some() || catalog.is_purge_pending(id))
         {
             return;
         }
@@ -114,11 +115,15 @@ impl ClusterRecovery {
         ids.extend(catalog.list_databases().into_iter().chain(logs.iter_database_ids()));
 
         let branches = BranchIndex::load(&self.bucket, &ids).await?;
+        // A log that only a manifest or a copy names has lost all its objects, unless it is new.
+        self.ensure_stopped(&logs, &catalog).await?;
+        let lost_log_ids = branches.iter_owner_log_ids().filter(|&id| !logs.contains(id)).collect();
+        self.add_logs(&mut logs, lost_log_ids).await?;
         self.check_catalog_is_current(&logs, &mut catalog, &branches).await?;
         let manifests =
             self.repair_manifests(ids, &logs, &catalog, branches, &mut findings).await?;
         self.ensure_stopped(&logs, &catalog).await?;
-        findings.extend(self.salvage_logs(&mut logs, &catalog, &manifests).await?);
+        findings.extend(self.salvage_logs(&logs, &catalog, &manifests).await?);
 
         let generate_log_id = || LogId(self.environment.generate_u64());
         if let Some(repair) = catalog.rebuild(&manifests.summaries, generate_log_id) {
@@ -202,8 +207,8 @@ impl ClusterRecovery {
                 if findings.iter().any(|finding| finding.database_id.is_some()) {
                     branches = BranchIndex::load(&self.bucket, &ids).await?;
                 }
-                // A purged branch whose tombstone is lost may have no object at all.
-                selected_ids.extend(branches.iter_branch_ids());
+                // A purged branch or origin whose tombstone is lost may have no object at all.
+                selected_ids.extend(branches.iter_linked_ids());
             }
             selected_ids.retain(|&id| catalog.excludes_database(id) == is_excluded);
             let branches = &branches;

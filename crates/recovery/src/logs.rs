@@ -102,7 +102,7 @@ impl ClusterRecovery {
         self.add_logs(&mut index, log_ids).await.map(|()| index)
     }
 
-    async fn add_logs(
+    pub(crate) async fn add_logs(
         &self,
         index: &mut LogIndex,
         log_ids: BTreeSet<LogId>,
@@ -153,16 +153,12 @@ impl ClusterRecovery {
         Ok(self.logs.open_damaged_log(log_id, create_unknown_server_id(), !self.is_dry_run).await?)
     }
 
-    /// Salvages the damaged logs, and those that only a manifest names.
     pub(crate) async fn salvage_logs(
         &self,
-        logs: &mut LogIndex,
+        logs: &LogIndex,
         catalog: &CatalogRecovery,
         manifests: &ManifestIndex,
     ) -> Result<Vec<Finding>, RecoveryError> {
-        let lost_ids = manifests.owned_streams.keys().copied().filter(|&id| !logs.contains(id));
-        let lost_ids = lost_ids.collect();
-        self.add_logs(logs, lost_ids).await?;
         let salvage = |&log_id| self.salvage_log(log_id, logs, catalog, manifests);
         let salvages = stream::iter(logs.damaged_logs.keys()).map(salvage);
         salvages.buffered(LOG_CONCURRENCY).try_concat().await

@@ -98,7 +98,7 @@ impl CatalogRecovery {
             let Some(StoredObject { content, .. }) = bucket.get(key).await? else { continue };
             let (cluster_id, changes) = match (Head::decode(&content), Chunk::decode(&content)) {
                 (Ok(head), _) => {
-                    has_head = true;
+                    (has_head, level) = (true, level.max(head.required_level));
                     (head.cluster_id, head.tail)
                 }
                 (_, Ok(chunk)) => (chunk.identity.map(|it| it.cluster_id), chunk.changes),

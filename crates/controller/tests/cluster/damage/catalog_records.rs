@@ -95,3 +95,46 @@ async fn an_older_manifest_does_not_revive_a_purged_database() {
         assert_eq!(read_version(&cluster, branch_id).await, Ok(1));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_from_its_backup_keeps_a_purge_that_has_not_begun() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    cluster.client.delete_database(id).await.unwrap();
+    let _pause = cluster.pause_at("delete.before_purge", None);
+    cluster.client.undelete_database(parse_name("orders"), None, None).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let mut snapshot = capture_snapshot(&cluster);
+    snapshot.objects.remove("catalog/head");
+    snapshot.run_recovery(false).await.unwrap();
+    assert_eq!(snapshot.run_recovery(false).await.unwrap(), []);
+    let cluster = start_cluster(&mut snapshot).await;
+    cluster.wait_until_settled().await;
+    assert!(cluster.get_manifest(id).await.is_purged());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_tombstone_of_an_origin_without_objects_is_written_again() {
+    let cluster = Cluster::start(1).await;
+    let info = cluster.client.create_database(parse_name("orders"), Default::default()).await;
+    let id = info.unwrap().id;
+    cluster.client.delete_database(id).await.unwrap();
+    cluster.client.undelete_database(parse_name("orders"), None, None).await.unwrap();
+    cluster.wait_until_settled().await;
+    let mut snapshot = capture_snapshot(&cluster);
+    snapshot.objects.remove(&get_manifest_key(id));
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    assert!(findings.iter().map(|it| it.outcome).eq([Outcome::Repaired]), "{findings:?}");
+    assert!(snapshot.create_cluster().get_manifest(id).await.is_purged());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_only_a_manifest_copy_names_is_salvaged() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_counter("orders", 0).await.database.flush().await.unwrap();
+    let key = format!("logs/{}/header", cluster.get_server(0).await.log_id);
+    let mut snapshot = capture_snapshot(&cluster);
+    snapshot.objects.retain(|key, _| key == "cluster" || key.contains("/layers/"));
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    assert!(findings.iter().any(|finding| finding.key == key), "{findings:?}");
+}

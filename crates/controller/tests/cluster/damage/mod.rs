@@ -346,14 +346,14 @@ fn recovery_without_a_manifest_or_a_log_accepts_only_a_provably_complete_flush()
         snapshot.objects.retain(|key, _| {
             *key == first_key || !(key.starts_with("logs/") || key.starts_with("databases/"))
         });
-        let mut findings = run_paused(snapshot.run_recovery(false)).unwrap();
-        findings.retain(|finding| finding.database_id.is_some());
-        if expected == Outcome::NotRecovered {
-            // The second run finds the salvaged log intact.
-            assert_eq!(run_paused(snapshot.run_recovery(false)).unwrap(), findings);
-        }
+        let findings = run_paused(snapshot.run_recovery(false)).unwrap();
         let outcomes: Vec<_> = findings.iter().map(|finding| finding.outcome).collect();
-        assert_eq!(outcomes, [expected], "{level:?}, page_count {page_count}: {findings:?}");
+        // The second finding is the log, which no usable manifest needs.
+        let expected_outcomes = [expected, Outcome::Repaired];
+        assert_eq!(outcomes, expected_outcomes, "{level:?}, page_count {page_count}: {findings:?}");
+        // The second run finds the salvaged log intact, and must still refuse.
+        let remaining_count = usize::from(expected == Outcome::NotRecovered);
+        assert_eq!(run_paused(snapshot.run_recovery(false)).unwrap(), findings[..remaining_count]);
         let has_cause = findings[0].detail.contains("first of several files");
         assert_eq!(has_cause, expected == Outcome::NotRecovered, "{findings:?}");
     }
