@@ -121,10 +121,12 @@ async fn probe_writes_and_reads(
     keys @ [key, other_key]: &[String; 2],
 ) -> Result<(), ProbeError> {
     let paged_store = store.clone().with_list_page_size(1);
-    try_join!(store.get(key), paged_store.list(prefix), store.put(other_key, "0123456789"))?;
+    try_join!(store.get(key), paged_store.list(prefix))?;
+    let (outcome, ()) =
+        try_join!(store.create(key, "created"), store.put(other_key, "0123456789"))?;
     check_condition(!store.retains_deleted_objects(), StoreDefect::Versioning)?;
 
-    let WriteOutcome::Written(_) = store.create(key, "created").await? else {
+    let WriteOutcome::Written(_) = outcome else {
         return Err(StoreDefect::FalseConflict("If-None-Match").into());
     };
     let (object, inner_range, whole_range, clamped_range, listed_keys, directories) = try_join!(
