@@ -15,3 +15,5 @@ Deriving `--max-connections` from the full allowance would have left a server of
 **Cost.** One atomic load per turn of a connection, and an atomic addition if it retains more than 4 KiB.
 
 **What remains.** A read is charged the stored size of its chunks, which is less than their decompressed size, and it still holds all of them at once.
+`request_memory::reads_that_replay_megabytes_of_compressed_records_wait_for_memory` is an expected failure for the former. Charging each compressed chunk its largest
+possible size would make ordinary cold reads wait.

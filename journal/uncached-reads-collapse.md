@@ -9,3 +9,5 @@ Found by the stress tester, a model: of 1,000 databases that each read 40 evicte
 **Measured.** On a busy machine, the 1,000 reads took 25 s, and 41 completed in the worst 8 s. A read is still admitted block by block, so the goodput still falls in such a burst.
 
 **Test.** `request_memory::a_cancelled_read_caches_the_blocks_that_it_has_requested`.
+
+**What remains.** At the smallest memory limit, 64 MiB, the cache can be empty, so caching does not help. On a busy machine `db verify` of 1 MB in 22 deltas still took 6 s.

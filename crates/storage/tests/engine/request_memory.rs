@@ -126,9 +126,21 @@ async fn a_listing_of_unflushed_pages_needs_eight_bytes_for_each() {
 
 #[tokio::test(start_paused = true)]
 async fn reads_that_replay_megabytes_wait_for_memory() {
+    assert_long_reads_wait_for_memory(false).await;
+}
+
+/// A known issue: a read is charged the stored size of its chunks.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reads took")]
+async fn reads_that_replay_megabytes_of_compressed_records_wait_for_memory() {
+    assert_long_reads_wait_for_memory(true).await;
+}
+
+async fn assert_long_reads_wait_for_memory(is_compression_enabled: bool) {
     const RECORD_COUNT: usize = 8000;
     let mut config = StorageConfig::new(1 << 30, 0);
-    (config.max_concurrent_compactions, config.is_compression_enabled) = (0, false);
+    (config.max_concurrent_compactions, config.is_compression_enabled) =
+        (0, is_compression_enabled);
     let (mut cluster, server, _, mut database) = start_cluster(config).await;
     database.commit_additions(1).await;
     database.attachment.flush().await.unwrap();
@@ -149,7 +161,10 @@ async fn reads_that_replay_megabytes_wait_for_memory() {
         }
     });
     let (peak_bytes, read_bytes) = (peak_bytes.await, 500 * RECORD_COUNT as i64);
-    assert!((read_bytes..6 * read_bytes).contains(&peak_bytes), "{peak_bytes} bytes");
+    assert!(
+        (read_bytes..6 * read_bytes).contains(&peak_bytes),
+        "the reads took {peak_bytes} bytes"
+    );
 }
 
 #[tokio::test(start_paused = true)]
