@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use pagestore_platform::Environment;
 use pagestore_types::{ApiError, ErrorCode, Secret};
 use parking_lot::Mutex;
@@ -34,6 +34,8 @@ struct Controller {
     /// Exists while a call, its idle period or a node keeps it open.
     endpoint: Mutex<Weak<Endpoint>>,
     was_unreachable: AtomicBool,
+    /// Whether it has answered the latest request, even with an error.
+    has_answered: AtomicBool,
     /// Held by the attempt that runs in the background.
     reconnect_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -203,6 +205,16 @@ impl ControllerLink {
         self.controllers.len()
     }
 
+    /// Returns whether every controller has answered the latest request that it was sent.
+    pub fn have_all_answered(&self) -> bool {
+        self.controllers.iter().all(|controller| controller.has_answered.load(Relaxed))
+    }
+
+    /// Connects a node to every controller that accepts it, since the first handshake needs the store.
+    pub async fn open_connections(&self) {
+        join_all(self.controllers.iter().map(|it| it.open_connection(&self.connector))).await;
+    }
+
     /// Tries each controller once, starting with the one that answered last. Each has its own
     /// `attempt_timeout`, and any error leads to the next one.
     pub async fn call<T: DeserializeOwned>(
@@ -270,6 +282,7 @@ impl ControllerLink {
     ) -> Result<Response, ApiError> {
         let controller = &self.controllers[index];
         let endpoint = controller.get_endpoint();
+        controller.has_answered.store(false, Relaxed);
         let attempt = async {
             let connection =
                 if self.controllers.len() > 1 && controller.was_unreachable.load(Relaxed) {
@@ -278,6 +291,8 @@ impl ControllerLink {
                     controller.open_connection(&self.connector).await?
                 };
             let result = connection.send(request, deadline).await;
+            let has_answered = !connection.is_closed() && Instant::now() < deadline;
+            controller.has_answered.store(has_answered, Relaxed);
             if matches!(result, Ok(_) | Err(ApiError { owner: Some(_), .. })) {
                 *self.connector.controller_id.lock() = connection.get_peer_id();
                 self.store_locations.add_locations(connection.get_store_locations());

@@ -1,8 +1,9 @@
 //! Bounds the time for which a server that is cut off serves reads.
 //!
 //! Its databases can fail over and be deleted, and their tokens be revoked, without it noticing. So it
-//! serves reads only while an accepted heartbeat or a check of its log has recently confirmed it. No
-//! commit and no report of a durable LSN depends on this lease.
+//! serves reads only while an accepted heartbeat or a check of its log has recently confirmed it, or
+//! every controller has answered that it is not active. No commit and no report of a durable LSN
+//! depends on this lease.
 
 use std::{
     sync::{

@@ -21,7 +21,7 @@ const ATTACH_CONCURRENCY: usize = 128;
 const MAX_CONCURRENT_SCANS: usize = 4;
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The second trim removes objects whose PUTs were in flight during the first.
-const SECOND_TRIM_DELAY: Duration = Duration::from_secs(45);
+pub(super) const SECOND_TRIM_DELAY: Duration = Duration::from_secs(45);
 const LOG_SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 
 pub(crate) struct LogCleaner {

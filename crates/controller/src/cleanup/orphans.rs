@@ -16,8 +16,9 @@ use pagestore_node::{
 use pagestore_protocol::{StoreBinding, control::StoredHeartbeat};
 use pagestore_types::{ApiError, LogId, ProcessId};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use super::logs::SECOND_TRIM_DELAY;
 use crate::{
     catalog::{CatalogState, Change, EndedLogState},
     fleet::Fleet,
@@ -40,8 +41,9 @@ pub(crate) struct OrphanScanner {
     term: Term,
     fleet: Arc<Fleet>,
     marker: Arc<ProcessMarker>,
-    /// The fully trimmed logs that the catalog does not list, or no longer does.
-    unlisted_trimmed_ids: Mutex<BTreeSet<LogId>>,
+    /// The fully trimmed logs that the catalog does not list, or no longer does. Each has the time
+    /// of its second trim, until that has removed the objects whose PUTs were in flight during the first.
+    unlisted_trimmed_ids: Mutex<BTreeMap<LogId, Option<Instant>>>,
 }
 
 fn is_registered(state: &CatalogState, log_id: LogId) -> bool {
@@ -74,8 +76,9 @@ impl OrphanScanner {
     async fn scan_logs(&self, mut previous: Candidates) -> Result<Candidates, ApiError> {
         let Term { catalog, recovery, .. } = &self.term;
         let mut log_ids = recovery.list_logs().await?;
+        let is_due = |time: &Option<Instant>| time.is_some_and(|time| time <= Instant::now());
         log_ids.retain(|id| {
-            !self.unlisted_trimmed_ids.lock().contains(id)
+            self.unlisted_trimmed_ids.lock().get(id).is_none_or(is_due)
                 && !is_registered(&catalog.get_state(), *id)
         });
         let inspect_log = async |log_id| (log_id, self.inspect_log(log_id).await);
@@ -83,7 +86,11 @@ impl OrphanScanner {
         let mut candidates = Candidates::new();
         while let Some((log_id, result)) = results.next().await {
             match result {
-                Ok(UnlistedLog::Trimmed) => _ = self.unlisted_trimmed_ids.lock().insert(log_id),
+                Ok(UnlistedLog::Trimmed) => {
+                    let mut ids = self.unlisted_trimmed_ids.lock();
+                    let second_trim_time = Some(Instant::now() + SECOND_TRIM_DELAY);
+                    ids.entry(log_id).and_modify(|time| *time = None).or_insert(second_trim_time);
+                }
                 Ok(UnlistedLog::Untrimmed(stored)) => _ = candidates.insert(log_id, stored),
                 Err(error) => tracing::warn!(%log_id, %error, "cannot inspect an unregistered log"),
             }
@@ -163,7 +170,7 @@ impl OrphanScanner {
         let heartbeats = list_process_objects(store, StoredHeartbeat::KEY_PREFIX).await?;
         let state = self.term.catalog.get_state();
         let has_ended =
-            |id| state.has_log_ended(id) || self.unlisted_trimmed_ids.lock().contains(&id);
+            |id| state.has_log_ended(id) || self.unlisted_trimmed_ids.lock().contains_key(&id);
         let other_ids = markers.keys().filter(|&&id| !has_ended(id) && !is_registered(&state, id));
         let other_ids = other_ids.map(|&id| ProcessId::from(id)).collect();
         let ended_keys: Vec<_> = (markers.into_iter().chain(heartbeats))

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_commit_log::{CommitLog, LogConfig};
 use pagestore_manifest::{get_layer_prefix, get_manifest_key};
+use pagestore_platform::Environment;
 use pagestore_protocol::control::{CreateOptions, DatabaseUpdate, ServerRequest, ServerState};
 use pagestore_types::{Commit, Lsn, WriterToken};
 use tokio::time::sleep;
@@ -192,4 +194,17 @@ async fn a_deletion_ends_a_prefetch_that_an_earlier_leader_has_started() {
     let request_count = download.get_match_count();
     sleep(Duration::from_secs(30)).await;
     assert!(download.get_match_count() == request_count, "the prefetch has continued");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_segment_of_a_log_that_the_catalog_never_listed_is_removed() {
+    let cluster = Cluster::start(1).await;
+    let environment = Environment::simulated(&cluster.network, "unregistered");
+    let (bucket, config) = (cluster.store.connect(), LogConfig::default());
+    let log = CommitLog::create(bucket, environment, get_server_id(9), config).await.unwrap();
+    let key = format!("logs/{}/000000000009.segment", log.get_id());
+    log.close().await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    cluster.store.set_object(&key, "late");
+    wait_until(async || cluster.store.get_object(&key).is_none()).await;
 }

@@ -228,3 +228,23 @@ async fn a_standby_that_the_servers_accept_replaces_a_leader_with_another_admin_
     cluster.crash_controller(CONTROLLER);
     cluster.client.get_database(id).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn cached_pages_stay_readable_throughout_a_long_outage_of_the_store() {
+    let cluster = start_with_standby(1).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    cluster.store.set_outage(true);
+    sleep(Duration::from_secs(100)).await;
+    counter.check_value().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_leader_does_not_extend_the_reads_of_a_server_that_is_cut_off_with_it() {
+    let cluster = start_with_standby(1).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    cluster.set_store_disconnected(0, true);
+    cluster.store.set_disconnected(CONTROLLER, true);
+    cluster.network.isolate_host(STANDBY);
+    sleep(Duration::from_secs(35)).await;
+    assert_eq!(get_error_code(counter.check_value().await), Some(ErrorCode::Unavailable));
+}

@@ -33,7 +33,7 @@ use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, sleep_until, timeout},
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 pub(crate) use self::load::{LoadReport, sample_load};
 use self::store_monitor::StoreMonitor;
@@ -41,6 +41,7 @@ use crate::ownership_lease::OwnershipLease;
 
 /// Applies until a controller states its own interval.
 const INITIAL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Heartbeats are also written to the store while a reply is this much overdue.
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(150);
@@ -178,6 +179,8 @@ impl Membership {
         set_default_limits: impl Fn(DatabaseLimits),
     ) {
         let _fence_guard = self.fenced.clone().drop_guard();
+        let _connections =
+            AbortOnDropHandle::new(tokio::spawn(self.clone().keep_connections_open()));
         let mut interval = INITIAL_HEARTBEAT_INTERVAL;
         let (mut was_accepted, mut round_trip) = (None, None);
         while !self.fenced.is_cancelled() {
@@ -218,11 +221,26 @@ impl Membership {
                     if has_changed {
                         tracing::warn!(%error, "no controller accepts heartbeats");
                     }
+                    // No controller is active, as in an outage of the store, so nothing fails over.
+                    if refusal.is_none()
+                        && self.link.have_all_answered()
+                        && lease.is_valid_at(start_time)
+                    {
+                        lease.renew_lease(start_time);
+                    }
                     self.record_failed_heartbeat(refusal);
                 }
             }
             self.store_monitor.set_write_start_time(write_start_time);
             sleep_until(start_time + interval).await;
+        }
+    }
+
+    /// Lets a standby controller answer heartbeats during an outage of the store. It never returns.
+    async fn keep_connections_open(self: Arc<Self>) {
+        loop {
+            sleep(CONNECTION_CHECK_INTERVAL).await;
+            self.link.open_connections().await;
         }
     }
 

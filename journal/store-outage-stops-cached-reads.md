@@ -1,0 +1,32 @@
+# An outage of the store ended all reads after 30 s
+
+Found by the tester of the SQLite and resend fixes, a model.
+
+## Symptom
+
+Without log servers, every read got `unavailable` from 32 s into an outage of the store, although the controller ran. Release 0.2.0 kept serving
+cached pages.
+
+## Cause
+
+The [lease for reads](former-owner-serves-indefinitely.md) was renewed by an accepted heartbeat or a check of the log. A controller that cannot write
+its catalog refuses heartbeats, so both failed together. The lease's test had a mock controller that always accepted them.
+
+## Fix
+
+A lease that is still valid is also renewed if every configured controller answers, and none is active: nothing can fail over then. A server keeps a
+connection to each standby, because a first handshake needs the store.
+
+## Rejected
+
+Letting the refusal of the leader alone renew the lease would keep a server that is cut off together with a former leader serving without a limit.
+
+## Cost
+
+One idle connection per server and standby. If a configured controller is down during the outage, reads still end after 30 s, since it may be leading
+on the other side of a partition.
+
+## Test
+
+`cached_pages_stay_readable_throughout_a_long_outage_of_the_store` and `a_former_leader_does_not_extend_the_reads_of_a_server_that_is_cut_off_with_it`
+in `crates/controller/tests/cluster/standby.rs`.
