@@ -13,3 +13,14 @@ Found by the tester of the clients, a model, and a tester of its leads, a model.
 **Cost.** An exit after an exception can wait for `timeout_s`. A handler that was registered before the import commits one at a time.
 
 **Test.** `test_exit.py`. A process that is killed, as by `Pool.terminate`, still loses what was not acknowledged.
+
+## Submissions after the hooks
+
+The tester of the fixes, a model, found two more cases, with 640 and 1,539 of 2,000 commits stored.
+
+| Cause | Fix |
+|---|---|
+| A `multiprocessing` worker runs its hooks before it joins its threads, so a thread's first submission registered one too late. | A submission waits if `multiprocessing` is exiting. |
+| `atexit` never calls a handler that is registered during the exit, as by an import in another handler. | The handler also waits when `atexit` releases it. |
+
+Testing whether the main thread has ended was rejected for the second: it appears alive if `threading` is first imported during the exit.

@@ -32,10 +32,11 @@ class Finalizer:
 
     def record_submission(self) -> None:
         """Make sure that the process does not exit before the commit that was just queued."""
-        if _exiting_process_id == self._process_id:  # No hook is left to run.
+        _register_worker_exit_hook()
+        # A worker runs its hooks before it joins its threads.
+        is_worker_exiting = getattr(sys.modules.get("multiprocessing.util"), "is_exiting", bool)
+        if _exiting_process_id == self._process_id or is_worker_exiting():
             self.wait_for_commits()
-        else:
-            _register_worker_exit_hook()
 
     def wait_for_commits(self) -> None:
         """Wait for the commits above `awaited_lsn`, and print a failure to standard error."""
@@ -67,10 +68,24 @@ class Finalizer:
 
 
 def _wait_for_all_commits() -> None:
-    global _exiting_process_id
-    _exiting_process_id = os.getpid()
     for finalizer in list(_finalizers):
         finalizer.wait_for_commits()
+
+
+def _handle_exit() -> None:
+    global _exiting_process_id
+    _exiting_process_id = os.getpid()
+    _wait_for_all_commits()
+
+
+class _ExitHandler:
+    """`atexit` does not call a handler that is registered during the exit, but does release it."""
+
+    def __call__(self) -> None:
+        _handle_exit()
+
+    def __del__(self) -> None:
+        _wait_for_all_commits()
 
 
 def _register_worker_exit_hook() -> None:
@@ -83,9 +98,9 @@ def _register_worker_exit_hook() -> None:
 
         if multiprocessing.parent_process() is not None:
             _worker_exit_hook = multiprocessing.util.Finalize(
-                None, _wait_for_all_commits, exitpriority=-sys.maxsize
+                None, _handle_exit, exitpriority=-sys.maxsize
             )
 
 
 # Handlers run in reverse order, so this one follows those that the program registers later.
-atexit.register(_wait_for_all_commits)
+atexit.register(_ExitHandler())

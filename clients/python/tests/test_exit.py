@@ -56,6 +56,25 @@ PROGRAMS = {
         pool.close()
         pool.join()
     """,
+    "thread_of_multiprocessing_worker": """
+        import threading
+
+        def submit_after_worker_hooks():
+            threading.main_thread().join()
+            submit_commits()
+
+        def run_worker():
+            open_writer()
+            threading.Thread(target=submit_after_worker_hooks).start()
+
+        worker = multiprocessing.get_context("fork").Process(target=run_worker)
+        worker.start()
+        worker.join()
+    """,
+    "import_in_exit_handler": """
+        atexit.register(submit_commits)
+        atexit.register(open_writer)
+    """,
 }
 
 
