@@ -17,5 +17,5 @@ abandoned version whose counter is one higher. Reloading after every large commi
 **Tests.** In `versions`: `a_connection_drops_fts5_settings_that_a_rewind_has_undone` and
 `a_connection_reloads_its_schema_after_a_rewind_to_an_empty_database_is_undone`.
 
-**Open.** The extension of release 0.1.0 trusts the schema cookie, so its idle connection can keep a schema that a rewind has undone. A rewind that raised
-the cookie would no longer restore every byte.
+**Later.** The tester of the fixes, a model, found that the settings tables were recognized only in UTF-8. The search now follows the header's text
+encoding, and the first test covers both byte orders of UTF-16.

@@ -19,6 +19,8 @@ const TABLE_LEAF_PAGE_TYPE: u8 = 13;
 /// FTS5 keeps the settings of the table `x` in `x_config`, whose `CREATE TABLE` ends like this.
 const FTS5_SETTINGS_COLUMNS: &[u8] = b"(k PRIMARY KEY, v) WITHOUT ROWID";
 const RESERVED_BYTES_OFFSET: usize = 20;
+/// The last byte of the field: 1 for UTF-8, 2 for UTF-16le and 3 for UTF-16be.
+const TEXT_ENCODING_OFFSET: usize = 59;
 const MIN_PAGE_SIZE: u64 = 512;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,7 +49,7 @@ pub fn compute_schema_hash(
     let (mut hasher, mut visited, mut page) =
         (FxHasher::default(), BTreeSet::new(), vec![0; page_size as usize]);
     let mut pending = vec![PageReference { number: 1, is_overflow: false }];
-    let mut has_fts5_settings = false;
+    let (mut has_fts5_settings, text_encoding) = (false, header[TEXT_ENCODING_OFFSET]);
     while let Some(PageReference { number, is_overflow }) = pending.pop() {
         if !(1..=file_size / page_size).contains(&number.into()) || !visited.insert(number) {
             continue;
@@ -59,7 +61,7 @@ pub fn compute_schema_hash(
             pending.extend(read_reference(&page, 0, true));
         } else {
             has_fts5_settings |= page[start] == INDEX_LEAF_PAGE_TYPE;
-            list_references(&page[..usable_size], start, &mut pending);
+            list_references(&page[..usable_size], start, text_encoding, &mut pending);
         }
     }
     Ok(SchemaHash { value: hasher.finish(), has_fts5_settings })
@@ -67,7 +69,12 @@ pub fn compute_schema_hash(
 
 /// Adds the children, the first overflow pages and the FTS5 settings tables that the B-tree page with
 /// its header at `start` refers to. The formulas are those of SQLite's file format.
-fn list_references(page: &[u8], start: usize, references: &mut Vec<PageReference>) -> Option<()> {
+fn list_references(
+    page: &[u8],
+    start: usize,
+    text_encoding: u8,
+    references: &mut Vec<PageReference>,
+) -> Option<()> {
     let read_u16 =
         |offset| Some(usize::from(u16::from_be_bytes(*page.get(offset..)?.first_chunk()?)));
     let (is_interior, is_table) = match page[start] {
@@ -102,15 +109,30 @@ fn list_references(page: &[u8], start: usize, references: &mut Vec<PageReference
             let local_bytes = if bytes <= max_local_bytes { bytes } else { min_local_bytes };
             references.extend(read_reference(cell, local_bytes, true));
         } else if is_table {
-            references.extend(cell.get(..payload_bytes).and_then(find_fts5_settings));
+            let row = cell.get(..payload_bytes);
+            references.extend(row.and_then(|row| find_fts5_settings(row, text_encoding)));
         }
     }
     Some(())
 }
 
 /// Returns the root page of the table that `row` of the schema table defines, if it has FTS5 settings.
-fn find_fts5_settings(row: &[u8]) -> Option<PageReference> {
-    row.strip_suffix(FTS5_SETTINGS_COLUMNS)?.split_last()?.1.strip_suffix(b"_config")?;
+fn find_fts5_settings(row: &[u8], text_encoding: u8) -> Option<PageReference> {
+    let unit_bytes = if text_encoding >= 2 { 2 } else { 1 };
+    let reversed_text = row.rchunks_exact(unit_bytes).map(|unit| match (unit, text_encoding) {
+        (&[byte], _) | (&[byte, 0], 2) | (&[0, byte], 3) => Some(byte),
+        _ => None,
+    });
+    let has_suffix = |skipped_count: usize, suffix: &[u8]| {
+        let text = reversed_text.clone().skip(skipped_count).take(suffix.len());
+        text.eq(suffix.iter().rev().copied().map(Some))
+    };
+    // A quote separates the table's name from its columns.
+    if !has_suffix(0, FTS5_SETTINGS_COLUMNS)
+        || !has_suffix(FTS5_SETTINGS_COLUMNS.len() + 1, b"_config")
+    {
+        return None;
+    }
     let mut header = row;
     let mut offset = read_varint(&mut header)?;
     // The texts `type`, `name` and `tbl_name` precede the integer `rootpage`.

@@ -170,8 +170,14 @@ fn a_connection_drops_fts5_settings_that_a_rewind_has_undone() {
     let cluster = TestCluster::start(1);
     let query = "SELECT rowid FROM texts WHERE texts MATCH 'term' ORDER BY rank LIMIT 1";
     // The two settings differ only in their B-tree page, or only in an overflow page.
-    for (name, space_count) in [("leaf", 0), ("overflow", 6000)] {
+    for (name, space_count, encoding) in [
+        ("leaf", 0, "UTF-8"),
+        ("overflow", 6000, "UTF-8"),
+        ("little-endian", 0, "UTF-16le"),
+        ("big-endian", 0, "UTF-16be"),
+    ] {
         let [idle, other] = [(); 2].map(|()| cluster.open_isolated_connection(name, ""));
+        idle.pragma_update(None, "encoding", encoding).unwrap();
         let sql = "CREATE VIRTUAL TABLE texts USING fts5(title, body);
                    INSERT INTO texts VALUES ('term', 'other'), ('other', 'term')";
         idle.execute_batch(sql).unwrap();
