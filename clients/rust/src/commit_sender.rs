@@ -133,6 +133,14 @@ impl CommitSender {
                 };
                 let Err(error) = result else { break };
                 pipeline.abandon_commits(&error);
+                // A server with a higher limit may have stored an earlier attempt.
+                if error.code == ErrorCode::TooLarge {
+                    let durable_lsn = self.queue.lock().durable_lsn;
+                    Box::pin(self.skip_durable_commits()).await;
+                    if self.queue.lock().durable_lsn > durable_lsn {
+                        continue;
+                    }
+                }
                 // A server that redirects or throttles has answered the commits that it stored.
                 let is_outcome_unknown =
                     error.code == ErrorCode::Unavailable && error.owner.is_none();

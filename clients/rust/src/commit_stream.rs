@@ -26,6 +26,14 @@ struct SentParts {
     byte_count: u64,
 }
 
+/// What sends a streamed commit.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum StreamSource {
+    SharedEpoch,
+    Writer,
+    Rewind { target_lsn: Lsn },
+}
+
 impl Database {
     /// Like [`Self::commit`], for a commit that need not fit in the memory of the client or the
     /// server. Its latency is several object store requests, so it suits commits of many megabytes.
@@ -42,17 +50,17 @@ impl Database {
     where
         Records: Stream<Item = Result<Vec<RecordBatch>, ApiError>>,
     {
-        self.send_stream(epoch, header, read_records, false).await
+        self.send_stream(epoch, header, read_records, StreamSource::SharedEpoch).await
     }
 
-    /// With `is_only_writer`, nothing else commits in `epoch`. A log that has reached the commit's LSN
-    /// in that epoch then shows that an earlier attempt is stored.
+    /// Unless `source` is `SharedEpoch`, nothing else commits in `epoch`. A log that has reached the
+    /// commit's LSN in that epoch then shows that an earlier attempt is stored.
     pub(crate) async fn send_stream<Records>(
         &self,
         epoch: WriterEpoch,
         header: CommitHeader,
         mut read_records: impl FnMut() -> Records,
-        is_only_writer: bool,
+        source: StreamSource,
     ) -> Result<Lsn, ApiError>
     where
         Records: Stream<Item = Result<Vec<RecordBatch>, ApiError>>,
@@ -62,19 +70,29 @@ impl Database {
         let has_reached_lsn = |error: &ApiError| {
             error.code == ErrorCode::LsnExpired || error.final_lsn == Some(header.lsn)
         };
+        let is_only_writer = source != StreamSource::SharedEpoch;
+        let rewind_target_lsn = match source {
+            StreamSource::Rewind { target_lsn } => Some(target_lsn),
+            _ => None,
+        };
         // The digest of the last attempt that may be stored.
         let mut digest = None;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let stream_id = StreamId(self.get_config().environment.generate_u128());
-            let mut state =
-                match call_server(ServerRequest::BeginStream { stream_id, epoch, header, digest })
-                    .await
-                {
-                    Err(error) if is_only_writer && digest.is_some() && has_reached_lsn(&error) => {
-                        StreamState::Committed { durable_lsn: header.lsn }
-                    }
-                    result => result?,
-                };
+            let request = ServerRequest::BeginStream {
+                stream_id,
+                epoch,
+                header,
+                digest,
+                has_stable_records: true,
+                rewind_target_lsn,
+            };
+            let mut state = match call_server(request).await {
+                Err(error) if is_only_writer && digest.is_some() && has_reached_lsn(&error) => {
+                    StreamState::Committed { durable_lsn: header.lsn }
+                }
+                result => result?,
+            };
             let (mut sent_parts, mut hasher) = (SentParts::default(), CommitHasher::new(header));
             if state == StreamState::Open {
                 (state, sent_parts) =

@@ -256,7 +256,7 @@ impl Database {
             let server_wait = timeout.min(retry.start_time.elapsed() + MAX_CHANGE_WAIT);
             let create_request = |retry: &Retry| {
                 self.create_server_request(ServerRequest::ReadChanges {
-                    after_epoch,
+                    after_epoch: Some(after_epoch),
                     after_lsn,
                     timeout_ms: retry.get_remaining_ms(server_wait),
                     may_lag,
@@ -374,17 +374,45 @@ impl Database {
     /// After `writer_fenced`, an earlier attempt became durable if and only if the commit's LSN is
     /// at most the error's `final_lsn` and the caller was the only writer of `epoch`.
     pub async fn commit(&self, epoch: WriterEpoch, commit: Commit) -> Result<Lsn, ApiError> {
-        let lsn = commit.lsn;
+        let commit = prepare_commit(commit, self.get_page_size(), MAX_BATCH_BYTES)?;
         let request = Request::Commit(CommitRequest {
             database_id: self.get_id(),
             epoch,
             is_pipelined: false,
             part_count: 0,
-            commit: prepare_commit(commit, self.get_page_size(), MAX_BATCH_BYTES)?,
+            commit,
         });
-        let durable_lsn = decode_acknowledgement(self.send_request(&request).await?, lsn)?;
+        let result = self.send_request(&request).await;
+        let Request::Commit(CommitRequest { commit, .. }) = request else { unreachable!() };
+        let response = match result {
+            Err(refusal) if refusal.code == ErrorCode::TooLarge => {
+                return Box::pin(self.settle_refused_commit(epoch, commit, refusal)).await;
+            }
+            result => result?,
+        };
+        let durable_lsn = decode_acknowledgement(response, commit.lsn)?;
         self.record_durable_lsn(durable_lsn);
         Ok(durable_lsn)
+    }
+
+    /// A server checks the size of a commit before it recognizes a resend, and one with a higher limit
+    /// may have stored an earlier attempt. A stream that does not continue the log is only compared.
+    async fn settle_refused_commit(
+        &self,
+        epoch: WriterEpoch,
+        commit: Commit,
+        refusal: ApiError,
+    ) -> Result<Lsn, ApiError> {
+        let header = commit.get_header();
+        if header.lsn <= header.previous_lsn || self.get_status().await?.durable_lsn < header.lsn {
+            return Err(refusal);
+        }
+        let read_records = || futures::stream::iter([Ok(commit.batches.clone())]);
+        match self.commit_stream(epoch, header, read_records).await {
+            // A server of release 0.1.0 has no streams.
+            Err(error) if error.code == ErrorCode::InvalidArgument => Err(refusal),
+            result => result,
+        }
     }
 
     /// Writes all durable commits to layers in object storage.

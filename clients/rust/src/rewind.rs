@@ -15,7 +15,7 @@ use pagestore_types::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Database, WriterCondition};
+use crate::{Database, WriterCondition, commit_stream::StreamSource};
 
 /// For this long, an interrupted rewind keeps its version from expiring.
 const HOLD_DURATION: Duration = Duration::from_secs(120);
@@ -180,7 +180,8 @@ impl Rewind {
         let lsn = durable_lsn.next();
         let header = CommitHeader { previous_lsn: durable_lsn, lsn, page_count: target.page_count };
         let read_records = || self.read_records(&changes).boxed();
-        database.send_stream(epoch, header, read_records, true).await.map(|_| lsn)
+        let source = StreamSource::Rewind { target_lsn: target.lsn };
+        database.send_stream(epoch, header, read_records, source).await.map(|_| lsn)
     }
 
     fn read_records<'a>(

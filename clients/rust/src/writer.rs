@@ -10,6 +10,7 @@ use crate::{
     CommitAcknowledgement, Database,
     commit_queue::{CommitQueue, MAX_BATCH_BYTES, PendingStream, prepare_commit},
     commit_sender::CommitSender,
+    commit_stream::StreamSource,
     retry::describe_timeout,
 };
 
@@ -116,7 +117,11 @@ impl Writer {
         let send = async {
             self.wait_until_durable_or_stalled(header.previous_lsn).await?;
             self.0.check_usable(&self.0.queue.lock())?;
-            self.0.database.send_stream(self.0.epoch, header, read_records, true).await.map(drop)
+            self.0
+                .database
+                .send_stream(self.0.epoch, header, read_records, StreamSource::Writer)
+                .await
+                .map(drop)
         };
         outcome.result = send.await;
         outcome.result.clone()

@@ -101,7 +101,7 @@ define_earlier_version! {
         may_have_orphans: bool,
         layer_lists: Vec<ObjectName>,
         layers: Vec<LayerDescriptorV1>,
-    } adds { branch_point, branch_ids, origin_id, deletion, name_version, settings, usage, commit_digests, hold_token_generations, durability_marks }
+    } adds { branch_point, branch_ids, origin_id, deletion, name_version, settings, usage, commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn }
 }
 
 define_earlier_version! {
@@ -126,7 +126,7 @@ define_earlier_version! {
         name_version: u64,
         settings: DatabaseSettings,
         usage: UsageCounters,
-    } adds { commit_digests, hold_token_generations, durability_marks }
+    } adds { commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn }
 }
 
 macro_rules! implement_stored_format {

@@ -95,6 +95,8 @@ pub struct Manifest {
     pub hold_token_generations: BTreeMap<u64, u64>,
     /// In ascending order. Empty below format level 3.
     pub durability_marks: Vec<DurabilityMark>,
+    /// The LSN of the last rewind that may have replaced a SQLite schema. Zero below format level 3.
+    pub schema_rewind_lsn: Lsn,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +139,7 @@ impl Manifest {
             commit_digests: Vec::new(),
             hold_token_generations: BTreeMap::new(),
             durability_marks: Vec::new(),
+            schema_rewind_lsn: Lsn::ZERO,
         }
     }
 

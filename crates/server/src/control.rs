@@ -11,7 +11,7 @@ use pagestore_protocol::{
 };
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{AttachMode, Attachment, ChangeQuery, TokenValidity, WriterCondition};
-use pagestore_types::{ApiError, ChangeSet, DatabaseDiagnostics, DatabaseId, Lsn};
+use pagestore_types::{ApiError, ChangeSet, DatabaseDiagnostics, DatabaseId, Lsn, StreamState};
 use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -198,13 +198,16 @@ async fn execute_request(
         ServerRequest::ReadChanges { after_lsn, after_epoch, timeout_ms, may_lag } => {
             let query = ChangeQuery {
                 after_lsn,
-                after_epoch,
+                after_epoch: after_epoch.flatten(),
                 max_wait: get_wait_timeout(timeout_ms),
                 may_lag,
                 hidden_lsn: principal.get_oldest_lsn(),
             };
             let attachment = get_attachment().await?;
             let changes = attachment.read_changes(query).await?;
+            if after_epoch.is_none() {
+                attachment.check_no_schema_rewind(after_lsn, changes.lsn)?;
+            }
             encode_with_name_version(
                 &attachment,
                 hide_excluded_history(principal, after_lsn, changes),
@@ -230,15 +233,31 @@ async fn execute_request(
         ServerRequest::ExpireVersions { lsn } => {
             encode_result(get_attachment().await?.expire_versions(lsn).await)
         }
-        ServerRequest::BeginStream { stream_id, epoch, header, digest } => {
+        ServerRequest::BeginStream {
+            stream_id,
+            epoch,
+            header,
+            digest,
+            has_stable_records,
+            rewind_target_lsn,
+        } => {
             principal.authorize_commit_lsn(header.previous_lsn, header.lsn)?;
             let (attachment, _permit) = get_writable_attachment().await?;
             let generation = principal.get_grant().map(|grant| grant.token_generation);
-            encode_result(
-                attachment
-                    .begin_stream_with_digest(stream_id, epoch, header, digest, generation)
-                    .await,
-            )
+            let state = attachment
+                .begin_stream_with_digest(
+                    stream_id,
+                    epoch,
+                    header,
+                    digest,
+                    has_stable_records,
+                    generation,
+                )
+                .await?;
+            if let Some(target_lsn) = rewind_target_lsn.filter(|_| state == StreamState::Open) {
+                attachment.record_rewind(target_lsn, header.previous_lsn).await?;
+            }
+            encode_result(Ok(state))
         }
         ServerRequest::FinishStream { stream_id, part_count } => {
             encode_result(get_attachment().await?.finish_stream(stream_id, part_count).await)

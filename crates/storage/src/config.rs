@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use pagestore_layers::{CompactionPolicy, MAX_BLOCK_LENGTH};
 
+/// The default of `max_streamed_commit_bytes`, which a setting can only lower.
+pub(crate) const MAX_STREAM_BYTES: u64 = 32 << 30;
+
 const MIB: u64 = 1 << 20;
 /// Below this size, the requests of a flush cost more than its content.
 const MIN_MEAN_OPEN_LAYER_BYTES: u64 = 32 << 10;
@@ -67,7 +70,7 @@ impl StorageConfig {
             // With little memory, files would leave it before an image supersedes them.
             buffer_cache_bytes: (shared_memory_bytes * 2 / 5).saturating_sub(768 * MIB),
             max_commit_bytes: (shared_memory_bytes / 13 * 6).min(1024 * MIB),
-            max_streamed_commit_bytes: 32 << 30,
+            max_streamed_commit_bytes: MAX_STREAM_BYTES,
             local_disk_bytes,
             max_open_file_count: 8192,
             max_unflushed_age: Duration::from_secs(120),

@@ -5,7 +5,7 @@ use pagestore_types::{
     ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ReservationOutcome, ServerAddress,
     StreamId, VersionQuery, WriterEpoch, WriterToken,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Access, DatabaseGrant, Permission};
 
@@ -96,8 +96,11 @@ pub enum ServerRequest {
         /// The `writer_epoch` that was reported with `after_lsn`. Another epoch also ends the wait.
         /// Unless that version is known to be in the database's history, the result has no page
         /// list, and its `lsn` may be at or below `after_lsn`.
-        #[serde(default)]
-        after_epoch: Option<WriterEpoch>,
+        ///
+        /// Only clients of release 0.1.0 omit the field. Later ones send `null` for no epoch.
+        #[serde(default, deserialize_with = "deserialize_some")]
+        #[serde(skip_serializing_if = "Option::is_none")]
+        after_epoch: Option<Option<WriterEpoch>>,
         timeout_ms: u32,
         /// Skips the object store request that confirms that the server still owns the database.
         /// The result may then lack acknowledged commits.
@@ -126,6 +129,12 @@ pub enum ServerRequest {
         /// has to be sent again. A server of release 0.2.0 ignores it.
         #[serde(default)]
         digest: Option<u64>,
+        /// Whether every attempt has the same records. Otherwise they need only have the same effect.
+        #[serde(default)]
+        has_stable_records: bool,
+        /// The version that this commit restores, if it is a rewind.
+        #[serde(default)]
+        rewind_target_lsn: Option<Lsn>,
     },
     /// Commits a stream. It is repeated while its result, a `StreamState`, is `open`.
     FinishStream {
@@ -154,6 +163,13 @@ pub enum ServerRequest {
     },
     /// Requires a server with `enable_failpoints`. Result: how often the failpoint was reached.
     Failpoint(FailpointRequest),
+}
+
+/// Distinguishes a field that is `null` from an omitted one.
+fn deserialize_some<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 /// Takes or renews an advisory lock on the commit after `previous_lsn`. It ends with that commit or

@@ -36,6 +36,7 @@ use super::{
 };
 use crate::{
     Result,
+    config::MAX_STREAM_BYTES,
     files::{FLUSH_TASK, LargeCommit, Layer, OutputOptions, Uploader},
     process::Priority,
 };
@@ -154,10 +155,11 @@ impl Attachment {
         epoch: WriterEpoch,
         header: CommitHeader,
     ) -> Result<StreamState> {
-        self.begin_stream_with_digest(id, epoch, header, None, None).await
+        self.begin_stream_with_digest(id, epoch, header, None, true, None).await
     }
 
     /// Like [`Self::begin_stream`], but a stored commit whose digest has `hash` is acknowledged at once.
+    /// Without `has_stable_records`, a resend is compared by its effect on the pages, not by its digest.
     /// A revocation of `token_generation` ends the stream.
     pub async fn begin_stream_with_digest(
         self: &Arc<Self>,
@@ -165,6 +167,7 @@ impl Attachment {
         epoch: WriterEpoch,
         header: CommitHeader,
         hash: Option<u64>,
+        has_stable_records: bool,
         token_generation: Option<u64>,
     ) -> Result<StreamState> {
         header.with_batches(Vec::new()).validate_lsns()?;
@@ -198,6 +201,7 @@ impl Attachment {
         let stream = admission.resent_stream.as_ref().filter(is_repeated);
         if stream.is_none_or(|stream| stream.get_state() != Ok(StreamState::Open)) {
             admission.end_resent_stream();
+            let digest = digest.filter(|_| has_stable_records);
             let stored = Some(StoredCommit { digest, durable_lsn });
             admission.resent_stream =
                 Some(self.start_stream(id, epoch, header, token_generation, stored));
@@ -305,7 +309,8 @@ impl Attachment {
         while let Some(batch) =
             timeout(PART_TIMEOUT, parts.recv()).await.map_err(|_| create_idle_error())?.flatten()
         {
-            self.validate_part(header, &batch, part_index, &mut byte_count)?;
+            // The server that has stored the commit may have had a higher limit than this one.
+            self.validate_part(header, &batch, part_index, &mut byte_count, MAX_STREAM_BYTES)?;
             comparison.add_batch(&batch).await?;
             part_index += 1;
         }
@@ -319,10 +324,10 @@ impl Attachment {
         batch: &RecordBatch,
         part_index: u64,
         byte_count: &mut u64,
+        max_bytes: u64,
     ) -> Result<usize> {
         let store = &self.store;
         *byte_count += batch.0.len().max(MIN_PART_BYTES) as u64;
-        let max_bytes = store.config.max_streamed_commit_bytes;
         if *byte_count > max_bytes {
             return Err(ApiError::too_large(format!(
                 "the commit has at least {byte_count} record bytes; max_streamed_commit_bytes is {max_bytes}"
@@ -426,7 +431,9 @@ impl Attachment {
             let Some(batch) = part.flatten() else { break };
             part_time = Instant::now();
             self.limits.charge_ingest(batch.0.len() as u64);
-            let record_count = self.validate_part(header, &batch, part_index, &mut byte_count)?;
+            let max_bytes = store.config.max_streamed_commit_bytes;
+            let record_count =
+                self.validate_part(header, &batch, part_index, &mut byte_count, max_bytes)?;
             hasher.add_batch(&batch);
             let part = header.with_batches(vec![batch]);
             part_index += 1;

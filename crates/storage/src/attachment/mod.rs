@@ -30,6 +30,7 @@ mod panic_backoff;
 mod read;
 mod resend;
 mod revocation;
+mod schema_rewind;
 mod services;
 mod shutdown;
 mod stream_memory;
@@ -130,6 +131,8 @@ pub struct Attachment {
     limits: limits::LimitState,
     start_time: tokio::time::Instant,
     token_permits: revocation::TokenPermits,
+    /// Like the manifest's field, but it is also set below format level 3.
+    schema_rewind_lsn: AtomicU64,
 }
 
 impl Attachment {
@@ -159,6 +162,7 @@ impl Attachment {
             limits: Default::default(),
             start_time: tokio::time::Instant::now(),
             token_permits: Default::default(),
+            schema_rewind_lsn: AtomicU64::new(manifest.schema_rewind_lsn.0),
             services,
             scopes,
             lsn_waiters: Default::default(),

@@ -45,7 +45,14 @@ async fn begin_again(database: &Database) -> Result<StreamState, ApiError> {
 async fn resend_commit(database: &Database, commit: &reference::Commit) -> Result<Lsn, ApiError> {
     let (attachment, commit) = (&database.attachment, encode_commit(1, commit));
     let begin = |hash| {
-        attachment.begin_stream_with_digest(StreamId(1), database.epoch, HEADER, Some(hash), None)
+        attachment.begin_stream_with_digest(
+            StreamId(1),
+            database.epoch,
+            HEADER,
+            Some(hash),
+            true,
+            None,
+        )
     };
     let hash = commit.compute_digest().hash;
     assert_eq!(begin(!hash).await, Ok(StreamState::Open));

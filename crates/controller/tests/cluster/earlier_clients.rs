@@ -1,0 +1,132 @@
+//! Clients of earlier releases, represented by their messages.
+
+use std::time::Duration;
+
+use pagestore_bucket::create_cluster_at_level;
+use pagestore_client::{
+    ApiError, Database, ErrorCode, Lsn, Operation, RecordBatch, RecordBatchBuilder, VersionQuery,
+};
+use pagestore_platform::Environment;
+use pagestore_protocol::Request;
+use pagestore_types::{StreamId, StreamState, envelope::FormatLevel};
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use crate::harness::*;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+async fn send_message(
+    cluster: &Cluster,
+    database: &Database,
+    message: Value,
+) -> Result<Value, ApiError> {
+    database.get_status().await?;
+    let connection = cluster.connect(database.get_server().id.as_str()).await?;
+    connection
+        .call_server(database.get_id(), serde_json::from_value(message).unwrap(), TIMEOUT)
+        .await
+}
+
+/// Returns the error that a client of release 0.1.0 gets from the change feed.
+async fn get_feed_error(
+    cluster: &Cluster,
+    database: &Database,
+    after_lsn: u64,
+) -> Option<ErrorCode> {
+    let message = json!({"type": "read_changes", "after_lsn": after_lsn, "timeout_ms": 0});
+    get_error_code(send_message(cluster, database, message).await)
+}
+
+fn create_records(operation: Operation<'_>) -> Vec<RecordBatch> {
+    let mut records = RecordBatchBuilder::default();
+    records.push(0, operation);
+    records.finish()
+}
+
+/// Commits a SQLite header with `schema_cookie`.
+async fn commit_header(database: &Database, schema_cookie: u8) {
+    let writer = database.open_writer().await.unwrap();
+    let (lsn, mut page) = (writer.get_durable_lsn().next(), [0; 512]);
+    page[..16].copy_from_slice(b"SQLite format 3\0");
+    (page[27], page[43]) = (lsn.0 as u8, schema_cookie);
+    let records = create_records(Operation::Image { data: &page });
+    writer.submit(lsn, 1, records).unwrap().await.unwrap();
+}
+
+async fn rewind_to_lsn(database: &Database, lsn: u64) {
+    database.rewind_to_version(VersionQuery::Lsn(Lsn(lsn))).await.unwrap();
+}
+
+/// The schema cookie is 2 at LSN 3 and at LSN 5, with a rewind between them.
+async fn check_feed_after_schema_rewind(level: FormatLevel) -> (Cluster, Database) {
+    let cluster = Cluster::new();
+    let environment = Environment::simulated(&cluster.network, "creator");
+    create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
+    let cluster = cluster.start_nodes(2).await;
+    let database = cluster.create_counter("a", 0).await.database;
+    commit_header(&database, 1).await;
+    commit_header(&database, 2).await;
+    rewind_to_lsn(&database, 2).await;
+    commit_header(&database, 2).await;
+    assert_eq!(get_feed_error(&cluster, &database, 3).await, Some(ErrorCode::InvalidArgument));
+    assert_eq!(get_feed_error(&cluster, &database, 4).await, None);
+    assert_eq!(database.read_changes(Lsn(3), Duration::ZERO).await.unwrap().lsn, Lsn(5));
+    cluster.client.move_database(database.get_id(), get_server_id(1)).await.unwrap();
+    let error = get_feed_error(&cluster, &database, 3).await;
+    assert_eq!(error, Some(ErrorCode::InvalidArgument), "the next owner does not know the rewind");
+    (cluster, database)
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_release_0_1_0_ends_at_a_rewind_that_replaces_the_sqlite_schema() {
+    let (cluster, database) = check_feed_after_schema_rewind(FormatLevel::LATEST).await;
+    // The target has the current cookie, but another schema.
+    rewind_to_lsn(&database, 3).await;
+    assert_eq!(get_feed_error(&cluster, &database, 5).await, Some(ErrorCode::InvalidArgument));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the next owner does not know the rewind")]
+async fn feed_of_release_0_1_0_ends_at_such_a_rewind_after_a_move_below_format_level_3() {
+    check_feed_after_schema_rewind(FormatLevel::V2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_release_0_1_0_passes_other_rewinds() {
+    let cluster = Cluster::start(1).await;
+    let database = cluster.create_counter("a", 0).await.database;
+    rewind_to_lsn(&database, 0).await;
+    commit_header(&database, 1).await;
+    commit_header(&database, 1).await;
+    rewind_to_lsn(&database, 3).await;
+    assert_eq!(get_feed_error(&cluster, &database, 1).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stream_of_release_0_2_0_may_be_resent_with_other_records_of_the_same_effect() {
+    let cluster = Cluster::start(1).await;
+    let database = cluster.create_counter("a", 0).await.database;
+    let writer = database.open_writer().await.unwrap();
+    let records = create_records(Operation::Add { offset: 0, value: 1 });
+    let read_records = || futures::stream::iter([Ok(records.clone())]);
+    writer.commit_stream(Lsn(2), 1, read_records).await.unwrap();
+    let resend_image = async |counter_value: u8| {
+        let (database_id, stream_id) = (database.get_id(), StreamId(counter_value.into()));
+        let begin = json!({
+            "type": "begin_stream", "stream_id": stream_id, "epoch": writer.get_epoch(),
+            "previous_lsn": 1, "lsn": 2, "page_count": 1,
+        });
+        send_message(&cluster, &database, begin).await?;
+        let mut page = [0; 512];
+        page[0] = counter_value;
+        let batch = create_records(Operation::Image { data: &page }).remove(0);
+        let part = Request::StreamPart { database_id, stream_id, part_index: 0, batch };
+        let connection = cluster.connect(get_server_id(0).as_str()).await?;
+        connection.send(&part, Instant::now() + TIMEOUT).await?;
+        let finish = json!({"type": "finish_stream", "stream_id": stream_id, "part_count": 1});
+        send_message(&cluster, &database, finish).await
+    };
+    assert_eq!(resend_image(2).await, Ok(json!(StreamState::Committed { durable_lsn: Lsn(2) })));
+    assert_eq!(get_error_code(resend_image(3).await), Some(ErrorCode::LsnConflict));
+}
