@@ -1,0 +1,124 @@
+# What the fixes of 0.3.0 cost in latency
+
+Three cases are slower than in 0.2.0, with ranges that do not overlap. Each figure is the median of three shortened runs.
+
+| Case | 0.2.0 | With the fixes | Likeliest cause |
+|---|---|---|---|
+| SQLite: open, `SELECT` and close, p50 | 0.75 ms | 1.28 ms | [A round trip in each open](sqlite-rename-after-open.md) |
+| One client's commit on an object server on the disk, p50 and p99 | 0.80 and 1.53 ms | 1.06 and 2.25 ms | [A second `fdatasync` in each PUT](lost-last-write.md) |
+| SQLite: one-row `UPDATE`, p50 | 1.06 ms | 1.20 ms | Not determined |
+
+SQLite's `SELECT` was 10% slower at p50 and 18% at p99, with overlapping ranges. For commits on log servers, and for the reference load's p99 of reads and
+commits, the new medians are within the ranges of 0.2.0. The runs time all fixes together, so the causes come from the fixes' designs, not from a measurement.
+
+## Method
+
+Release builds of 951ac0a (0.2.0, "before") and 94731ea (54 commits later, "after") ran alternately, starting with 951ac0a: three runs each, with no warm-up.
+The machine was a separate, idle virtual machine with 32 AMD EPYC vCPUs, on a host with other tenants. Each build ran its own generator and nodes.
+One run took 62 to 67 s and consisted of these steps:
+
+```sh
+target/release/pagestore bench workloads/replicated-log/one-client.toml --object-store-dir /dev/shm --report r1.json
+target/release/pagestore bench workloads/roofline/commit-latency.toml --report r2.json
+target/release/pagestore dev --data-dir dev --port 0 --log-servers 3 --object-store-latency-ms 30   # during the SQLite cases only
+target/release/pagestore bench workloads/reference-resident.toml --object-store-dir /dev/shm --duration-s 25 --report r3.json
+```
+
+The reference load was shortened from 60 s to 25 s, so none of its runs counts as a pass. The two commit workloads passed every time. No run had a violation.
+
+The SQLite cases ran in Python's `sqlite3` module, with the extension's default settings, the admin token and autocommit. The table `t(id INTEGER PRIMARY KEY, n, v)`
+had 20,000 rows, with 100 random bytes in `v`. Each case ran 2,000 times in sequence, with `id` = 7,919 × i mod 20,000: `SELECT n FROM t WHERE id = ?`, then
+`UPDATE t SET n = n + 1 WHERE id = ?`, then that `SELECT` on a new connection while the first stayed open. This is not `scripts/measure-sqlite`, so the figures
+are not comparable with those in [the manual](../docs/sqlite.md#performance).
+
+## Every run
+
+The ratio is the median after over the median before. It is bold if the median after is outside the range before, which three runs also produce by chance.
+The machine's speed varied: the small commits of 0.2.0 became 19 to 24% slower at p50 from its first run to its third, and its first run of the reference load
+had several times the read p99 of the others. These runs therefore cannot resolve a change of 10 to 20%, such as that of the read streams' p99.
+
+### Commits on log servers
+
+| Figure | Before: runs 1, 2, 3 | After: runs 1, 2, 3 | Ratio |
+|---|---|---|---|
+| p50, ms | 0.684, 0.724, 0.816 | 0.797, 0.717, 0.745 | 1.03 |
+| p99, ms | 0.968, 1.018, 1.225 | 1.107, 1.022, 1.096 | 1.08 |
+| p99.9, ms | 1.34, 1.35, 1.51 | 1.39, 1.23, 1.28 | **0.95** |
+| Commits in 8 s | 4784, 4696, 4440 | 4523, 4694, 4634 | 0.99 |
+| Server CPU per commit, µs | 276, 311, 367 | 354, 322, 324 | 1.04 |
+
+### Commits on an object server on the disk
+
+| Figure | Before: runs 1, 2, 3 | After: runs 1, 2, 3 | Ratio |
+|---|---|---|---|
+| p50, ms | 0.701, 0.800, 0.869 | 1.172, 0.997, 1.056 | **1.32** |
+| p99, ms | 1.43, 1.53, 1.78 | 2.61, 1.97, 2.25 | **1.47** |
+| p99.9, ms | 2.87, 3.49, 3.80 | 4.43, 3.99, 4.14 | **1.19** |
+| Commits in 6 s | 3501, 3337, 3186 | 2743, 2996, 2876 | **0.86** |
+| Server CPU per commit, µs | 340, 369, 414 | 467, 401, 435 | **1.18** |
+
+### SQLite
+
+| Figure | Before: runs 1, 2, 3 | After: runs 1, 2, 3 | Ratio |
+|---|---|---|---|
+| `SELECT`, p50, ms | 0.303, 0.311, 0.339 | 0.361, 0.343, 0.336 | **1.10** |
+| The same, p99 | 0.530, 0.554, 0.619 | 0.653, 0.663, 0.610 | **1.18** |
+| `UPDATE`, p50, ms | 0.988, 1.058, 1.113 | 1.338, 1.185, 1.204 | **1.14** |
+| The same, p99 | 1.385, 1.546, 1.615 | 1.931, 1.678, 1.734 | **1.12** |
+| Open, `SELECT` and close, p50, ms | 0.705, 0.751, 0.881 | 1.210, 1.290, 1.280 | **1.70** |
+| The same, p99 | 1.046, 1.067, 1.325 | 1.750, 1.757, 1.954 | **1.65** |
+
+### Reference load
+
+| Figure | Before: runs 1, 2, 3 | After: runs 1, 2, 3 | Ratio |
+|---|---|---|---|
+| All reads, p50, ms | 0.1045, 0.1006, 0.1026 | 0.1049, 0.1078, 0.1003 | **1.02** |
+| The same, p99 | 2.759, 0.590, 0.493 | 0.716, 0.659, 0.407 | 1.12 |
+| The same, p99.9 | 8.55, 24.59, 2.22 | 8.28, 16.30, 1.15 | 0.97 |
+| All commits, p50, ms | 16.36, 15.81, 15.88 | 16.10, 15.96, 15.86 | 1.01 |
+| The same, p99 | 34.12, 33.05, 32.56 | 33.06, 32.80, 31.80 | 0.99 |
+| The same, p99.9 | 43.4, 72.1, 56.1 | 54.3, 70.9, 39.3 | 0.97 |
+| `medium_commits`, p50, ms | 6.86, 6.65, 6.65 | 6.76, 6.70, 6.65 | 1.01 |
+| `busy_commits`, p50, ms | 18.11, 17.29, 17.39 | 17.70, 17.44, 17.37 | 1.00 |
+| `large_reads`, p99 from 3 s, ms | 1.584, 0.375, 0.349 | 0.536, 0.434, 0.328 | 1.16 |
+| The same, p99.9 | 7.03, 1.33, 0.96 | 4.38, 1.33, 0.84 | 1.00 |
+| The same, p99 of the worst second | 5.77, 1.34, 0.69 | 2.16, 0.98, 0.45 | 0.73 |
+| `medium_reads`, p99 from 3 s, ms | 1.790, 0.412, 0.388 | 0.586, 0.484, 0.366 | 1.17 |
+| `small_reads`, p99 from 3 s, ms | 1.701, 0.429, 0.402 | 0.602, 0.504, 0.388 | 1.17 |
+| The same, worst database | 3.603, 0.681, 0.504 | 1.012, 0.748, 0.487 | 1.10 |
+| `history_reads`, p99 from 3 s, ms | 1.545, 0.425, 0.400 | 0.566, 0.477, 0.360 | 1.12 |
+| `busy_reads`, p99 from 3 s, ms | 3.860, 0.543, 0.542 | 0.623, 0.583, 0.473 | 1.07 |
+| `busy_history_reads`, p99 from 3 s, ms | 3.691, 0.593, 0.538 | 0.693, 0.602, 0.467 | 1.02 |
+| `medium_commits`, p99 from 3 s, ms | 13.19, 10.77, 10.75 | 12.63, 10.92, 10.81 | 1.01 |
+| `busy_commits`, p99 from 3 s, ms | 34.98, 32.55, 31.44 | 34.12, 32.44, 32.12 | 1.00 |
+| Longest pause of a move, ms | 33.9, 24.5, 19.3 | 21.0, 27.0, 27.2 | 1.10 |
+| Longest delete, ms | 59.4, 49.0, 49.7 | 70.7, 53.8, 53.8 | 1.08 |
+| Longest create, ms | 60.4, 50.1, 51.5 | 69.7, 59.9, 56.2 | 1.16 |
+| Object store requests/s | 1116, 1159, 1164 | 1167, 1161, 1180 | **1.01** |
+| Server CPU per operation, µs | 44.8, 35.2, 35.7 | 37.8, 36.0, 35.7 | 1.01 |
+| Steal time, s | 2.50, 1.38, 0.80 | 1.51, 1.19, 0.40 | 0.86 |
+
+Both commits missed the 12 ms limit on the p99 of `medium_commits` in their first run. That run of 0.2.0 also missed eight of the nine limits on reads.
+
+## Fixes on these paths
+
+| Path | Added work |
+|---|---|
+| Every commit | [An XXH3 pass](different-commit-acknowledged-as-resend.md) and [a capacity check](requests-in-outage-exceed-memory.md) |
+| Reads | [A comparison with the lease, and a clock read per socket write](former-owner-serves-indefinitely.md); [two checks if the read is queued](revoked-token-queued-reads.md) |
+| Connections | [An atomic load per turn](legal-requests-exceed-memory.md) |
+| Object store requests | [A semaphore](store-connections-exhaust-descriptors.md) and [a byte counter](transfers-fence-server.md) |
+| Log in object storage | [A second `fdatasync` per PUT of the object server, and up to four watermark PUTs a second](lost-last-write.md) |
+| Attach, and so each move | [One more PUT, for which the first commit waits](older-manifest-hides-logged-commits.md) |
+| Create | One more sequential PUT, for the copy of the manifest |
+| Writers with a large backlog | [A second connection](reads-queued-in-the-client.md) |
+| SQLite | [A round trip per open](sqlite-rename-after-open.md); lists of the connection's databases [at each lock](sqlite-unobserved-local-database.md) and [each commit](sqlite-stored-commit-reported-as-failed.md) |
+
+## Not measured
+
+- Commits after 94731ea, and any fix by itself.
+- The last 35 s of the reference load, which include the move of a busy database. Its objects were on tmpfs, so it does not show the second `fdatasync` under load.
+- `reference-disk`, cold reads, peak read and ingest rates, failovers, restarts and TLS.
+- Third-party stores, with their [identity checks](one-endpoint-returns-empty.md) and [upload digests](altered-upload-accepted.md).
+- The [checks of database tokens](revoked-token-commits.md) by themselves, and the [pacing during a long compaction](long-image-stops-commits.md).
+- SQLite with several writers, [large commits](sqlite-write-lock-starvation.md), snapshot holds, `max_lag_ms`, or [an in-memory main database](sqlite-replaced-authorizer.md).
