@@ -123,6 +123,7 @@ impl Leader {
         tombstone: Manifest,
     ) -> Result<BTreeSet<DatabaseId>, ApiError> {
         // The branches from before an undelete have the data too.
+        let own_parent_id = tombstone.branch_point.map(|point| point.parent_id);
         let (mut own_ids, mut first) = (BTreeSet::from([tombstone.database_id]), tombstone);
         while let Some(former_id) = first.get_former_id() {
             own_ids.insert(former_id);
@@ -140,11 +141,12 @@ impl Leader {
             result => {
                 let BranchReferences { mut descendant_ids, parent_ids, .. } = result?;
                 // After a restore, the first id is that of the layers which the whole family shares.
+                let get_parent = |id: &DatabaseId| *parent_ids.get(id)?;
+                let iter_ancestors = |id| successors(id, get_parent).take(parent_ids.len() + 1);
+                let ancestor_ids = BTreeSet::from_iter(iter_ancestors(own_parent_id));
+                let is_unknown = |id| !parent_ids.contains_key(&id) && !ancestor_ids.contains(&id);
                 let may_descend = |id: &DatabaseId| {
-                    let get_parent = |id: &DatabaseId| *parent_ids.get(id)?;
-                    successors(get_parent(id), get_parent)
-                        .take(parent_ids.len())
-                        .any(|id| own_ids.contains(&id) || !parent_ids.contains_key(&id))
+                    iter_ancestors(get_parent(id)).any(|id| own_ids.contains(&id) || is_unknown(id))
                 };
                 descendant_ids.retain(|id| own_ids.len() == 1 || may_descend(id));
                 Ok(descendant_ids)

@@ -3,36 +3,42 @@
 //! A rename can take a database past the cursor of a listing. So a client that needs every database
 //! once names a *snapshot*, and gets all pages from the catalog of its first request.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pagestore_protocol::control::DatabaseList;
 use pagestore_types::{ApiError, DatabaseName};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{catalog::CatalogState, databases::describe_database, leader::Leader};
 
 const DEFAULT_LIST_LIMIT: usize = 1000;
 const MAX_LIST_LIMIT: usize = 1000;
-/// Snapshots share what has not changed. Only abandoned listings leave one behind.
+/// Snapshots share what has not changed. Further listings of several pages wait for their turn.
 const MAX_SNAPSHOT_COUNT: usize = 64;
+/// A snapshot that is unused for this long may be replaced.
+const SNAPSHOT_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The catalogs of unfinished listings by their ids, the least recently used first.
+/// The catalogs of unfinished listings by their ids, each with the time of its last use.
 #[derive(Default)]
-pub(crate) struct ListingSnapshots(Mutex<VecDeque<(u64, Arc<CatalogState>)>>);
+pub(crate) struct ListingSnapshots(Mutex<BTreeMap<u64, (Arc<CatalogState>, Instant)>>);
 
 impl ListingSnapshots {
-    fn take_snapshot(&self, id: u64) -> Option<Arc<CatalogState>> {
-        let mut snapshots = self.0.lock();
-        let index = snapshots.iter().position(|(other_id, _)| *other_id == id)?;
-        snapshots.remove(index).map(|(_, state)| state)
+    fn get_snapshot(&self, id: u64) -> Option<Arc<CatalogState>> {
+        self.0.lock().get(&id).map(|(state, _)| state.clone())
     }
 
-    fn store_snapshot(&self, id: u64, state: Arc<CatalogState>) {
+    fn store_snapshot(&self, id: u64, state: Arc<CatalogState>) -> Result<(), ApiError> {
         let mut snapshots = self.0.lock();
-        snapshots.push_back((id, state));
-        if snapshots.len() > MAX_SNAPSHOT_COUNT {
-            snapshots.pop_front();
+        if !snapshots.contains_key(&id) && snapshots.len() >= MAX_SNAPSHOT_COUNT {
+            snapshots.retain(|_, (_, use_time)| use_time.elapsed() < SNAPSHOT_IDLE_TIMEOUT);
+            if snapshots.len() >= MAX_SNAPSHOT_COUNT {
+                let message = format!("{MAX_SNAPSHOT_COUNT} listings are in progress");
+                return Err(ApiError::throttled(message));
+            }
         }
+        snapshots.insert(id, (state, Instant::now()));
+        Ok(())
     }
 }
 
@@ -49,7 +55,7 @@ impl Leader {
             let message = format!("limit {limit} must be from 1 to {MAX_LIST_LIMIT}");
             return Err(ApiError::invalid_argument(message));
         }
-        let snapshot = snapshot_id.and_then(|id| self.listing_snapshots.take_snapshot(id));
+        let snapshot = snapshot_id.and_then(|id| self.listing_snapshots.get_snapshot(id));
         let is_restarted = snapshot_id.is_some() && snapshot.is_none() && cursor.take().is_some();
         let state = snapshot.unwrap_or_else(|| self.catalog.get_state());
         let mut records = state
@@ -58,8 +64,12 @@ impl Leader {
         let databases: Vec<_> =
             records.by_ref().take(limit).map(|record| describe_database(&state, record)).collect();
         let next_cursor = records.next().and(databases.last()).map(|last| last.name.clone());
-        if let Some(id) = snapshot_id.filter(|_| next_cursor.is_some()) {
-            self.listing_snapshots.store_snapshot(id, state.clone());
+        match snapshot_id {
+            Some(id) if next_cursor.is_some() => {
+                self.listing_snapshots.store_snapshot(id, state.clone())?;
+            }
+            Some(id) => _ = self.listing_snapshots.0.lock().remove(&id),
+            None => {}
         }
         Ok(DatabaseList { databases, next_cursor, is_restarted })
     }

@@ -95,6 +95,16 @@ async fn a_listing_has_each_database_once_during_renames() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn many_concurrent_listings_all_finish() {
+    let cluster = Cluster::start(1).await;
+    create_empty_databases(&cluster, 1001).await;
+    let listings = join_all((0..200).map(|_| cluster.client.list_all_databases(false)));
+    for result in tokio::time::timeout(Duration::from_secs(10), listings).await.unwrap() {
+        assert_eq!(result.unwrap().len(), 1001);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backup_is_complete_although_short_lived_databases_disappear_in_every_pass() {
     let (cluster, backups) = (Cluster::start(1).await, Backups::new());
     cluster.create_counter("orders", 0).await;

@@ -230,3 +230,18 @@ async fn a_restore_keeps_whether_a_database_has_had_a_writer_and_who_pays_for_sh
         assert_eq!((outcome.is_ok(), is_charged), (is_branch, !is_branch), "{name}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_purge_of_a_restored_branch_does_not_name_its_sibling() {
+    let (source, backups) = (Cluster::start(1).await, Backups::new());
+    let parent_id = source.create_counter("parent", 0).await.id;
+    create_branch(&source, parent_id, "first", None).await;
+    create_branch(&source, parent_id, "second", None).await;
+    source.client.purge_database(parent_id).await.unwrap();
+    backups.create_backup(&source).await;
+
+    let cluster = start_other_cluster(MemoryStore::new()).await;
+    backups.restore_all(&cluster, "restore").await;
+    let result = cluster.client.purge_database(parse_name("first")).await.unwrap();
+    assert_eq!(result.remaining_branches, []);
+}
