@@ -20,7 +20,7 @@ The tester of the fixes, a model, found two more cases, with 640 and 1,539 of 2,
 
 | Cause | Fix |
 |---|---|
-| A `multiprocessing` worker runs its hooks before it joins its threads, so a thread's first submission registered one too late. | A submission waits if `multiprocessing` is exiting. |
+| A `multiprocessing` worker runs its hooks before it joins its threads, so a thread's first submission registered one too late. | If `multiprocessing` is exiting, the thread waits when it ends, in the destructor of a thread-local object. Waiting after each submission was tried first, and exceeded 120 s for the 2,000 commits. |
 | `atexit` never calls a handler that is registered during the exit, as by an import in another handler. | The handler also waits when `atexit` releases it. |
 
 Testing whether the main thread has ended was rejected for the second: it appears alive if `threading` is first imported during the exit.

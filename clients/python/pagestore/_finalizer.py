@@ -3,6 +3,7 @@
 import atexit
 import os
 import sys
+import threading
 import traceback
 from typing import TYPE_CHECKING
 
@@ -14,6 +15,7 @@ if TYPE_CHECKING:
 _finalizers: set["Finalizer"] = set()
 _worker_exit_hook: "Finalize | None" = None
 _exiting_process_id: int | None = None
+_thread_state = threading.local()
 
 
 class Finalizer:
@@ -35,8 +37,14 @@ class Finalizer:
         _register_worker_exit_hook()
         # A worker runs its hooks before it joins its threads.
         is_worker_exiting = getattr(sys.modules.get("multiprocessing.util"), "is_exiting", bool)
-        if _exiting_process_id == self._process_id or is_worker_exiting():
+        if _exiting_process_id != self._process_id and not is_worker_exiting():
+            return
+        thread = threading.current_thread()
+        if thread.daemon or thread is threading.main_thread():
             self.wait_for_commits()
+        elif not hasattr(_thread_state, "exit_handler"):
+            # The thread releases it before a `join` returns, so its commits stay pipelined.
+            _thread_state.exit_handler = _ExitHandler()
 
     def wait_for_commits(self) -> None:
         """Wait for the commits above `awaited_lsn`, and print a failure to standard error."""
@@ -79,7 +87,7 @@ def _handle_exit() -> None:
 
 
 class _ExitHandler:
-    """`atexit` does not call a handler that is registered during the exit, but does release it."""
+    """Also waits on release, since `atexit` calls no handler registered during the exit."""
 
     def __call__(self) -> None:
         _handle_exit()
