@@ -15,3 +15,9 @@ that has spilled takes it early. Observing from the local file's callbacks was r
 
 **Tests.** `commit_outcomes::a_local_database_whose_mode_was_set_unobserved_does_not_commit_with_another`, and
 `unchanged_local_databases_do_not_get_a_commit_refused` for the healthy case.
+
+**Later.** The tester of the fixes, a model, found that an authorizer that denies pragmas kept the WAL closed. If the pragma fails, the VFS now starts a backup of no pages,
+which no authorizer sees. A `SELECT` was rejected, because it can be denied too, and can load the schema of the file that is being locked. The test is
+`a_local_wal_database_does_not_commit_with_another_if_the_authorizer_denies_pragmas`.
+
+**Open.** Under such an authorizer the journal mode of later local databases stays unknown, so a `BEGIN IMMEDIATE` with two of them is refused although it changes neither.

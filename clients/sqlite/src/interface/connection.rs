@@ -337,10 +337,13 @@ impl Connection {
                 // SAFETY: the file is an open database of this connection.
                 if !is_journal_open && unsafe { is_wal_database(file) } {
                     // `ATTACH` is loading a schema, which refuses a schema name.
-                    match schema == c"main" {
+                    let version = match schema == c"main" {
                         true => self.query_text("PRAGMA schema_version"),
                         false => self.query_pragma(schema, "schema_version"),
                     };
+                    if version.is_none() {
+                        self.read_header_without_authorizer(schema);
+                    }
                 }
             } else if !is_journal_mode_known(file)
                 && let Some(mode) = self.query_pragma(schema, "journal_mode")
@@ -349,6 +352,23 @@ impl Connection {
             {
                 mark_journal_mode_known(file);
             }
+        }
+    }
+
+    /// A backup of no pages begins a read transaction without a statement.
+    fn read_header_without_authorizer(self, schema: &CStr) {
+        let (api, mut destination) = (self.host.api, ptr::null_mut());
+        // SAFETY: the names are NUL-terminated, and both handles end here. `close` accepts null.
+        unsafe {
+            if api.open()(c":memory:".as_ptr(), &mut destination) == ffi::SQLITE_OK {
+                let backup =
+                    api.backup_init()(destination, c"main".as_ptr(), self.pointer, schema.as_ptr());
+                if !backup.is_null() {
+                    api.backup_step()(backup, 0);
+                    api.backup_finish()(backup);
+                }
+            }
+            api.close()(destination);
         }
     }
 

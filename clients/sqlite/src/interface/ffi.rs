@@ -140,6 +140,7 @@ macro_rules! declare_routines {
 }
 
 declare_routines! {
+    16 => fn close(*mut Sqlite) -> c_int;
     36 => fn column_text(*mut Statement, c_int) -> *const c_char;
     45 => fn create_function(
         *mut Sqlite, *const c_char, c_int, c_int, *mut c_void, SqlFunction, OpaqueFunction,
@@ -148,6 +149,7 @@ declare_routines! {
     57 => fn finalize(*mut Statement) -> c_int;
     67 => fn libversion_number() -> c_int;
     69 => fn mprintf(*const c_char, ...) -> *mut c_char;
+    70 => fn open(*const c_char, *mut *mut Sqlite) -> c_int;
     77 => fn reset(*mut Statement) -> c_int;
     80 => fn result_error(*mut Context, *const c_char, c_int);
     83 => fn result_int64(*mut Context, i64);
@@ -164,6 +166,9 @@ declare_routines! {
     149 => fn context_db_handle(*mut Context) -> *mut Sqlite;
     152 => fn next_stmt(*mut Sqlite, *mut Statement) -> *mut Statement;
     153 => fn sql(*mut Statement) -> *const c_char;
+    155 => fn backup_finish(*mut c_void) -> c_int;
+    156 => fn backup_init(*mut Sqlite, *const c_char, *mut Sqlite, *const c_char) -> *mut c_void;
+    159 => fn backup_step(*mut c_void, c_int) -> c_int;
     167 => fn log(c_int, *const c_char, ...);
     170 => fn stmt_status(*mut Statement, c_int, c_int) -> c_int;
     180 => fn db_filename(*mut Sqlite, *const c_char) -> *const c_char;

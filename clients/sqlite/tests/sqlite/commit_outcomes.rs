@@ -1,6 +1,10 @@
 //! A transaction is stored whole or not at all, and its result code says which.
 
-use std::{fs, thread, time::Duration};
+use std::{
+    ffi::{c_char, c_int, c_void},
+    fs, ptr, thread,
+    time::Duration,
+};
 
 use pagestore_client::{CreateOptions, LimitsUpdate, Lsn, Operation, RecordBatchBuilder};
 use pagestore_local_cluster::Signal;
@@ -204,6 +208,36 @@ fn a_local_database_whose_mode_was_set_unobserved_does_not_commit_with_another()
             fs::remove_file(&path).unwrap();
         }
     }
+}
+
+#[test]
+fn a_local_wal_database_does_not_commit_with_another_if_the_authorizer_denies_pragmas() {
+    extern "C" fn deny_pragmas(
+        _: *mut c_void,
+        action: c_int,
+        _: *const c_char,
+        _: *const c_char,
+        _: *const c_char,
+        _: *const c_char,
+    ) -> c_int {
+        if action == SQLITE_PRAGMA { SQLITE_DENY } else { SQLITE_OK }
+    }
+    let cluster = TestCluster::start(1);
+    drop(open_with_unchanged_attachment(&cluster));
+    let connection = Connection::open(cluster.directory.path().join("local.db")).unwrap();
+    let uri = cluster.create_uri("items", "");
+    let setup = format!(
+        "CREATE TABLE outbox(value); ATTACH '{uri}' AS other; PRAGMA main.journal_mode = WAL"
+    );
+    connection.execute_batch(&setup).unwrap();
+    // SAFETY: the connection is open, and the callback uses no argument.
+    unsafe { sqlite3_set_authorizer(connection.handle(), Some(deny_pragmas), ptr::null_mut()) };
+    let insert = "BEGIN; INSERT INTO items VALUES (zeroblob(5000000))";
+    connection.execute_batch(&format!("{insert}; INSERT INTO outbox VALUES (1)")).unwrap();
+    assert_failure(&connection, "COMMIT", SQLITE_IOERR_COMMIT_ATOMIC);
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM outbox"), 0);
+    connection.execute_batch(&format!("{insert}; COMMIT")).unwrap();
+    assert_eq!(query_value::<i64>(&connection, COUNT_ITEMS), 1);
 }
 
 #[test]
