@@ -10,6 +10,9 @@ have separate permits. One permit would also serialize the confirmation of owner
 and the Python client, now waits 2 s per request for an LSN, and 10 s for changes. The latter is the poll interval of SQLite's change feed, which therefore sends
 no more requests than before.
 
+That first ended a wait for changes after a later LSN than the durable one after 10 s, as a tester of the fixes, a model, found. The client now also repeats the request
+after `lsn_not_durable` (`progress::changes_after_a_later_lsn_are_awaited_for_the_whole_timeout`).
+
 **Cost.** One request per 2 s or 10 s of a long wait.
 
 **Tests.** `request_memory::holds_do_not_delay_a_flush_or_a_change_of_settings`, `http_overload::cancelled_waits_soon_return_the_credit_of_their_connection`.

@@ -262,7 +262,16 @@ impl Database {
                     may_lag,
                 })
             };
-            let response = self.shared.route.call(&mut retry, timeout, create_request).await?;
+            let response = match self.shared.route.call(&mut retry, timeout, create_request).await {
+                Err(error)
+                    if error.code == ErrorCode::LsnNotDurable
+                        && (server_wait..timeout).contains(&retry.start_time.elapsed()) =>
+                {
+                    retry.record_recovery();
+                    continue;
+                }
+                result => result?,
+            };
             let changes: ChangeSet = self.decode_with_name_version(response)?;
             let has_changes = changes.lsn != after_lsn
                 || changes.is_start_unknown

@@ -169,3 +169,21 @@ async fn an_import_and_a_copy_slow_down_to_the_rate_limits() {
     let version = HeldVersion::acquire(&database, None).await.unwrap();
     load_database(client, parse_name("copy"), Default::default(), &version, &|_| {}).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn changes_after_a_later_lsn_are_awaited_for_the_whole_timeout() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("a", 0).await;
+    let (database, timeout) = (counter.database.clone(), Duration::from_secs(30));
+    let commit = async {
+        sleep(Duration::from_secs(13)).await;
+        counter.increment().await.unwrap();
+        counter.increment().await.unwrap();
+    };
+    let (changes, ()) = join(database.read_changes(Lsn(2), timeout), commit).await;
+    assert_eq!(changes.unwrap().lsn, Lsn(3));
+    let start_time = Instant::now();
+    let result = database.read_changes(Lsn(4), timeout).await;
+    assert_eq!(get_error_code(result), Some(pagestore_client::ErrorCode::LsnNotDurable));
+    assert!(start_time.elapsed() >= timeout);
+}
