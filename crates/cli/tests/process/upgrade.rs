@@ -8,8 +8,17 @@ use serde_json::{Value, json};
 use crate::support::{EXECUTABLE, TestCluster, expect_failure, wait_until};
 
 const DATABASE_NAMES: [&str; 3] = ["a", "b", "c"];
-/// Which of them an old process reports depends on the object that it reads first.
-const VERSION_ERRORS: [&str; 2] = ["is not supported; this release reads", "start a newer release"];
+/// What an old process reports when it reads the finalized cluster marker, or the catalog head.
+const VERSION_ERRORS: [[&str; 2]; 2] = [
+    [
+        "format version 2 is not supported; this release reads version 1",
+        "format version 3 is not supported; this release reads version 1",
+    ],
+    [
+        "finalized at format level 3, but this release supports only level 2",
+        "format version 3 is not supported; this release reads version 2",
+    ],
+];
 
 /// Each node runs the target of its own link in `directory`.
 fn select_executable(directory: &Path, node_id: &str, executable: &str) {
@@ -104,7 +113,8 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
     for node in [old_server, old_standby] {
         wait_until("the old process exits", async || (!node.is_running()).then_some(())).await;
         let log = node.read_log_tail();
-        assert!(VERSION_ERRORS.iter().any(|error| log.contains(error)), "{log}");
+        let errors = VERSION_ERRORS[previous_level as usize - 1];
+        assert!(errors.iter().any(|error| log.contains(error)), "{log}");
         assert!(node.start().await.is_err());
         select_executable(links.path(), node.get_id(), EXECUTABLE);
         node.start().await.unwrap();
