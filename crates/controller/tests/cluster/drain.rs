@@ -173,13 +173,13 @@ async fn no_read_waits_for_the_store_during_a_planned_restart() {
     }
 }
 
-async fn start_log_server(cluster: &Cluster) -> LogServer {
+pub async fn start_log_server(cluster: &Cluster, host: &str) -> LogServer {
     let settings = LogServerSettings {
         controller_addresses: vec![format!("{CONTROLLER}:1")],
-        ..LogServerSettings::new("log-server".parse().unwrap(), "log-server:1")
+        ..LogServerSettings::new(host.parse().unwrap(), format!("{host}:1"))
     };
     let services = LogServerServices {
-        environment: Environment::simulated(&cluster.network, "log-server"),
+        environment: Environment::simulated(&cluster.network, host),
         authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
         bucket: cluster.store.connect(),
         disk: Arc::new(SimulatedJournalDisk::default()),
@@ -199,7 +199,7 @@ async fn drain_log_server(cluster: &Cluster) -> Option<LogServerState> {
 #[tokio::test(start_paused = true)]
 async fn a_log_server_drain_waits_for_an_unsealed_log_whose_owner_has_failed() {
     let cluster = Cluster::start(0).await;
-    let log_server = start_log_server(&cluster).await;
+    let log_server = start_log_server(&cluster, "log-server").await;
     let member = LogMember { incarnation: Incarnation(1), ..log_server.get_member().clone() };
     let create_member = |id: &str| LogMember { id: id.parse().unwrap(), ..member.clone() };
     let store_header = |log_id: LogId, state, ids: [&str; 3]| {
@@ -230,7 +230,7 @@ async fn a_log_server_drain_waits_for_an_unsealed_log_whose_owner_has_failed() {
 async fn a_log_without_a_header_delays_a_log_server_drain_only_if_the_catalog_has_it() {
     for (is_in_catalog, expected) in [(false, Some(LogServerState::Drained)), (true, None)] {
         let cluster = Cluster::start(1).await;
-        let log_server = start_log_server(&cluster).await;
+        let log_server = start_log_server(&cluster, "log-server").await;
         let environment = Environment::simulated(&cluster.network, "owner");
         let (bucket, owner_id) = (cluster.store.connect(), "owner".parse().unwrap());
         let log = CommitLog::create(bucket, environment.clone(), owner_id, LogConfig::default());

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_manifest::get_copy_key;
 use pagestore_protocol::{
     Request,
     control::{ControllerRequest, DatabaseInfo, DatabaseUpdate},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::harness::*;
+use crate::{drain::start_log_server, harness::*};
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the cached name cannot be opened")]
@@ -79,4 +82,44 @@ async fn the_reports_about_one_database_delay_no_refill_of_another() {
     sleep(Duration::from_secs(10)).await;
     let server = cluster.client.get_database(counters[1].id).await.unwrap().server;
     assert_eq!(server.id, get_server_id(0), "the other database has not returned");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the attached database accepts no commit in the outage")]
+async fn log_servers_accept_commits_in_a_store_outage_right_after_an_attach() {
+    let cluster = Cluster::start(2).await;
+    let hosts = ["log-server-0", "log-server-1", "log-server-2"];
+    let _log_servers = join_all(hosts.map(|host| start_log_server(&cluster, host))).await;
+    sleep(Duration::from_secs(30)).await;
+    let mut moved = cluster.create_counter("moved", 0).await;
+    let mut resident = cluster.create_counter("resident", 1).await;
+    // The outage begins with the first manifest copy of the destination.
+    let filter =
+        RequestFilter::new(RequestKind::Put, ".manifest").with_client(cluster.get_store_client(1));
+    let upload = cluster.store.intercept_requests(filter, Interception::Fail);
+    cluster.client.move_database(moved.id, get_server_id(1)).await.unwrap();
+    moved.database.get_status().await.unwrap();
+    cluster.store.set_outage(true);
+    drop(upload);
+    let commit_timeout = Duration::from_secs(10);
+    assert_eq!(timeout(commit_timeout, resident.increment()).await, Ok(Ok(())));
+    let result = timeout(commit_timeout, moved.increment()).await;
+    assert_eq!(result, Ok(Ok(())), "the attached database accepts no commit in the outage");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late copy of version 0 still exists")]
+async fn a_first_manifest_copy_whose_upload_lands_late_is_swept() {
+    let cluster = Cluster::start(1).await;
+    let filter = RequestFilter::new(RequestKind::Put, "/0.manifest").with_max_match_count(1);
+    let upload = cluster.store.intercept_requests(filter, Interception::StallThenApply);
+    let counter = cluster.create_counter("orders", 0).await;
+    counter.database.flush().await.unwrap();
+    let key = get_copy_key(counter.id, 0);
+    // The owner deletes the copy that the retry has stored.
+    wait_until(async || cluster.store.get_object(&key).is_none()).await;
+    drop(upload);
+    wait_until(async || cluster.store.get_object(&key).is_some()).await;
+    sleep(Duration::from_secs(600)).await;
+    assert!(cluster.store.get_object(&key).is_none(), "the late copy of version 0 still exists");
 }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use pagestore_platform::{ClockReading, ClockSource};
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
-use pagestore_types::{ErrorCode, Lsn};
-use tokio::time::sleep;
+use pagestore_types::{ErrorCode, Lsn, VersionQuery};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     erasure::{SECRET, has_secret, write_data},
@@ -103,4 +104,24 @@ async fn stuck_final_flushes_do_not_delay_a_large_one() {
     }
     sleep(Duration::from_secs(2)).await;
     assert!(releases[2].is_finished(), "the move has waited for other databases");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the commit is misdated by more than a second")]
+async fn a_clock_that_is_two_seconds_ahead_misdates_a_commit_by_at_most_one() {
+    let (_cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    // Both remote clocks are right. A reading of the store has its round trip plus the 2 s of
+    // `DATE_UNCERTAINTY`; the in-memory store sends no `Date`.
+    for (source, uncertainty_ms) in [(ClockSource::Controller, 1), (ClockSource::ObjectStore, 2010)]
+    {
+        let (time, uncertainty) =
+            (b.environment.get_wall_time(), Duration::from_millis(uncertainty_ms));
+        let reading = ClockReading { time, arrival_time: Instant::now(), uncertainty };
+        a.environment.record_clock_reading(source, reading);
+    }
+    a.environment.failpoints.shift_clock(2000);
+    database.commit_additions(1).await;
+    let max_time = b.environment.get_wall_time().saturating_add(Duration::from_secs(1));
+    let version = database.attachment.find_version(VersionQuery::Lsn(Lsn(1))).await.unwrap();
+    assert!(version.time <= max_time, "the commit is misdated by more than a second");
 }
