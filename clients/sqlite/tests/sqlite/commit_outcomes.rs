@@ -210,8 +210,7 @@ fn a_local_database_whose_mode_was_set_unobserved_does_not_commit_with_another()
     }
 }
 
-#[test]
-fn a_local_wal_database_does_not_commit_with_another_if_the_authorizer_denies_pragmas() {
+fn set_pragma_denial(connection: &Connection) {
     extern "C" fn deny_pragmas(
         _: *mut c_void,
         action: c_int,
@@ -222,6 +221,29 @@ fn a_local_wal_database_does_not_commit_with_another_if_the_authorizer_denies_pr
     ) -> c_int {
         if action == SQLITE_PRAGMA { SQLITE_DENY } else { SQLITE_OK }
     }
+    // SAFETY: the connection is open, and the callback uses no argument.
+    unsafe { sqlite3_set_authorizer(connection.handle(), Some(deny_pragmas), ptr::null_mut()) };
+}
+
+/// A known issue: only a pragma tells that a local database has a journal.
+#[test]
+#[should_panic(expected = "the commit is refused")]
+fn unchanged_local_databases_do_not_get_a_commit_refused_if_the_authorizer_denies_pragmas() {
+    let cluster = TestCluster::start(1);
+    let connection = open_with_unchanged_attachment(&cluster);
+    set_pragma_denial(&connection);
+    for name in ["first", "second"] {
+        let path = cluster.directory.path().join(name);
+        Connection::open(&path).unwrap().execute_batch("CREATE TABLE outbox(value)").unwrap();
+        let sql = format!("ATTACH 'file:{}?vfs=unix' AS {name}", path.display());
+        connection.execute_batch(&sql).unwrap();
+    }
+    connection.execute_batch("BEGIN IMMEDIATE; INSERT INTO items VALUES (1)").unwrap();
+    connection.execute_batch("COMMIT").expect("the commit is refused");
+}
+
+#[test]
+fn a_local_wal_database_does_not_commit_with_another_if_the_authorizer_denies_pragmas() {
     let cluster = TestCluster::start(1);
     drop(open_with_unchanged_attachment(&cluster));
     let connection = Connection::open(cluster.directory.path().join("local.db")).unwrap();
@@ -230,8 +252,7 @@ fn a_local_wal_database_does_not_commit_with_another_if_the_authorizer_denies_pr
         "CREATE TABLE outbox(value); ATTACH '{uri}' AS other; PRAGMA main.journal_mode = WAL"
     );
     connection.execute_batch(&setup).unwrap();
-    // SAFETY: the connection is open, and the callback uses no argument.
-    unsafe { sqlite3_set_authorizer(connection.handle(), Some(deny_pragmas), ptr::null_mut()) };
+    set_pragma_denial(&connection);
     let insert = "BEGIN; INSERT INTO items VALUES (zeroblob(5000000))";
     connection.execute_batch(&format!("{insert}; INSERT INTO outbox VALUES (1)")).unwrap();
     assert_failure(&connection, "COMMIT", SQLITE_IOERR_COMMIT_ATOMIC);
