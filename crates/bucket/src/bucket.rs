@@ -17,7 +17,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
@@ -367,12 +367,22 @@ impl Bucket {
             .await
     }
 
-    pub(crate) async fn download_object(
+    async fn download_object(
         &self,
         endpoint: &Endpoint,
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<StoredObject>, RequestError> {
+        Ok(self.download_with_time(endpoint, key, range).await?.map(|(object, _)| object))
+    }
+
+    /// Returns the object and its modification time.
+    pub(crate) async fn download_with_time(
+        &self,
+        endpoint: &Endpoint,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<(StoredObject, Option<SystemTime>)>, RequestError> {
         let (policy, start_time) = (&self.retry_policy, Instant::now());
         let Some(download) = policy.run_with_timeout(endpoint.backend.get(key, range)).await?
         else {
@@ -390,7 +400,7 @@ impl Bucket {
         let body = download.body.inspect_ok(count_chunk).boxed();
         let content = policy.receive_body(download.byte_count, body).await?;
         self.count_bytes(RequestKind::Get, download.byte_count);
-        Ok(Some(StoredObject { content, version: download.version }))
+        Ok(Some((StoredObject { content, version: download.version }, download.modification_time)))
     }
 
     async fn send_put(

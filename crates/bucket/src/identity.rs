@@ -8,18 +8,40 @@
 
 use std::{
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use tokio::time::Instant;
 
 use crate::evidence::Evidence;
 
+/// A longer pause between the checks of an object may hide a restart of the store.
+const MAX_CHECK_PAUSE: Duration = Duration::from_secs(2);
+
 /// The check of one object, and since when reads of that object have failed.
 #[derive(Default)]
 pub(crate) struct CheckedObject {
     pub evidence: Evidence,
-    pub read_failure_time: parking_lot::Mutex<Option<Instant>>,
+    /// The first and the last of the consecutive checks in which only the listing has succeeded.
+    listing_times: parking_lot::Mutex<Option<(Instant, Instant)>>,
+}
+
+impl CheckedObject {
+    /// Records that a listing has succeeded after the failure of a read that began at
+    /// `read_start_time`. Returns for how long every check has had that result.
+    pub fn record_listing(&self, read_start_time: Instant) -> Duration {
+        let (now, mut times) = (Instant::now(), self.listing_times.lock());
+        let first_time = match *times {
+            Some((first, last)) if read_start_time <= last + MAX_CHECK_PAUSE => first,
+            _ => now,
+        };
+        *times = Some((first_time, now));
+        now - first_time
+    }
+
+    pub fn clear_listings(&self) {
+        *self.listing_times.lock() = None;
+    }
 }
 
 /// What a process knows about one store. All its connection pools share it.
@@ -30,6 +52,8 @@ pub(crate) struct StoreIdentity {
     write_sequence: AtomicU64,
     /// The highest one that has been read from the object that other stores have for it.
     pub stored_sequence: AtomicU64,
+    /// The modification time that the object had with `stored_sequence`.
+    pub stored_sequence_time: parking_lot::Mutex<Option<SystemTime>>,
     has_written: AtomicBool,
     /// The last response had no write sequence, so the store does not check requests itself.
     needs_check: AtomicBool,
@@ -49,6 +73,7 @@ impl Default for StoreIdentity {
             creation_time: Instant::now(),
             write_sequence: 0.into(),
             stored_sequence: 0.into(),
+            stored_sequence_time: None.into(),
             has_written: false.into(),
             needs_check: false.into(),
             marker: CheckedObject::default(),

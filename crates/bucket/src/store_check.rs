@@ -24,8 +24,10 @@ const MAX_MARKER_AGE: Duration = Duration::from_millis(100);
 const MAX_SEQUENCE_AGE: Duration = Duration::from_millis(500);
 /// The same before a response. A request that takes longer may have waited for a restart.
 const MAX_AGE_AT_RESPONSE: Duration = Duration::from_secs(1);
-/// An object whose reads have failed for this long is replaced by a listing as evidence.
+/// A listing is accepted as evidence once reads have failed, and listings succeeded, for this long.
 const MAX_READ_FAILURE_TIME: Duration = Duration::from_secs(1);
+/// A GET and a listing may round the same modification time differently.
+const TIME_RESOLUTION: Duration = Duration::from_secs(1);
 
 pub(crate) const SEQUENCE_KEY: &str = "write-sequence";
 const SEQUENCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,6 +41,17 @@ struct WriteSequence(u64);
 impl StoredFormat for WriteSequence {
     const MAGIC: [u8; 4] = *b"PSWS";
     const FORMAT_VERSION: u32 = 1;
+}
+
+/// What a check has learned about an object. The times are its modification time.
+enum Reading {
+    Read(Option<StoredObject>, Option<SystemTime>),
+    /// The read has failed. `acceptance` is an error until `MAX_READ_FAILURE_TIME` has passed.
+    Listed {
+        exists: bool,
+        time: Option<SystemTime>,
+        acceptance: Result<(), RequestError>,
+    },
 }
 
 /// An absent object is sequence 0. Returns `None` for a damaged one.
@@ -161,21 +174,41 @@ impl Bucket {
             ))
         };
         let verify_marker = || async {
-            let object = self.read_checked_object(endpoint, CLUSTER_KEY, &identity.marker).await?;
-            object.map_or(Ok(()), |object| check_marker(object, cluster_id).map_err(create_error))
+            match self.read_checked_object(endpoint, CLUSTER_KEY, &identity.marker).await? {
+                Reading::Read(object, _) => check_marker(object, cluster_id).map_err(create_error),
+                Reading::Listed { exists: false, .. } => {
+                    check_marker(None, cluster_id).map_err(create_error)
+                }
+                Reading::Listed { acceptance, .. } => acceptance,
+            }
         };
         let verify_sequence = || async {
             let seen_sequence = identity.stored_sequence.load(SeqCst);
-            let object =
-                self.read_checked_object(endpoint, SEQUENCE_KEY, &identity.sequence).await?;
-            match object.and_then(|object| parse_sequence(object.as_ref())) {
+            let seen_time = *identity.stored_sequence_time.lock();
+            let reading = self.read_checked_object(endpoint, SEQUENCE_KEY, &identity.sequence);
+            let (object, time) = match reading.await? {
+                Reading::Read(object, time) => (object, time),
+                Reading::Listed { exists, time, acceptance } => {
+                    let is_older = (time.zip(seen_time))
+                        .is_some_and(|(time, seen_time)| time + TIME_RESOLUTION < seen_time);
+                    if is_older || (!exists && seen_sequence > 0) {
+                        return Err(create_error(format!(
+                            "its object {SEQUENCE_KEY:?} is absent or older than sequence {seen_sequence}"
+                        )));
+                    }
+                    return acceptance;
+                }
+            };
+            match parse_sequence(object.as_ref()) {
                 Some(sequence) if sequence < seen_sequence => Err(create_error(format!(
                     "its object {SEQUENCE_KEY:?} is {sequence}, but has been {seen_sequence}"
                 ))),
                 // The sequence of another cluster's store must not be recorded.
                 Some(sequence) if sequence > seen_sequence => {
                     identity.marker.evidence.wait_for_check(now, timeout, verify_marker).await?;
-                    identity.stored_sequence.fetch_max(sequence, SeqCst);
+                    if identity.stored_sequence.fetch_max(sequence, SeqCst) < sequence {
+                        *identity.stored_sequence_time.lock() = time;
+                    }
                     Ok(())
                 }
                 _ => Ok(()),
@@ -189,31 +222,41 @@ impl Bucket {
         marker_result.and(sequence_result)
     }
 
-    /// Returns `None` if `key` stays unreadable while a listing has the marker. A store that fails
-    /// only GETs, or only those of one object, must not stop commits.
+    /// Lists `key` if its read fails. A store that fails only GETs, or only those of one object,
+    /// must not stop commits.
     async fn read_checked_object(
         &self,
         endpoint: &Endpoint,
         key: &str,
         state: &CheckedObject,
-    ) -> Result<Option<Option<StoredObject>>, RequestError> {
-        let (start_time, download) = (Instant::now(), self.download_object(endpoint, key, None));
+    ) -> Result<Reading, RequestError> {
+        let (start_time, download) = (Instant::now(), self.download_with_time(endpoint, key, None));
         let error = match self.count_request(endpoint, RequestKind::Get, download).await {
-            Ok(object) => {
-                *state.read_failure_time.lock() = None;
-                return Ok(Some(object));
+            Ok(download) => {
+                state.clear_listings();
+                let (object, time) = download.unzip();
+                return Ok(Reading::Read(object, time.flatten()));
             }
             Err(error) => error,
         };
-        if state.read_failure_time.lock().get_or_insert(start_time).elapsed()
-            < MAX_READ_FAILURE_TIME
-        {
-            return Err(error);
-        }
-        let (prefix, page_size) = (CLUSTER_KEY, MAX_KEYS_PER_REQUEST);
-        let request = ListRequest { prefix, is_delimited: false, page_size, cursor: None };
+        let page_size = MAX_KEYS_PER_REQUEST;
+        let request = ListRequest { prefix: key, is_delimited: false, page_size, cursor: None };
         let listing = self.retry_policy.run_with_timeout(endpoint.backend.list(request));
-        let page = self.count_request(endpoint, RequestKind::List, listing).await?;
-        page.objects.iter().any(|object| object.key == CLUSTER_KEY).then_some(None).ok_or(error)
+        let page = match self.count_request(endpoint, RequestKind::List, listing).await {
+            Ok(page) => page,
+            // An outage does not count as failed reads, because the store may return as another.
+            Err(listing_error) => {
+                state.clear_listings();
+                let is_busy = matches!(listing_error, RequestError::Busy(_));
+                return Err(if is_busy { listing_error } else { error });
+            }
+        };
+        // The store is running, so requests wait for the next check and keep their responses. The
+        // retry of a conditional write would need a GET to recognize its own object.
+        let acceptance = (state.record_listing(start_time) >= MAX_READ_FAILURE_TIME)
+            .then_some(())
+            .ok_or_else(|| RequestError::Busy(error.to_string()));
+        let exists = page.objects.iter().any(|object| object.key == key);
+        Ok(Reading::Listed { exists, time: page.modification_time, acceptance })
     }
 }

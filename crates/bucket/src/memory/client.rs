@@ -156,6 +156,7 @@ impl Backend for MemoryClient {
             Download {
                 version: object.version,
                 store_time: None,
+                modification_time: None,
                 byte_count,
                 body: stream::iter([Ok(content)]).boxed(),
             }

@@ -32,6 +32,7 @@ struct ThirdPartyStore {
     /// As MinIO does for a missing key.
     ignores_if_match: AtomicBool,
     fails_reads: AtomicBool,
+    fails_next_marker_read: AtomicBool,
     /// Requests for keys with this suffix get status 500.
     failing_suffix: Mutex<Option<&'static str>>,
     marker_read_count: AtomicUsize,
@@ -56,6 +57,9 @@ impl ThirdPartyStore {
                 }
                 let is_marker_read = is_read && exchange.request.uri().path().ends_with("/cluster");
                 store.marker_read_count.fetch_add(is_marker_read.into(), SeqCst);
+                if is_marker_read && store.fails_next_marker_read.swap(false, SeqCst) {
+                    return create_response(503, "<Error><Code>SlowDown</Code></Error>");
+                }
                 exchange.server_address = address;
                 exchange.request.headers_mut().remove(CLUSTER_ID_HEADER);
                 if store.ignores_if_match.load(SeqCst) {
@@ -149,12 +153,76 @@ async fn writes_continue_while_reads_fail_and_a_range_needs_no_check() {
     let bucket = connect_node(&config).await;
     store.fails_reads.store(true, SeqCst);
     bucket.get("key").await.unwrap_err();
-    wait_until(async || bucket.put("key", "content").await.is_ok()).await;
+    bucket.put("key", "content").await.unwrap();
 
     store.fails_reads.store(false, SeqCst);
     store.marker_read_count.store(0, SeqCst);
     assert_eq!(bucket.get_range("key", 0..3).await.unwrap(), "con");
     assert_eq!(store.marker_read_count.load(SeqCst), 0);
+}
+
+#[tokio::test]
+async fn conditional_writes_keep_their_responses_when_reads_begin_to_fail() {
+    for is_replacement in [false, true] {
+        let disk = TestServer::start().await;
+        let (store, config) = ThirdPartyStore::start(&disk).await;
+        let bucket = connect_node(&config).await;
+        let version = expect_written(bucket.create("key", "first").await);
+        store.fails_reads.store(true, SeqCst);
+        sleep(Duration::from_millis(100)).await;
+        expect_written(match is_replacement {
+            true => bucket.replace("key", &version, "second").await,
+            false => bucket.create("other", "content").await,
+        });
+    }
+}
+
+#[tokio::test]
+async fn outage_does_not_count_as_failed_reads() {
+    let (disk, foreign_disk) = (TestServer::start().await, TestServer::start().await);
+    connect_node(&foreign_disk.get_bucket_config()).await;
+    let (store, config) = ThirdPartyStore::start(&disk).await;
+    let bucket = connect_node(&config).await;
+    store.set_disk(None);
+    for _ in 0..12 {
+        bucket.get("key").await.unwrap_err();
+        sleep(Duration::from_millis(100)).await;
+    }
+    store.fails_next_marker_read.store(true, SeqCst);
+    store.set_disk(Some(&foreign_disk));
+    _ = bucket.put("key", "content").await;
+    assert_eq!(foreign_disk.connect().get("key").await, Ok(None));
+    assert_data_missing(bucket.put("key", "content").await);
+}
+
+#[tokio::test]
+async fn older_copy_is_an_outage_although_all_its_reads_fail() {
+    let [disk, copy, copy_without_sequence] =
+        [TestServer::start().await, TestServer::start().await, TestServer::start().await];
+    let (store, config) = ThirdPartyStore::start(&disk).await;
+    let bucket = connect_node(&config).await;
+    let marker = disk.connect().get(CLUSTER_KEY).await.unwrap().unwrap();
+    copy_without_sequence.connect().put(CLUSTER_KEY, marker.content.clone()).await.unwrap();
+    copy.connect().put(CLUSTER_KEY, marker.content).await.unwrap();
+    copy.connect().put("write-sequence", "older").await.unwrap();
+    sleep(Duration::from_millis(1100)).await;
+    let writer = bucket.clone();
+    let maintenance = tokio::spawn(async move { writer.maintain_write_sequences().await });
+    wait_until(async || disk.connect().get("write-sequence").await.unwrap().is_some()).await;
+    maintenance.abort();
+    sleep(Duration::from_millis(500)).await;
+    bucket.get("key").await.unwrap();
+
+    store.fails_reads.store(true, SeqCst);
+    bucket.put("key", "content").await.unwrap();
+    for wrong_disk in [&copy, &copy_without_sequence] {
+        store.set_disk(None);
+        bucket.get("key").await.unwrap_err();
+        store.set_disk(Some(wrong_disk));
+        assert_data_missing(bucket.put("key", "content").await);
+    }
+    store.set_disk(Some(&disk));
+    bucket.put("key", "content").await.unwrap();
 }
 
 #[tokio::test]
