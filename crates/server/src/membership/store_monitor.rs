@@ -6,6 +6,7 @@
 //! - All servers read the same key at an interval, so the controller can compare their latencies.
 
 use std::{
+    pin::pin,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
@@ -16,7 +17,7 @@ use pagestore_node::ProcessMarker;
 use pagestore_protocol::control::StoredHeartbeat;
 use parking_lot::Mutex;
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{Instant, sleep_until, timeout},
 };
 
@@ -46,6 +47,8 @@ pub(super) struct StoreMonitor {
     transfer_sample: Mutex<(Instant, u64, u64)>,
     /// From this time on, heartbeats are written to the store.
     write_start_time: watch::Sender<Instant>,
+    /// Starts the write probes once, also before `write_start_time`.
+    probe_request: Notify,
 }
 
 /// The values that a heartbeat reports about the commit log.
@@ -61,9 +64,18 @@ impl StoreMonitor {
         let all_stores_write_time = has_several_stores.then(Instant::now);
         let progress = Mutex::new(LogProgress { all_stores_write_time, ..LogProgress::new() });
         let write_start_time = watch::Sender::new(write_start_time);
-        let (sequence, probe_latency) = Default::default();
+        let (sequence, probe_latency, probe_request) = Default::default();
         let transfer_sample = Mutex::new((Instant::now(), bucket.count_transferred_bytes(), 0));
-        Self { log, bucket, progress, sequence, probe_latency, transfer_sample, write_start_time }
+        Self {
+            log,
+            bucket,
+            progress,
+            sequence,
+            probe_latency,
+            transfer_sample,
+            write_start_time,
+            probe_request,
+        }
     }
 
     /// Returns the sequence of the latest stored heartbeat whose write has begun.
@@ -76,11 +88,20 @@ impl StoreMonitor {
     }
 
     pub fn measure_health(&self) -> LogHealth {
-        let is_store_full = self.bucket.was_full_within(FULL_STORE_PERIOD);
-        let mut progress = self.progress.lock();
-        if is_store_full {
-            progress.restart_stalls();
+        if self.bucket.was_full_within(FULL_STORE_PERIOD) {
+            return self.measure_health_on_full_store();
         }
+        let mut progress = self.progress.lock();
+        progress.all_stores_stall_start = None;
+        progress.measure_health(self.log.get_statistics())
+    }
+
+    /// Only the small write probes count, because the controller compares them with the same probes
+    /// of other servers. They fail on one server alone if its own gateway or quota is full.
+    fn measure_health_on_full_store(&self) -> LogHealth {
+        self.probe_request.notify_waiters();
+        let mut progress = self.progress.lock();
+        progress.restart_stalls();
         progress.measure_health(self.log.get_statistics())
     }
 
@@ -137,8 +158,11 @@ impl StoreMonitor {
         while self.progress.lock().all_stores_write_time.is_some() {
             self.wait_for_write_start().await;
             let start_time = Instant::now();
+            self.progress.lock().all_stores_stall_start.get_or_insert(start_time);
             if let Ok(Ok(())) = timeout(REQUEST_TIMEOUT, marker.store_marker()).await {
-                self.progress.lock().all_stores_write_time = Some(Instant::now());
+                let mut progress = self.progress.lock();
+                progress.all_stores_write_time = Some(Instant::now());
+                progress.all_stores_stall_start = None;
             }
             sleep_until(start_time + STORED_HEARTBEAT_INTERVAL).await;
         }
@@ -167,12 +191,14 @@ impl StoreMonitor {
 
     async fn wait_for_write_start(&self) {
         let mut receiver = self.write_start_time.subscribe();
+        let mut probe_request = pin!(self.probe_request.notified());
         loop {
             let start_time = *receiver.borrow_and_update();
             tokio::select! {
                 biased;
                 _ = receiver.changed() => {}
                 () = sleep_until(start_time) => return,
+                () = &mut probe_request => return,
             }
         }
     }
@@ -187,6 +213,8 @@ struct LogProgress {
     last_write_time: Instant,
     /// When a probe last wrote to every store. `None` if there is only one.
     all_stores_write_time: Option<Instant>,
+    /// Since when that probe has failed. It counts only while a store reports a full disk.
+    all_stores_stall_start: Option<Instant>,
     backlog_stall_start: Option<Instant>,
     probe_stall_start: Option<Instant>,
     read_stall_start: Option<Instant>,
@@ -200,6 +228,7 @@ impl LogProgress {
             write_stall_start: None,
             last_write_time: Instant::now(),
             all_stores_write_time: None,
+            all_stores_stall_start: None,
             backlog_stall_start: None,
             probe_stall_start: None,
             read_stall_start: None,
@@ -209,9 +238,7 @@ impl LogProgress {
     /// A full store refuses the same writes from every server, although small probes may succeed.
     fn restart_stalls(&mut self) {
         (self.backlog_stall_start, self.write_stall_start) = (None, None);
-        for start_time in [&mut self.probe_stall_start, &mut self.read_stall_start] {
-            *start_time = start_time.map(|_| Instant::now());
-        }
+        self.read_stall_start = self.read_stall_start.map(|_| Instant::now());
     }
 
     fn record_write(&mut self) {
@@ -237,6 +264,7 @@ impl LogProgress {
             self.backlog_stall_start,
             self.write_stall_start,
             self.probe_stall_start,
+            self.all_stores_stall_start,
             self.read_stall_start,
         ];
         let stall = start_times.into_iter().flatten().map(|time| time.elapsed()).max();
@@ -248,6 +276,8 @@ impl LogProgress {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use pagestore_bucket::{Interception, MemoryStore, RequestFilter, RequestKind};
     use pagestore_commit_log::LogConfig;
     use pagestore_platform::{Environment, SimulatedNetwork};
@@ -255,19 +285,57 @@ mod tests {
 
     use super::*;
 
+    async fn create_monitor(
+        stores: &[MemoryStore],
+        write_start_time: Instant,
+    ) -> (StoreMonitor, Arc<ProcessMarker>) {
+        let bucket = MemoryStore::connect_to_all(stores);
+        let environment = Environment::simulated(&SimulatedNetwork::new(0), "server");
+        let (id, config) = ("server".parse().unwrap(), LogConfig::default());
+        let log = CommitLog::create(bucket.clone(), environment.clone(), id, config).await.unwrap();
+        let process_id = log.get_id().into();
+        let marker =
+            ProcessMarker::create(bucket.clone(), &environment, ClusterId(1), process_id).await;
+        (StoreMonitor::new(log, bucket, write_start_time), marker)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn full_store_is_a_stall_only_if_the_probes_fail() {
+        for (store_count, failing_index) in
+            [(1, None), (1, Some(0)), (2, None), (2, Some(0)), (2, Some(1))]
+        {
+            let stores: Vec<_> = (0..store_count).map(|_| MemoryStore::new()).collect();
+            let write_start_time = Instant::now() + Duration::from_secs(3600);
+            let (monitor, marker) = create_monitor(&stores, write_start_time).await;
+            let filter = RequestFilter::new(RequestKind::Put, "");
+            let _failure = failing_index
+                .map(|index: usize| stores[index].intercept_requests(filter, Interception::Fail));
+            let (_sender, reports) = watch::channel(LoadReport::default());
+            let heartbeats = async {
+                loop {
+                    monitor.measure_health_on_full_store();
+                    tokio::time::sleep(Duration::from_millis(250)).await;
+                }
+            };
+            let probes = async {
+                tokio::join!(
+                    monitor.store_heartbeats(reports),
+                    monitor.probe_all_stores(&marker),
+                    heartbeats
+                )
+            };
+            timeout(Duration::from_secs(10), probes).await.unwrap_err();
+            let stall_s = monitor.measure_health_on_full_store().stall.as_secs();
+            let expected = if failing_index.is_some() { 9..=10 } else { 0..=0 };
+            assert!(expected.contains(&stall_s), "{store_count}, {failing_index:?}: {stall_s} s");
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn write_age_covers_every_store() {
         for failing_index in [None, Some(0), Some(1)] {
             let stores = [MemoryStore::new(), MemoryStore::new()];
-            let bucket = MemoryStore::connect_to_all(&stores);
-            let environment = Environment::simulated(&SimulatedNetwork::new(0), "server");
-            let (id, config) = ("server".parse().unwrap(), LogConfig::default());
-            let log =
-                CommitLog::create(bucket.clone(), environment.clone(), id, config).await.unwrap();
-            let process_id = log.get_id().into();
-            let marker =
-                ProcessMarker::create(bucket.clone(), &environment, ClusterId(1), process_id).await;
-            let monitor = StoreMonitor::new(log, bucket, Instant::now());
+            let (monitor, marker) = create_monitor(&stores, Instant::now()).await;
             let filter = RequestFilter::new(RequestKind::Put, "");
             let _failure = failing_index
                 .map(|index: usize| stores[index].intercept_requests(filter, Interception::Fail));
