@@ -64,3 +64,63 @@ async fn overlapping_attempts_of_an_update_all_succeed() {
     }
     assert_eq!(cluster.get_manifest(id).await.version_holds, []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_rename_keeps_the_settings_of_a_concurrent_update() {
+    for (body, retention_s) in [
+        (r#"{"name": "archive", "is_protected": true, "retention_s": null}"#, None),
+        (r#"{"name": "archive", "is_protected": true, "retention_s": 60}"#, None),
+        (r#"{"name": "archive", "is_protected": true, "retention_s": 60}"#, Some(60)),
+    ] {
+        let cluster = Cluster::start(1).await;
+        let database = cluster.create_counter("orders", 0).await.database;
+        database.set_retention(Some(3600)).await.unwrap();
+        let pause = cluster.pause_at("rename.before_catalog", None);
+        let update_and_take_name = async {
+            pause.wait_until_reached().await;
+            call_orders(&cluster, "PATCH", r#"{"is_protected": true}"#).await;
+            database.set_retention(retention_s).await.unwrap();
+            cluster.create_counter("archive", 0).await;
+            let expected = call_orders(&cluster, "GET", "").await;
+            pause.release();
+            expected
+        };
+        let (reply, expected) =
+            tokio::join!(call_orders(&cluster, "PATCH", body), update_and_take_name);
+        assert_eq!(reply["error"]["code"], "already_exists");
+        assert_eq!(expected["is_protected"], true);
+        assert_eq!(call_orders(&cluster, "GET", "").await, expected);
+    }
+}
+
+/// Sends `body` while the owner loses the store during the rename, and again after that outage.
+async fn check_retry_after_store_outage(body: &'static str) {
+    let cluster = Cluster::start(1).await;
+    cluster.create_counter("orders", 0).await;
+    let pause = cluster.pause_at("rename.before_catalog", None);
+    let disconnect_server = async {
+        pause.wait_until_reached().await;
+        cluster.set_store_disconnected(0, true);
+        pause.release();
+    };
+    let mut reply = tokio::join!(call_orders(&cluster, "PATCH", body), disconnect_server).0;
+    cluster.set_store_disconnected(0, false);
+    if reply["error"]["retryable"] == true {
+        sleep(Duration::from_secs(30)).await;
+        reply = call_orders(&cluster, "PATCH", body).await;
+    }
+    assert_eq!(reply["name"], "archive", "the retry has failed: {reply}");
+    assert_eq!(reply["retention_s"], 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_with_a_request_id_sets_the_retention_of_the_renamed_database() {
+    check_retry_after_store_outage(r#"{"name": "archive", "retention_s": 60, "request_id": 1}"#)
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the retry has failed")]
+async fn a_retry_by_name_alone_sets_the_retention_of_the_renamed_database() {
+    check_retry_after_store_outage(r#"{"name": "archive", "retention_s": 60}"#).await;
+}

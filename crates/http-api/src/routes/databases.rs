@@ -1,13 +1,11 @@
 //! Administration of databases.
 
-use std::time::Duration;
-
 use axum::Json;
 use pagestore_client::{Client, Database};
 use pagestore_protocol::control::{CreateOptions, DatabaseList, DatabaseSelector, DatabaseUpdate};
 use pagestore_types::{
-    ApiError, DatabaseDiagnostics, DatabaseName, DatabaseStatus, ErrorCode, LimitsUpdate, PageSize,
-    ServerId, deserialize_present,
+    ApiError, DatabaseDiagnostics, DatabaseName, LimitsUpdate, PageSize, ServerId,
+    deserialize_present,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -24,10 +22,6 @@ use crate::{
 const MAX_LISTED_COUNT: usize = 1000;
 /// How many pages of the catalog one search call reads.
 const MAX_SEARCHED_PAGE_COUNT: usize = 20;
-/// An arbitrary constant, so that the retry of an update releases the hold of an earlier attempt.
-const UPDATE_HOLD_ID: u64 = 0x7c1e_5a90_d3b4_62f8;
-/// It exceeds the timeouts of all remaining steps of an update.
-const UPDATE_HOLD_DURATION: Duration = Duration::from_secs(60);
 
 /// Lists databases in name order.
 #[utoipa::path(
@@ -217,68 +211,27 @@ pub(super) async fn update_database(
     // It selects the database, and refuses a rename that would fail before anything has changed.
     let dry_run = DatabaseUpdate { is_dry_run: true, ..rename.clone() };
     let mut info = client.update_database(parameters.into_database()?, dry_run).await?;
-    let selector = DatabaseSelector { name: Some(info.name.clone()), id: Some(info.id) };
-    let (database, previous) = (client.open_database_from_info(info.clone()), info.clone());
+    let database = client.open_database_from_info(info.clone());
+    // The rename can still be refused, and an undo could revert a concurrent update. So only what cannot
+    // expire history or remove the protection precedes it, for a retry by the previous name.
     if limits != LimitsUpdate::default() {
         database.update_limits(limits).await?;
     }
-    let flags = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
-    if flags != DatabaseUpdate::default() {
-        info = client.update_database(info.id, flags).await?;
+    if retention_s == Some(None) {
+        database.set_retention(None).await?;
     }
-    // Another request can still take the new name, so until the rename no history may expire.
-    let mut held_status = None;
-    if let Some(retention_s) = retention_s {
-        if rename.name.as_ref().is_some_and(|name| *name != info.name) {
-            held_status = hold_history(&database, retention_s).await?;
-        }
-        database.set_retention(retention_s).await?;
+    let mut details = DatabaseDetails::fetch(&client, info.clone()).await?;
+    let update = DatabaseUpdate { is_protected, is_pinned, ..rename };
+    if update != DatabaseUpdate::default() {
+        let name = update.name.is_some().then_some(info.name);
+        info = client.update_database(DatabaseSelector { name, id: Some(info.id) }, update).await?;
+        details.summary = info.clone().into();
     }
-    let mut details = DatabaseDetails::fetch(&client, info).await?;
-    if rename.name.is_none() {
-        return Ok(Json(details));
+    if let Some(retention_s) = retention_s.flatten() {
+        database.set_retention(Some(retention_s)).await?;
+        details = DatabaseDetails::fetch(&client, info).await?;
     }
-    // The rename is last, so that the retry after any earlier error finds the database.
-    let outcome = client.update_database(selector, rename).await;
-    match &outcome {
-        Ok(renamed) => details.summary.name = renamed.name.clone(),
-        Err(error) if error.is_retryable() => return Err(error.clone().into()),
-        Err(_) => {
-            if let Some(status) = &held_status {
-                database.set_retention(status.retention_s).await?;
-            }
-            let flags = DatabaseUpdate {
-                is_protected: is_protected.and(Some(previous.is_protected)),
-                is_pinned: is_pinned.and(Some(previous.is_pinned)),
-                ..DatabaseUpdate::default()
-            };
-            client.update_database(previous.id, flags).await?;
-        }
-    }
-    if let Some(status) = held_status {
-        // The hold expires if this fails.
-        _ = database.hold_version(UPDATE_HOLD_ID, status.oldest_lsn, Duration::ZERO).await;
-    }
-    Ok(Json(outcome.map(|_| details)?))
-}
-
-/// Returns the status before a change to `retention_s`, or `None` if that is no change. It keeps every
-/// version of that status readable for `UPDATE_HOLD_DURATION`.
-async fn hold_history(
-    database: &Database,
-    retention_s: Option<u64>,
-) -> Result<Option<DatabaseStatus>, ApiError> {
-    let status = database.get_status().await?;
-    if status.retention_s == retention_s {
-        return Ok(None);
-    }
-    match database.hold_version(UPDATE_HOLD_ID, status.oldest_lsn, UPDATE_HOLD_DURATION).await {
-        // The current retention has just raised `oldest_lsn`.
-        Err(error) if error.code == ErrorCode::LsnExpired => {
-            Err(ApiError::unavailable(error.message))
-        }
-        result => result.map(|()| Some(status)),
-    }
+    Ok(Json(details))
 }
 
 #[derive(Deserialize, ToSchema)]
