@@ -2,7 +2,8 @@
 //!
 //! Only a few large streams fit at once. While another is refused, one that is slow or has had its turn
 //! therefore *spills*: it uploads what it holds, and gives up its memory until its next part. The refused
-//! ones get it in the order of their first refusal.
+//! ones get it in the order of their first refusal. If so many wait that their clients would time out
+//! before their turns, only slow streams spill, so that the others finish.
 
 use std::{
     sync::{
@@ -26,6 +27,9 @@ pub(super) const MAX_QUEUED_PART_COUNT: usize = 8;
 const SMALL_STREAM_DIVISOR: u64 = 16;
 /// After a spill, the refused clients have this long to repeat their requests.
 const YIELD_DURATION: Duration = Duration::from_secs(3);
+/// Streams take turns while at most this many wait per stream that fits in memory. A turn lasts up to
+/// 10 s, and a client's default `request_timeout` is 30 s.
+const MAX_WAITING_TURN_COUNT: u64 = 2;
 const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A stream that has been refused the memory of a large one.
@@ -42,6 +46,8 @@ pub(super) struct StreamMemory {
     /// Equal shares of `large_commits` and `streams`.
     permits: Mutex<[Permit; 2]>,
     is_spilling: AtomicBool,
+    /// Whether a wait in the queue has ended since the previous spill check.
+    has_left_queue: AtomicBool,
 }
 
 impl StreamMemory {
@@ -50,7 +56,8 @@ impl StreamMemory {
         let resources = [&store.memory.large_commits, &store.memory.streams];
         let permits = Mutex::new(resources.map(|resource| resource.force_acquire(consumer, 0)));
         let id = store.process.allocate_id().sequence;
-        Self { store, id, permits, is_spilling: AtomicBool::new(false) }
+        let (is_spilling, has_left_queue) = Default::default();
+        Self { store, id, permits, is_spilling, has_left_queue }
     }
 
     /// Returns the most memory that one stream needs, and that all may have. Streams last long, so
@@ -90,6 +97,9 @@ impl StreamMemory {
                 pool.stream_refusal_count.fetch_add(1, Relaxed);
                 return Err(resource.record_refusal().into());
             };
+            if waiters.iter().any(|waiter| waiter.id == self.id && waiter.is_repeated) {
+                self.has_left_queue.store(true, Relaxed);
+            }
             waiters.retain(|waiter| waiter.id != self.id);
             permit.merge(addition);
             stream_permit.set_cost(byte_count);
@@ -111,6 +121,17 @@ impl StreamMemory {
         waiters[..index].iter().filter(|waiter| waiter.is_repeated).count() as u64
     }
 
+    /// Returns whether every waiting stream would get a turn before its client times out.
+    fn can_take_turns(&self) -> bool {
+        let (stream_bytes, total_bytes) = self.get_limits();
+        let is_waiting = |waiter: &&WaitingStream| {
+            waiter.is_repeated && waiter.request_time.elapsed() < YIELD_DURATION
+        };
+        let waiter_count =
+            self.store.memory.waiting_streams.lock().iter().filter(is_waiting).count();
+        waiter_count as u64 * stream_bytes <= MAX_WAITING_TURN_COUNT * total_bytes
+    }
+
     /// Repeats [`Self::reserve_bytes`] until it succeeds.
     pub async fn wait_for_bytes(&self, record_bytes: u64) {
         while self.reserve_bytes(record_bytes).is_err() {
@@ -119,19 +140,21 @@ impl StreamMemory {
     }
 
     /// Returns a function for periodic calls with the stream's record bytes so far. Its result is
-    /// whether, since the previous call, another stream was refused, and this one was slow or had
-    /// its memory throughout.
+    /// whether, since the previous call, another stream was refused, and this one was slow, or had
+    /// its memory throughout and [can take turns](Self::can_take_turns).
     pub fn create_spill_check(&self) -> impl FnMut(u64) -> bool {
         let count_refusals = || self.store.memory.stream_refusal_count.load(Relaxed);
         let (mut previous_bytes, mut previous_refusal_count) = (0, count_refusals());
         let mut had_memory = false;
         move |record_bytes| {
-            let is_slow =
-                record_bytes - previous_bytes < self.get_limits().0 / SMALL_STREAM_DIVISOR;
+            // The time in the queue says nothing about the client's rate.
+            let is_slow = !self.has_left_queue.swap(false, Relaxed)
+                && record_bytes - previous_bytes < self.get_limits().0 / SMALL_STREAM_DIVISOR;
             let is_contended = count_refusals() > previous_refusal_count;
             (previous_bytes, previous_refusal_count) = (record_bytes, count_refusals());
             let has_memory = self.permits.lock()[0].get_cost() > 0;
-            let must_spill = is_contended && has_memory && (is_slow || had_memory);
+            let must_spill =
+                is_contended && has_memory && (is_slow || (had_memory && self.can_take_turns()));
             had_memory = has_memory && !must_spill;
             must_spill
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use pagestore_bucket::{Interception, MemoryFaults, RequestKind};
 use pagestore_manifest::{MAX_BRANCH_COUNT, read_manifest, replace_manifest};
 use pagestore_reference::{Commit, Operation, Record, encode_records};
@@ -10,7 +10,7 @@ use pagestore_storage::StorageConfig;
 use pagestore_types::{
     CommitHeader, DatabaseId, DatabaseSettings, ErrorCode, Lsn, StreamId, StreamState,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::support::*;
 
@@ -70,6 +70,33 @@ async fn steady_streams_take_turns_with_one_that_waits_for_memory() {
         expect_timely(send_stream(2)).await;
     };
     tokio::join!(join_all([PART_COUNT; 4].map(&send_stream)), send_short_stream);
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_that_have_memory_finish_while_many_others_wait() {
+    const PART_COUNT: u64 = 60;
+    let (cluster, a, _, _) = start_cluster(StorageConfig::new(512 << 20, 0)).await;
+    let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
+    let records =
+        Vec::from_iter((0..1000).map(|page| Record { page, operation: operation.clone() }));
+    let part = encode_records(&records).remove(0);
+    // A stream sends two parts per second while it may, so it needs 30 s.
+    let send_stream = async |start_index: u32| {
+        sleep(Duration::from_millis(750) * start_index).await;
+        let (database, id) = (cluster.create_database(&a).await, StreamId(1));
+        let header = CommitHeader { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 1000 };
+        database.attachment.begin_stream(id, database.epoch, header).await.unwrap();
+        for index in 0..PART_COUNT {
+            while database.attachment.add_stream_part(id, index, part.clone()).await.is_err() {
+                sleep(Duration::from_millis(100)).await;
+            }
+            sleep(Duration::from_millis(500)).await;
+        }
+        database.start_stream_commit((id, PART_COUNT)).await.unwrap()
+    };
+    let streams = select_all((0..40).map(|start_index| Box::pin(send_stream(start_index))));
+    let (state, ..) = timeout(Duration::from_secs(55), streams).await.expect("no stream has ended");
+    assert_eq!(state, Ok(StreamState::Committed { durable_lsn: Lsn(1) }));
 }
 
 #[tokio::test(start_paused = true)]
