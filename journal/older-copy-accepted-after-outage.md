@@ -7,4 +7,5 @@
 - **Rejected:** comparing ETags, because they have no order, and another node may have raised the sequence.
 - **Cost:** one listing per failed check. While all reads fail, each failed listing delays requests by another second.
 - **Remains:** a store whose GETs fail for more than 1 s while listings succeed is accepted if it belongs to another cluster, or is a copy with new modification times.
+  `foreign_store_is_an_outage_although_all_its_reads_fail` is an expected failure.
 - **Tests:** `outage_does_not_count_as_failed_reads`, `older_copy_is_an_outage_although_all_its_reads_fail`.

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::future::try_join_all;
+use futures::future::{pending, try_join_all};
 use hyper::{Method, header::IF_MATCH};
 use pagestore_bucket::{
     Bucket, BucketConfig, BucketError, CLUSTER_ID_HEADER, CLUSTER_KEY, RetryPolicy,
@@ -16,7 +16,7 @@ use pagestore_bucket::{
 };
 use pagestore_platform::Environment;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::support::{
     TestServer, expect_written,
@@ -33,6 +33,7 @@ struct ThirdPartyStore {
     ignores_if_match: AtomicBool,
     fails_reads: AtomicBool,
     fails_next_marker_read: AtomicBool,
+    stalls_sequence_reads: AtomicBool,
     /// Requests for keys with this suffix get status 500.
     failing_suffix: Mutex<Option<&'static str>>,
     marker_read_count: AtomicUsize,
@@ -54,6 +55,9 @@ impl ThirdPartyStore {
                 let path = exchange.request.uri().path();
                 if store.failing_suffix.lock().is_some_and(|suffix| path.ends_with(suffix)) {
                     return create_response(500, "");
+                }
+                if path.ends_with("/write-sequence") && store.stalls_sequence_reads.load(SeqCst) {
+                    return pending().await;
                 }
                 let is_marker_read = is_read && exchange.request.uri().path().ends_with("/cluster");
                 store.marker_read_count.fetch_add(is_marker_read.into(), SeqCst);
@@ -320,4 +324,32 @@ async fn older_copy_is_an_outage_although_a_new_node_has_written_to_it() {
         _ = bucket.get("key").await;
     }
     assert!(bucket.put("key", "content").await.is_err(), "the copy is accepted");
+}
+
+/// A listing does not show the cluster id in the marker.
+#[tokio::test]
+#[should_panic(expected = "the foreign store is accepted")]
+async fn foreign_store_is_an_outage_although_all_its_reads_fail() {
+    let (disk, foreign_disk) = (TestServer::start().await, TestServer::start().await);
+    connect_node(&foreign_disk.get_bucket_config()).await;
+    let (store, config) = ThirdPartyStore::start(&disk).await;
+    let bucket = connect_node(&config).await;
+    store.set_disk(None);
+    bucket.get("key").await.unwrap_err();
+    store.fails_reads.store(true, SeqCst);
+    store.set_disk(Some(&foreign_disk));
+    assert!(bucket.put("key", "content").await.is_err(), "the foreign store is accepted");
+}
+
+/// A listing replaces a read only after that read's `request_timeout`, which is 60 s here.
+#[tokio::test]
+#[should_panic(expected = "the write waits for the stalled read")]
+async fn writes_continue_while_reads_of_the_sequence_stall() {
+    let disk = TestServer::start().await;
+    let (store, config) = ThirdPartyStore::start(&disk).await;
+    let bucket = connect_node(&config).await;
+    store.stalls_sequence_reads.store(true, SeqCst);
+    sleep(Duration::from_millis(500)).await;
+    let result = timeout(Duration::from_secs(5), bucket.put("key", "content")).await;
+    result.expect("the write waits for the stalled read").unwrap();
 }
