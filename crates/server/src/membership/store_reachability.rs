@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use pagestore_bucket::Bucket;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -13,8 +13,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 /// No object has this key.
 const PROBE_KEY: &str = "probes/reachability";
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// A slower request is repeated, so that one slow request does not count as a fault.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Probes overlap, so a slow one does not delay the next, and its late response counts as a success.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(super) struct StoreReachability {
     /// Each store, with the start of its first probe since the last successful one.
@@ -35,16 +35,58 @@ impl StoreReachability {
 
     /// Never returns.
     pub async fn run_probes(&self) {
-        let probes = self.stores.iter().map(|(store, stall_start)| async move {
-            loop {
-                let start_time = Instant::now();
-                stall_start.lock().get_or_insert(start_time);
-                if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, store.get(PROBE_KEY)).await {
+        let probes = self.stores.iter().map(|(store, stall_start)| probe_store(store, stall_start));
+        join_all(probes).await;
+    }
+}
+
+/// Never returns.
+async fn probe_store(store: &Bucket, stall_start: &Mutex<Option<Instant>>) {
+    let mut probes = FuturesUnordered::new();
+    let mut next_start_time = Instant::now();
+    loop {
+        tokio::select! {
+            biased;
+            Some(result) = probes.next() => {
+                if let Ok(Ok(_)) = result {
                     *stall_start.lock() = None;
                 }
-                sleep_until(start_time + PROBE_INTERVAL).await;
             }
-        });
-        join_all(probes).await;
+            () = sleep_until(next_start_time) => {
+                let start_time = Instant::now();
+                next_start_time = start_time + PROBE_INTERVAL;
+                stall_start.lock().get_or_insert(start_time);
+                probes.push(timeout(PROBE_TIMEOUT, store.get(PROBE_KEY)));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_bucket::MemoryStore;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn late_responses_end_a_stall_but_an_outage_does_not() {
+        let (store, latency) = (MemoryStore::new(), Duration::from_millis(1200));
+        store.set_extra_latency("server", latency);
+        let reachability = StoreReachability::new(&store.connect_as("server"));
+        let check_stalls = async {
+            for _ in 0..300 {
+                sleep(Duration::from_millis(70)).await;
+                let stall = reachability.measure_stall();
+                assert!(stall <= latency, "stall {stall:?} exceeds latency {latency:?}");
+            }
+            store.set_outage(true);
+            sleep(Duration::from_secs(10)).await;
+            assert!(reachability.measure_stall() >= Duration::from_secs(8));
+        };
+        tokio::select! {
+            () = reachability.run_probes() => unreachable!(),
+            () = check_stalls => {}
+        }
     }
 }
