@@ -209,9 +209,13 @@ impl AcceptorState {
         // The boxes keep the state of these steps out of the task of an established connection.
         match Box::pin(registration.run_until_evicted(open_stream(connection))).await {
             Some(Ok(DetectedProtocol::Http(stream))) => {
-                registration.mark_as_http();
-                let serve = Box::pin(self.serve_http_connection(stream, Some(registration)));
-                registration.run_until_evicted(serve).await;
+                let serve =
+                    |stream| Box::pin(self.serve_http_connection(stream, Some(registration)));
+                // Without an HTTP API no token will arrive, so there is no grace period.
+                if !self.settings.has_http_api {
+                    registration.count_http_connection();
+                }
+                Box::pin(registration.run_http_connection(stream, serve)).await;
             }
             Some(Ok(DetectedProtocol::Binary(stream))) => {
                 self.serve_binary_connection(stream, Some(&slot), serve_connection).await;

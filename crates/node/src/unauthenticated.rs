@@ -8,11 +8,20 @@ use std::{
     time::Duration,
 };
 
+use pagestore_platform::Stream;
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
+use tokio_util::io::InspectReader;
 
 /// A stalled runtime must not stop the accept loop.
 const EVICTION_TIMEOUT: Duration = Duration::from_millis(100);
+/// An HTTP connection counts against `max_http_count` only once it has exceeded one of these without a
+/// valid token, so that a burst of ordinary requests is not evicted while their headers arrive.
+const HTTP_GRACE_BYTES: usize = 4 << 10;
+const HTTP_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 pub(crate) struct UnauthenticatedConnections {
     max_http_count: usize,
@@ -72,7 +81,37 @@ pub(crate) struct Registration {
 }
 
 impl Registration {
-    pub fn mark_as_http(&self) {
+    /// Runs `serve` on the HTTP connection `stream` until it returns or the connection is evicted.
+    pub async fn run_http_connection<F: Future<Output = ()>>(
+        &self,
+        stream: Box<dyn Stream>,
+        serve: impl FnOnce(Box<dyn Stream>) -> F,
+    ) {
+        let excess_signal = Arc::new(Notify::new());
+        let (notifier, mut remaining_bytes) = (excess_signal.clone(), Some(HTTP_GRACE_BYTES));
+        let stream = InspectReader::new(stream, move |bytes: &[u8]| {
+            if let Some(byte_count) = remaining_bytes {
+                remaining_bytes = byte_count.checked_sub(bytes.len());
+                if remaining_bytes.is_none() {
+                    notifier.notify_one();
+                }
+            }
+        });
+        let end_grace = async {
+            let _ = timeout(HTTP_GRACE_PERIOD, excess_signal.notified()).await;
+            self.count_http_connection();
+            pending().await
+        };
+        // `serve` is polled first, so a token that arrives together with a long body is seen in time.
+        tokio::select! {
+            biased;
+            _ = self.run_until_evicted(serve(Box::new(stream))) => {}
+            () = end_grace => {}
+        }
+    }
+
+    /// Counts the connection against `max_http_count`. A repeated call has no effect.
+    pub fn count_http_connection(&self) {
         let mut state = self.connections.state.lock();
         if state.evictions.contains_key(&self.number) {
             state.http_numbers.insert(self.number);

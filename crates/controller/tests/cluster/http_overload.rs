@@ -137,3 +137,28 @@ async fn an_admin_call_can_connect_to_its_own_controller_beyond_max_connections(
     stream.read_to_string(&mut response).await.unwrap();
     assert!(response.starts_with("HTTP/1.1 200"), "{response:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_long_or_old_incomplete_headers_are_evicted() {
+    for (padding_bytes, delay_ms, expected_count) in
+        [(1, 50, 1000), (5000, 50, 256), (1, 6000, 256)]
+    {
+        let cluster = Cluster::start(1).await;
+        let network = Environment::simulated(&cluster.network, "burst").network;
+        let first_piece = format!("GET /health HTTP/1.1\r\npadding: {}", "a".repeat(padding_bytes));
+        let last_piece =
+            format!("\r\nauthorization: Bearer {ADMIN_TOKEN}\r\nconnection: close\r\n\r\n");
+        let send_request = async || {
+            let mut stream = network.connect(&format!("{CONTROLLER}:1")).await?;
+            stream.write_all(first_piece.as_bytes()).await?;
+            sleep(Duration::from_millis(delay_ms)).await;
+            stream.write_all(last_piece.as_bytes()).await?;
+            let mut response = String::new();
+            stream.read_to_string(&mut response).await.map(|_| response)
+        };
+        let responses = join_all((0..1000).map(|_| send_request())).await;
+        let success_count =
+            responses.iter().flatten().filter(|it| it.starts_with("HTTP/1.1 200")).count();
+        assert_eq!(success_count, expected_count, "{padding_bytes} bytes, {delay_ms} ms");
+    }
+}
