@@ -301,6 +301,8 @@ async fn stuck_task_starts_nothing_after_a_read_period() {
     let check_stuck_task = async |failpoint| {
         let scenario = Scenario { has_read_period: true, ..Scenario::start(2, 1).await };
         scenario.check_stuck_task(failpoint, FailpointAction::Block).await;
+        // Dropping a cluster blocks this thread until its processes have exited, so all end together.
+        scenario
     };
     join_all(FAILPOINTS.map(check_stuck_task)).await;
 }
