@@ -22,4 +22,4 @@ those requests from below that LSN. Pages, and rewinds of rows or of other forma
 **Tests.** `earlier_clients::feed_of_release_0_1_0_*` in the controller's `cluster` tests.
 
 **Open.** Below format level 3 no manifest can store the LSN, so a move or a restart forgets it; one of the tests expects that failure. A rewind by a 0.2.0 client or
-server is not recorded. The old extension can still keep undone FTS5 settings.
+server is not recorded. A recovery without a manifest copy forgets it too. The old extension can still keep undone FTS5 settings.

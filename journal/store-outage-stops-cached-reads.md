@@ -26,6 +26,11 @@ Letting the refusal of the leader alone renew the lease would keep a server that
 One idle connection per server and standby. If a configured controller is down during the outage, reads still end after 30 s, since it may be leading
 on the other side of a partition.
 
+## Open
+
+A tester of this fix, a model, partitioned a server with its only configured controller and purged its database through a replacement controller. The server
+cannot tell that from an outage of the store, and keeps serving reads. `reads_end_on_a_server_that_is_cut_off_with_its_only_configured_controller` expects that failure.
+
 ## Test
 
 `cached_pages_stay_readable_throughout_a_long_outage_of_the_store` and `a_former_leader_does_not_extend_the_reads_of_a_server_that_is_cut_off_with_it`

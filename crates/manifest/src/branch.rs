@@ -71,11 +71,12 @@ impl Manifest {
         now: Timestamp,
         layers: impl Iterator<Item = &'a LayerDescriptor>,
     ) -> Self {
-        let &Self { oldest_lsn, branch_point, usage, .. } = self;
+        let &Self { oldest_lsn, branch_point, usage, schema_rewind_lsn, .. } = self;
         let mut manifest = Self {
             oldest_lsn,
             branch_point,
             usage,
+            schema_rewind_lsn,
             version_holds: self.version_holds.clone(),
             // The token generations of the new database start at 0.
             hold_token_generations: self.hold_token_generations.keys().map(|&id| (id, 0)).collect(),

@@ -59,7 +59,7 @@ async fn rewind_to_lsn(database: &Database, lsn: u64) {
 }
 
 /// The schema cookie is 2 at LSN 3 and at LSN 5, with a rewind between them.
-async fn check_feed_after_schema_rewind(level: FormatLevel) -> (Cluster, Database) {
+pub async fn check_feed_after_schema_rewind(level: FormatLevel) -> (Cluster, Database) {
     let cluster = Cluster::new();
     let environment = Environment::simulated(&cluster.network, "creator");
     create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
@@ -78,12 +78,25 @@ async fn check_feed_after_schema_rewind(level: FormatLevel) -> (Cluster, Databas
     (cluster, database)
 }
 
+/// Continues [`check_feed_after_schema_rewind`]. The target has the current cookie, but another schema.
+pub async fn check_feed_after_second_rewind(cluster: &Cluster) {
+    let database = cluster.client.open_database(parse_name("a")).await.unwrap();
+    rewind_to_lsn(&database, 3).await;
+    assert_eq!(get_feed_error(cluster, &database, 5).await, Some(ErrorCode::InvalidArgument));
+}
+
 #[tokio::test(start_paused = true)]
 async fn feed_of_release_0_1_0_ends_at_a_rewind_that_replaces_the_sqlite_schema() {
+    let (cluster, _) = check_feed_after_schema_rewind(FormatLevel::LATEST).await;
+    check_feed_after_second_rewind(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_release_0_1_0_ends_at_a_second_rewind_after_an_undelete() {
     let (cluster, database) = check_feed_after_schema_rewind(FormatLevel::LATEST).await;
-    // The target has the current cookie, but another schema.
-    rewind_to_lsn(&database, 3).await;
-    assert_eq!(get_feed_error(&cluster, &database, 5).await, Some(ErrorCode::InvalidArgument));
+    cluster.client.delete_database(database.get_id()).await.unwrap();
+    cluster.client.undelete_database(parse_name("a"), None, None).await.unwrap();
+    check_feed_after_second_rewind(&cluster).await;
 }
 
 #[tokio::test(start_paused = true)]

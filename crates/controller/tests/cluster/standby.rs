@@ -248,3 +248,21 @@ async fn a_former_leader_does_not_extend_the_reads_of_a_server_that_is_cut_off_w
     sleep(Duration::from_secs(35)).await;
     assert_eq!(get_error_code(counter.check_value().await), Some(ErrorCode::Unavailable));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the server still serves reads")]
+async fn reads_end_on_a_server_that_is_cut_off_with_its_only_configured_controller() {
+    let mut cluster = Cluster::new();
+    cluster.start_controller(CONTROLLER).await;
+    cluster.start_server_with(0, |options| options.settings.controller_addresses.truncate(1));
+    sleep(Duration::from_secs(5)).await;
+    cluster.start_controller(STANDBY).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    cluster.set_store_disconnected(0, true);
+    cluster.store.set_disconnected(CONTROLLER, true);
+    cluster.network.isolate_host(STANDBY);
+    sleep(Duration::from_secs(35)).await;
+    assert!(cluster.get_controller(STANDBY).is_active());
+    let error_code = get_error_code(counter.check_value().await);
+    assert_eq!(error_code, Some(ErrorCode::Unavailable), "the server still serves reads");
+}

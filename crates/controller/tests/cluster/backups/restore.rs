@@ -245,3 +245,14 @@ async fn the_purge_of_a_restored_branch_does_not_name_its_sibling() {
     let result = cluster.client.purge_database(parse_name("first")).await.unwrap();
     assert_eq!(result.remaining_branches, []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_release_0_1_0_ends_at_a_second_rewind_after_a_restore() {
+    use crate::earlier_clients::{check_feed_after_schema_rewind, check_feed_after_second_rewind};
+    let level = pagestore_types::envelope::FormatLevel::LATEST;
+    let ((source, _), backups) = (check_feed_after_schema_rewind(level).await, Backups::new());
+    backups.create_backup(&source).await;
+    let cluster = start_other_cluster(MemoryStore::new()).await;
+    assert_eq!(backups.restore_all(&cluster, "fast").await.failures, []);
+    check_feed_after_second_rewind(&cluster).await;
+}
