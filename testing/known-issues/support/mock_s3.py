@@ -4,13 +4,16 @@ With NO_FAULT=1 in the environment, a script omits its fault. That control run m
 """
 
 import contextlib
+import hashlib
 import os
+import re
 import socket
 import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from email.message import Message
+from email.utils import formatdate
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote, urlsplit
 
@@ -39,12 +42,19 @@ class Request:
     headers: Message
     body: bytes
 
+    def list_deleted_keys(self) -> list[str]:
+        return [self.key] if self.key else re.findall(r"<Key>(.*?)</Key>", self.body.decode())
+
 
 @dataclass
 class Response:
     status: int
     body: bytes = b""
     headers: dict[str, str] = field(default_factory=dict)
+
+
+def create_error(status: int, code: str) -> Response:
+    return Response(status, f"<Error><Code>{code}</Code><Message>{code}</Message></Error>".encode())
 
 
 class MockS3:
@@ -72,9 +82,62 @@ class MockS3:
             listener.shutdown()
             listener.server_close()
 
+    def list_keys(self, prefix: str = "") -> list[str]:
+        with self.lock:
+            return sorted(key for key in self.objects if key.startswith(prefix))
+
+    def store_object(self, key: str, content: bytes) -> StoredObject:
+        stored = self.objects[key] = StoredObject(content, f'"{hashlib.md5(content).hexdigest()}"', time.time())
+        return stored
+
     def execute_request(self, request: Request) -> Response:
         with self.lock:
             return getattr(self, f"execute_{request.operation}")(request)
+
+    def execute_get(self, request: Request) -> Response:
+        if not (stored := self.objects.get(request.key)):
+            return create_error(404, "NoSuchKey")
+        headers, size = {"ETag": stored.etag, "Last-Modified": formatdate(stored.write_time, usegmt=True)}, len(stored.content)
+        if not (match := re.fullmatch(r"bytes=(\d+)-(\d*)", request.headers.get("Range", ""))):
+            return Response(200, stored.content, headers)
+        first, last = int(match[1]), min(int(match[2] or size), size - 1)
+        if first >= size:
+            return create_error(416, "InvalidRange")
+        return Response(206, stored.content[first : last + 1], headers | {"Content-Range": f"bytes {first}-{last}/{size}"})
+
+    def execute_put(self, request: Request) -> Response:
+        stored, expected_etag = self.objects.get(request.key), request.headers.get("If-Match")
+        if expected_etag and not stored:
+            return create_error(404, "NoSuchKey")
+        if stored and (request.headers.get("If-None-Match") == "*" or expected_etag not in (None, stored.etag)):
+            return create_error(412, "PreconditionFailed")
+        return Response(200, headers={"ETag": self.store_object(request.key, request.body).etag})
+
+    def execute_delete(self, request: Request) -> Response:
+        keys = request.list_deleted_keys()
+        for key in keys:
+            self.objects.pop(key, None)
+        entries = "".join(f"<Deleted><Key>{key}</Key></Deleted>" for key in keys)
+        return Response(204) if request.key else Response(200, f"<DeleteResult>{entries}</DeleteResult>".encode())
+
+    def execute_list(self, request: Request) -> Response:
+        prefix, delimiter = request.query.get("prefix", ""), request.query.get("delimiter")
+        entries = {}
+        for key in self.list_keys(prefix):
+            if delimiter and (index := key.find(delimiter, len(prefix))) >= 0:
+                entries[key[: index + 1]] = f"<CommonPrefixes><Prefix>{key[: index + 1]}</Prefix></CommonPrefixes>"
+            else:
+                stored = self.objects[key]
+                timestamp = time.strftime("%Y-%m-%dT%H:%M:%S.000Z", time.gmtime(stored.write_time))
+                entries[key] = (
+                    f"<Contents><Key>{key}</Key><Size>{len(stored.content)}</Size><LastModified>{timestamp}</LastModified><ETag>{stored.etag}</ETag></Contents>"
+                )
+        start_name = request.query.get("continuation-token") or request.query.get("start-after") or request.query.get("marker", "")
+        names = [name for name in entries if name > start_name]
+        page, is_truncated = names[: self.max_keys_per_page], len(names) > self.max_keys_per_page
+        token = f"<NextContinuationToken>{page[-1]}</NextContinuationToken>" if is_truncated else ""
+        content = "".join(sorted(entries[name] for name in page))
+        return Response(200, f"<ListBucketResult><IsTruncated>{str(is_truncated).lower()}</IsTruncated>{token}{content}</ListBucketResult>".encode())
 
 
 class Listener(ThreadingHTTPServer):
