@@ -222,14 +222,18 @@ impl Leader {
     ) -> Result<DatabaseInfo, ApiError> {
         let selector = &match &update.name {
             Some(new_name) if update.is_dry_run => {
+                // The caller renames from the returned name, so it must be the one that was checked.
                 let check = |state: &mut Transaction| {
-                    check_rename(state, selector, new_name, update.request_id)
+                    let (record, is_needed) =
+                        check_rename(state, selector, new_name, update.request_id)?;
+                    record.ensure_not_being_deleted()?;
+                    Ok((describe_database(state, &record), is_needed))
                 };
-                let (record, is_needed) = self.catalog.transact(check).await?;
+                let (info, is_needed) = self.catalog.transact(check).await?;
                 if is_needed {
                     self.term.ensure_finalized("a rename")?;
                 }
-                record.id.into()
+                return Ok(info);
             }
             Some(new_name) => {
                 self.rename_database(selector, new_name, update.request_id).await?.into()

@@ -1,9 +1,10 @@
 //! An HTTP update that has a rename among its fields.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join, join_all, select};
 use pagestore_platform::Environment;
+use pagestore_protocol::control::DatabaseUpdate;
 use pagestore_types::envelope::FormatLevel;
 use serde_json::Value;
 use tokio::time::sleep;
@@ -123,4 +124,33 @@ async fn a_retry_with_a_request_id_sets_the_retention_of_the_renamed_database() 
 #[should_panic(expected = "the retry has failed")]
 async fn a_retry_by_name_alone_sets_the_retention_of_the_renamed_database() {
     check_retry_after_store_outage(r#"{"name": "archive", "retention_s": 60}"#).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_one_of_two_concurrent_renames_of_a_name_succeeds() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let other_id = cluster.create_counter("other", 0).await.id;
+    cluster.store.set_extra_latency(CONTROLLER, Duration::from_millis(20));
+    let write_catalog = async {
+        for is_pinned in [true, false].into_iter().cycle() {
+            let update = DatabaseUpdate { is_pinned: Some(is_pinned), ..DatabaseUpdate::default() };
+            cluster.client.update_database(other_id, update).await.unwrap();
+        }
+    };
+    let run_races = async {
+        for delay_ms in (0..200).step_by(5) {
+            let send_second = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                call_orders(&cluster, "PATCH", r#"{"name": "second"}"#).await
+            };
+            let replies =
+                join(call_orders(&cluster, "PATCH", r#"{"name": "first"}"#), send_second).await;
+            assert_ne!(replies.0["name"].is_null(), replies.1["name"].is_null(), "{replies:?}");
+            let name = Some(parse_name("orders"));
+            let update = DatabaseUpdate { name, ..DatabaseUpdate::default() };
+            cluster.client.update_database(id, update).await.unwrap();
+        }
+    };
+    select(pin!(write_catalog), pin!(run_races)).await;
 }
