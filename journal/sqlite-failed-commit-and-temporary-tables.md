@@ -10,4 +10,9 @@ Found by the tester of the connectors, a model.
 
 **Test.** `commit_outcomes::a_refused_commit_of_an_attached_database_rolls_back_a_temporary_table`.
 
-**Open.** A later locked database in WAL mode, or without a journal, shows its changes only in its own first phase. The old order remains there.
+**A later database without a journal.** A locked database in WAL mode, or with `journal_mode=OFF`, shows its changes only in its own first phase, so the commit must
+still wait for the second. If an earlier temporary database has changed too, it is now refused in the first phase, where SQLite rolls everything back.
+That costs a transaction that used to succeed, and the changelog has the upgrade step. `sqlite3_db_cacheflush` was considered as a way to see the changes earlier, but it
+skips the first page, so `PRAGMA user_version` or `CREATE VIEW` would have committed to both databases. An unchanged database makes no call to its VFS in either phase.
+
+The tests are `attachments::a_failed_commit_keeps_no_temporary_change_beside_a_later_database_without_a_journal`, and the one after it for the healthy cases.

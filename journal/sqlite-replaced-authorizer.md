@@ -15,3 +15,6 @@ and fails if the authorizer is gone. Giving the main database a method table wou
 **Test.** `attachments::an_authorizer_that_is_replaced_in_a_transaction_gives_no_stale_rows`.
 
 **Open.** SQLite never fetches the first page, so a statement that reads only that one still sees the old snapshot. So does any, if the application also resets `mmap_size`.
+By SQLite's source, no callback is left for it. The pragma reaches only the file of the main database, which has none, and the authorizer. From then on the pager
+neither unlocks nor locks, and has the page in its cache. `cache_size=0` would force a read of every page, but the application can reset that too. The trace, progress
+and commit hooks have one owner each, like the authorizer, and a virtual table is told of a transaction's end only if that has written to it.

@@ -36,8 +36,8 @@ struct Entry {
 pub enum CommitPhase {
     /// SQLite can still roll back, so any error can be reported, `SQLITE_BUSY` included.
     First,
-    /// Another file's first phase may still fail, and must not do so after the commit. Databases in
-    /// memory and temporary ones that precede this file commit even if it fails.
+    /// Another file's first phase may still fail, and must not do so after the commit. No database
+    /// that precedes this file may have changed, since it would commit even if this one fails.
     Second,
 }
 
@@ -172,6 +172,7 @@ impl WriteRegistration {
         self.state.observe_local_files(connection);
         let others = connection.list_write_locked_databases();
         let is_main = connection.is_main_database();
+        let has_earlier_changes = connection.has_earlier_temporary_changes();
         let mut inner = self.state.inner.lock();
         let may_have_changed = |&(other, _): &(OtherDatabase, bool)| match other {
             OtherDatabase::Temporary => false,
@@ -195,6 +196,9 @@ impl WriteRegistration {
         };
         if self.prepared_commit.is_none() && (has_super_journal || !others.iter().any(must_wait)) {
             return Ok(CommitPhase::First);
+        }
+        if has_earlier_changes {
+            return Err(Error::TemporaryChangesBeforeLockedDatabase);
         }
         inner.prepared_commit = Arc::downgrade(self.prepared_commit.get_or_insert_default());
         Ok(CommitPhase::Second)

@@ -40,6 +40,12 @@ pub enum Error {
     )]
     SeveralDatabases,
     #[error(
+        "the transaction is not stored: its changes to a temporary database, or one in memory, \
+         cannot commit atomically while it locks a later database that is in WAL mode or has no \
+         journal; attach that database first, or use a plain BEGIN"
+    )]
+    TemporaryChangesBeforeLockedDatabase,
+    #[error(
         "locking_mode EXCLUSIVE is not supported by the pagestore VFS; for a local main database, \
          use PRAGMA main.locking_mode"
     )]
@@ -109,7 +115,9 @@ impl Error {
                 ffi::SQLITE_IOERR_FSYNC
             }
             Self::CommitTooLarge(_) | Self::CommitRefusedAsTooLarge(_) => ffi::SQLITE_FULL,
-            Self::SeveralDatabases => ffi::SQLITE_IOERR_COMMIT_ATOMIC,
+            Self::SeveralDatabases | Self::TemporaryChangesBeforeLockedDatabase => {
+                ffi::SQLITE_IOERR_COMMIT_ATOMIC
+            }
             Self::Io(error) if error.kind() == io::ErrorKind::StorageFull => ffi::SQLITE_FULL,
             Self::Api(error)
                 if error.code == ErrorCode::PermissionDenied

@@ -261,6 +261,16 @@ impl Connection {
             .any(|(_, other)| other == file)
     }
 
+    /// Returns whether a temporary database, or one in memory, has changed and commits before this file.
+    pub fn has_earlier_temporary_changes(self) -> bool {
+        self.list_databases().take_while(|&(_, file)| !ptr::eq(file, self.file)).any(
+            |(schema, _)| {
+                self.is_temporary(schema)
+                    && JournalHandle(self.get_journal_file(schema)).has_header()
+            },
+        )
+    }
+
     /// Returns the state of each, and whether SQLite commits it after this file.
     pub fn list_write_locked_databases(self) -> Vec<(OtherDatabase, bool)> {
         let classify_file = |(schema, file)| {

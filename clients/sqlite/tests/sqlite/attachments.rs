@@ -230,19 +230,48 @@ fn an_authorizer_that_is_replaced_in_a_transaction_gives_no_stale_header() {
     assert!(!matches!(version, Ok(0)), "user_version is stale");
 }
 
-/// A known issue: the commit waits for the first phase of the WAL database, and so for the second of `main`.
-#[test]
-#[should_panic(expected = "the database in memory has committed")]
-fn a_failed_commit_rolls_back_a_database_in_memory_beside_a_later_wal_database() {
-    let cluster = TestCluster::start(1);
+/// Opens a database in memory with `other`, a temporary table, and a later local database in `journal_mode`.
+fn open_with_later_database(cluster: &TestCluster, journal_mode: &str, store: &str) -> Connection {
     let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
     let sql = format!(
-        "ATTACH '{}/local.db' AS local; PRAGMA local.journal_mode = WAL; CREATE TABLE local.notes(text);
-         BEGIN IMMEDIATE; INSERT INTO main.items VALUES (1); INSERT INTO other.items VALUES (1)",
+        "PRAGMA temp_store = {store}; CREATE TEMP TABLE staging AS SELECT zeroblob(5000000) AS value;
+         ATTACH '{}/{journal_mode}-{store}.db' AS local; PRAGMA local.journal_mode = {journal_mode};
+         CREATE TABLE local.notes(text)",
         cluster.directory.path().display()
     );
     connection.execute_batch(&sql).unwrap();
-    cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
-    connection.execute_batch("COMMIT").unwrap_err();
-    assert_eq!(count_rows(&connection), [0, 0], "the database in memory has committed");
+    connection
+}
+
+#[test]
+fn a_failed_commit_keeps_no_temporary_change_beside_a_later_database_without_a_journal() {
+    let cluster = TestCluster::start(1);
+    for (journal_mode, store) in [("WAL", "FILE"), ("WAL", "MEMORY"), ("OFF", "FILE")] {
+        let connection = open_with_later_database(&cluster, journal_mode, store);
+        for change in ["INSERT INTO main.items VALUES (1)", "DELETE FROM staging"] {
+            let sql = format!("BEGIN IMMEDIATE; {change}; INSERT INTO other.items VALUES (1)");
+            connection.execute_batch(&sql).unwrap();
+            cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
+            connection.execute_batch("COMMIT").unwrap_err();
+            assert_eq!(count_rows(&connection), [0, 0], "{change} with {journal_mode}");
+            assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM staging"), 1);
+        }
+    }
+}
+
+#[test]
+fn a_later_database_without_a_journal_gets_a_commit_refused_only_if_it_is_locked_beside_temporary_changes()
+ {
+    let cluster = TestCluster::start(1);
+    for (journal_mode, store) in [("WAL", "FILE"), ("WAL", "MEMORY"), ("OFF", "FILE")] {
+        let connection = open_with_later_database(&cluster, journal_mode, store);
+        let insert = "INSERT INTO other.items VALUES (1)";
+        let changes = format!("INSERT INTO main.items VALUES (1); DELETE FROM staging; {insert}");
+        connection.execute_batch(&format!("BEGIN IMMEDIATE; {changes}")).unwrap();
+        assert_failure(&connection, "COMMIT", SQLITE_IOERR_COMMIT_ATOMIC);
+        assert_last_error(&connection, "use a plain BEGIN");
+        let sql = format!("BEGIN; {changes}; COMMIT; BEGIN IMMEDIATE; {insert}; COMMIT");
+        connection.execute_batch(&sql).unwrap();
+        assert_eq!(count_rows(&connection), [1, 2]);
+    }
 }
