@@ -1,8 +1,11 @@
 //! Scratch storage for a rollback journal or for the pages that a transaction has written.
 
-use std::{fs::File, os::unix::fs::FileExt};
+use std::{fs::File, os::unix::fs::FileExt, process};
 
-use crate::{error::Result, virtual_file::VirtualFile};
+use crate::{
+    error::{Error, Result},
+    virtual_file::VirtualFile,
+};
 
 const MAX_MEMORY_BYTES: u64 = 8 << 20;
 
@@ -10,7 +13,20 @@ const MAX_MEMORY_BYTES: u64 = 8 << 20;
 /// [`MAX_MEMORY_BYTES`]. It is never synced.
 pub enum TemporaryFile {
     Memory(Vec<u8>),
-    Disk { file: File, size: u64 },
+    Disk { file: ProcessFile, size: u64 },
+}
+
+/// A file that only the process which has created it may use. A forked child shares the descriptor,
+/// and rolls the transaction back when it closes the inherited connection.
+pub struct ProcessFile {
+    file: File,
+    process_id: u32,
+}
+
+impl ProcessFile {
+    fn get_file(&self) -> Result<&File> {
+        (self.process_id == process::id()).then_some(&self.file).ok_or(Error::InheritedConnection)
+    }
 }
 
 impl Default for TemporaryFile {
@@ -32,7 +48,7 @@ impl VirtualFile for TemporaryFile {
             Self::Memory(content) => {
                 buffer.copy_from_slice(&content[offset as usize..][..buffer.len()]);
             }
-            Self::Disk { file, .. } => file.read_exact_at(buffer, offset)?,
+            Self::Disk { file, .. } => file.get_file()?.read_exact_at(buffer, offset)?,
         }
         Ok(())
     }
@@ -47,11 +63,12 @@ impl VirtualFile for TemporaryFile {
             Self::Memory(content) => {
                 let file = tempfile::tempfile()?;
                 file.write_all_at(content, 0)?;
+                let file = ProcessFile { file, process_id: process::id() };
                 *self = Self::Disk { file, size: content.len() as u64 };
                 self.write_at(data, offset)?;
             }
             Self::Disk { file, size } => {
-                file.write_all_at(data, offset)?;
+                file.get_file()?.write_all_at(data, offset)?;
                 *size = end.max(*size);
             }
         }
@@ -63,7 +80,7 @@ impl VirtualFile for TemporaryFile {
             Self::Memory(content) => content.truncate(new_size as usize),
             Self::Disk { file, size } => {
                 *size = new_size.min(*size);
-                file.set_len(*size)?;
+                file.get_file()?.set_len(*size)?;
             }
         }
         Ok(())

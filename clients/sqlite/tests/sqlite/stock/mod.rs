@@ -76,3 +76,12 @@ fn python_uses_the_vfs_from_threads_and_forked_processes() {
     let output = run_command(cluster.create_python_command().args(["-c", include_str!("fork.py")]));
     assert_eq!(output, "41\n");
 }
+
+#[test]
+#[ignore = "requires a Python that can load SQLite extensions, in $PYTHON"]
+fn a_forked_child_that_closes_its_connection_leaves_the_transaction_of_its_parent_whole() {
+    let cluster = TestCluster::start(1);
+    let script = include_str!("fork_in_transaction.py");
+    let output = run_command(cluster.create_python_command().args(["-c", script]));
+    assert_eq!(output, "[(2, 4000)]\n".repeat(4) + &"[(4, 4000)]\n".repeat(2));
+}
