@@ -23,7 +23,6 @@ RUN_COUNT = 3
 FAILURE_PATTERNS = {
     "previous_server_passes_finalization": r"the 0\.1\.0 server acknowledged \d+ commits",
     "reads_wait_behind_commits_on_saturated_server": r"^AssertionError: .* longest wait",
-    "status_shows_load_of_dead_server": r"has been idle on .* but the status has",
 }
 
 

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use pagestore_protocol::control::{
-    ClusterInfo, DatabaseRates, DefaultsUpdate, RebalanceState, ServerInfo, ServerState,
+    ClusterInfo, DatabaseRates, DefaultsUpdate, RebalanceState, ServerInfo, ServerLoad, ServerState,
 };
 use pagestore_types::{ApiError, LogId, ProcessId, ServerId};
 use tokio::time::sleep;
@@ -187,8 +187,14 @@ impl ServerAdministration {
     fn list_busiest_databases(&self, state: &CatalogState) -> Vec<DatabaseRates> {
         let (view, mut databases) = (self.fleet.get_view(), Vec::new());
         for server in state.servers.values() {
-            for &(id, load) in view.get_condition(&server.id).busiest_databases.iter() {
+            let condition = view.get_condition(&server.id);
+            // The list outlasts the server's process and its ownership of a database.
+            if !condition.is_ready {
+                continue;
+            }
+            for &(id, load) in condition.busiest_databases.iter() {
                 if let Some(record) = state.databases.get(&id)
+                    && record.server == server.id
                     && (load.reads_per_s > 0 || load.ingested_bytes_per_s > 0)
                 {
                     databases.push(DatabaseRates {
@@ -227,7 +233,7 @@ impl ServerAdministration {
             },
             database_count: state.hosted.count(&server.id),
             log_id: server.log_id,
-            load: condition.load,
+            load: if condition.has_fault { ServerLoad::default() } else { condition.load },
         }
     }
 }

@@ -102,6 +102,8 @@ async fn status_page_shows_data_only_while_it_has_an_accepted_token() {
     let sign_in = format!("(submitText('token', 'wrong'), {state})");
     assert_eq!(browser.evaluate_script(&sign_in).await, json!([false, "", 0]));
     browser.wait_for_text("error", "unauthenticated").await;
+    browser.evaluate_script("submitText('token', 'wrong…')").await;
+    browser.wait_for_text("error", "not printable ASCII").await;
 
     browser.evaluate_script(&format!("submitText('token', {:?})", cluster.token)).await;
     browser.wait_until("isVisible('status') && listNames().includes('orders')").await;
@@ -193,6 +195,7 @@ async fn status_page_shows_a_dead_server_and_the_age_of_stale_data() {
     cluster.processes.get_server(0).kill().await.unwrap();
     browser.wait_for_text("summary", "0 of 1 servers active").await;
     browser.wait_until("/server (down|unreachable)/.test(getText('databases'))").await;
+    browser.wait_for_text("servers", "unknown").await;
     browser.wait_for_text("selection-problem", " s old").await;
     assert_eq!(
         browser.evaluate_script("document.querySelectorAll('.state.active').length").await,
@@ -203,8 +206,76 @@ async fn status_page_shows_a_dead_server_and_the_age_of_stale_data() {
     controller.send_signal(Signal::STOP).unwrap();
     browser.wait_for_text("error", " s old").await;
     browser.wait_for_text("summary", "unknown").await;
+    browser.wait_for_text("error", "did not answer within 12 s").await;
     controller.send_signal(Signal::CONT).unwrap();
     browser.wait_until("!isVisible('error')").await;
+}
+
+#[tokio::test]
+#[ignore = "needs ChromeDriver; scripts/test runs it"]
+async fn status_page_follows_the_id_of_the_selected_database() {
+    let cluster = TestCluster::start(1).await;
+    cluster.call("PUT /v1/databases/orders", json!({"page_size": 512})).await;
+    let fragment = format!("token={}&database=orders", cluster.token);
+    let browser = Browser::open_page(&cluster, &fragment).await;
+    browser.wait_for_text("database-facts", "× 512").await;
+
+    cluster.call("PATCH /v1/databases/orders", json!({"name": "archive"})).await;
+    cluster.call("PUT /v1/databases/orders", json!({"page_size": 8192})).await;
+    browser.wait_for_text("database-title", "Layer map of archive").await;
+    browser.session.call("POST /refresh", json!({})).await;
+    browser.wait_for_text("database-facts", "× 512").await;
+
+    cluster.call("DELETE /v1/databases/archive", Value::Null).await;
+    cluster.call("PUT /v1/databases/archive", json!({"page_size": 8192})).await;
+    browser.wait_for_text("selection-problem", "is deleted").await;
+    assert_eq!(browser.evaluate_script("getText('database-facts')").await, "");
+
+    browser.wait_until("listNames()[0] === 'archive'").await;
+    browser.evaluate_script("document.querySelector('#databases a').click()").await;
+    browser.wait_for_text("database-facts", "× 8").await;
+}
+
+#[tokio::test]
+#[ignore = "needs ChromeDriver; scripts/test runs it"]
+async fn status_page_shows_the_age_of_a_search_result_that_it_cannot_refresh() {
+    let cluster = TestCluster::start(1).await;
+    cluster.call("PUT /v1/databases/orders", Value::Null).await;
+    let browser = Browser::open_page(&cluster, &format!("token={}", cluster.token)).await;
+    browser.wait_until("listNames().includes('orders')").await;
+    // Only the first search is answered, and the page's clock then stays 4 s after it.
+    let search_once = "(window.fetch = ((original, count) => (path, options) =>
+        path.includes('contains=ord') && count++ ? new Promise(() => {}) : original(path, options))(fetch, 0),
+        window.time = performance.now(), performance.now = () => time, submitText('search-text', 'ord'))";
+    browser.evaluate_script(search_once).await;
+    browser.wait_until("listNames().includes('orders')").await;
+    browser.evaluate_script("time += 4000").await;
+    browser.wait_for_text("listing-problem", "4 s old").await;
+}
+
+#[tokio::test]
+#[ignore = "needs ChromeDriver; scripts/test runs it"]
+async fn status_page_opens_a_link_whose_table_changes_during_the_click() {
+    let cluster = TestCluster::start(1).await;
+    cluster.call("PUT /v1/databases/orders", Value::Null).await;
+    let browser = Browser::open_page(&cluster, &format!("token={}", cluster.token)).await;
+    browser.wait_until("isVisible('status') && listNames().includes('orders')").await;
+    let link = browser.evaluate_script("document.querySelector('#databases a')").await;
+    let perform_actions = async |actions: Value| {
+        let body = json!({"actions": [{"type": "pointer", "id": "mouse", "actions": actions}]});
+        browser.session.call("POST /actions", body).await
+    };
+    let pointer_move = json!({"type": "pointerMove", "origin": link, "x": 0, "y": 0});
+    perform_actions(json!([pointer_move, {"type": "pointerDown", "button": 0}])).await;
+
+    cluster.call("PUT /v1/databases/users", Value::Null).await;
+    let count_listings = "window.listingCount = 0, window.fetch = ((original) => (path, options) =>
+        original(path, options).finally(() => listingCount += path.includes('contains=')))(fetch)";
+    browser.evaluate_script(count_listings).await;
+    browser.wait_until("listingCount >= 2").await;
+    perform_actions(json!([{"type": "pointerUp", "button": 0}])).await;
+    browser.wait_until("location.hash.includes('database=orders')").await;
+    browser.wait_until("listNames().includes('users')").await;
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ mod binding;
 mod blocked_failover;
 mod branches;
 mod cleanup;
+mod cluster_status;
 mod damage;
 mod databases;
 mod destinations;

@@ -4,8 +4,8 @@ use axum::Json;
 use pagestore_client::{Client, Database};
 use pagestore_protocol::control::{CreateOptions, DatabaseList, DatabaseSelector, DatabaseUpdate};
 use pagestore_types::{
-    ApiError, DatabaseDiagnostics, DatabaseName, LimitsUpdate, PageSize, ServerId,
-    deserialize_present,
+    ApiError, DatabaseDiagnostics, DatabaseId, DatabaseName, ErrorCode, LimitsUpdate, PageSize,
+    ServerId, deserialize_present,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -30,22 +30,40 @@ const MAX_SEARCHED_PAGE_COUNT: usize = 20;
         ("cursor" = Option<String>, Query, description = "`next_cursor` of the previous page"),
         ("limit" = Option<usize>, Query, description = "The most databases to return"),
         ("contains" = Option<String>, Query, description = "Text that each name must contain"),
+        ("id" = Option<String>, Query, description = "Lists only this database, under its current name"),
     ),
     responses((status = OK, description = "One page of the catalog", body = DatabaseListing))
 )]
 pub(super) async fn list_databases(
-    Caller { client, .. }: Caller,
+    caller: Caller,
     mut parameters: Parameters,
 ) -> HttpResult<Json<DatabaseListing>> {
+    let client = &caller.client;
     let cursor = parameters.take_cursor()?;
     let limit = parameters.take_optional("limit")?;
     let substring = parameters.take_optional::<String>("contains")?.filter(|text| !text.is_empty());
+    let id = parameters.take_optional("id")?;
     parameters.refuse_remaining()?;
+    if let Some(id) = id {
+        if cursor.is_some() || substring.is_some() {
+            return Err(ApiError::invalid_argument("id excludes cursor and contains").into());
+        }
+        caller.ensure_admin()?;
+        return Ok(Json(list_database_with_id(client, id).await?.into()));
+    }
     let list = match substring {
-        Some(substring) => search_databases(&client, cursor, limit, &substring).await?,
+        Some(substring) => search_databases(client, cursor, limit, &substring).await?,
         None => client.list_databases(cursor, limit, false).await?,
     };
     Ok(Json(list.into()))
+}
+
+async fn list_database_with_id(client: &Client, id: DatabaseId) -> Result<DatabaseList, ApiError> {
+    let databases = match client.get_database(id).await {
+        Err(error) if error.code == ErrorCode::DatabaseNotFound => Vec::new(),
+        result => vec![result?],
+    };
+    Ok(DatabaseList { databases, ..DatabaseList::default() })
 }
 
 async fn search_databases(

@@ -7,16 +7,30 @@ const REQUEST_TIMEOUT_MS = 12000;
 // An unanswered request does not stop the next one. Three resources then use at most the six
 // connections that a browser opens to one host.
 const MAX_PENDING_REQUESTS = 2;
+const MAX_PAUSE_MS = 10000;
 
 // LSNs use 63 bits, and a Number has 53.
 const parseLsn = (key, value, context) =>
   key.endsWith("_lsn") && typeof value === "number" ? BigInt(context?.source ?? value) : value;
 
+export const createStatusError = (status, message) => Object.assign(new Error(message), { status });
+
+async function fetchText(path, token, signal) {
+  try {
+    const response = await fetch(path, { headers: { Authorization: `Bearer ${token}` }, cache: "no-store", signal });
+    return [response, await response.text()];
+  } catch (cause) {
+    const problem = signal.aborted ? `did not answer within ${REQUEST_TIMEOUT_MS / 1000} s` : "cannot be reached";
+    throw new Error(`The controller at ${location.host} ${problem}.`, { cause });
+  }
+}
+
 export async function fetchJson(path, token, signal) {
-  const response = await fetch(path, { headers: { Authorization: `Bearer ${token}` }, cache: "no-store", signal });
-  const body = JSON.parse(await response.text(), parseLsn);
+  if (/[^ -~]/.test(token)) throw createStatusError(401, "unauthenticated: the token has a character that is not printable ASCII");
+  const [response, text] = await fetchText(path, token, signal);
+  const body = JSON.parse(text, parseLsn);
   if (response.ok) return body;
-  throw Object.assign(new Error(`${body.error.code}: ${body.error.message}`), { status: response.status });
+  throw createStatusError(response.status, `${body.error.code}: ${body.error.message}`);
 }
 
 // The latest result of a call that repeats independently of all others.
@@ -25,7 +39,6 @@ export class PolledResource {
   error = null;
   // When the request that produced `value` was sent.
   #valueTime = 0;
-  #intervalMs = REFRESH_INTERVAL_MS;
   #abortController = null;
   #handleChange;
 
@@ -33,26 +46,30 @@ export class PolledResource {
     this.#handleChange = handleChange;
   }
 
-  // Discards the result, and calls `fetchValue(signal)` from now on.
-  startPolling(fetchValue, intervalMs = REFRESH_INTERVAL_MS) {
+  // Discards the result, and calls `fetchValue(signal)` from now on. After each call, it pauses for
+  // `pauseFactor` times the duration of that call.
+  startPolling(fetchValue, pauseFactor = 0) {
     this.stopPolling();
-    this.#intervalMs = intervalMs;
     const { signal } = (this.#abortController = new AbortController());
     let pendingCount = 0;
+    let pauseEndTime = 0;
     const refreshValue = async () => {
-      if (pendingCount >= MAX_PENDING_REQUESTS) return;
       const startTime = performance.now();
+      if (pendingCount >= MAX_PENDING_REQUESTS || startTime < pauseEndTime) return;
       pendingCount += 1;
       const [result] = await Promise.allSettled([
         fetchValue(AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)])),
       ]);
       pendingCount -= 1;
+      const endTime = performance.now();
+      pauseEndTime = endTime + Math.min(pauseFactor * (endTime - startTime), MAX_PAUSE_MS);
       if (signal.aborted || startTime < this.#valueTime) return;
       this.error = result.reason ?? null;
-      if (!this.error) [this.value, this.#valueTime] = [result.value, startTime];
+      // Status 404 is a current answer, unlike an outage.
+      if (!this.error || this.error.status === 404) [this.value, this.#valueTime] = [result.value ?? null, startTime];
       this.#handleChange();
     };
-    const timer = setInterval(refreshValue, intervalMs);
+    const timer = setInterval(refreshValue, REFRESH_INTERVAL_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
     refreshValue();
   }
@@ -63,8 +80,7 @@ export class PolledResource {
   }
 
   isStale() {
-    const maxAgeMs = MAX_FRESH_AGE_MS + this.#intervalMs - REFRESH_INTERVAL_MS;
-    return this.value !== null && (this.error !== null || performance.now() - this.#valueTime > maxAgeMs);
+    return this.value !== null && (this.error !== null || performance.now() - this.#valueTime > MAX_FRESH_AGE_MS);
   }
 
   // Returns why `value` is missing or old, or an empty string.

@@ -1,18 +1,24 @@
 // Polls the HTTP API with GET requests and renders the status page.
 
-import { PolledResource, fetchJson } from "/status/api.js";
+import { PolledResource, createStatusError, fetchJson } from "/status/api.js";
 import { createHtml, formatBytes, formatMicroseconds, formatNumber } from "/status/format.js";
 import { drawLayerMap } from "/status/layer-map.js";
 
 const RENDER_INTERVAL_MS = 500;
-// A search can read the whole catalog.
-const SEARCH_INTERVAL_MS = 10000;
+// A search can read the whole catalog, so a slow one is repeated less often.
+const SEARCH_PAUSE_FACTOR = 10;
 const DATABASES_PER_PAGE = 100;
 const NO_REPLICATION = { log_servers: [], replicated_log_count: 0, degraded_log_count: 0, unreplicated_log_count: 0 };
 
 const getElement = (id) => document.getElementById(id);
 const createState = (state) => createHtml("span", { class: `state ${state}` }, state);
 const formatUsage = (used, limit) => `${formatBytes(used)} of ${formatBytes(limit)}`;
+const isServerFailed = (state) => state === "down" || state === "unreachable";
+const createLoadColumn = (heading, formatLoad) => [
+  heading,
+  ({ state, load }) => (isServerFailed(state) ? "unknown" : formatLoad(load)),
+  "number",
+];
 
 // A column is [heading, function from a row to its cell, class].
 const SERVER_COLUMNS = [
@@ -20,12 +26,12 @@ const SERVER_COLUMNS = [
   ["State", (server) => createState(server.state)],
   ["Address", (server) => server.address],
   ["Databases", (server) => formatNumber(server.database_count), "number"],
-  ["Reads/s", ({ load }) => formatNumber(load.total.reads_per_s), "number"],
-  ["Read p99", ({ load }) => formatMicroseconds(load.read_p99_us), "number"],
-  ["Ingest", ({ load }) => `${formatBytes(load.total.ingested_bytes_per_s)}/s`, "number"],
-  ["Commit p99", ({ load }) => formatMicroseconds(load.commit_p99_us), "number"],
-  ["Memory", ({ load }) => formatUsage(load.memory_bytes, load.memory_limit_bytes), "number"],
-  ["Local disk", ({ load }) => formatUsage(load.local_disk_bytes, load.local_disk_limit_bytes), "number"],
+  createLoadColumn("Reads/s", (load) => formatNumber(load.total.reads_per_s)),
+  createLoadColumn("Read p99", (load) => formatMicroseconds(load.read_p99_us)),
+  createLoadColumn("Ingest", (load) => `${formatBytes(load.total.ingested_bytes_per_s)}/s`),
+  createLoadColumn("Commit p99", (load) => formatMicroseconds(load.commit_p99_us)),
+  createLoadColumn("Memory", (load) => formatUsage(load.memory_bytes, load.memory_limit_bytes)),
+  createLoadColumn("Local disk", (load) => formatUsage(load.local_disk_bytes, load.local_disk_limit_bytes)),
 ];
 const NAME_COLUMN = [
   "Name",
@@ -68,18 +74,21 @@ let signInError = "";
 let searchText = "";
 // The cursor of each page after the first, through the current one.
 let cursors = [];
-let selectedName = null;
+// The name and id of the selected database. The id is null until the first answer.
+let selectedDatabase = null;
 
 // The catalog calls a database active even while its server cannot serve it.
 function createDatabaseState(database) {
   const serverState = cluster.value?.servers.find((server) => server.id === database.server)?.state;
-  if (serverState !== "down" && serverState !== "unreachable") return createState(database.state);
+  if (!isServerFailed(serverState)) return createState(database.state);
   return createHtml("span", { class: `state ${serverState}` }, `server ${serverState}`);
 }
 
 // Leaves unchanged content alone, so that focus, selection and tooltips survive a refresh.
 function updateChildren(id, ...children) {
   const element = getElement(id);
+  // A link that is replaced while the button is pressed gets no click.
+  if (element.querySelector("a:active")) return;
   const replacement = element.cloneNode(false);
   replacement.append(...children);
   if (!replacement.isEqualNode(element)) element.replaceChildren(...children);
@@ -148,8 +157,8 @@ function listDatabaseFacts(diagnostics) {
 function renderSelection() {
   const { layers = [], layer_count: layerCount = 0, status } = selection.value ?? {};
   const note = layers.length < layerCount ? `Only the newest ${formatNumber(layers.length)} layers are drawn.` : "";
-  updateChildren("database-title", selectedName ? `Layer map of ${selectedName}` : "Layer map");
-  const placeholder = selectedName ? "Waiting for its server." : "No database is selected.";
+  updateChildren("database-title", selectedDatabase ? `Layer map of ${selectedDatabase.name}` : "Layer map");
+  const placeholder = selectedDatabase ? "Waiting for its server." : "No database is selected.";
   updateChildren("database-note", selection.value || selection.error ? note : placeholder);
   updateChildren("database-facts", ...(selection.value ? listDatabaseFacts(selection.value) : []));
   updateChildren("layer-map", ...(layers.length ? [drawLayerMap(layers, status.page_count)] : []));
@@ -187,18 +196,49 @@ async function fetchListing(signal) {
 }
 
 function pollListing() {
-  listing.startPolling(fetchListing, searchText ? SEARCH_INTERVAL_MS : undefined);
+  listing.startPolling(fetchListing, searchText ? SEARCH_PAUSE_FACTOR : 0);
+}
+
+const readFragment = () => new URLSearchParams(location.hash.slice(1));
+
+// The address keeps naming the same database after a rename, and after a reuse of its name.
+function updateDatabase(database, changes) {
+  const linkedName = readFragment().get("database");
+  if (database === selectedDatabase && linkedName === database.name) {
+    const { name, id } = { ...database, ...changes };
+    history.replaceState(null, "", `#${new URLSearchParams({ database: name, id })}`);
+  }
+  Object.assign(database, changes);
+}
+
+async function fetchDiagnostics(database, signal) {
+  // The owner's own view stays available during an outage of the object store.
+  const query = new URLSearchParams({ may_lag: true, ...(database.id && { id: database.id }) });
+  const diagnostics = await fetchJson(`/v1/databases/${encodeURIComponent(database.name)}/diagnostics?${query}`, token, signal);
+  if (!database.id) updateDatabase(database, { id: diagnostics.status.id });
+  return diagnostics;
+}
+
+async function fetchSelection(database, signal) {
+  try {
+    return await fetchDiagnostics(database, signal);
+  } catch (error) {
+    if (error.status !== 404 || !database.id) throw error;
+  }
+  const { databases } = await fetchJson(`/v1/databases?${new URLSearchParams({ id: database.id })}`, token, signal);
+  if (!databases.length) throw createStatusError(404, `The database with id ${database.id} is deleted.`);
+  updateDatabase(database, { name: databases[0].name });
+  return fetchDiagnostics(database, signal);
 }
 
 // Selects the database in the address, or else the first one that was listed.
 function updateSelection() {
-  const linkedName = new URLSearchParams(location.hash.slice(1)).get("database");
-  const name = linkedName ?? selectedName ?? listing.value?.databases[0]?.name;
-  if (!token || !name || name === selectedName) return;
-  selectedName = name;
-  // The owner's own view stays available during an outage of the object store.
-  const path = `/v1/databases/${encodeURIComponent(name)}/diagnostics?may_lag=true`;
-  selection.startPolling((signal) => fetchJson(path, token, signal));
+  const fragment = readFragment();
+  const linkedDatabase = fragment.get("database") ? { name: fragment.get("database"), id: fragment.get("id") } : null;
+  const { name, id } = linkedDatabase ?? selectedDatabase ?? listing.value?.databases[0] ?? {};
+  if (!token || !name || (name === selectedDatabase?.name && id === selectedDatabase.id)) return;
+  const database = (selectedDatabase = { name, id });
+  selection.startPolling((signal) => fetchSelection(database, signal));
 }
 
 function handleListingChange() {
@@ -219,7 +259,7 @@ function handleClusterChange() {
 
 // The token is stored, and the page is shown, only once the API has accepted it.
 function setToken(newToken) {
-  [token, signInError, selectedName] = [newToken, "", null];
+  [token, signInError, selectedDatabase] = [newToken, "", null];
   getElement("token").value = "";
   for (const resource of [cluster, listing, selection]) resource.stopPolling();
   if (token !== sessionStorage.token) delete sessionStorage.token;
@@ -237,7 +277,7 @@ function showPage(newSearchText, newCursors) {
 // A link may carry the token in its fragment, which a browser never sends. It is removed from the
 // address bar at once.
 function applyFragment() {
-  const fragment = new URLSearchParams(location.hash.slice(1));
+  const fragment = readFragment();
   const newToken = fragment.get("token") ?? token ?? sessionStorage.token ?? null;
   fragment.delete("token");
   history.replaceState(null, "", `#${fragment}`);
