@@ -1,4 +1,4 @@
-"""Forks during a transaction whose pages and journal are in temporary files. The child closes its copy of the connection."""
+"""Forks while a transaction has its pages and journal in files. The child closes the connection."""
 
 import os
 import sqlite3
@@ -11,11 +11,13 @@ loader.close()
 URI = "file:items?vfs=pagestore"
 connection = sqlite3.connect(URI, uri=True, isolation_level=None)
 connection.execute(
-    "CREATE TABLE items AS WITH RECURSIVE series(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM series WHERE id < 4000) "
+    "CREATE TABLE items AS "
+    "WITH RECURSIVE series(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM series WHERE id < 4000) "
     "SELECT 0 AS value, zeroblob(3000) AS padding FROM series"
 )
 for journal_mode, ending in [("DELETE", "COMMIT"), ("TRUNCATE", "ROLLBACK"), ("PERSIST", "COMMIT")]:
-    connection.executescript(f"PRAGMA journal_mode = {journal_mode}; BEGIN; UPDATE items SET value = value + 2")
+    connection.execute(f"PRAGMA journal_mode = {journal_mode}")
+    connection.executescript("BEGIN; UPDATE items SET value = value + 2")
     if os.fork() == 0:
         os.dup2(os.open(os.devnull, os.O_WRONLY), 2)
         connection.close()
