@@ -6,20 +6,25 @@ Found by a tester of the earlier reports, a model.
 
 **Cause.** The rewind restores the schema cookie, which then reaches its former value with another schema. That release trusts the cookie.
 
-**Fix.** Such a process reaches a later version only through `read_changes`, and only that release omits `after_epoch`. A rewind names its target in
-`begin_stream`. If the cookies differ, or an earlier such rewind makes them incomparable, the server records the LSN before it accepts the commit. It then refuses
-those requests from below that LSN. Pages, and rewinds of rows or of other formats, are unaffected.
+**First fix.** Such a process reaches a later version only through `read_changes`, and only that release omits `after_epoch`. The server recorded the LSN of a rewind
+between different cookies, and refused those requests from below it. An absent record was taken for "no rewind", although none is stored below format level 3, by a
+0.2.0 client or server, or by a recovery without a manifest copy. Undone FTS5 settings leave the cookie unchanged.
+
+**Fix.** The manifest's field now means "no such rewind above this LSN", and 0 means unknown, for which an attach takes its flushed LSN. For a request from below
+that bound, the server looks for an epoch of exactly one commit, which every rewind has. If there may be one, it compares the two versions with the schema hash of the
+current extension, which covers FTS5 settings. It answers only if they are equal or the cookie has risen. An expired version is unknown, and is refused.
 
 | Rejected, from reading | Reason |
 |---|---|
-| Raise the cookie in the rewind. | The pages would differ from the target version. |
-| Compare the two schemas in every `read_changes`. | `after_lsn` may have expired, so healthy idle processes would be refused. |
-| Mark the rewind's writer token, which every format level stores. | The epoch history is trimmed, and that release opens an epoch for each change of the writing process. |
+| Raise the cookie in the rewind, as SQLite's backup API does. | Every user's rewind would differ from its target version. |
+| Serve that release another cookie. | Its SQLite extension cannot be told from its other clients, which would get wrong pages. |
+| Only compare the two schemas. | `after_lsn` may have expired, so healthy idle processes would be refused at every level. |
+| Compare the LSN with SQLite's change counter. | An imported file starts at any counter. |
 
-**Cost.** Version 3 of the manifest has one more field. A rewind reads up to two more pages, and writes the manifest once more if it replaces a schema. Every
-0.1.0 reader of that change feed fails until it starts above the rewind, also if the rewind was interrupted. The extension needs a restart of its process.
+An idle connection reloads its schema only if it reads another cookie. So without one of the first two, such a process can only be stopped, and not kept working.
+
+**Cost.** Every manifest that is attached at level 3 has the field. A rewind, and a stream of a 0.2.0 client into a SQLite database, reads the schema and may write the
+manifest once more. A request of a 0.1.0 client from below the bound may read two schemas. Its process needs a restart after a refusal. A healthy one is refused if its
+version has expired, is below the bound, and another writer has made a single commit since.
 
 **Tests.** `earlier_clients::feed_of_release_0_1_0_*` in the controller's `cluster` tests.
-
-**Open.** Below format level 3 no manifest can store the LSN, so a move or a restart forgets it; one of the tests expects that failure. A rewind by a 0.2.0 client or
-server is not recorded. A recovery without a manifest copy forgets it too. The old extension can still keep undone FTS5 settings.

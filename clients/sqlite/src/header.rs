@@ -6,13 +6,14 @@
 
 use std::ops::Range;
 
-use crate::{page_cache::Snapshot, schema_hash::SchemaHash};
+use pagestore_types::sqlite_schema::SchemaHash;
+pub use pagestore_types::sqlite_schema::{HEADER_BYTES, get_page_size};
+
+use crate::page_cache::Snapshot;
 
 pub const DEFAULT_PAGE_SIZE: u64 = 4096;
-pub const HEADER_BYTES: usize = 100;
 /// The write version, which the read version follows: 1 for a rollback journal, 2 for WAL.
 pub const WAL_VERSION_OFFSET: usize = 18;
-const PAGE_SIZE_OFFSET: usize = 16;
 const CHANGE_COUNTER_OFFSET: usize = 24;
 const PAGE_COUNT_OFFSET: usize = 28;
 const SCHEMA_COOKIE_OFFSET: usize = 40;
@@ -28,13 +29,6 @@ fn read_field(header: &[u8], offset: usize) -> u32 {
 fn add_to_schema_cookie(header: &mut [u8], difference: u32) {
     let cookie = read_field(header, SCHEMA_COOKIE_OFFSET).wrapping_add(difference);
     header[SCHEMA_COOKIE_OFFSET..][..4].copy_from_slice(&cookie.to_be_bytes());
-}
-
-pub fn get_page_size(header: &[u8]) -> u64 {
-    match read_field(header, PAGE_SIZE_OFFSET) >> 16 {
-        1 => 65_536,
-        page_size => page_size.into(),
-    }
 }
 
 pub fn get_change_counter(header: &[u8]) -> u32 {

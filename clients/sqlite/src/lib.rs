@@ -23,7 +23,6 @@ mod page_difference;
 mod prefetch;
 mod process;
 mod runtime;
-mod schema_hash;
 mod snapshot_holds;
 mod temporary_file;
 mod transaction;

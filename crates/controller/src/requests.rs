@@ -18,6 +18,24 @@ use crate::{
 /// An operation that has been recorded continues after this, and a repeated request joins it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Returns whether `request` changes a setting that a recovery of the catalog can take only from its
+/// backup. The manifests show creations, deletions, renames and moves, and the recovery protects an import.
+fn changes_catalog_setting(request: &ControllerRequest) -> bool {
+    use ControllerRequest::*;
+    match request {
+        UpdateDatabase { update, .. } => {
+            (update.is_protected.is_some() || update.is_pinned.is_some())
+                && !(update.is_dry_run || update.publish || update.if_importing)
+        }
+        RevokeTokens { .. }
+        | DrainServer { .. }
+        | ActivateServer { .. }
+        | SetRebalancePaused { .. }
+        | UpdateDefaults { .. } => true,
+        _ => false,
+    }
+}
+
 impl Leader {
     /// A controller has no local state, so it cannot tell a new cluster from a wrong, empty store.
     /// Until a server has joined, it therefore does not claim that a database is absent.
@@ -67,10 +85,15 @@ impl Node {
         };
         let leader = self.get_leader()?;
         let mut record = RequestRecord::new(&self.metrics, principal, &request);
-        let dispatch = timeout(
-            REQUEST_TIMEOUT,
-            self.dispatch_request(&leader, principal, lookup_permits, *request),
-        );
+        let dispatch = timeout(REQUEST_TIMEOUT, async {
+            let needs_backup = changes_catalog_setting(&request);
+            let response =
+                self.dispatch_request(&leader, principal, lookup_permits, *request).await?;
+            if needs_backup {
+                leader.catalog.wait_for_backup().await;
+            }
+            Ok::<_, ApiError>(response)
+        });
         let result = match leader.term_ended.run_until_cancelled(Box::pin(dispatch)).await {
             Some(Ok(Err(error))) if error.code == ErrorCode::DatabaseNotFound => {
                 leader.check_cluster_established().and(Err(error))

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use pagestore_manifest::{Extent, LayerDescriptor, LayerKind, ObjectName};
 use pagestore_types::{
     CommitInfo, DatabaseId, Lsn, Operation, PageSize, Timestamp,
-    envelope::{FormatError, StoredFormat, decode_body},
+    envelope::{FormatError, FormatLevel, StoredFormat, decode_body, encode_envelope},
     varint::read_varint,
 };
 use serde::{Deserialize, Serialize};
@@ -225,12 +225,20 @@ pub fn decompress_chunk(stored: &[u8]) -> Result<Vec<u8>, FormatError> {
 pub enum RunPosition {
     /// The flush or merge continued in another file.
     Continued,
-    /// An image, or the last file of a merge.
+    /// The last file of a merge, or an image in version 2.
     Last,
     /// The last file of a run that has every record of its LSN range.
     LastOfFlush {
         /// The sequence number in the name of each file of the run, this one included, and its kind.
         files: Box<[(u64, LayerKind)]>,
+    },
+    /// An image in version 3, which differs from version 2 only by this variant.
+    Image {
+        first_page: u64,
+        last_page: u64,
+        lsn: Lsn,
+        /// The commit at `lsn`, if it was the last flushed one. No commit table may outlast the image.
+        commit: Option<Box<CommitInfo>>,
     },
 }
 
@@ -264,6 +272,16 @@ impl<Position> Summary<Position> {
     }
 }
 
+impl RunPosition {
+    /// Returns what may be stored of this position at `format_level`.
+    pub(crate) fn restrict_to_level(self, format_level: FormatLevel) -> Self {
+        match self {
+            Self::Image { .. } if format_level < FormatLevel::V3 => Self::Last,
+            position => position,
+        }
+    }
+}
+
 impl Summary {
     pub(crate) fn get_identity(&self) -> LayerIdentity {
         LayerIdentity { database_id: self.database_id, name: self.name, page_size: self.page_size }
@@ -273,11 +291,19 @@ impl Summary {
 /// The version is that of the whole file.
 impl StoredFormat for Summary {
     const MAGIC: [u8; 4] = *b"PSLS";
-    const FORMAT_VERSION: u32 = 2;
+    const FORMAT_VERSION: u32 = 3;
+
+    fn encode(&self) -> Bytes {
+        let needs_version_3 = matches!(self.run_position, Some(RunPosition::Image { .. }));
+        encode_envelope(Self::MAGIC, if needs_version_3 { 3 } else { 2 }, self)
+    }
 
     fn decode_earlier_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
-        let convert = |SummaryV1(summary)| summary.with_run_position(None);
-        (version == SummaryV1::FORMAT_VERSION).then(|| decode_body(body).map(convert))
+        match version {
+            1 => Some(decode_body(body).map(|SummaryV1(summary)| summary.with_run_position(None))),
+            2 => Some(decode_body(body)),
+            _ => None,
+        }
     }
 }
 

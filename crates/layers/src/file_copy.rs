@@ -4,7 +4,7 @@ use bytes::Bytes;
 use pagestore_manifest::{Extent, ObjectName};
 use pagestore_types::{
     DatabaseId,
-    envelope::{FormatError, StoredFormat},
+    envelope::{FormatError, FormatLevel, StoredFormat},
 };
 
 use crate::{
@@ -40,7 +40,9 @@ pub fn rename_layer_file(
     name: ObjectName,
 ) -> Result<(Extent, Bytes), FormatError> {
     Block::decode(summary_address, stored_summary, identity)?;
-    let summary = Summary { database_id, name, ..Summary::decode(stored_summary)? };
+    let mut summary = Summary { database_id, name, ..Summary::decode(stored_summary)? };
+    // The result must be the same, and readable, at every format level that allows a restore.
+    summary.run_position = summary.run_position.map(|it| it.restrict_to_level(FormatLevel::V2));
     let checksum_kind = summary_address.get_checksum_kind();
     let summary = match checksum_kind {
         ChecksumKind::Crc32c => SummaryV1(summary.with_run_position(())).encode(),

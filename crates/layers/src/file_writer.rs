@@ -145,7 +145,7 @@ impl LayerFileWriter {
 
     /// Sets [`Summary::run_position`], which is [`RunPosition::Last`] by default.
     pub fn set_run_position(&mut self, run_position: RunPosition) {
-        self.run_position = run_position;
+        self.run_position = run_position.restrict_to_level(self.format_level);
     }
 
     pub fn get_byte_count(&self) -> usize {

@@ -58,7 +58,7 @@ pub fn parse_copy_version(key: &str) -> Option<u64> {
 }
 
 /// Stores a copy of `manifest`, which must have been stored.
-pub(crate) async fn store_copy(bucket: &Bucket, manifest: &Manifest) -> Result<(), ManifestError> {
+pub async fn store_copy(bucket: &Bucket, manifest: &Manifest) -> Result<(), ManifestError> {
     let content = ManifestCopy::encode_manifest(manifest, bucket.get_format_level());
     Ok(bucket.put(&get_copy_key(manifest.database_id, manifest.version), content).await?)
 }

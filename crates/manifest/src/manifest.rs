@@ -95,7 +95,7 @@ pub struct Manifest {
     pub hold_token_generations: BTreeMap<u64, u64>,
     /// In ascending order. Empty below format level 3.
     pub durability_marks: Vec<DurabilityMark>,
-    /// The LSN of the last rewind that may have replaced a SQLite schema. Zero below format level 3.
+    /// No rewind above this LSN has replaced a SQLite schema. Zero if that is unknown, as below format level 3.
     pub schema_rewind_lsn: Lsn,
 }
 

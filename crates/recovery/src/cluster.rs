@@ -66,6 +66,8 @@ pub struct ClusterRecovery {
     pub(crate) stored_logs: LogRecovery,
     pub(crate) environment: Environment,
     pub(crate) is_dry_run: bool,
+    /// No server has had a smaller `target_layer_size`. Zero if that is unknown.
+    pub(crate) min_target_layer_bytes: u64,
     /// Replaced objects are kept under this prefix.
     copy_prefix: String,
 }
@@ -90,8 +92,15 @@ impl ClusterRecovery {
             stored_logs,
             environment,
             is_dry_run,
+            min_target_layer_bytes: 0,
             copy_prefix,
         }
+    }
+
+    /// States that no server has had a smaller `target_layer_size` than `min_target_layer_bytes`,
+    /// which proves that a smaller database has a single partition.
+    pub fn with_min_target_layer_bytes(self, min_target_layer_bytes: u64) -> Self {
+        Self { min_target_layer_bytes, ..self }
     }
 
     /// Returns no finding if the cluster is intact. Later runs repeat the findings until
@@ -239,13 +248,13 @@ fn describe_catalog_repair(repair: &CatalogRepair) -> Vec<Finding> {
     let (outcome, detail) = match is_complete {
         true => (
             Outcome::Repaired,
-            "the catalog is restored from its backup, which is written after each change; check \
-             the last changes before the stop, such as a deletion protection",
+            "the catalog is restored from its newest backup; if a later one is lost too, or an \
+             earlier release wrote it, check the last changes, such as a deletion protection",
         ),
         false => (
             Outcome::PossibleLoss,
             "the catalog is rebuilt from its remaining objects and the manifests; the settings of \
-             databases and servers may be outdated, so every database is protected from deletion",
+             databases and servers and the cluster defaults may be outdated, so every database is protected from deletion",
         ),
     };
     let describe_renaming = |(id, known_name): &(DatabaseId, Option<DatabaseName>)| {

@@ -1,5 +1,5 @@
 //! Chooses, among the layer objects of a database without a manifest, a set that is provably its
-//! history. It assumes that no layer is lost. It is for the databases that [`crate::flush_chain`]
+//! history. It is for the databases that [`crate::flush_chain`]
 //! cannot recover: those with files of version 1, or without a usable copy of the manifest.
 //!
 //! The objects include the output of jobs that never finished, and inputs that were about to be
@@ -13,14 +13,14 @@
 //! - A merge deletes its inputs only after it has finished, so inputs are preferred to its output.
 //! - A delta is otherwise deleted only below an image of its pages. An image does not state its
 //!   page range, so it is used only if it has the first and the last page.
-//! - The deltas of a second partition can all be gone. Its image then shows that it exists, and
-//!   so does a last page that no selected file has.
+//! - The files of a second partition can all be lost. A delta that does not state that it is a whole
+//!   flush therefore counts only if it has the last page, or if the database is too small to be split.
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use pagestore_layers::RunPosition;
 use pagestore_manifest::LayerDescriptor;
-use pagestore_types::{CommitInfo, Lsn};
+use pagestore_types::{CommitInfo, Lsn, PageSize};
 
 pub(crate) struct StoredLayer {
     /// For an image, it has the range of the stored pages.
@@ -51,12 +51,7 @@ pub(crate) fn select_layers(
             delta.name
         ));
     }
-    if let Some(delta) = deltas.iter().find(|delta| delta.name.is_provisional()) {
-        return Err(format!(
-            "layer {} is from a streamed commit, and only the manifest shows whether that finished",
-            delta.name
-        ));
-    }
+    check_no_streamed_commit(layers)?;
     if let Some(image) = images.iter().find(|it| it.first_page > 0 || it.stored_page_count == 0) {
         return Err(format!("layer {} may be the image of a second partition", image.name));
     }
@@ -106,29 +101,37 @@ pub(crate) fn select_layers(
 }
 
 impl Selection {
-    /// Fails if the selected files may be those of a first partition, and the others are lost.
-    pub fn check_last_page(&self, layers: &[StoredLayer]) -> Result<(), String> {
-        let mut selected = layers.iter().filter(|layer| {
+    /// Fails unless each selected delta provably has every record of its LSN range. The files of other
+    /// partitions may be lost, and a merge is the last file of its run also if it covers only the first.
+    pub fn check_single_partition(
+        &self,
+        layers: &[StoredLayer],
+        page_size: PageSize,
+        min_target_layer_bytes: u64,
+    ) -> Result<(), String> {
+        let selected = Vec::from_iter(layers.iter().filter(|layer| {
             self.layers.iter().any(|selected| selected.name == layer.descriptor.name)
-        });
-        let is_flush = |layer: &StoredLayer| matches!(&layer.run_position, Some(RunPosition::LastOfFlush { files }) if files.len() == 1);
-        // A merge is the last file of its run also if it covers only the first partition.
-        let merges = selected.clone().filter(|layer| {
-            layer.run_position == Some(RunPosition::Last) && !layer.descriptor.is_image()
-        });
-        if let Some(StoredLayer { descriptor, commits, .. }) =
-            merges.max_by_key(|layer| layer.descriptor.end_lsn)
-            && commits.last().is_none_or(|commit| !has_last_page(descriptor, commit.page_count))
-        {
-            return Err(format!("layer {} may be the merge of a first partition", descriptor.name));
-        }
-        let page_count = self.flushed.page_count;
-        if selected.clone().all(is_flush)
-            || selected.any(|it| has_last_page(&it.descriptor, page_count))
-        {
-            return Ok(());
-        }
-        Err(format!("no layer has the last of {page_count} pages, so a partition may be lost"))
+        }));
+        // No file is ended early, and no partition is started, below this size.
+        let min_split_bytes = min_target_layer_bytes / 2;
+        let is_database_small = (selected.iter().flat_map(|layer| &layer.commits))
+            .all(|commit| commit.page_count.saturating_mul(page_size.into()) < min_split_bytes);
+        let is_whole = |StoredLayer { descriptor, commits, run_position }: &StoredLayer| {
+            let page_count = commits.iter().skip(1).map(|it| it.page_count).max().unwrap_or(0);
+            matches!(run_position, Some(RunPosition::LastOfFlush { files }) if files.len() == 1)
+                || has_last_page(descriptor, page_count)
+                || is_database_small
+                    && descriptor.byte_count < min_target_layer_bytes
+                    // The boundary of a partition can outlast the shrink that made the database small.
+                    && selected.iter().any(|layer| has_last_page(&layer.descriptor, page_count))
+        };
+        selected.iter().find(|layer| !is_whole(layer)).map_or(Ok(()), |layer| {
+            Err(format!(
+                "layer {} lacks the last page, so it may cover only a first partition unless every \
+                 server had a larger target_layer_size than min_target_layer_size {min_target_layer_bytes}",
+                layer.descriptor.name
+            ))
+        })
     }
 
     /// Fails unless each selected delta is provably the only file of its run.
@@ -150,6 +153,15 @@ impl Selection {
             ))
         })
     }
+}
+
+pub(crate) fn check_no_streamed_commit(layers: &[StoredLayer]) -> Result<(), String> {
+    let mut names = layers.iter().map(|layer| layer.descriptor.name);
+    names.find(|name| name.is_provisional()).map_or(Ok(()), |name| {
+        Err(format!(
+            "layer {name} is from a streamed commit, and only the manifest shows whether that finished"
+        ))
+    })
 }
 
 /// Fails unless all tables are parts of one history.
@@ -192,7 +204,7 @@ mod tests {
     use pagestore_layers::{CommitTable, LayerFileWriter, rebuild_descriptor};
     use pagestore_manifest::{LayerId, LayerKind, ObjectName};
     use pagestore_types::{
-        DatabaseId, Generation, LogId, Operation, PageSize, Timestamp, envelope::FormatLevel,
+        DatabaseId, Generation, LogId, Operation, Timestamp, envelope::FormatLevel,
     };
 
     use super::*;
@@ -266,12 +278,18 @@ mod tests {
         let layers =
             [create_layer(DELTA, &[0], &[0, 2]), create_layer(LayerKind::Image, &[2], &[2])];
         assert_eq!(select_sequences(&layers, None), None);
-        let check_last_page = |layers| select_layers(layers, None).unwrap().check_last_page(layers);
-        assert!(check_last_page(&layers[..1]).is_err());
+        let check_layers = |layers, target_bytes| {
+            let selection = select_layers(layers, None).unwrap();
+            selection.check_single_partition(layers, PageSize::MIN, target_bytes)
+        };
+        assert!(check_layers(&layers[..1], u64::MAX).is_err());
         let split = [create_delta(&[0, 2]), create_layer(DELTA, &[0], &[2, 4])];
-        assert!(check_last_page(&split).is_err());
+        assert!(check_layers(&split, 2048).is_err());
+        assert_eq!(check_layers(&split, 4096), Ok(()));
+        let middle = [create_layer(DELTA, &[0], &[0, 2]), create_delta(&[2, 4])];
+        assert!(check_layers(&middle, 2048).is_err());
         let whole_delta = [create_delta(&[0, 2])];
-        assert_eq!(check_last_page(&whole_delta), Ok(()));
+        assert_eq!(check_layers(&whole_delta, 0), Ok(()));
     }
 
     #[test]

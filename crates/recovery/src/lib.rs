@@ -15,6 +15,7 @@ mod cluster;
 mod database;
 mod error;
 mod flush_chain;
+mod image_base;
 mod layer_selection;
 mod logs;
 mod markers;

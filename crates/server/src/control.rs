@@ -206,7 +206,7 @@ async fn execute_request(
             let attachment = get_attachment().await?;
             let changes = attachment.read_changes(query).await?;
             if after_epoch.is_none() {
-                attachment.check_no_schema_rewind(after_lsn, changes.lsn)?;
+                attachment.check_no_schema_rewind(after_lsn, changes.lsn).await?;
             }
             encode_with_name_version(
                 &attachment,
@@ -254,8 +254,9 @@ async fn execute_request(
                     generation,
                 )
                 .await?;
-            if let Some(target_lsn) = rewind_target_lsn.filter(|_| state == StreamState::Open) {
-                attachment.record_rewind(target_lsn, header.previous_lsn).await?;
+            // Release 0.2.0 sends neither field, so any of its streams may be a rewind.
+            if state == StreamState::Open && (rewind_target_lsn.is_some() || !has_stable_records) {
+                attachment.record_rewind(rewind_target_lsn, header.previous_lsn).await?;
             }
             encode_result(Ok(state))
         }

@@ -12,6 +12,7 @@ mod record;
 mod scalars;
 mod secret;
 mod settings;
+pub mod sqlite_schema;
 mod status;
 pub mod varint;
 

@@ -3,6 +3,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use pagestore_client::ErrorCode;
+use pagestore_types::sqlite_schema::{SchemaHash, SchemaHasher};
 
 use super::{DatabaseFile, WriteState, split_at_pages};
 use crate::{
@@ -11,7 +12,6 @@ use crate::{
     header::{self, HEADER_BYTES},
     page_cache::Snapshot,
     prefetch::SnapshotReader,
-    schema_hash::{SchemaHash, compute_schema_hash},
     transaction::Transaction,
     virtual_file::VirtualFile,
     write_lock::WriteLock,
@@ -221,11 +221,12 @@ impl DatabaseFile {
 fn hash_schema(reader: &mut SnapshotReader, first_page: &[u8]) -> Result<SchemaHash> {
     let page_size = first_page.len();
     let file_size = reader.snapshot.page_count.saturating_mul(page_size as u64);
-    compute_schema_hash(first_page, file_size, |buffer, offset| {
+    let mut hasher = SchemaHasher::new(first_page, file_size);
+    while let Some((buffer, offset)) = hasher.request_page() {
         for (page, page_offset, range) in split_at_pages(offset, buffer.len(), page_size) {
             let content = reader.read_page(page)?;
             buffer[range.clone()].copy_from_slice(&content[page_offset..][..range.len()]);
         }
-        Ok(())
-    })
+    }
+    Ok(hasher.finish())
 }

@@ -227,7 +227,6 @@ impl Restorer {
             }],
             branch_point: source.branch_point.map(map_parent),
             origin_id: family.origin_id,
-            schema_rewind_lsn: source.schema_rewind_lsn,
             ..Manifest::new(id, source.page_size, retention_s, None)
         };
         manifest.settings.limits = source.settings.limits;

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use pagestore_bucket::Bucket;
 use pagestore_recovery::{ClusterRecovery, Finding, Outcome};
 use pagestore_types::ClusterId;
@@ -47,6 +48,10 @@ pub struct RecoverOptions {
     /// The id of the cluster, if its marker is lost and the other objects do not show it
     #[arg(long, value_name = "ID")]
     cluster_id: Option<ClusterId>,
+    /// The smallest --target-layer-size that any server has had. Without that option it was at least
+    /// 1MiB. A larger value than the true one can give a rebuilt database outdated pages
+    #[arg(long, value_name = "SIZE", default_value = "16KiB")]
+    min_target_layer_size: ByteSize,
     #[command(flatten)]
     confirmation: Confirmation,
     #[command(flatten)]
@@ -83,7 +88,7 @@ impl ClusterCommand {
 pub fn hide_unused_options(command: clap::Command) -> clap::Command {
     command.mut_args(|option| {
         let is_used = option.get_help_heading().is_some_and(|heading| heading != "Backup bucket")
-            || ["cluster_id", "config", "dry_run", "json", "yes"]
+            || ["cluster_id", "config", "dry_run", "json", "min_target_layer_size", "yes"]
                 .contains(&option.get_id().as_str());
         if is_used { option } else { option.hide(true) }
     })
@@ -105,8 +110,14 @@ async fn finalize_cluster(options: FinalizeOptions) -> Result<()> {
 }
 
 async fn recover_cluster(options: RecoverOptions) -> Result<ExitCode> {
-    let RecoverOptions { dry_run: is_dry_run, cluster_id, confirmation, output, controller } =
-        options;
+    let RecoverOptions {
+        dry_run: is_dry_run,
+        cluster_id,
+        min_target_layer_size,
+        confirmation,
+        output,
+        controller,
+    } = options;
     let controller = controller.start_logging()?.options;
     let bucket = Bucket::connect(&controller.bucket)?;
     let environment = controller.security.create_environment()?;
@@ -115,7 +126,8 @@ async fn recover_cluster(options: RecoverOptions) -> Result<ExitCode> {
         let warning = "What is missing now is accepted as lost. --dry-run shows what that is.";
         ask_for_confirmation(warning, "recover")?;
     }
-    let recovery = ClusterRecovery::new(bucket, environment, admin_token, is_dry_run);
+    let recovery = ClusterRecovery::new(bucket, environment, admin_token, is_dry_run)
+        .with_min_target_layer_bytes(min_target_layer_size.0);
     let findings = recovery.recover_cluster(cluster_id).await?;
     let report = RecoveryReport { is_dry_run, findings };
     output.print(&report, RecoveryReport::format_text)?;

@@ -1,4 +1,5 @@
-//! Keeps a second copy of the catalog, and deletes obsolete chunks. No commit waits for either.
+//! Keeps a second copy of the catalog, and deletes obsolete chunks. No commit waits for either, but
+//! the reply to a change of a setting that only the catalog has waits for the copy.
 //!
 //! The copy proves that an older head is outdated, and `pagestore cluster recover` restores from it.
 //!
@@ -24,8 +25,17 @@ use super::{
 /// Earlier copies of the head are deleted together once there are this many.
 const MAX_BACKUP_HEAD_COUNT: usize = 16;
 
+/// The versions of two heads.
+#[derive(Clone, Copy, Default)]
+pub(super) struct BackupProgress {
+    /// The latest whose content has changed.
+    pub changed_version: u64,
+    pub copied_version: u64,
+}
+
 struct BackupWriter {
     reader: CatalogReader,
+    progress: watch::Sender<BackupProgress>,
     /// The keys under [`BACKUP_PREFIX`] that are known to exist.
     stored_keys: BTreeSet<String>,
     head_count: usize,
@@ -37,10 +47,16 @@ struct BackupWriter {
 pub(super) async fn run_backups(
     reader: CatalogReader,
     mut heads: watch::Receiver<Head>,
+    progress: watch::Sender<BackupProgress>,
     mut backoff: Backoff,
 ) {
-    let mut writer =
-        BackupWriter { reader, stored_keys: BTreeSet::new(), head_count: 0, oldest_chunk: None };
+    let mut writer = BackupWriter {
+        reader,
+        progress,
+        stored_keys: BTreeSet::new(),
+        head_count: 0,
+        oldest_chunk: None,
+    };
     loop {
         let head = heads.borrow_and_update().clone();
         if let Err(error) = writer.copy_catalog(&head).await {
@@ -58,6 +74,7 @@ impl BackupWriter {
     async fn copy_catalog(&mut self, head: &Head) -> Result<(), CatalogError> {
         let bucket = &self.reader.bucket;
         bucket.put(&head.get_backup_key(), head.encode_compatibly()).await?;
+        self.progress.send_modify(|progress| progress.copied_version = head.version);
         if self.head_count.is_multiple_of(MAX_BACKUP_HEAD_COUNT) {
             let is_obsolete =
                 |key: &str| parse_backup_version(key).is_some_and(|version| version < head.version);

@@ -23,7 +23,12 @@ mod store;
 mod tests;
 mod token_check;
 
-use std::{collections::BTreeMap, ops::Deref, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::Deref,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 pub(crate) use election::{Candidate, qualify_listen_address};
 pub use error::CatalogError;
@@ -63,6 +68,8 @@ pub(crate) struct Catalog {
     /// each would otherwise wake up for every commit.
     database_signals: Mutex<BTreeMap<DatabaseId, watch::Sender<()>>>,
     log_end_signal: Notify,
+    /// Is set before the first commit.
+    backup_progress: OnceLock<watch::Receiver<backup::BackupProgress>>,
 }
 
 struct CommitRecord {
@@ -128,6 +135,7 @@ impl Catalog {
             }),
             database_signals: Mutex::default(),
             log_end_signal: Notify::new(),
+            backup_progress: OnceLock::new(),
         }
     }
 
@@ -227,6 +235,16 @@ impl Catalog {
         result
     }
 
+    /// Waits until the backup has every transaction that has returned, so that the loss of the head
+    /// cannot undo one. If the term ends first, this never returns.
+    pub async fn wait_for_backup(&self) {
+        let Some(mut receiver) = self.backup_progress.get().cloned() else { return };
+        let version = receiver.borrow().changed_version;
+        if receiver.wait_for(|progress| progress.copied_version >= version).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     /// Commits transactions until another controller takes over, or until `stop` is cancelled and
     /// this one has resigned.
     pub async fn run_commits(
@@ -234,6 +252,7 @@ impl Catalog {
         mut store: CatalogStore,
         stop: &CancellationToken,
     ) -> Result<(), CatalogError> {
+        self.backup_progress.get_or_init(|| store.subscribe_to_backups());
         loop {
             let wakeup = timeout(RENEWAL_INTERVAL, self.has_staged_transaction.notified());
             if stop.run_until_cancelled(wakeup).await.is_none() {

@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     CatalogError, CatalogState, Change,
-    backup::run_backups,
+    backup::{BackupProgress, run_backups},
     format::{Chunk, ChunkChecksum, ChunkIdentity, ChunkName, ChunkReference, HEAD_KEY, Head},
     reader::{CatalogReader, StoredHead},
 };
@@ -44,6 +44,7 @@ pub(crate) struct CatalogStore {
     snapshot: Option<PendingSnapshot>,
     /// The latest head whose content has changed, and the task that copies it.
     backup: Option<(watch::Sender<Head>, AbortOnDropHandle<()>)>,
+    backup_progress: watch::Sender<BackupProgress>,
 }
 
 /// A snapshot that is being uploaded while commits continue.
@@ -77,11 +78,14 @@ impl CatalogStore {
             next_chunk_sequence: 0,
             snapshot: None,
             backup: None,
+            backup_progress: watch::Sender::default(),
         };
         store.write_head(head).await?;
         let (sender, heads) = watch::channel(store.stored.head.clone());
         let backoff = Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(5));
-        let task = AbortOnDropHandle::new(tokio::spawn(run_backups(reader, heads, backoff)));
+        store.record_changed_head();
+        let backups = run_backups(reader, heads, store.backup_progress.clone(), backoff);
+        let task = AbortOnDropHandle::new(tokio::spawn(backups));
         Ok(Self { backup: Some((sender, task)), ..store })
     }
 
@@ -130,9 +134,19 @@ impl CatalogStore {
         }
         self.write_head(head).await?;
         if !is_renewal && let Some((sender, _)) = &self.backup {
+            self.record_changed_head();
             sender.send_replace(self.stored.head.clone());
         }
         Ok(())
+    }
+
+    fn record_changed_head(&self) {
+        let version = self.stored.head.version;
+        self.backup_progress.send_modify(|progress| progress.changed_version = version);
+    }
+
+    pub(super) fn subscribe_to_backups(&self) -> watch::Receiver<BackupProgress> {
+        self.backup_progress.subscribe()
     }
 
     /// Lets a standby take over without waiting for the lease to expire.

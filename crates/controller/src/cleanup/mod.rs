@@ -2,6 +2,7 @@
 
 mod imports;
 mod logs;
+mod manifest_copies;
 mod orphans;
 mod purges;
 mod retention;

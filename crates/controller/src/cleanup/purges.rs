@@ -22,7 +22,7 @@ use pagestore_types::{ApiError, DatabaseId, ErrorCode};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::shared_layers::SharedLayers;
+use super::{manifest_copies::store_missing_copies, shared_layers::SharedLayers};
 use crate::{
     budget::{StoreBudget, WorkKind},
     catalog::{Change, ServerRecord},
@@ -201,7 +201,8 @@ impl Purger {
         }
     }
 
-    /// Schedules a purge for each deleted database with an object. Returns the number of keys.
+    /// Schedules a purge for each deleted database with an object, and stores the manifest copies that
+    /// live ones lack. Returns the number of keys.
     async fn audit_prefix(&self, prefix: &str) -> Result<usize, ApiError> {
         let catalog = &self.term.catalog;
         let objects = self.term.bucket.list(prefix).await?;
@@ -209,8 +210,7 @@ impl Purger {
         let state = catalog.get_state();
         let unknown_ids: Vec<DatabaseId> = (objects.iter())
             .filter_map(|object| {
-                let id =
-                    object.key.strip_prefix(DATABASE_PREFIX)?.split('/').next()?.parse().ok()?;
+                let id = parse_database_id(&object.key)?;
                 let is_known = state.databases.contains_key(&id)
                     || state.deleted.get_record(id).is_some()
                     || state.pending_purges.contains(&id);
@@ -236,8 +236,13 @@ impl Purger {
             });
             schedule_purge.await?;
         }
+        store_missing_copies(&self.term, &self.budget, &objects).await;
         Ok(objects.len())
     }
+}
+
+pub(super) fn parse_database_id(key: &str) -> Option<DatabaseId> {
+    key.strip_prefix(DATABASE_PREFIX)?.split('/').next()?.parse().ok()
 }
 
 /// Returns prefixes that together cover every database.

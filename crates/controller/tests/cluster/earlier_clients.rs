@@ -44,31 +44,56 @@ fn create_records(operation: Operation<'_>) -> Vec<RecordBatch> {
     records.finish()
 }
 
-/// Commits a SQLite header with `schema_cookie`.
-async fn commit_header(database: &Database, schema_cookie: u8) {
+/// Commits a SQLite header with `schema_cookie`, and a schema that `table_id` stands for.
+async fn commit_schema(database: &Database, schema_cookie: u8, table_id: u8) {
     let writer = database.open_writer().await.unwrap();
     let (lsn, mut page) = (writer.get_durable_lsn().next(), [0; 512]);
     page[..16].copy_from_slice(b"SQLite format 3\0");
-    (page[27], page[43]) = (lsn.0 as u8, schema_cookie);
+    (page[27], page[43], page[511]) = (lsn.0 as u8, schema_cookie, table_id);
     let records = create_records(Operation::Image { data: &page });
     writer.submit(lsn, 1, records).unwrap().await.unwrap();
+}
+
+/// Streams a commit that replaces the only page. `begin` has its `epoch`, `previous_lsn` and `lsn`.
+async fn send_stream_of_release_0_2_0(
+    cluster: &Cluster,
+    database: &Database,
+    mut begin: Value,
+    stream_id: StreamId,
+    page: &[u8],
+) -> Result<Value, ApiError> {
+    (begin["type"], begin["stream_id"]) = (json!("begin_stream"), json!(stream_id));
+    begin["page_count"] = json!(1);
+    send_message(cluster, database, begin).await?;
+    let batch = create_records(Operation::Image { data: page }).remove(0);
+    let part =
+        Request::StreamPart { database_id: database.get_id(), stream_id, part_index: 0, batch };
+    let connection = cluster.connect(database.get_server().id.as_str()).await?;
+    connection.send(&part, Instant::now() + TIMEOUT).await?;
+    let finish = json!({"type": "finish_stream", "stream_id": stream_id, "part_count": 1});
+    send_message(cluster, database, finish).await
 }
 
 async fn rewind_to_lsn(database: &Database, lsn: u64) {
     database.rewind_to_version(VersionQuery::Lsn(Lsn(lsn))).await.unwrap();
 }
 
-/// The schema cookie is 2 at LSN 3 and at LSN 5, with a rewind between them.
-pub async fn check_feed_after_schema_rewind(level: FormatLevel) -> (Cluster, Database) {
+async fn start_database(level: FormatLevel) -> (Cluster, Database) {
     let cluster = Cluster::new();
     let environment = Environment::simulated(&cluster.network, "creator");
     create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
     let cluster = cluster.start_nodes(2).await;
     let database = cluster.create_counter("a", 0).await.database;
-    commit_header(&database, 1).await;
-    commit_header(&database, 2).await;
+    (cluster, database)
+}
+
+/// The schema cookie is 2 at LSN 3 and at LSN 5, with a rewind between them.
+pub async fn check_feed_after_schema_rewind(level: FormatLevel) -> (Cluster, Database) {
+    let (cluster, database) = start_database(level).await;
+    commit_schema(&database, 1, 1).await;
+    commit_schema(&database, 2, 2).await;
     rewind_to_lsn(&database, 2).await;
-    commit_header(&database, 2).await;
+    commit_schema(&database, 2, 3).await;
     assert_eq!(get_feed_error(&cluster, &database, 3).await, Some(ErrorCode::InvalidArgument));
     assert_eq!(get_feed_error(&cluster, &database, 4).await, None);
     assert_eq!(database.read_changes(Lsn(3), Duration::ZERO).await.unwrap().lsn, Lsn(5));
@@ -100,9 +125,63 @@ async fn feed_of_release_0_1_0_ends_at_a_second_rewind_after_an_undelete() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the next owner does not know the rewind")]
 async fn feed_of_release_0_1_0_ends_at_such_a_rewind_after_a_move_below_format_level_3() {
     check_feed_after_schema_rewind(FormatLevel::V2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_release_0_1_0_ends_at_rewinds_on_both_sides_of_the_finalization() {
+    let (cluster, database) = check_feed_after_schema_rewind(FormatLevel::V2).await;
+    cluster.client.finalize_cluster().await.unwrap();
+    cluster.client.move_database(database.get_id(), get_server_id(0)).await.unwrap();
+    assert_eq!(get_feed_error(&cluster, &database, 3).await, Some(ErrorCode::InvalidArgument));
+    check_feed_after_second_rewind(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_release_0_1_0_ends_at_such_a_rewind_after_its_start_has_expired() {
+    for level in [FormatLevel::V2, FormatLevel::LATEST] {
+        let (cluster, database) = check_feed_after_schema_rewind(level).await;
+        database.expire_versions(Lsn(5)).await.unwrap();
+        assert_eq!(get_feed_error(&cluster, &database, 3).await, Some(ErrorCode::InvalidArgument));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_release_0_1_0_ends_at_a_rewind_by_a_client_of_release_0_2_0() {
+    let (cluster, database) = start_database(FormatLevel::LATEST).await;
+    commit_schema(&database, 1, 1).await;
+    commit_schema(&database, 2, 2).await;
+    let page = database.read_page(0, Lsn(2)).await.unwrap();
+    let epoch = database.open_writer().await.unwrap().get_epoch();
+    let header = json!({"epoch": epoch, "previous_lsn": 3, "lsn": 4});
+    send_stream_of_release_0_2_0(&cluster, &database, header, StreamId(1), &page).await.unwrap();
+    assert_eq!(get_feed_error(&cluster, &database, 3).await, Some(ErrorCode::InvalidArgument));
+    assert_eq!(get_feed_error(&cluster, &database, 2).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_release_0_1_0_passes_moves_and_expired_versions_without_a_rewind() {
+    for level in [FormatLevel::V1, FormatLevel::LATEST] {
+        let (cluster, database) = start_database(level).await;
+        for cookie in [1, 1, 2] {
+            commit_schema(&database, cookie, cookie).await;
+        }
+        let writer = database.open_writer().await.unwrap();
+        for lsn in [5, 6] {
+            let records = create_records(Operation::Add { offset: 24, value: 1 });
+            writer.submit(Lsn(lsn), 1, records).unwrap().await.unwrap();
+        }
+        cluster.client.move_database(database.get_id(), get_server_id(1)).await.unwrap();
+        for after_lsn in 0..=6 {
+            assert_eq!(get_feed_error(&cluster, &database, after_lsn).await, None, "{after_lsn}");
+        }
+        database.expire_versions(Lsn(6)).await.unwrap();
+        // Below format level 3, each earlier commit may be a rewind, because it has its own epoch.
+        for after_lsn in if level == FormatLevel::V1 { 4..=6 } else { 1..=6 } {
+            assert_eq!(get_feed_error(&cluster, &database, after_lsn).await, None, "{after_lsn}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -110,8 +189,8 @@ async fn feed_of_release_0_1_0_passes_other_rewinds() {
     let cluster = Cluster::start(1).await;
     let database = cluster.create_counter("a", 0).await.database;
     rewind_to_lsn(&database, 0).await;
-    commit_header(&database, 1).await;
-    commit_header(&database, 1).await;
+    commit_schema(&database, 1, 1).await;
+    commit_schema(&database, 1, 1).await;
     rewind_to_lsn(&database, 3).await;
     assert_eq!(get_feed_error(&cluster, &database, 1).await, None);
 }
@@ -125,20 +204,10 @@ async fn stream_of_release_0_2_0_may_be_resent_with_other_records_of_the_same_ef
     let read_records = || futures::stream::iter([Ok(records.clone())]);
     writer.commit_stream(Lsn(2), 1, read_records).await.unwrap();
     let resend_image = async |counter_value: u8| {
-        let (database_id, stream_id) = (database.get_id(), StreamId(counter_value.into()));
-        let begin = json!({
-            "type": "begin_stream", "stream_id": stream_id, "epoch": writer.get_epoch(),
-            "previous_lsn": 1, "lsn": 2, "page_count": 1,
-        });
-        send_message(&cluster, &database, begin).await?;
-        let mut page = [0; 512];
+        let header = json!({"epoch": writer.get_epoch(), "previous_lsn": 1, "lsn": 2});
+        let (stream_id, mut page) = (StreamId(counter_value.into()), [0; 512]);
         page[0] = counter_value;
-        let batch = create_records(Operation::Image { data: &page }).remove(0);
-        let part = Request::StreamPart { database_id, stream_id, part_index: 0, batch };
-        let connection = cluster.connect(get_server_id(0).as_str()).await?;
-        connection.send(&part, Instant::now() + TIMEOUT).await?;
-        let finish = json!({"type": "finish_stream", "stream_id": stream_id, "part_count": 1});
-        send_message(&cluster, &database, finish).await
+        send_stream_of_release_0_2_0(&cluster, &database, header, stream_id, &page).await
     };
     assert_eq!(resend_image(2).await, Ok(json!(StreamState::Committed { durable_lsn: Lsn(2) })));
     assert_eq!(get_error_code(resend_image(3).await), Some(ErrorCode::LsnConflict));

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     RecoveryError,
     flush_chain::append_flushes,
+    image_base::rebuild_from_images,
     layer_selection::{Selection, StoredLayer, select_layers},
 };
 
@@ -145,7 +146,7 @@ impl DatabaseRecovery<'_> {
             Err(Failure::Damage(cause)) => cause,
             result => return result,
         };
-        match self.rebuild_single_partition(latest, empty.clone(), logged_lsns).await {
+        match self.rebuild_without_copy(latest, empty, logged_lsns).await {
             Err(Failure::Damage(cause)) => Err(Failure::Damage(format!("{first_cause}; {cause}"))),
             result => result,
         }
@@ -190,18 +191,49 @@ impl DatabaseRecovery<'_> {
         }
     }
 
-    async fn rebuild_single_partition(
+    async fn rebuild_without_copy(
         &self,
         latest: Option<&Manifest>,
-        empty: Manifest,
+        empty: &Manifest,
         logged_lsns: Option<RangeInclusive<Lsn>>,
     ) -> Result<(Manifest, Lsn), Failure> {
-        let bucket = &self.cluster.bucket;
         if let Some(origin_id) = empty.origin_id {
             return Err(Failure::Damage(format!(
                 "the layers that it inherits from database {origin_id} are unknown"
             )));
         }
+        let objects = self.list_objects().await?;
+        if !self.catalog.is_published(self.id) && objects.keys().any(|key| is_restored(key)) {
+            return Err(Failure::Damage("its restore may not have finished".into()));
+        }
+        let layers = self.read_layers(objects, empty.page_size).await?;
+        let (manifest, last_lsn) = match self
+            .rebuild_single_partition(latest, empty, &layers, logged_lsns.clone())
+            .await
+        {
+            Err(Failure::Damage(first_cause)) => {
+                rebuild_from_images(empty, &layers, logged_lsns)
+                    .map_err(|cause| Failure::Damage(format!("{first_cause}; {cause}")))?
+            }
+            result => result?,
+        };
+        // The next owner deletes the others, and only the lost manifest would show that it may.
+        for StoredLayer { descriptor, .. } in &layers {
+            if manifest.layers.iter().all(|selected| selected.name != descriptor.name) {
+                self.cluster.keep_copy(&descriptor.get_key(self.id)).await?;
+            }
+        }
+        Ok((manifest, last_lsn))
+    }
+
+    async fn rebuild_single_partition(
+        &self,
+        latest: Option<&Manifest>,
+        empty: &Manifest,
+        layers: &[StoredLayer],
+        logged_lsns: Option<RangeInclusive<Lsn>>,
+    ) -> Result<(Manifest, Lsn), Failure> {
+        let bucket = &self.cluster.bucket;
         // The layer that is lost may be the only trace of a second partition.
         if let Some(latest) = latest {
             let catalog = match LayerCatalog::load(bucket, latest).await {
@@ -214,23 +246,14 @@ impl DatabaseRecovery<'_> {
                 return Err(Failure::Damage("the database has several partitions".into()));
             }
         }
-        let objects = self.list_objects().await?;
-        if !self.catalog.is_published(self.id) && objects.keys().any(|key| is_restored(key)) {
-            return Err(Failure::Damage("its restore may not have finished".into()));
-        }
-        let layers = self.read_layers(objects, empty.page_size).await?;
-        let selection = select_layers(&layers, logged_lsns).map_err(Failure::Damage)?;
+        let selection = select_layers(layers, logged_lsns).map_err(Failure::Damage)?;
         let are_logs_intact = bucket.get(&self.get_log_damage_key()).await?.is_none();
-        selection.check_runs_complete(&layers, are_logs_intact).map_err(Failure::Damage)?;
-        selection.check_last_page(&layers).map_err(Failure::Damage)?;
-        // The next owner deletes the others, and only the lost manifest would show that it may.
-        for StoredLayer { descriptor, .. } in &layers {
-            if selection.layers.iter().all(|selected| selected.name != descriptor.name) {
-                self.cluster.keep_copy(&descriptor.get_key(self.id)).await?;
-            }
-        }
+        selection.check_runs_complete(layers, are_logs_intact).map_err(Failure::Damage)?;
+        selection
+            .check_single_partition(layers, empty.page_size, self.cluster.min_target_layer_bytes)
+            .map_err(Failure::Damage)?;
         let Selection { layers, oldest_lsn, flushed, last_lsn } = selection;
-        Ok((Manifest { flushed, oldest_lsn, layers, ..empty }, last_lsn))
+        Ok((Manifest { flushed, oldest_lsn, layers, ..empty.clone() }, last_lsn))
     }
 
     fn get_log_damage_key(&self) -> String {

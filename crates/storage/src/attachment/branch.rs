@@ -186,6 +186,13 @@ impl Attachment {
         self.store.store_manifest_copy(priority, &self.manifest.load_full().stored.manifest).await
     }
 
+    /// Like [`Self::store_current_copy`], and leaves no older copy from which a recovery could take the
+    /// previous settings.
+    pub(super) async fn replace_copies(&self, priority: Priority) -> Result<()> {
+        self.store_current_copy(priority).await?;
+        self.store.discard_obsolete_copies(priority).await
+    }
+
     /// Returns whether objects are waiting for their deletion, and it may be tried now.
     pub(super) fn is_deletion_due(&self) -> bool {
         let searches = &self.reference_searches;

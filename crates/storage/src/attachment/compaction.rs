@@ -15,7 +15,9 @@ use std::{
 };
 
 use futures::future::join_all;
-use pagestore_layers::{BlockSource, CommitTable, CompactionJob, PageVersion, PartitionPlanner};
+use pagestore_layers::{
+    BlockSource, CommitTable, CompactionJob, PageVersion, PartitionPlanner, RunPosition,
+};
 use pagestore_manifest::LayerKind;
 use pagestore_scheduler::Permit;
 use pagestore_types::{ErrorCode, Lsn};
@@ -321,10 +323,12 @@ impl Attachment {
                 }
             }
             let (name, no_commits) = (uploader.allocate_name(), CommitTable::default());
+            let last_page = remaining_pages.first().map_or(*range.end(), |page| page - 1);
+            let commit = (lsn == map.flushed.lsn).then(|| Box::new(map.flushed));
+            file.set_run_position(RunPosition::Image { first_page, last_page, lsn, commit });
             let (mut descriptor, content) =
                 file.finish(store.database_id, name, LayerKind::Image, (lsn, lsn), &no_commits);
-            descriptor.first_page = first_page;
-            descriptor.last_page = remaining_pages.first().map_or(*range.end(), |page| page - 1);
+            (descriptor.first_page, descriptor.last_page) = (first_page, last_page);
             uploader.push(descriptor, content).await?;
             let Some(&next_page) = remaining_pages.first() else { return Ok(next_first_page) };
             first_page = next_page;

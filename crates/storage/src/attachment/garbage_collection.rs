@@ -190,7 +190,7 @@ impl Attachment {
         let attachment = self.clone();
         let copy = async move {
             let _permit = permit;
-            attachment.store_current_copy(Priority::Foreground).await
+            attachment.replace_copies(Priority::Foreground).await
         };
         self.run_task(&self.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy).await
     }

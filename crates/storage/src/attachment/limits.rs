@@ -113,7 +113,7 @@ impl Attachment {
         .await?;
         self.refresh_limits();
         let attachment = self.clone();
-        let copy = async move { attachment.store_current_copy(Priority::Foreground).await };
+        let copy = async move { attachment.replace_copies(Priority::Foreground).await };
         self.run_task(&self.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy).await
     }
 

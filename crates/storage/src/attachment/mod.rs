@@ -30,7 +30,7 @@ mod panic_backoff;
 mod read;
 mod resend;
 mod revocation;
-mod schema_rewind;
+pub(crate) mod schema_rewind;
 mod services;
 mod shutdown;
 mod stream_memory;
@@ -131,8 +131,7 @@ pub struct Attachment {
     limits: limits::LimitState,
     start_time: tokio::time::Instant,
     token_permits: revocation::TokenPermits,
-    /// Like the manifest's field, but it is also set below format level 3.
-    schema_rewind_lsn: AtomicU64,
+    schema_rewinds: schema_rewind::SchemaRewinds,
 }
 
 impl Attachment {
@@ -162,7 +161,7 @@ impl Attachment {
             limits: Default::default(),
             start_time: tokio::time::Instant::now(),
             token_permits: Default::default(),
-            schema_rewind_lsn: AtomicU64::new(manifest.schema_rewind_lsn.0),
+            schema_rewinds: schema_rewind::SchemaRewinds::new(manifest),
             services,
             scopes,
             lsn_waiters: Default::default(),

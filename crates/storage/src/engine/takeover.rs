@@ -31,6 +31,7 @@ use crate::{
     AttachMode, Attachment, Result,
     attachment::{
         AttachmentServices, CommitDigests, CommittedManifest, expire_whole_files, get_coverage,
+        schema_rewind::start_rewind_records,
     },
     files::{FileMap, FileServices, Layer, LayerStore},
     process::Priority,
@@ -290,6 +291,7 @@ impl Takeover {
         }
         (manifest.flushed, manifest.writer_epochs) = (map.flushed, writer_epochs);
         digests.store_digests(&mut manifest, store.get_format_level());
+        start_rewind_records(&mut manifest, store.get_format_level());
         expire_whole_files(
             &mut manifest,
             &mut map,

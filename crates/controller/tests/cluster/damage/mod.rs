@@ -6,12 +6,13 @@
 mod branches;
 mod catalog_records;
 mod concurrency;
-mod known_issues;
 mod large_database;
 mod manifest_copies;
 mod markers;
 mod mixed_cluster;
 mod pairs;
+mod partitions;
+mod settings;
 mod snapshot;
 
 use std::{

@@ -1,12 +1,12 @@
-//! Each test asserts the right behavior, and fails because of a known issue of the README.
+//! The recovery of a database that has lost its manifest and every copy of it.
 
 use std::time::Duration;
 
-use pagestore_bucket::{Interception, RequestFilter, RequestKind, create_cluster_at_level};
-use pagestore_client::{Database, LimitsUpdate};
-use pagestore_manifest::{get_copy_key, get_manifest_key, read_latest_copy};
+use pagestore_bucket::create_cluster_at_level;
+use pagestore_client::Database;
+use pagestore_manifest::get_manifest_key;
 use pagestore_platform::Environment;
-use pagestore_protocol::control::{CreateOptions, DatabaseUpdate, ServerRequest};
+use pagestore_protocol::control::{CreateOptions, ServerRequest};
 use pagestore_recovery::Outcome;
 use pagestore_types::{Lsn, Operation, PageSize, RecordBatchBuilder, envelope::FormatLevel};
 use tokio::time::sleep;
@@ -58,7 +58,6 @@ async fn capture_without_manifests(cluster: &Cluster) -> Snapshot {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the database is not recovered although all its layers exist")]
 async fn several_partitions_are_rebuilt_without_a_manifest_copy() {
     let (cluster, database) = create_partitioned_database(FormatLevel::LATEST).await;
     add_value(&database, [0, LAST_PAGE], 1, PAGE_COUNT).await;
@@ -76,7 +75,6 @@ async fn several_partitions_are_rebuilt_without_a_manifest_copy() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the rebuilt database serves an outdated page")]
 async fn version_1_layers_without_their_second_partition_serve_no_outdated_page() {
     let (cluster, database) = create_partitioned_database(FormatLevel::V1).await;
     let id = database.get_id();
@@ -99,48 +97,87 @@ async fn version_1_layers_without_their_second_partition_serve_no_outdated_page(
     assert!(!is_outdated, "the rebuilt database serves an outdated page");
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the protection is lost, and no finding names the database")]
-async fn a_catalog_from_a_lagging_backup_keeps_or_reports_a_deletion_protection() {
-    let cluster = Cluster::start(1).await;
-    let id = cluster.create_counter("orders", 0).await.id;
-    sleep(Duration::from_secs(10)).await;
-    let update = DatabaseUpdate { is_protected: Some(true), ..DatabaseUpdate::default() };
-    cluster.client.update_database(id, update).await.unwrap();
-    let mut snapshot = Snapshot::default();
-    snapshot.capture_state(&cluster);
-    snapshot.objects.remove("catalog/head").unwrap();
+/// Recovers `snapshot`, and returns whether that has succeeded. Panics on a page that differs from
+/// that of `original` at the same LSN.
+async fn recover_and_compare(mut snapshot: Snapshot, original: &Database) -> bool {
     let findings = snapshot.run_recovery(false).await.unwrap();
-    let is_reported = findings.iter().any(|finding| finding.database_id == Some(id));
+    if findings.iter().any(|finding| finding.outcome == Outcome::NotRecovered) {
+        return false;
+    }
     let mut cluster = snapshot.create_cluster();
     snapshot.start_nodes(&mut cluster).await.unwrap();
-    let is_protected = cluster.client.get_database(id).await.unwrap().is_protected;
-    assert!(
-        is_protected || is_reported,
-        "the protection is lost, and no finding names the database"
-    );
+    let database = cluster.client.open_database(original.get_id()).await.unwrap();
+    let status = database.get_status().await.unwrap();
+    for lsn in (status.oldest_lsn.0.max(1)..=status.durable_lsn.0).map(Lsn) {
+        for page in 0..PAGE_COUNT {
+            let (actual, expected) = (database.read_page(page, lsn), original.read_page(page, lsn));
+            assert!(actual.await.unwrap() == expected.await.unwrap(), "page {page} at LSN {lsn}");
+        }
+    }
+    true
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the rebuilt manifest has the outdated limit")]
-async fn a_manifest_that_is_rebuilt_from_an_older_copy_has_no_outdated_limit() {
-    let cluster = Cluster::start(1).await;
-    let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
-    let filter = RequestFilter::new(RequestKind::Delete, ".manifest");
-    let _deletions = cluster.store.intercept_requests(filter, Interception::Fail);
-    let (old_limit, new_limit) = (Some(1 << 20), Some(1 << 30));
-    for limit in [old_limit, new_limit] {
-        let update = LimitsUpdate { max_size_bytes: Some(limit), ..LimitsUpdate::default() };
-        database.update_limits(update).await.unwrap();
+async fn no_set_of_lost_layers_gives_a_wrong_page() {
+    for level in [FormatLevel::V1, FormatLevel::V2, FormatLevel::LATEST] {
+        let (cluster, database) = create_partitioned_database(level).await;
+        add_value(&database, [0, LAST_PAGE], 1, PAGE_COUNT).await;
+        database.flush().await.unwrap();
+        let intact = capture_without_manifests(&cluster).await;
+        let keys = Vec::from_iter(intact.objects.keys().filter(|key| key.contains("/layers/")));
+        assert!((5..=8).contains(&keys.len()), "{keys:?}");
+        let mut recovered_count = 0;
+        for mask in 0..1 << keys.len() {
+            println!("case: {level:?}, mask {mask:b} of {keys:?}");
+            let mut snapshot = intact.clone();
+            for (_, key) in keys.iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1) {
+                snapshot.objects.remove(*key);
+            }
+            recovered_count += usize::from(recover_and_compare(snapshot, &database).await);
+        }
+        assert!(recovered_count > 0);
     }
-    let newest_copy = read_latest_copy(&cluster.bucket, id).await.unwrap().unwrap();
-    assert_eq!(newest_copy.settings.limits.max_size_bytes, new_limit);
+}
+
+#[tokio::test(start_paused = true)]
+async fn images_and_later_flushes_are_rebuilt_unless_one_of_their_files_is_lost() {
+    for level in [FormatLevel::V2, FormatLevel::LATEST] {
+        let (cluster, database) = create_partitioned_database(level).await;
+        let id = database.get_id();
+        database.expire_versions(Lsn(2)).await.unwrap();
+        cluster.call_server(0, id, ServerRequest::Compact).await.unwrap();
+        add_value(&database, [0, LAST_PAGE], 1, PAGE_COUNT).await;
+        database.flush().await.unwrap();
+        let intact = capture_without_manifests(&cluster).await;
+        let layers = cluster.get_manifest(id).await.layers;
+        assert!(layers.iter().all(|layer| layer.start_lsn == Lsn(2)), "{layers:?}");
+        assert!(recover_and_compare(intact.clone(), &database).await, "{level:?}");
+        for layer in layers {
+            let mut snapshot = intact.clone();
+            snapshot.objects.remove(&layer.get_key(id)).unwrap();
+            let is_recovered = recover_and_compare(snapshot, &database).await;
+            assert!(!(is_recovered && layer.is_image()), "{level:?}, {layer:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_of_an_earlier_release_gets_a_manifest_copy_without_an_attach() {
+    let (mut cluster, database) = create_partitioned_database(FormatLevel::V1).await;
+    let id = database.get_id();
+    add_value(&database, [0, LAST_PAGE], 1, PAGE_COUNT).await;
+    cluster.crash_controller(CONTROLLER);
+    cluster.terminate_server(0).await;
     let mut snapshot = Snapshot::default();
     snapshot.capture_state(&cluster);
-    for key in [get_manifest_key(id), get_copy_key(id, newest_copy.version)] {
-        snapshot.objects.remove(&key).unwrap();
-    }
-    snapshot.run_recovery(false).await.unwrap();
-    let limits = snapshot.create_cluster().get_manifest(id).await.settings.limits;
-    assert_ne!(limits.max_size_bytes, old_limit, "the rebuilt manifest has the outdated limit");
+    snapshot.objects.retain(|key, _| !key.ends_with(".manifest"));
+    let mut cluster = snapshot.create_cluster();
+    let manifest = cluster.get_manifest(id).await;
+    snapshot.start_nodes(&mut cluster).await.unwrap();
+    sleep(CLEANUP_DURATION).await;
+    assert_eq!(cluster.get_manifest(id).await, manifest);
+    snapshot.capture_state(&cluster);
+    snapshot.objects.remove(&get_manifest_key(id));
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    assert!(findings.iter().map(|it| it.recovered_lsn).eq([Some(Lsn(3))]), "{findings:?}");
 }

@@ -1,4 +1,4 @@
-//! A hash of every page of the schema table. After a rewind, two schemas can have the same cookie.
+//! A hash of every page of a SQLite schema table. After a rewind, two schemas can have the same cookie.
 //!
 //! It covers the settings of FTS5 tables too. A connection caches them under a cookie of their own,
 //! which can repeat in the same way, and drops them with the schema.
@@ -7,11 +7,8 @@ use std::{collections::BTreeSet, hash::Hasher};
 
 use rustc_hash::FxHasher;
 
-use crate::{
-    error::Result,
-    header::{HEADER_BYTES, get_page_size},
-};
-
+pub const HEADER_BYTES: usize = 100;
+const PAGE_SIZE_OFFSET: usize = 16;
 const INDEX_INTERIOR_PAGE_TYPE: u8 = 2;
 const TABLE_INTERIOR_PAGE_TYPE: u8 = 5;
 const INDEX_LEAF_PAGE_TYPE: u8 = 10;
@@ -37,34 +34,77 @@ struct PageReference {
     is_overflow: bool,
 }
 
-/// `read_at` reads from a file of `file_size` bytes that starts with `header`. The search skips
+/// Returns the page size that the database `header` states.
+pub fn get_page_size(header: &[u8]) -> u64 {
+    match u16::from_be_bytes([header[PAGE_SIZE_OFFSET], header[PAGE_SIZE_OFFSET + 1]]) {
+        1 => 65_536,
+        page_size => page_size.into(),
+    }
+}
+
+/// Asks for one page at a time, so that its caller can read them with or without blocking. It skips
 /// what is malformed, which SQLite reports itself.
-pub fn compute_schema_hash(
-    header: &[u8],
-    file_size: u64,
-    mut read_at: impl FnMut(&mut [u8], u64) -> Result<()>,
-) -> Result<SchemaHash> {
-    let page_size = get_page_size(header).max(MIN_PAGE_SIZE);
-    let usable_size = page_size as usize - usize::from(header[RESERVED_BYTES_OFFSET]);
-    let (mut hasher, mut visited, mut page) =
-        (FxHasher::default(), BTreeSet::new(), vec![0; page_size as usize]);
-    let mut pending = vec![PageReference { number: 1, is_overflow: false }];
-    let (mut has_fts5_settings, text_encoding) = (false, header[TEXT_ENCODING_OFFSET]);
-    while let Some(PageReference { number, is_overflow }) = pending.pop() {
-        if !(1..=file_size / page_size).contains(&number.into()) || !visited.insert(number) {
-            continue;
-        }
-        read_at(&mut page, u64::from(number - 1) * page_size)?;
-        let start = if number == 1 { HEADER_BYTES } else { 0 };
-        hasher.write(&page[start..]);
-        if is_overflow {
-            pending.extend(read_reference(&page, 0, true));
-        } else {
-            has_fts5_settings |= page[start] == INDEX_LEAF_PAGE_TYPE;
-            list_references(&page[..usable_size], start, text_encoding, &mut pending);
+pub struct SchemaHasher {
+    hasher: FxHasher,
+    has_fts5_settings: bool,
+    text_encoding: u8,
+    usable_size: usize,
+    page_count: u64,
+    visited: BTreeSet<u32>,
+    pending: Vec<PageReference>,
+    /// The page that the caller is reading, and its content.
+    current: Option<PageReference>,
+    page: Vec<u8>,
+}
+
+impl SchemaHasher {
+    /// Starts on a file of `file_size` bytes that begins with `header`.
+    pub fn new(header: &[u8], file_size: u64) -> Self {
+        let page_size = get_page_size(header).max(MIN_PAGE_SIZE);
+        Self {
+            hasher: FxHasher::default(),
+            has_fts5_settings: false,
+            text_encoding: header[TEXT_ENCODING_OFFSET],
+            usable_size: page_size as usize - usize::from(header[RESERVED_BYTES_OFFSET]),
+            page_count: file_size / page_size,
+            visited: BTreeSet::new(),
+            pending: vec![PageReference { number: 1, is_overflow: false }],
+            current: None,
+            page: vec![0; page_size as usize],
         }
     }
-    Ok(SchemaHash { value: hasher.finish(), has_fts5_settings })
+
+    /// Returns a buffer, and the file offset from which the caller must fill it before the next call.
+    /// Returns `None` once all pages are hashed.
+    pub fn request_page(&mut self) -> Option<(&mut [u8], u64)> {
+        if let Some(reference) = self.current.take() {
+            self.hash_page(reference);
+        }
+        loop {
+            let reference @ PageReference { number, .. } = self.pending.pop()?;
+            if (1..=self.page_count).contains(&number.into()) && self.visited.insert(number) {
+                self.current = Some(reference);
+                let offset = u64::from(number - 1) * self.page.len() as u64;
+                return Some((&mut self.page, offset));
+            }
+        }
+    }
+
+    fn hash_page(&mut self, PageReference { number, is_overflow }: PageReference) {
+        let (page, pending) = (&self.page, &mut self.pending);
+        let start = if number == 1 { HEADER_BYTES } else { 0 };
+        self.hasher.write(&page[start..]);
+        if is_overflow {
+            pending.extend(read_reference(page, 0, true));
+        } else {
+            self.has_fts5_settings |= page[start] == INDEX_LEAF_PAGE_TYPE;
+            list_references(&page[..self.usable_size], start, self.text_encoding, pending);
+        }
+    }
+
+    pub fn finish(self) -> SchemaHash {
+        SchemaHash { value: self.hasher.finish(), has_fts5_settings: self.has_fts5_settings }
+    }
 }
 
 /// Adds the children, the first overflow pages and the FTS5 settings tables that the B-tree page with

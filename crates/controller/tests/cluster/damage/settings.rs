@@ -1,0 +1,91 @@
+//! A recovery takes back no acknowledged setting.
+
+use std::time::Duration;
+
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_client::LimitsUpdate;
+use pagestore_manifest::{get_copy_key, get_manifest_key, read_latest_copy};
+use pagestore_protocol::control::DatabaseUpdate;
+use tokio::time::{sleep, timeout};
+
+use super::snapshot::*;
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_from_a_lagging_backup_keeps_or_reports_a_deletion_protection() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    sleep(Duration::from_secs(10)).await;
+    let update = DatabaseUpdate { is_protected: Some(true), ..DatabaseUpdate::default() };
+    cluster.client.update_database(id, update).await.unwrap();
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    snapshot.objects.remove("catalog/head").unwrap();
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    let is_reported = findings.iter().any(|finding| finding.database_id == Some(id));
+    let mut cluster = snapshot.create_cluster();
+    snapshot.start_nodes(&mut cluster).await.unwrap();
+    let is_protected = cluster.client.get_database(id).await.unwrap().is_protected;
+    assert!(
+        is_protected || is_reported,
+        "the protection is lost, and no finding names the database"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_that_is_rebuilt_from_an_older_copy_has_no_outdated_limit() {
+    let cluster = Cluster::start(1).await;
+    let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+    let filter = RequestFilter::new(RequestKind::Delete, ".manifest");
+    let _deletions = cluster.store.intercept_requests(filter, Interception::Fail);
+    let (old_limit, new_limit) = (Some(1 << 20), Some(1 << 30));
+    for limit in [old_limit, new_limit] {
+        let update = LimitsUpdate { max_size_bytes: Some(limit), ..LimitsUpdate::default() };
+        database.update_limits(update).await.unwrap();
+    }
+    let newest_copy = read_latest_copy(&cluster.bucket, id).await.unwrap().unwrap();
+    assert_eq!(newest_copy.settings.limits.max_size_bytes, new_limit);
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    for key in [get_manifest_key(id), get_copy_key(id, newest_copy.version)] {
+        snapshot.objects.remove(&key).unwrap();
+    }
+    snapshot.run_recovery(false).await.unwrap();
+    let limits = snapshot.create_cluster().get_manifest(id).await.settings.limits;
+    assert_ne!(limits.max_size_bytes, old_limit, "the rebuilt manifest has the outdated limit");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_that_is_rebuilt_without_its_newest_copy_has_no_outdated_retention() {
+    let cluster = Cluster::start(1).await;
+    let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+    for retention_s in [1, 900] {
+        database.set_retention(Some(retention_s)).await.unwrap();
+    }
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    let version = read_latest_copy(&cluster.bucket, id).await.unwrap().unwrap().version;
+    for key in [get_manifest_key(id), get_copy_key(id, version)] {
+        snapshot.objects.remove(&key).unwrap();
+    }
+    snapshot.run_recovery(false).await.unwrap();
+    assert_eq!(snapshot.create_cluster().get_manifest(id).await.retention_s, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_changes_of_catalog_settings_wait_for_the_backup() {
+    let cluster = Cluster::start(2).await;
+    let filter = RequestFilter::new(RequestKind::Put, "catalog-backup/");
+    let stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    let (client, id) = (&cluster.client, cluster.create_counter("orders", 0).await.id);
+    client.move_database(id, get_server_id(1)).await.unwrap();
+    client.rename_database(id, parse_name("renamed")).await.unwrap();
+    let pin = DatabaseUpdate { is_pinned: Some(true), ..DatabaseUpdate::default() };
+    let wait = Duration::from_secs(2);
+    timeout(wait, client.update_database(id, pin)).await.unwrap_err();
+    timeout(wait, client.revoke_tokens(id)).await.unwrap_err();
+    timeout(wait, client.drain_server(get_server_id(0))).await.unwrap_err();
+    timeout(wait, client.set_rebalance_paused(true)).await.unwrap_err();
+    stall.release();
+    client.set_rebalance_paused(true).await.unwrap();
+}
