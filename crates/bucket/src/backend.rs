@@ -77,7 +77,6 @@ pub(crate) struct Download {
     pub byte_count: u64,
     /// The `Date` header.
     pub store_time: Option<SystemTime>,
-    pub modification_time: Option<SystemTime>,
     pub body: BoxStream<'static, Result<Bytes, RequestError>>,
 }
 
@@ -103,8 +102,6 @@ pub(crate) struct ListPage {
     /// Each starts with the prefix and has no trailing `/`.
     pub directories: Vec<String>,
     pub next_cursor: Option<ListCursor>,
-    /// The latest modification time of `objects`, if the store reports such times.
-    pub modification_time: Option<SystemTime>,
 }
 
 #[async_trait]

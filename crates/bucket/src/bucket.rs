@@ -17,7 +17,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -36,7 +36,6 @@ use crate::{
     retry::apply_timeout,
     routing::{Endpoint, Routes},
     statistics::BucketCounters,
-    store_check::SEQUENCE_KEY,
     upload_timeout::UploadTimer,
 };
 
@@ -367,22 +366,12 @@ impl Bucket {
             .await
     }
 
-    async fn download_object(
+    pub(crate) async fn download_object(
         &self,
         endpoint: &Endpoint,
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<StoredObject>, RequestError> {
-        Ok(self.download_with_time(endpoint, key, range).await?.map(|(object, _)| object))
-    }
-
-    /// Returns the object and its modification time.
-    pub(crate) async fn download_with_time(
-        &self,
-        endpoint: &Endpoint,
-        key: &str,
-        range: Option<Range<u64>>,
-    ) -> Result<Option<(StoredObject, Option<SystemTime>)>, RequestError> {
         let (policy, start_time) = (&self.retry_policy, Instant::now());
         let Some(download) = policy.run_with_timeout(endpoint.backend.get(key, range)).await?
         else {
@@ -400,10 +389,10 @@ impl Bucket {
         let body = download.body.inspect_ok(count_chunk).boxed();
         let content = policy.receive_body(download.byte_count, body).await?;
         self.count_bytes(RequestKind::Get, download.byte_count);
-        Ok(Some((StoredObject { content, version: download.version }, download.modification_time)))
+        Ok(Some(StoredObject { content, version: download.version }))
     }
 
-    async fn send_put(
+    pub(crate) async fn send_put(
         &self,
         endpoint: &Endpoint,
         key: &str,
@@ -415,9 +404,6 @@ impl Bucket {
         let request = self.upload_timer.run_upload(self.retry_policy.request_timeout, upload);
         let version = self.send_verified(endpoint, RequestKind::Put, request).await?;
         self.count_bytes(RequestKind::Put, byte_count);
-        if key != SEQUENCE_KEY {
-            endpoint.identity.record_write();
-        }
         Ok(version)
     }
 
@@ -455,7 +441,9 @@ impl Bucket {
             && !matches!(error, RequestError::PreconditionFailed)
         {
             counters.failure_count.fetch_add(1, Relaxed);
-            if !matches!(error, RequestError::Busy(_)) {
+            let is_expected =
+                kind == RequestKind::Get && endpoint.identity.sentinels.fails_only_reads();
+            if !matches!(error, RequestError::Busy(_)) && !is_expected {
                 endpoint.identity.record_failure();
             }
         }

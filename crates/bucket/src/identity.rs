@@ -2,47 +2,18 @@
 //!
 //! A store that comes back empty or older accepts writes that vanish when it gets its data back, and
 //! reports objects as absent. The object server refuses such requests itself, because they name the
-//! cluster and the write sequence. Any other store holds both as objects; see `store_check`. A store
-//! cannot restart without a pause or a failed connection, so a result counts only with checks that
+//! cluster and the write sequence. Any other store must have an object; see `store_check`. A store
+//! cannot restart without a pause or a failed connection, so a result counts only with a check that
 //! started after the last such failure, and shortly before the request or later.
 
 use std::{
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use tokio::time::Instant;
 
-use crate::evidence::Evidence;
-
-/// A longer pause between the checks of an object may hide a restart of the store.
-const MAX_CHECK_PAUSE: Duration = Duration::from_secs(2);
-
-/// The check of one object, and since when reads of that object have failed.
-#[derive(Default)]
-pub(crate) struct CheckedObject {
-    pub evidence: Evidence,
-    /// The first and the last of the consecutive checks in which only the listing has succeeded.
-    listing_times: parking_lot::Mutex<Option<(Instant, Instant)>>,
-}
-
-impl CheckedObject {
-    /// Records that a listing has succeeded after the failure of a read that began at
-    /// `read_start_time`. Returns for how long every check has had that result.
-    pub fn record_listing(&self, read_start_time: Instant) -> Duration {
-        let (now, mut times) = (Instant::now(), self.listing_times.lock());
-        let first_time = match *times {
-            Some((first, last)) if read_start_time <= last + MAX_CHECK_PAUSE => first,
-            _ => now,
-        };
-        *times = Some((first_time, now));
-        now - first_time
-    }
-
-    pub fn clear_listings(&self) {
-        *self.listing_times.lock() = None;
-    }
-}
+use crate::{evidence::Evidence, sentinel::Sentinels};
 
 /// What a process knows about one store. All its connection pools share it.
 /// Times are microseconds since `creation_time`.
@@ -50,15 +21,10 @@ pub(crate) struct StoreIdentity {
     creation_time: Instant,
     /// The highest write sequence that the object server has reported.
     write_sequence: AtomicU64,
-    /// The highest one that has been read from the object that other stores have for it.
-    pub stored_sequence: AtomicU64,
-    /// The modification time that the object had with `stored_sequence`.
-    pub stored_sequence_time: parking_lot::Mutex<Option<SystemTime>>,
-    has_written: AtomicBool,
     /// The last response had no write sequence, so the store does not check requests itself.
     needs_check: AtomicBool,
-    pub marker: CheckedObject,
-    pub sequence: CheckedObject,
+    pub sentinels: Sentinels,
+    pub evidence: Evidence,
     /// The last failure that a restart of the store may have caused.
     failure_time_us: AtomicU64,
     /// When the store last refused a write for lack of space, or 0.
@@ -72,12 +38,9 @@ impl Default for StoreIdentity {
         Self {
             creation_time: Instant::now(),
             write_sequence: 0.into(),
-            stored_sequence: 0.into(),
-            stored_sequence_time: None.into(),
-            has_written: false.into(),
             needs_check: false.into(),
-            marker: CheckedObject::default(),
-            sequence: CheckedObject::default(),
+            sentinels: Sentinels::default(),
+            evidence: Evidence::default(),
             failure_time_us: 0.into(),
             full_disk_time_us: 0.into(),
             transferred_bytes: 0.into(),
@@ -100,15 +63,6 @@ impl StoreIdentity {
 
     pub fn set_needs_check(&self, needs_check: bool) {
         self.needs_check.store(needs_check, SeqCst);
-    }
-
-    pub fn record_write(&self) {
-        self.has_written.store(true, SeqCst);
-    }
-
-    /// Returns whether a write has been recorded since the previous call.
-    pub fn take_has_written(&self) -> bool {
-        self.has_written.swap(false, SeqCst)
     }
 
     pub fn record_full_disk(&self) {

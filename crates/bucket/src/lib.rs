@@ -17,6 +17,7 @@ mod request_context;
 mod retry;
 mod routing;
 mod s3;
+mod sentinel;
 mod statistics;
 mod store_check;
 mod upload_timeout;

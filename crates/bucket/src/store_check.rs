@@ -1,134 +1,59 @@
-//! The evidence that a third-party store has the data of the cluster: its cluster marker, and a
-//! write sequence that is at least the one that this process has read before.
+//! The evidence that a third-party store has the data of the cluster: the current sentinel of this
+//! process. A command that stores no sentinel has only the cluster marker.
 
-use std::{
-    pin::pin,
-    sync::atomic::Ordering::SeqCst,
-    time::{Duration, SystemTime},
-};
+use std::{pin::pin, sync::atomic::Ordering::SeqCst, time::Duration};
 
-use futures::future::{join_all, pending};
+use futures::future::join_all;
 use pagestore_types::{ClusterId, envelope::StoredFormat};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Bucket, CLUSTER_KEY, ClusterMarker, RequestKind, Result, StoredObject,
-    backend::{ListRequest, MAX_KEYS_PER_REQUEST, RequestError},
-    identity::CheckedObject,
+    Bucket, CLUSTER_KEY, ClusterMarker, RequestKind,
+    backend::{ListPage, ListRequest, MAX_KEYS_PER_REQUEST, RequestError},
     routing::Endpoint,
 };
 
-/// How long before a request the marker may have been read. It is shorter than any restart.
-const MAX_MARKER_AGE: Duration = Duration::from_millis(100);
-const MAX_SEQUENCE_AGE: Duration = Duration::from_millis(500);
+/// How long before a request the check may have started. It is shorter than any restart.
+const MAX_CHECK_AGE: Duration = Duration::from_millis(100);
 /// The same before a response. A request that takes longer may have waited for a restart.
 const MAX_AGE_AT_RESPONSE: Duration = Duration::from_secs(1);
-/// A listing is accepted as evidence once reads have failed, and listings succeeded, for this long.
-const MAX_READ_FAILURE_TIME: Duration = Duration::from_secs(1);
-/// A GET and a listing may round the same modification time differently.
-const TIME_RESOLUTION: Duration = Duration::from_secs(1);
+/// A GET of the sentinel that has not ended by then is joined by a listing, and vice versa.
+pub(crate) const READ_HEDGE_DELAY: Duration = Duration::from_millis(200);
 
-pub(crate) const SEQUENCE_KEY: &str = "write-sequence";
-const SEQUENCE_INTERVAL: Duration = Duration::from_secs(1);
+/// No object has this key.
+const PROBE_KEY: &str = "write-sequence-probe";
 /// Half of the period in which a started object server waits for the proof of missing writes.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// A number that rises while page servers write to the store.
-#[derive(Serialize, Deserialize)]
-struct WriteSequence(u64);
-
-impl StoredFormat for WriteSequence {
-    const MAGIC: [u8; 4] = *b"PSWS";
-    const FORMAT_VERSION: u32 = 1;
-}
-
-/// What a check has learned about an object. The times are its modification time.
-enum Reading {
-    Read(Option<StoredObject>, Option<SystemTime>),
-    /// The read has failed. `acceptance` is an error until `MAX_READ_FAILURE_TIME` has passed.
-    Listed {
-        exists: bool,
-        time: Option<SystemTime>,
-        acceptance: Result<(), RequestError>,
-    },
-}
-
-/// An absent object is sequence 0. Returns `None` for a damaged one.
-fn parse_sequence(object: Option<&StoredObject>) -> Option<u64> {
-    object.map_or(Some(0), |object| Some(WriteSequence::decode(&object.content).ok()?.0))
-}
-
-/// A damaged marker is accepted, because it shows no loss of other objects.
-fn check_marker(object: Option<StoredObject>, expected: ClusterId) -> Result<(), String> {
-    let object = object.ok_or_else(|| format!("it has no object {CLUSTER_KEY:?}"))?;
-    match ClusterMarker::decode(&object.content) {
-        Ok(ClusterMarker { cluster_id, .. }) if cluster_id != expected => {
-            Err(format!("it belongs to cluster {cluster_id}"))
-        }
-        _ => Ok(()),
-    }
+pub(crate) fn create_missing_data_error(
+    endpoint: &Endpoint,
+    cluster_id: ClusterId,
+    key: &str,
+) -> RequestError {
+    endpoint.identity.record_failure();
+    RequestError::Transient(format!(
+        "the store lacks the data of cluster {cluster_id}: it does not have that cluster's object \
+         {key:?}; start the store on the right disk or, after restoring a backup, restart all nodes"
+    ))
 }
 
 impl Bucket {
-    /// Keeps the write sequence of each store current, in the store and in this process. It never
-    /// returns. With a single store, the caller's own probes must show the sequence.
+    /// Runs [`Self::maintain_sentinels`], and keeps the write sequence of each object server current
+    /// in this process. It never returns. With a single store, the caller's own probes must do that.
     pub async fn maintain_write_sequences(&self) {
         let stores: Vec<_> = self.split_into_stores().map(|(_, store)| store).collect();
-        let needs_probes = stores.len() > 1;
-        let tasks = stores.iter().map(|store| async move {
-            let probes =
-                async { if needs_probes { store.run_probes().await } else { pending().await } };
-            tokio::join!(biased; probes, store.run_sequence_writes())
-        });
-        join_all(tasks).await;
+        let probes = stores.iter().filter(|_| stores.len() > 1).map(Self::run_probes);
+        tokio::join!(biased; join_all(probes), self.maintain_sentinels());
     }
 
     async fn run_probes(&self) {
         loop {
             tokio::join!(biased; sleep(PROBE_INTERVAL), async {
-                _ = timeout(PROBE_INTERVAL, self.get(SEQUENCE_KEY)).await;
+                if !self.routes.get_backends()[0].identity.needs_check() {
+                    _ = timeout(PROBE_INTERVAL, self.get(PROBE_KEY)).await;
+                }
             });
         }
-    }
-
-    async fn run_sequence_writes(&self) {
-        let identity = &self.routes.get_backends()[0].identity;
-        let (mut previous_sequence, mut is_write_due) = (None, false);
-        loop {
-            sleep(SEQUENCE_INTERVAL).await;
-            is_write_due |= identity.take_has_written();
-            if is_write_due && identity.needs_check() {
-                let result = self.raise_stored_sequence(&mut previous_sequence).await;
-                is_write_due = result != Ok(true);
-            }
-        }
-    }
-
-    /// Returns false, and writes nothing, if another process has raised the sequence since
-    /// `previous_sequence`. All servers together thus send about one write per interval.
-    async fn raise_stored_sequence(&self, previous_sequence: &mut Option<u64>) -> Result<bool> {
-        let object = self.get(SEQUENCE_KEY).await?;
-        let seen_sequence = self.routes.get_backends()[0].identity.stored_sequence.load(SeqCst);
-        let sequence = match parse_sequence(object.as_ref()) {
-            Some(sequence)
-                if previous_sequence.replace(sequence).is_some_and(|it| it != sequence) =>
-            {
-                return Ok(false);
-            }
-            Some(sequence) => sequence,
-            // Other nodes may have read any earlier number, but none above the time in microseconds.
-            None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
-        };
-        let next_sequence = sequence.max(seen_sequence).saturating_add(1);
-        let content = WriteSequence(next_sequence).encode();
-        // A conflict means that another process has raised it.
-        let _ = match object {
-            Some(object) => self.replace(SEQUENCE_KEY, &object.version, content).await?,
-            None => self.create(SEQUENCE_KEY, content).await?,
-        };
-        *previous_sequence = Some(next_sequence);
-        Ok(true)
     }
 
     /// Runs `request`, and fails if the store is empty, is an older copy, or belongs to another
@@ -140,123 +65,134 @@ impl Bucket {
         request: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
         let (request, identity) = (pin!(request), &endpoint.identity);
-        let verify = |max_ages| Box::pin(self.verify_store(endpoint, cluster_id, max_ages));
+        let verify = |max_age| Box::pin(self.verify_store(endpoint, cluster_id, max_age));
         let value = if identity.needs_check() {
-            // After a failure the checks come first, so that nothing is written into a wrong store.
-            verify([Duration::MAX; 2]).await?;
-            let (verification, result) =
-                tokio::join!(biased; verify([MAX_MARKER_AGE, MAX_SEQUENCE_AGE]), request);
+            // After a failure the check comes first, so that nothing is written into a wrong store.
+            verify(Duration::MAX).await?;
+            let (verification, result) = tokio::join!(biased; verify(MAX_CHECK_AGE), request);
             verification.and(result)?
         } else {
             request.await?
         };
         if identity.needs_check() {
-            verify([MAX_AGE_AT_RESPONSE; 2]).await?;
+            verify(MAX_AGE_AT_RESPONSE).await?;
         }
         Ok(value)
     }
 
-    /// Waits for checks that started after the last failure, and at most the given times ago.
+    /// Waits for a check that started after the last failure, and at most `max_age` ago.
     async fn verify_store(
         &self,
         endpoint: &Endpoint,
         cluster_id: ClusterId,
-        [max_marker_age, max_sequence_age]: [Duration; 2],
+        max_age: Duration,
     ) -> Result<(), RequestError> {
         let (identity, timeout) = (&endpoint.identity, self.retry_policy.request_timeout);
         let (now, failure_time) = (Instant::now(), identity.get_failure_time());
-        let compute_min_time = |max_age: Duration| now - max_age.min(now - failure_time);
-        let create_error = |finding| {
-            identity.record_failure();
-            RequestError::Transient(format!(
-                "the store lacks the data of cluster {cluster_id}: {finding}; start the store on the \
-                 right disk or, after restoring a backup, restart all nodes"
-            ))
-        };
-        let verify_marker = || async {
-            match self.read_checked_object(endpoint, CLUSTER_KEY, &identity.marker).await? {
-                Reading::Read(object, _) => check_marker(object, cluster_id).map_err(create_error),
-                Reading::Listed { exists: false, .. } => {
-                    check_marker(None, cluster_id).map_err(create_error)
-                }
-                Reading::Listed { acceptance, .. } => acceptance,
-            }
-        };
-        let verify_sequence = || async {
-            let seen_sequence = identity.stored_sequence.load(SeqCst);
-            let seen_time = *identity.stored_sequence_time.lock();
-            let reading = self.read_checked_object(endpoint, SEQUENCE_KEY, &identity.sequence);
-            let (object, time) = match reading.await? {
-                Reading::Read(object, time) => (object, time),
-                Reading::Listed { exists, time, acceptance } => {
-                    let is_older = (time.zip(seen_time))
-                        .is_some_and(|(time, seen_time)| time + TIME_RESOLUTION < seen_time);
-                    if is_older || (!exists && seen_sequence > 0) {
-                        return Err(create_error(format!(
-                            "its object {SEQUENCE_KEY:?} is absent or older than sequence {seen_sequence}"
-                        )));
-                    }
-                    return acceptance;
-                }
-            };
-            match parse_sequence(object.as_ref()) {
-                Some(sequence) if sequence < seen_sequence => Err(create_error(format!(
-                    "its object {SEQUENCE_KEY:?} is {sequence}, but has been {seen_sequence}"
-                ))),
-                // The sequence of another cluster's store must not be recorded.
-                Some(sequence) if sequence > seen_sequence => {
-                    identity.marker.evidence.wait_for_check(now, timeout, verify_marker).await?;
-                    if identity.stored_sequence.fetch_max(sequence, SeqCst) < sequence {
-                        *identity.stored_sequence_time.lock() = time;
-                    }
-                    Ok(())
-                }
-                _ => Ok(()),
-            }
-        };
-        let (marker_result, sequence_result) = tokio::join!(
-            biased;
-            identity.marker.evidence.wait_for_check(compute_min_time(max_marker_age), timeout, verify_marker),
-            identity.sequence.evidence.wait_for_check(compute_min_time(max_sequence_age), timeout, verify_sequence),
-        );
-        marker_result.and(sequence_result)
+        let min_start_time = now - max_age.min(now - failure_time);
+        let check = || self.check_store(endpoint, cluster_id);
+        identity.evidence.wait_for_check(min_start_time, timeout, check).await
     }
 
-    /// Lists `key` if its read fails. A store that fails only GETs, or only those of one object,
-    /// must not stop commits.
-    async fn read_checked_object(
+    pub(crate) async fn check_store(
+        &self,
+        endpoint: &Endpoint,
+        cluster_id: ClusterId,
+    ) -> Result<(), RequestError> {
+        let sentinels = &endpoint.identity.sentinels;
+        loop {
+            let Some(key) = sentinels.get_current_key() else {
+                return self.check_marker(endpoint, cluster_id).await;
+            };
+            if self.find_sentinel(endpoint, &key).await? {
+                return Ok(());
+            }
+            // Otherwise a renewal has deleted it meanwhile.
+            if sentinels.get_current_key().as_ref() == Some(&key) {
+                return Err(create_missing_data_error(endpoint, cluster_id, &key));
+            }
+        }
+    }
+
+    /// A damaged marker is accepted, because it shows no loss of other objects.
+    async fn check_marker(
+        &self,
+        endpoint: &Endpoint,
+        cluster_id: ClusterId,
+    ) -> Result<(), RequestError> {
+        let download = self.download_object(endpoint, CLUSTER_KEY, None);
+        let object = self.count_request(endpoint, RequestKind::Get, download).await?;
+        let is_wrong = object.is_none_or(|object| {
+            ClusterMarker::decode(&object.content).is_ok_and(|it| it.cluster_id != cluster_id)
+        });
+        if is_wrong {
+            return Err(create_missing_data_error(endpoint, cluster_id, CLUSTER_KEY));
+        }
+        Ok(())
+    }
+
+    /// Returns whether the sentinel `key` exists. A GET and a listing prove that equally, so a store
+    /// that fails or stalls only one of them stops no other request.
+    async fn find_sentinel(&self, endpoint: &Endpoint, key: &str) -> Result<bool, RequestError> {
+        let prefers_listing = &endpoint.identity.sentinels.prefers_listing;
+        let find = async |uses_listing| {
+            let exists = match uses_listing {
+                true => self.find_listed_sentinel(endpoint, key).await?,
+                false => self.read_sentinel(endpoint, key).await?,
+            };
+            prefers_listing.store(uses_listing, SeqCst);
+            Ok(exists)
+        };
+        let uses_listing = prefers_listing.load(SeqCst);
+        let (mut first, mut second) = (pin!(find(uses_listing)), pin!(find(!uses_listing)));
+        let (result, other_request) = match timeout(READ_HEDGE_DELAY, &mut first).await {
+            Ok(result) => (result, second),
+            Err(_) => tokio::select! {
+                biased;
+                result = &mut first => (result, second),
+                result = &mut second => (result, first),
+            },
+        };
+        match result {
+            Ok(exists) => Ok(exists),
+            // The store is running, so requests wait for the next check and keep their responses.
+            Err(error @ RequestError::Busy(_)) => other_request.await.or(Err(error)),
+            Err(_) => other_request.await,
+        }
+    }
+
+    pub(crate) async fn read_sentinel(
         &self,
         endpoint: &Endpoint,
         key: &str,
-        state: &CheckedObject,
-    ) -> Result<Reading, RequestError> {
-        let (start_time, download) = (Instant::now(), self.download_with_time(endpoint, key, None));
-        let error = match self.count_request(endpoint, RequestKind::Get, download).await {
-            Ok(download) => {
-                state.clear_listings();
-                let (object, time) = download.unzip();
-                return Ok(Reading::Read(object, time.flatten()));
-            }
-            Err(error) => error,
-        };
-        let page_size = MAX_KEYS_PER_REQUEST;
-        let request = ListRequest { prefix: key, is_delimited: false, page_size, cursor: None };
-        let listing = self.retry_policy.run_with_timeout(endpoint.backend.list(request));
-        let page = match self.count_request(endpoint, RequestKind::List, listing).await {
-            Ok(page) => page,
-            // An outage does not count as failed reads, because the store may return as another.
-            Err(listing_error) => {
-                state.clear_listings();
-                let is_busy = matches!(listing_error, RequestError::Busy(_));
-                return Err(if is_busy { listing_error } else { error });
-            }
-        };
-        // The store is running, so requests wait for the next check and keep their responses. The
-        // retry of a conditional write would need a GET to recognize its own object.
-        let acceptance = (state.record_listing(start_time) >= MAX_READ_FAILURE_TIME)
-            .then_some(())
-            .ok_or_else(|| RequestError::Busy(error.to_string()));
+    ) -> Result<bool, RequestError> {
+        let download = self.download_object(endpoint, key, None);
+        let result = self.count_request(endpoint, RequestKind::Get, download).await;
+        endpoint.identity.sentinels.has_read_failed.store(result.is_err(), SeqCst);
+        Ok(result?.is_some())
+    }
+
+    async fn find_listed_sentinel(
+        &self,
+        endpoint: &Endpoint,
+        key: &str,
+    ) -> Result<bool, RequestError> {
+        let page = self.list_sentinels(endpoint).await?;
         let exists = page.objects.iter().any(|object| object.key == key);
-        Ok(Reading::Listed { exists, time: page.modification_time, acceptance })
+        if !exists && page.next_cursor.is_some() {
+            return Err(RequestError::Busy(format!("the listing is truncated before {key:?}")));
+        }
+        Ok(exists)
+    }
+
+    /// Returns the first page of this process's sentinels.
+    pub(crate) async fn list_sentinels(
+        &self,
+        endpoint: &Endpoint,
+    ) -> Result<ListPage, RequestError> {
+        let (prefix, page_size) = (&endpoint.identity.sentinels.prefix, MAX_KEYS_PER_REQUEST);
+        let request = ListRequest { prefix, is_delimited: false, page_size, cursor: None };
+        let listing = self.retry_policy.run_with_timeout(endpoint.backend.list(request));
+        self.count_request(endpoint, RequestKind::List, listing).await
     }
 }

@@ -98,6 +98,7 @@ pub struct Controller {
     stop: CancellationToken,
     terms: AbortOnDropHandle<Result<(), CatalogError>>,
     _acceptor: AbortOnDropHandle<()>,
+    _sentinels: AbortOnDropHandle<()>,
 }
 
 /// Starts a controller on the current runtime. It is a standby until it has taken over. It first
@@ -167,12 +168,15 @@ pub async fn start(
         qualify_listen_address(&local_address, &host_name),
         stop.clone(),
     );
+    let bucket = node.bucket.clone();
+    let sentinels = tokio::spawn(async move { bucket.maintain_sentinels().await });
     tracing::info!(%cluster_id, address = local_address, "controller started");
     Ok(Controller {
         node,
         stop,
         terms: AbortOnDropHandle::new(tokio::spawn(terms)),
         _acceptor: AbortOnDropHandle::new(accept_runtime.spawn(accept)),
+        _sentinels: AbortOnDropHandle::new(sentinels),
     })
 }
 

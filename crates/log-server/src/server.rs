@@ -100,6 +100,8 @@ impl LogServer {
         let mut tasks = JoinSet::new();
         tasks.spawn_on(run_journal(node.clone()), &journal_runtime);
         tasks.spawn(poll_headers(node.clone()));
+        let bucket = node.bucket.clone();
+        tasks.spawn(async move { bucket.maintain_sentinels().await });
         tasks.spawn(watch_drain(node.clone()));
         tasks.spawn(publish_records(node.clone()));
         if !node.settings.controller_addresses.is_empty() {

@@ -14,7 +14,7 @@ mod tests;
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::{TryFutureExt, future::try_join_all};
 use marker::Store;
 pub use marker::{CLUSTER_KEY, ClusterMarker, StorePosition};
 use pagestore_platform::{Backoff, Environment};
@@ -119,6 +119,7 @@ pub async fn create_cluster_at_level(
     };
     bucket.verify_pairing(marker.required_level).await?;
     bucket.raise_format_level(marker.format_level);
+    bucket.create_sentinels(marker.cluster_id).await?;
     bucket.bind_to_cluster(marker.cluster_id);
     Ok(marker.cluster_id)
 }
@@ -190,7 +191,11 @@ pub async fn wait_for_cluster(bucket: &Bucket, environment: &Environment) -> Res
     let known_id = bucket.get_cluster_id();
     loop {
         let result = match known_id {
-            Some(cluster_id) => rejoin_cluster(bucket, environment, cluster_id).await,
+            Some(cluster_id) => {
+                let create_sentinels =
+                    async |id| Ok(bucket.create_sentinels(id).await.map(|()| id)?);
+                rejoin_cluster(bucket, environment, cluster_id).and_then(create_sentinels).await
+            }
             None => verify_cluster(bucket, environment).await,
         };
         let error = match result {

@@ -156,7 +156,6 @@ impl Backend for MemoryClient {
             Download {
                 version: object.version,
                 store_time: None,
-                modification_time: None,
                 byte_count,
                 body: stream::iter([Ok(content)]).boxed(),
             }

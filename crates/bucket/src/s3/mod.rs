@@ -244,7 +244,6 @@ impl Backend for S3Backend {
                     version: parse_version(response.meta.e_tag.take())?,
                     byte_count: response.range.end - response.range.start,
                     store_time: response.extensions.get::<HttpDate>().map(|date| (*date).into()),
-                    modification_time: Some(response.meta.last_modified.into()),
                     body: response.into_stream().map_err(classify_error).boxed(),
                 }));
             }
@@ -257,7 +256,6 @@ impl Backend for S3Backend {
                 version: ObjectVersion(Arc::default()),
                 byte_count: 0,
                 store_time: None,
-                modification_time: None,
                 body: stream::empty().boxed(),
             })),
             _ => Err(classify_error(error)),
@@ -307,7 +305,6 @@ impl Backend for S3Backend {
             self.client.list_paginated(prefix, options).await.map_err(classify_list_error)?;
         let (result, token) = (response.result, response.page_token);
         let mut page = ListPage {
-            modification_time: result.objects.iter().map(|it| it.last_modified.into()).max(),
             objects: (result.objects.into_iter())
                 .map(|object| ListedObject { key: object.location.into(), byte_count: object.size })
                 .collect(),

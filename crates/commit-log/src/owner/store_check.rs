@@ -98,7 +98,11 @@ impl SharedState {
         match self.check_header(bucket).await {
             Err(error @ LogError::Bucket(_)) => {
                 let listing = bucket.list(&ObjectName::Header.get_key(self.log_id)).await?;
-                if listing.is_empty() { Err(error) } else { Ok(()) }
+                if listing.is_empty() {
+                    return Err(error);
+                }
+                self.store_check.set_valid_for(HEADER_CHECK_INTERVAL);
+                Ok(())
             }
             result => result.map(drop),
         }

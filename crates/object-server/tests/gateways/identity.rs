@@ -29,14 +29,17 @@ use crate::support::{
 struct ThirdPartyStore {
     /// The object server that receives the requests. `None` is an outage.
     disk_address: Mutex<Option<String>>,
+    /// The object server that receives the uploads of sentinels instead.
+    sentinel_upload_address: Mutex<Option<String>>,
     /// As MinIO does for a missing key.
     ignores_if_match: AtomicBool,
     fails_reads: AtomicBool,
-    fails_next_marker_read: AtomicBool,
-    stalls_sequence_reads: AtomicBool,
-    /// Requests for keys with this suffix get status 500.
-    failing_suffix: Mutex<Option<&'static str>>,
-    marker_read_count: AtomicUsize,
+    fails_next_check_read: AtomicBool,
+    stalls_check_reads: AtomicBool,
+    /// Requests for keys that contain this get status 500.
+    failing_substring: Mutex<Option<&'static str>>,
+    /// The reads of the marker or of a sentinel, and the listings.
+    check_count: AtomicUsize,
 }
 
 impl ThirdPartyStore {
@@ -53,18 +56,25 @@ impl ThirdPartyStore {
                     return create_response(503, "");
                 };
                 let path = exchange.request.uri().path();
-                if store.failing_suffix.lock().is_some_and(|suffix| path.ends_with(suffix)) {
+                if store.failing_substring.lock().is_some_and(|text| path.contains(text)) {
                     return create_response(500, "");
                 }
-                if path.ends_with("/write-sequence") && store.stalls_sequence_reads.load(SeqCst) {
+                let is_check_read =
+                    is_read && (path.ends_with("/cluster") || path.contains("/sentinels/"));
+                if is_check_read && store.stalls_check_reads.load(SeqCst) {
                     return pending().await;
                 }
-                let is_marker_read = is_read && exchange.request.uri().path().ends_with("/cluster");
-                store.marker_read_count.fetch_add(is_marker_read.into(), SeqCst);
-                if is_marker_read && store.fails_next_marker_read.swap(false, SeqCst) {
+                store
+                    .check_count
+                    .fetch_add((is_check_read || exchange.is_listing()).into(), SeqCst);
+                if is_check_read && store.fails_next_check_read.swap(false, SeqCst) {
                     return create_response(503, "<Error><Code>SlowDown</Code></Error>");
                 }
-                exchange.server_address = address;
+                let is_sentinel_upload =
+                    exchange.request.method() == Method::PUT && path.contains("/sentinels/");
+                let other_address = store.sentinel_upload_address.lock().clone();
+                exchange.server_address =
+                    other_address.filter(|_| is_sentinel_upload).unwrap_or(address);
                 exchange.request.headers_mut().remove(CLUSTER_ID_HEADER);
                 if store.ignores_if_match.load(SeqCst) {
                     exchange.remove_signed_header(IF_MATCH.as_str());
@@ -87,6 +97,45 @@ async fn connect_node(config: &BucketConfig) -> Bucket {
     verify_cluster(&bucket, &Environment::system()).await.unwrap();
     let request_timeout = Duration::from_secs(60);
     bucket.with_retry_policy(RetryPolicy { request_timeout, retry_period: Duration::ZERO })
+}
+
+async fn copy_disk(disk: &TestServer) -> TestServer {
+    let copy = TestServer::start().await;
+    let (source, destination) = (disk.connect(), copy.connect());
+    for object in source.list("").await.unwrap() {
+        let content = source.get(&object.key).await.unwrap().unwrap().content;
+        destination.put(&object.key, content).await.unwrap();
+    }
+    copy
+}
+
+async fn list_sentinels(disk: &TestServer) -> Vec<String> {
+    let objects = disk.connect().list("sentinels/").await.unwrap();
+    objects.into_iter().map(|object| object.key).collect()
+}
+
+/// Runs the maintenance of `bucket` until it has deleted a sentinel that `disk` has now. An earlier
+/// call must not have been made for `bucket`, because that may have left an obsolete one.
+async fn renew_sentinel(bucket: &Bucket, disk: &TestServer) {
+    let keys = list_sentinels(disk).await;
+    let is_renewed = async || {
+        let current_keys = list_sentinels(disk).await;
+        keys.iter().any(|key| !current_keys.contains(key))
+    };
+    tokio::select! {
+        () = bucket.maintain_write_sequences() => unreachable!(),
+        () = wait_until(is_renewed) => {}
+    }
+}
+
+/// Fails one request of `bucket`, and continues on `disk`.
+async fn restart_store(store: &ThirdPartyStore, bucket: &Bucket, disk: &TestServer) {
+    store.set_disk(None);
+    match store.fails_reads.load(SeqCst) {
+        true => _ = bucket.list("").await.unwrap_err(),
+        false => _ = bucket.get("key").await.unwrap_err(),
+    }
+    store.set_disk(Some(disk));
 }
 
 #[track_caller]
@@ -160,9 +209,9 @@ async fn writes_continue_while_reads_fail_and_a_range_needs_no_check() {
     bucket.put("key", "content").await.unwrap();
 
     store.fails_reads.store(false, SeqCst);
-    store.marker_read_count.store(0, SeqCst);
+    store.check_count.store(0, SeqCst);
     assert_eq!(bucket.get_range("key", 0..3).await.unwrap(), "con");
-    assert_eq!(store.marker_read_count.load(SeqCst), 0);
+    assert_eq!(store.check_count.load(SeqCst), 0);
 }
 
 #[tokio::test]
@@ -192,7 +241,7 @@ async fn outage_does_not_count_as_failed_reads() {
         bucket.get("key").await.unwrap_err();
         sleep(Duration::from_millis(100)).await;
     }
-    store.fails_next_marker_read.store(true, SeqCst);
+    store.fails_next_check_read.store(true, SeqCst);
     store.set_disk(Some(&foreign_disk));
     _ = bucket.put("key", "content").await;
     assert_eq!(foreign_disk.connect().get("key").await, Ok(None));
@@ -201,28 +250,18 @@ async fn outage_does_not_count_as_failed_reads() {
 
 #[tokio::test]
 async fn older_copy_is_an_outage_although_all_its_reads_fail() {
-    let [disk, copy, copy_without_sequence] =
-        [TestServer::start().await, TestServer::start().await, TestServer::start().await];
+    let disk = TestServer::start().await;
     let (store, config) = ThirdPartyStore::start(&disk).await;
+    let copy_without_sentinel = TestServer::start().await;
     let bucket = connect_node(&config).await;
     let marker = disk.connect().get(CLUSTER_KEY).await.unwrap().unwrap();
-    copy_without_sequence.connect().put(CLUSTER_KEY, marker.content.clone()).await.unwrap();
-    copy.connect().put(CLUSTER_KEY, marker.content).await.unwrap();
-    copy.connect().put("write-sequence", "older").await.unwrap();
-    sleep(Duration::from_millis(1100)).await;
-    let writer = bucket.clone();
-    let maintenance = tokio::spawn(async move { writer.maintain_write_sequences().await });
-    wait_until(async || disk.connect().get("write-sequence").await.unwrap().is_some()).await;
-    maintenance.abort();
-    sleep(Duration::from_millis(500)).await;
-    bucket.get("key").await.unwrap();
-
+    copy_without_sentinel.connect().put(CLUSTER_KEY, marker.content).await.unwrap();
+    let copy = copy_disk(&disk).await;
     store.fails_reads.store(true, SeqCst);
+    renew_sentinel(&bucket, &disk).await;
     bucket.put("key", "content").await.unwrap();
-    for wrong_disk in [&copy, &copy_without_sequence] {
-        store.set_disk(None);
-        bucket.get("key").await.unwrap_err();
-        store.set_disk(Some(wrong_disk));
+    for wrong_disk in [&copy, &copy_without_sentinel] {
+        restart_store(&store, &bucket, wrong_disk).await;
         assert_data_missing(bucket.put("key", "content").await);
     }
     store.set_disk(Some(&disk));
@@ -231,56 +270,38 @@ async fn older_copy_is_an_outage_although_all_its_reads_fail() {
 
 #[tokio::test]
 async fn older_copy_of_one_store_is_an_outage_for_a_node_that_has_not_written() {
-    let [first_disk, disk, copy] =
-        [TestServer::start().await, TestServer::start().await, TestServer::start().await];
+    let (first_disk, disk) = (TestServer::start().await, TestServer::start().await);
     let (store, store_config) = ThirdPartyStore::start(&disk).await;
     let mut config = first_disk.get_bucket_config();
     config.s3_endpoints.extend(store_config.s3_endpoints);
-    let (writer, idle_node) = (connect_node(&config).await, connect_node(&config).await);
-    let marker = disk.connect().get(CLUSTER_KEY).await.unwrap().unwrap();
-    copy.connect().put(CLUSTER_KEY, marker.content).await.unwrap();
-    let maintenance = tokio::spawn(async move { writer.maintain_write_sequences().await });
-    wait_until(async || disk.connect().get("write-sequence").await.unwrap().is_some()).await;
-    maintenance.abort();
+    let idle_node = connect_node(&config).await;
+    let copy = copy_disk(&disk).await;
+    renew_sentinel(&idle_node, &disk).await;
 
     let (_, idle_store) = idle_node.split_into_stores().nth(1).unwrap();
-    store.set_disk(None);
-    idle_store.get("key").await.unwrap_err();
-    store.set_disk(Some(&disk));
+    restart_store(&store, &idle_store, &disk).await;
     assert_eq!(idle_store.get("key").await, Ok(None));
-    store.set_disk(None);
-    idle_store.get("key").await.unwrap_err();
-    store.set_disk(Some(&copy));
+    restart_store(&store, &idle_store, &copy).await;
     assert_data_missing(idle_store.put("key", "content").await);
     store.set_disk(Some(&disk));
     idle_store.put("key", "content").await.unwrap();
-    assert_eq!(first_disk.connect().get("write-sequence").await, Ok(None));
+    assert_eq!(list_sentinels(&first_disk).await, [""; 0]);
 }
 
 #[tokio::test]
 async fn damaged_or_unreadable_evidence_stops_no_write() {
     let disk = TestServer::start().await;
     let (store, config) = ThirdPartyStore::start(&disk).await;
-    let (bucket, other_client) = (connect_node(&config).await, disk.connect());
-    let read_sequence = async || Some(other_client.get("write-sequence").await.unwrap()?.content);
-    let writer = bucket.clone();
-    let maintenance = tokio::spawn(async move { writer.maintain_write_sequences().await });
-    wait_until(async || read_sequence().await.is_some()).await;
-    maintenance.abort();
-    let content = read_sequence().await.unwrap();
-    for index in 0..content.len() {
-        let mut damaged = content.to_vec();
-        damaged[index] ^= 4;
-        for stored in [damaged, content.to_vec()] {
-            other_client.put("write-sequence", stored).await.unwrap();
-            store.set_disk(None);
-            bucket.get("key").await.unwrap_err();
-            store.set_disk(Some(&disk));
+    let bucket = connect_node(&config).await;
+    for key in [&list_sentinels(&disk).await[0], CLUSTER_KEY] {
+        for content in ["", "damaged"] {
+            disk.connect().put(key, content).await.unwrap();
+            restart_store(&store, &bucket, &disk).await;
             bucket.put("key", "content").await.unwrap();
         }
     }
-    for suffix in ["/write-sequence", "/cluster"] {
-        *store.failing_suffix.lock() = Some(suffix);
+    for substring in ["/sentinels/", "/cluster"] {
+        *store.failing_substring.lock() = Some(substring);
         sleep(Duration::from_millis(500)).await;
         bucket.put("key", "content").await.unwrap();
     }
@@ -291,65 +312,88 @@ async fn failing_requests_do_not_multiply_the_checks() {
     let disk = TestServer::start().await;
     let (store, config) = ThirdPartyStore::start(&disk).await;
     let bucket = connect_node(&config).await;
-    *store.failing_suffix.lock() = Some("/failing");
-    store.marker_read_count.store(0, SeqCst);
+    *store.failing_substring.lock() = Some("/failing");
+    store.check_count.store(0, SeqCst);
     let start_time = Instant::now();
     for _ in 0..20 {
         bucket.get("failing").await.unwrap_err();
         try_join_all((0..8).map(|_| bucket.get("key"))).await.unwrap();
     }
     let max_count = start_time.elapsed().as_millis() as usize / 50 + 1;
-    assert!(store.marker_read_count.load(SeqCst) <= max_count);
+    assert!(store.check_count.load(SeqCst) <= max_count);
 }
 
-/// A page server that starts on the copy knows no earlier sequence.
+/// The new node also shows that a cluster continues on a copy once its nodes have been restarted.
 #[tokio::test]
-#[should_panic(expected = "the copy is accepted")]
 async fn older_copy_is_an_outage_although_a_new_node_has_written_to_it() {
-    let (disk, copy) = (TestServer::start().await, TestServer::start().await);
+    let disk = TestServer::start().await;
     let (store, config) = ThirdPartyStore::start(&disk).await;
     let bucket = connect_node(&config).await;
-    let marker = disk.connect().get(CLUSTER_KEY).await.unwrap().unwrap();
-    copy.connect().put(CLUSTER_KEY, marker.content).await.unwrap();
-    for current_disk in [&disk, &copy] {
-        store.set_disk(Some(current_disk));
-        let writer = connect_node(&config).await;
-        let maintenance = tokio::spawn(async move { writer.maintain_write_sequences().await });
-        let other_client = current_disk.connect();
-        wait_until(async || other_client.get("write-sequence").await.unwrap().is_some()).await;
-        maintenance.abort();
-        store.set_disk(None);
-        bucket.get("key").await.unwrap_err();
-        store.set_disk(Some(current_disk));
-        _ = bucket.get("key").await;
+    let copy = copy_disk(&disk).await;
+    renew_sentinel(&bucket, &disk).await;
+    restart_store(&store, &bucket, &copy).await;
+    let new_node = connect_node(&config).await;
+    new_node.put("other", "content").await.unwrap();
+    tokio::select! {
+        () = bucket.maintain_write_sequences() => unreachable!(),
+        () = renew_sentinel(&new_node, &copy) => {}
     }
-    assert!(bucket.put("key", "content").await.is_err(), "the copy is accepted");
+    assert_data_missing(bucket.put("key", "content").await);
+    store.set_disk(Some(&disk));
+    bucket.put("key", "content").await.unwrap();
 }
 
-/// A listing does not show the cluster id in the marker.
 #[tokio::test]
-#[should_panic(expected = "the foreign store is accepted")]
 async fn foreign_store_is_an_outage_although_all_its_reads_fail() {
     let (disk, foreign_disk) = (TestServer::start().await, TestServer::start().await);
     connect_node(&foreign_disk.get_bucket_config()).await;
     let (store, config) = ThirdPartyStore::start(&disk).await;
     let bucket = connect_node(&config).await;
-    store.set_disk(None);
-    bucket.get("key").await.unwrap_err();
+    restart_store(&store, &bucket, &foreign_disk).await;
     store.fails_reads.store(true, SeqCst);
-    store.set_disk(Some(&foreign_disk));
-    assert!(bucket.put("key", "content").await.is_err(), "the foreign store is accepted");
+    assert_data_missing(bucket.put("key", "content").await);
 }
 
-/// A listing replaces a read only after that read's `request_timeout`, which is 60 s here.
 #[tokio::test]
-#[should_panic(expected = "the write waits for the stalled read")]
-async fn writes_continue_while_reads_of_the_sequence_stall() {
+async fn writes_continue_while_reads_of_the_sentinel_stall() {
     let disk = TestServer::start().await;
     let (store, config) = ThirdPartyStore::start(&disk).await;
     let bucket = connect_node(&config).await;
-    store.stalls_sequence_reads.store(true, SeqCst);
+    store.stalls_check_reads.store(true, SeqCst);
     sleep(Duration::from_millis(500)).await;
     let result = timeout(Duration::from_secs(5), bucket.put("key", "content")).await;
     result.expect("the write waits for the stalled read").unwrap();
+}
+
+#[tokio::test]
+async fn sentinel_that_has_reached_a_wrong_store_does_not_become_current() {
+    let (disk, wrong_disk) = (TestServer::start().await, TestServer::start().await);
+    let (store, config) = ThirdPartyStore::start(&disk).await;
+    let bucket = connect_node(&config).await;
+    *store.sentinel_upload_address.lock() = Some(wrong_disk.server.get_address().to_owned());
+    tokio::select! {
+        () = bucket.maintain_write_sequences() => unreachable!(),
+        () = wait_until(async || list_sentinels(&wrong_disk).await.len() >= 2) => {}
+    }
+    restart_store(&store, &bucket, &wrong_disk).await;
+    assert_data_missing(bucket.put("key", "content").await);
+    store.set_disk(Some(&disk));
+    bucket.put("key", "content").await.unwrap();
+}
+
+/// Such is a command, which may have no permission to write.
+#[tokio::test]
+async fn process_without_a_sentinel_checks_the_marker() {
+    let [disk, empty_disk, foreign_disk] =
+        [TestServer::start().await, TestServer::start().await, TestServer::start().await];
+    connect_node(&foreign_disk.get_bucket_config()).await;
+    let (store, config) = ThirdPartyStore::start(&disk).await;
+    let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
+    let bucket = Bucket::connect(&config).unwrap().with_retry_policy(policy);
+    bucket.bind_to_cluster(connect_node(&config).await.get_cluster_id().unwrap());
+    assert_eq!(bucket.get("key").await, Ok(None));
+    for wrong_disk in [&empty_disk, &foreign_disk] {
+        restart_store(&store, &bucket, wrong_disk).await;
+        assert_data_missing(bucket.get("key").await);
+    }
 }

@@ -1,0 +1,272 @@
+//! The objects by which a node recognizes the history of a third-party store that it has used.
+//!
+//! A sentinel has a key that only one process writes, in a single request. It therefore exists in one
+//! store, and in copies that were made later. An empty store, another cluster's store and an older
+//! copy lack it, whatever other nodes write there.
+//!
+//! Invariants:
+//! - A sentinel becomes current only if one store has it together with its predecessor. The predecessor
+//!   of the first is the cluster marker.
+//! - A process deletes only its sentinels below the current one.
+
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    time::Duration,
+};
+
+use futures::future::{join_all, try_join_all};
+use pagestore_types::ClusterId;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Bucket, ListedObject, RequestKind, Result,
+    backend::{Precondition, RequestError},
+    routing::Endpoint,
+    store_check::{READ_HEDGE_DELAY, create_missing_data_error},
+};
+
+const SENTINEL_PREFIX: &str = "sentinels/";
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// The sentinel of another process is deleted once it has outlived this many renewals, which take
+/// at least a week. No clock is compared, and the time of an outage does not count.
+const RENEWALS_PER_SWEEP: u64 = 7 * 24 * 60 * 60;
+
+/// The sentinels of this process in one store. They are numbered from 1.
+pub(crate) struct Sentinels {
+    pub prefix: String,
+    /// 0 until the first one has become current.
+    current_number: AtomicU64,
+    last_written_number: AtomicU64,
+    /// The last check has had its result from a listing instead of a GET.
+    pub prefers_listing: AtomicBool,
+    /// The last GET of a sentinel has failed.
+    pub has_read_failed: AtomicBool,
+}
+
+impl Default for Sentinels {
+    fn default() -> Self {
+        Self {
+            prefix: format!("{SENTINEL_PREFIX}{:016x}/", rand::random::<u64>()),
+            current_number: 0.into(),
+            last_written_number: 0.into(),
+            prefers_listing: false.into(),
+            has_read_failed: false.into(),
+        }
+    }
+}
+
+impl Sentinels {
+    pub fn get_current_key(&self) -> Option<String> {
+        let number = self.current_number.load(SeqCst);
+        (number > 0).then(|| self.format_key(number))
+    }
+
+    /// Returns whether the store answers listings but fails GETs. Another failed GET is then no sign
+    /// of a restart.
+    pub fn fails_only_reads(&self) -> bool {
+        self.prefers_listing.load(SeqCst) && self.has_read_failed.load(SeqCst)
+    }
+
+    /// The order of the keys is that of the numbers.
+    fn format_key(&self, number: u64) -> String {
+        format!("{}{number:016x}", self.prefix)
+    }
+}
+
+impl Bucket {
+    /// Gives this process a sentinel in each third-party store in which it has none.
+    pub(crate) async fn create_sentinels(&self, cluster_id: ClusterId) -> Result<()> {
+        let endpoints =
+            self.routes.get_backends().iter().filter(|Endpoint { identity, .. }| {
+                identity.needs_check() && identity.sentinels.get_current_key().is_none()
+            });
+        let creations = endpoints.map(|endpoint| {
+            let attempt = move || self.advance_sentinel(endpoint, cluster_id);
+            let prefix = &endpoint.identity.sentinels.prefix;
+            self.retry_policy.run_with_retries(RequestKind::Put, prefix, attempt)
+        });
+        try_join_all(creations).await.map(drop)
+    }
+
+    /// Replaces this process's sentinel in each third-party store once a second, so that a copy of
+    /// the store which is older than that is refused. It never returns.
+    pub async fn maintain_sentinels(&self) {
+        let stores = self.split_into_stores();
+        join_all(stores.map(|(_, store)| store.run_renewals(RENEWALS_PER_SWEEP))).await;
+    }
+
+    /// `self` must be a handle of a single store.
+    async fn run_renewals(self, renewals_per_sweep: u64) {
+        let endpoint = &self.routes.get_backends()[0];
+        let (mut renewal_count, mut swept_objects) = (0, BTreeSet::new());
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            let cluster_id = self.get_cluster_id().filter(|_| endpoint.identity.needs_check());
+            let Some(cluster_id) = cluster_id else { continue };
+            if self.renew_sentinel(endpoint, cluster_id).await.is_ok() {
+                if renewal_count % renewals_per_sweep == 0 {
+                    let sweep = self.sweep_sentinels(&swept_objects);
+                    swept_objects = sweep.await.unwrap_or_default();
+                }
+                renewal_count += 1;
+            }
+            self.retry_sentinel_read(endpoint).await;
+        }
+    }
+
+    async fn renew_sentinel(
+        &self,
+        endpoint: &Endpoint,
+        cluster_id: ClusterId,
+    ) -> Result<(), RequestError> {
+        let obsolete_keys = self.advance_sentinel(endpoint, cluster_id).await?;
+        if !obsolete_keys.is_empty() {
+            let keys: Vec<_> = obsolete_keys.iter().map(String::as_str).collect();
+            let deletion = self.retry_policy.run_with_timeout(endpoint.backend.delete(&keys));
+            // After a failure, the next renewal lists these keys again.
+            _ = self.count_request(endpoint, RequestKind::Delete, deletion).await;
+        }
+        Ok(())
+    }
+
+    /// Stores a new sentinel and makes it current. Returns the keys of earlier ones.
+    async fn advance_sentinel(
+        &self,
+        endpoint: &Endpoint,
+        cluster_id: ClusterId,
+    ) -> Result<Vec<String>, RequestError> {
+        let sentinels = &endpoint.identity.sentinels;
+        let previous_key = sentinels.get_current_key();
+        let number = sentinels.last_written_number.fetch_add(1, SeqCst) + 1;
+        let (key, content) = (sentinels.format_key(number), cluster_id.to_string().into_bytes());
+        // This is a single attempt, because a retry could store the key in a second store.
+        self.send_put(endpoint, &key, &content.into(), &Precondition::None).await?;
+        let mut keys = Vec::new();
+        if previous_key.is_some()
+            && let Ok(page) = self.list_sentinels(endpoint).await
+        {
+            keys.extend(page.objects.into_iter().map(|object| object.key));
+        }
+        if !(keys.contains(&key) && previous_key.as_ref().is_some_and(|it| keys.contains(it))) {
+            // In this order, a key in a wrong store passes only if the store is exchanged twice.
+            self.check_store(endpoint, cluster_id).await?;
+            if !self.read_sentinel(endpoint, &key).await? {
+                return Err(create_missing_data_error(endpoint, cluster_id, &key));
+            }
+            keys.extend(previous_key.filter(|_| keys.is_empty()));
+        }
+        sentinels.current_number.fetch_max(number, SeqCst);
+        keys.retain(|listed_key| *listed_key < key);
+        Ok(keys)
+    }
+
+    /// Returns the checks to GETs once those work again, because a listing costs more.
+    async fn retry_sentinel_read(&self, endpoint: &Endpoint) {
+        let sentinels = &endpoint.identity.sentinels;
+        if sentinels.prefers_listing.load(SeqCst)
+            && let Some(key) = sentinels.get_current_key()
+            && let Ok(Ok(_)) = timeout(READ_HEDGE_DELAY, self.read_sentinel(endpoint, &key)).await
+        {
+            sentinels.prefers_listing.store(false, SeqCst);
+        }
+    }
+
+    /// Deletes the sentinels of other processes that are in `swept_objects`, the previous result.
+    async fn sweep_sentinels(
+        &self,
+        swept_objects: &BTreeSet<ListedObject>,
+    ) -> Result<BTreeSet<ListedObject>> {
+        let own_prefix = &self.routes.get_backends()[0].identity.sentinels.prefix;
+        let mut objects = BTreeSet::from_iter(self.list(SENTINEL_PREFIX).await?);
+        objects.retain(|object| !object.key.starts_with(own_prefix));
+        let keys: Vec<_> = objects.intersection(swept_objects).map(|it| it.key.clone()).collect();
+        self.delete(&keys).await?;
+        Ok(objects)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Interception, MemoryStore, RequestFilter};
+
+    const CLUSTER_ID: ClusterId = ClusterId(1);
+
+    async fn connect_node(store: &MemoryStore) -> Bucket {
+        let bucket = MemoryStore::connect_to_all(std::slice::from_ref(store));
+        bucket.put(crate::CLUSTER_KEY, "damaged").await.unwrap();
+        bucket.routes.get_backends()[0].identity.set_needs_check(true);
+        bucket.create_sentinels(CLUSTER_ID).await.unwrap();
+        bucket.bind_to_cluster(CLUSTER_ID);
+        bucket
+    }
+
+    fn get_current_key(bucket: &Bucket) -> String {
+        bucket.routes.get_backends()[0].identity.sentinels.get_current_key().unwrap()
+    }
+
+    async fn run_nodes(buckets: &[&Bucket], duration_s: f64) {
+        let renewals = buckets.iter().map(|&bucket| bucket.clone().run_renewals(10));
+        timeout(Duration::from_secs_f64(duration_s), join_all(renewals)).await.unwrap_err();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn sweep_deletes_only_sentinels_that_are_not_renewed() {
+        let store = MemoryStore::new();
+        let ended = connect_node(&store).await;
+        let (first, second) = (connect_node(&store).await, connect_node(&store).await);
+        run_nodes(&[&first, &second], 9.5).await;
+        assert!(store.get_object(&get_current_key(&ended)).is_some());
+        run_nodes(&[&first, &second], 11.5).await;
+        let mut expected = [&first, &second].map(get_current_key);
+        expected.sort();
+        assert_eq!(store.list_keys(SENTINEL_PREFIX), expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failing_reads_delay_no_write() {
+        let store = MemoryStore::new();
+        let bucket = connect_node(&store).await;
+        let filter = RequestFilter::new(RequestKind::Get, "");
+        let _failure = store.intercept_requests(filter, Interception::Fail);
+        let writes = async {
+            sleep(Duration::from_millis(200)).await;
+            for _ in 0..100 {
+                timeout(Duration::from_millis(1), bucket.put("key", "")).await.unwrap().unwrap();
+                sleep(Duration::from_millis(3)).await;
+            }
+        };
+        _ = tokio::join!(bucket.get("key"), writes);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failure_of_one_kind_of_request_stops_no_other_kind() {
+        for kind in RequestKind::ALL {
+            for interception in [Interception::Fail, Interception::Stall] {
+                let store = MemoryStore::new();
+                let bucket = connect_node(&store).await;
+                let first_key = get_current_key(&bucket);
+                let failure = store.intercept_requests(RequestFilter::new(kind, ""), interception);
+                let requests = async {
+                    for _ in 0..200 {
+                        let request = async {
+                            match kind {
+                                RequestKind::Put => bucket.get("key").await.map(drop),
+                                _ => bucket.put("key", "content").await,
+                            }
+                        };
+                        timeout(2 * READ_HEDGE_DELAY, request).await.unwrap().unwrap();
+                        sleep(Duration::from_millis(30)).await;
+                    }
+                };
+                tokio::join!(async { run_nodes(&[&bucket], 7.0).await }, requests);
+                assert_eq!(get_current_key(&bucket) == first_key, kind == RequestKind::Put);
+
+                drop(failure);
+                run_nodes(&[&bucket], 1.5).await;
+                assert_eq!(store.list_keys(SENTINEL_PREFIX), [get_current_key(&bucket)]);
+            }
+        }
+    }
+}
