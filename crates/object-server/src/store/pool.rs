@@ -236,6 +236,14 @@ impl FileLease {
         self.pool.directory.open_file(self.id)
     }
 
+    pub fn get_capacity(&self) -> u64 {
+        self.capacity
+    }
+
+    pub fn truncate_file(&mut self, file: &File, size: u64) -> io::Result<()> {
+        pagestore_platform::shrink_file_gradually(file, size).map(|()| self.capacity = size)
+    }
+
     /// Durably writes `blocks`, which start with the header, to the opened `file` of this lease.
     pub fn write_header(&self, file: &File, blocks: &mut AlignedBuffer) -> io::Result<()> {
         self.is_reusable.store(false, Relaxed);

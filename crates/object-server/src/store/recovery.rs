@@ -140,7 +140,7 @@ fn scan_files(directory: &Directory, ids: &[FileId]) -> io::Result<Vec<(String, 
 /// Reads the header of a file, or removes the file if it has none.
 fn scan_file(directory: &Directory, id: FileId) -> io::Result<Option<(String, ObjectFile)>> {
     let file = directory.open_file(id)?;
-    let capacity = file.metadata()?.len();
+    let mut capacity = file.metadata()?.len();
     let first_block = match capacity < BLOCK_SIZE as u64 {
         true => fs::read(directory.get_file_path(id))?.into(),
         false => read_range(&file, 0, BLOCK_SIZE)?,
@@ -148,6 +148,11 @@ fn scan_file(directory: &Directory, id: FileId) -> io::Result<Option<(String, Ob
     if first_block.iter().any(|byte| *byte != 0)
         && let Some((key, header)) = Header::decode(&first_block)?
     {
+        // Earlier releases left the rest of the file's previous object there. A full disk must still open.
+        let file_size = compute_file_size(header.metadata.byte_count);
+        if capacity > file_size && file.set_len(file_size).is_ok() {
+            capacity = file_size;
+        }
         return Ok(Some((key, ObjectFile { id, capacity, header })));
     }
     directory.remove_file(id).map(|()| None)

@@ -279,6 +279,33 @@ fn file_is_reused_only_after_its_last_reader() {
 }
 
 #[test]
+fn reused_file_keeps_nothing_of_the_deleted_object() {
+    let small_limit = MAX_SMALL_TRANSFER_SIZE as usize;
+    for size in [20_000, 400_000, small_limit - 100_000, small_limit, 2 * LARGE_SIZE] {
+        let directory = TempDir::new().unwrap();
+        let store = open_store(&directory);
+        put_object(&store, "deleted", &vec![1; size + size / 5]);
+        let path = find_file(&directory, "deleted");
+        delete_object(&store, "deleted");
+        put_object(&store, "key", &vec![2; size]);
+        assert_eq!(find_file(&directory, "key"), path);
+        assert!(!fs::read(path).unwrap()[BLOCK_SIZE..].contains(&1), "size {size}");
+        drop(store);
+        assert_eq!(get_object(&open_store(&directory), "key"), Some(vec![2; size]));
+    }
+}
+
+#[test]
+fn start_removes_what_an_earlier_release_has_left_after_an_object() {
+    let directory = TempDir::new().unwrap();
+    put_object(&open_store(&directory), "key", &[2; 20_000]);
+    let path = find_file(&directory, "key");
+    modify_file(&path, |file| file.extend([1; BLOCK_SIZE]));
+    assert_eq!(get_object(&open_store(&directory), "key"), Some(vec![2; 20_000]));
+    assert!(!fs::read(path).unwrap()[BLOCK_SIZE..].contains(&1));
+}
+
+#[test]
 fn abandoned_upload_creates_nothing() {
     let directory = TempDir::new().unwrap();
     let store = open_store(&directory);

@@ -2,6 +2,8 @@
 //!
 //! A small object is buffered and written together with its header. A large one is written in
 //! pieces and made durable first. In both cases the header is what creates the object.
+//!
+//! Invariant: the file of an object has nothing of the object that it held before.
 
 use std::{fs::File, io};
 
@@ -54,8 +56,12 @@ impl BulkWriter<'_> {
 impl<'a> Upload<'a> {
     pub(super) fn start(store: &'a Store, byte_count: u64) -> io::Result<Self> {
         let file_size = compute_file_size(byte_count);
-        let lease = store.files.lease_spare_file(file_size)?;
+        let mut lease = store.files.lease_spare_file(file_size)?;
         let file = lease.open_file()?;
+        // A smaller file is filled with zeros instead, which changes no file system metadata.
+        if lease.get_capacity() > compute_file_size(MAX_SMALL_TRANSFER_SIZE) {
+            lease.truncate_file(&file, file_size)?;
+        }
         let bulk_writer = (byte_count > MAX_SMALL_TRANSFER_SIZE).then(|| BulkWriter {
             scheduler: &store.scheduler,
             piece: store.buffers.take_buffer(BULK_PIECE_SIZE),
@@ -68,7 +74,8 @@ impl<'a> Upload<'a> {
                 Err(error) => return Err(error.into()),
             }
         }
-        let buffered_size = if bulk_writer.is_some() { BLOCK_SIZE } else { file_size as usize };
+        let buffered_size =
+            if bulk_writer.is_some() { BLOCK_SIZE } else { lease.get_capacity() as usize };
         let mut first_blocks = store.buffers.take_buffer(buffered_size);
         first_blocks.set_length(BLOCK_SIZE);
         let digest = Digest::new(CrcAlgorithm::Crc64Nvme);
@@ -95,12 +102,14 @@ impl<'a> Upload<'a> {
 
     /// Does the work that needs no lock on the key.
     pub async fn finish_content(self) -> io::Result<CompleteUpload<'a>> {
-        let Self { lease, file, byte_count, first_blocks, bulk_writer, digest } = self;
+        let Self { lease, file, byte_count, mut first_blocks, bulk_writer, digest } = self;
+        let content_checksum = compute_checksum(&first_blocks.as_ref()[BLOCK_SIZE..]);
         if let Some(mut writer) = bulk_writer {
             writer.write_piece(&file).await?;
             file.sync_data()?;
+        } else {
+            first_blocks.set_length(lease.get_capacity() as usize);
         }
-        let content_checksum = compute_checksum(&first_blocks.as_ref()[BLOCK_SIZE..]);
         let content_digest = digest.finalize();
         Ok(CompleteUpload {
             lease,
