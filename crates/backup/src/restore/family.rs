@@ -99,7 +99,8 @@ impl Restorer {
         let needs_origin = !shared_files.is_empty() || family.new_ids.len() > 1;
         if let Some(member) = members.first().filter(|_| needs_origin) {
             let member_ids = family.new_ids.values().copied().collect();
-            let origin_id = self.create_origin(&member_ids, member.target.page_size).await?;
+            let origin_id =
+                self.create_origin(&member_ids, &shared_files, member.target.page_size).await?;
             // They wait for each other, and the controller deletes idle imports that are unprotected.
             let ids = members.iter().map(|member| member.target.id).chain([origin_id]).collect();
             self.job

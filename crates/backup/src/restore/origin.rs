@@ -1,8 +1,8 @@
 //! The temporary *origin* database, which holds the layers that the members of a family share.
 //!
 //! Invariants, which let restores overlap:
-//! - The name of an origin depends on the new ids of its members, so every call that uses it has
-//!   the same members.
+//! - The name of an origin depends on the new ids of its members and on the shared files, so every
+//!   call that uses it has the same members, and gives each file the same name.
 //! - Its `branch_ids` are either empty or all of those members.
 //! - A restore purges it only once none of them is an unfinished import.
 
@@ -13,7 +13,7 @@ use pagestore_client::{DatabaseInfo, DatabaseState};
 use pagestore_manifest::read_existing_manifest;
 use pagestore_types::{ApiError, DatabaseId, ErrorCode, PageSize};
 
-use super::target::Restorer;
+use super::target::{FileSet, Restorer};
 
 const NAME_PREFIX: &str = "shared-layers-";
 const MAX_PURGE_RETRY_COUNT: usize = 8;
@@ -23,10 +23,12 @@ impl Restorer {
     pub async fn create_origin(
         &self,
         member_ids: &BTreeSet<DatabaseId>,
+        shared_files: &FileSet,
         page_size: PageSize,
     ) -> Result<DatabaseId, ApiError> {
-        let ids: Vec<_> = member_ids.iter().map(DatabaseId::to_string).collect();
-        let hash = blake3::hash(ids.join(" ").as_bytes()).to_hex();
+        let ids = member_ids.iter().map(DatabaseId::to_string);
+        let identity = Vec::from_iter(ids.chain(shared_files.keys().cloned()));
+        let hash = blake3::hash(identity.join(" ").as_bytes()).to_hex();
         let name = format!("{NAME_PREFIX}{hash:.16}").parse().expect("the name is valid");
         let origin = self.create_target(&name, "shared layers", page_size).await?;
         self.update_manifest(&origin, |manifest| manifest.branch_ids.extend(member_ids)).await?;

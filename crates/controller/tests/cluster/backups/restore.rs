@@ -256,3 +256,37 @@ async fn feed_of_release_0_1_0_ends_at_a_second_rewind_after_a_restore() {
     assert_eq!(backups.restore_all(&cluster, "fast").await.failures, []);
     check_feed_after_second_rewind(&cluster).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn restores_that_share_different_layers_do_not_overwrite_those_of_a_published_database() {
+    let (cluster, backups) = (Cluster::start(1).await, Backups::new());
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.database.flush().await.unwrap();
+    counter.increment().await.unwrap();
+    counter.increment().await.unwrap();
+    counter.database.flush().await.unwrap();
+    // Restored alone, this branch has an origin for its truncated layer, but not for the first one.
+    let branch_id = create_branch(&cluster, counter.id, "test", Some(2)).await.get_id();
+    backups.create_backup(&cluster).await;
+    cluster.client.purge_database(branch_id).await.unwrap();
+
+    let read_layers = || {
+        let keys = cluster.store.list_keys("databases/").into_iter();
+        let keys = keys.filter(|key| key.contains(&format!("/{RESTORED_GENERATION}-")));
+        let keys = keys.filter(|key| key.ends_with(".delta"));
+        Vec::from_iter(keys.map(|key| (cluster.store.get_object(&key), key)))
+    };
+    let mut published_layers = Vec::new();
+    let stall = stall_slow_command(&cluster, RequestKind::Put, ".delta");
+    run_during_stall(stall, backups.restore_all(&cluster, SLOW_COMMAND), async {
+        let report = backups.restore_databases(&cluster, "fast", select_database("test")).await;
+        assert_eq!(report.unwrap().failures, []);
+        published_layers = read_layers();
+    })
+    .await;
+    sleep(CLEANUP_DURATION).await;
+    let layers = read_layers();
+    assert!(published_layers.len() == 2 && published_layers.iter().all(|it| layers.contains(it)));
+    assert_eq!(read_value(&open_database(&cluster, "test").await, 2).await, 2);
+    assert_eq!(list_all_names(&cluster).await, ["orders", "test"]);
+}
