@@ -8,6 +8,8 @@
 //! - A loader commits only if the database was still hidden after its writer was opened. A writer
 //!   of the published database is opened later, and fences it.
 //! - A loader fences only an epoch that it has read before it found the database hidden.
+//! - A recovery of the catalog can hide a published database again, and then protects it. A loader
+//!   changes a protected database only if it is still a prefix of the source.
 
 use std::collections::VecDeque;
 
@@ -67,16 +69,19 @@ pub async fn load_database(
     };
     let info = client.create_database(name.clone(), options).await?;
     let id = info.id;
-    let outcome = match is_importing(&info)? {
-        true => {
-            append_pages(client, &client.open_database_from_info(info), source, progress).await?
+    let mut outcome = LoadOutcome::AlreadyLoaded;
+    if is_importing(&info)? {
+        let may_have_been_published = info.is_protected;
+        let database = client.open_database_from_info(info);
+        let was_published = may_have_been_published && has_finished(&database, source).await?;
+        if !was_published {
+            outcome = append_pages(client, &database, source, progress).await?;
         }
-        false => LoadOutcome::AlreadyLoaded,
-    };
-    if outcome != LoadOutcome::AlreadyLoaded {
-        source.check_unchanged().await?;
-        let update = DatabaseUpdate { publish: true, is_protected, ..DatabaseUpdate::default() };
-        client.update_database(id, update).await?;
+        if was_published || outcome != LoadOutcome::AlreadyLoaded {
+            source.check_unchanged().await?;
+            let update = DatabaseUpdate { publish: true, is_protected, ..Default::default() };
+            client.update_database(id, update).await?;
+        }
     }
     progress(source.get_byte_count());
     Ok(LoadReport { name, id, page_size, page_count: source.get_page_count(), outcome })
@@ -91,6 +96,28 @@ fn is_importing(info: &DatabaseInfo) -> Result<bool, ApiError> {
             Err(ApiError::database_not_found(format!("database {} is being deleted", info.name)))
         }
     }
+}
+
+/// Returns whether the partial versions have expired, or `database` has a commit that is not a loader's.
+async fn has_finished(database: &Database, source: &impl PageSource) -> Result<bool> {
+    let status = database.get_status().await?;
+    let oldest_version = database.find_version(VersionQuery::Lsn(status.oldest_lsn)).await?;
+    let page_count = source.get_page_count();
+    if oldest_version.page_count >= page_count || status.page_count > page_count {
+        return Ok(true);
+    }
+    let mut chunks = stream_chunks(source, 0, |chunk| chunk);
+    while let Some(Chunk { mut pages, content }) = chunks.try_next().await? {
+        pages.retain(|&page| page < status.page_count);
+        if pages.is_empty() {
+            break;
+        } else if !content
+            .starts_with(&database.read_pages(&pages, status.durable_lsn).await?.content)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns `None` if another call has published the database.

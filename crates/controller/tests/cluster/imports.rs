@@ -1,7 +1,9 @@
-//! An import that stalls before it has opened its writer.
+//! An import that stalls before it has opened its writer, or is repeated after a recovery.
 
 use bytes::Bytes;
-use pagestore_client::{Client, ClientConfig, DatabaseInfo, Lsn, PageSize};
+use pagestore_client::{
+    Client, ClientConfig, CreateOptions, DatabaseInfo, Lsn, Operation, PageSize, RecordBatchBuilder,
+};
 use pagestore_platform::Environment;
 use pagestore_transfer::{LoadOutcome, LoadReport, PageSource, Result, load_database};
 
@@ -82,4 +84,78 @@ async fn an_import_fails_if_its_database_is_being_deleted() {
     })
     .await;
     assert!(result.unwrap_err().to_string().contains("is being deleted"));
+}
+
+#[derive(Clone)]
+struct FourPages;
+
+impl PageSource for FourPages {
+    fn get_page_size(&self) -> PageSize {
+        PageSize::MIN
+    }
+
+    fn get_page_count(&self) -> u64 {
+        4
+    }
+
+    fn get_identity(&self) -> String {
+        "four pages".into()
+    }
+
+    async fn read_pages(&self, pages: &[u64]) -> Result<Bytes> {
+        Ok(vec![0; pages.len() * PageSize::MIN.as_usize()].into())
+    }
+
+    async fn check_unchanged(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// Repeats the import of a database that is hidden and protected, as after a recovery of the catalog.
+/// It has one commit for each of `page_counts`, and the last one may write a page.
+async fn repeat_recovered_import(
+    page_counts: &[u64],
+    has_changed_page: bool,
+    oldest_lsn: u64,
+) -> (u64, u64, u64) {
+    let cluster = Cluster::start(1).await;
+    let options = CreateOptions {
+        page_size: Some(PageSize::MIN),
+        import_key: Some(FourPages.get_identity()),
+        is_protected: true,
+        ..Default::default()
+    };
+    let info = cluster.client.create_database(parse_name("orders"), options).await.unwrap();
+    let database = cluster.client.open_database_from_info(info);
+    let writer = database.open_writer().await.unwrap();
+    for (lsn, &page_count) in (1..).zip(page_counts) {
+        let mut records = RecordBatchBuilder::default();
+        if has_changed_page && lsn == page_counts.len() as u64 {
+            records.push(1, Operation::Write { offset: 0, data: b"application" });
+        }
+        writer.submit(Lsn(lsn), page_count, records.finish()).unwrap().await.unwrap();
+    }
+    database.expire_versions(Lsn(oldest_lsn)).await.unwrap();
+    let name = parse_name("orders");
+    load_database(&cluster.client, name.clone(), Default::default(), &FourPages, &|_| {})
+        .await
+        .unwrap();
+    let status = cluster.client.open_database(name).await.unwrap().get_status().await.unwrap();
+    (status.oldest_lsn.0, status.durable_lsn.0, status.page_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_import_after_a_recovery_keeps_the_commits_and_history_of_the_application() {
+    assert_eq!(repeat_recovered_import(&[2, 4, 4], false, 2).await, (2, 3, 4));
+    assert_eq!(repeat_recovered_import(&[2, 4, 4, 2], false, 2).await, (2, 4, 2));
+    // A retention has expired the imported version.
+    assert_eq!(repeat_recovered_import(&[2, 4, 3, 2], true, 3).await, (3, 4, 2));
+    assert_eq!(repeat_recovered_import(&[2, 4, 3, 5], false, 3).await, (3, 4, 5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_import_after_a_recovery_completes_an_unfinished_one() {
+    assert_eq!(repeat_recovered_import(&[], false, 0).await, (1, 1, 4));
+    assert_eq!(repeat_recovered_import(&[1, 2], false, 1).await, (3, 3, 4));
+    assert_eq!(repeat_recovered_import(&[2, 4], false, 0).await, (2, 2, 4));
 }
