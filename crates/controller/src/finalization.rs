@@ -21,6 +21,7 @@ use tokio::time::sleep;
 use crate::{
     catalog::{CatalogState, Change, Transaction},
     fleet::Fleet,
+    log_servers::LogServers,
     term::Term,
 };
 
@@ -30,6 +31,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct Finalization<'a> {
     pub term: &'a Term,
     pub fleet: &'a Fleet,
+    pub log_servers: &'a LogServers,
 }
 
 impl Finalization<'_> {
@@ -38,7 +40,11 @@ impl Finalization<'_> {
         let Term { bucket, catalog, environment, .. } = self.term;
         let convert_error = |error| ApiError::unavailable(format!("cannot finalize: {error}"));
         let level = FormatLevel::LATEST;
-        catalog.transact(|transaction| self.require_latest_level(transaction)).await?;
+        let older_log_servers = match catalog.get_state().required_level < level {
+            true => self.log_servers.list_servers_below(level).await,
+            false => Vec::new(),
+        };
+        catalog.transact(|it| self.require_latest_level(it, &older_log_servers)).await?;
         let marker = bucket.read_cluster_marker(environment).await.map_err(convert_error)?;
         if marker.format_level < level {
             let require = bucket.raise_marker_levels(environment, level, marker.format_level);
@@ -53,14 +59,19 @@ impl Finalization<'_> {
         Ok(FinalizationResult { previous_format_level: marker.format_level, format_level: level })
     }
 
-    fn require_latest_level(&self, transaction: &mut Transaction) -> Result<(), ApiError> {
+    fn require_latest_level(
+        &self,
+        transaction: &mut Transaction,
+        older_log_servers: &[ServerId],
+    ) -> Result<(), ApiError> {
         let level = FormatLevel::LATEST;
         if transaction.required_level >= level {
             return Ok(());
         }
-        let older_servers = self.list_live_servers(transaction, |levels| {
+        let mut older_servers = self.list_live_servers(transaction, |levels| {
             levels.is_some_and(|(supported, _)| supported < level)
         });
+        older_servers.extend_from_slice(older_log_servers);
         if !older_servers.is_empty() {
             let ids: Vec<_> = older_servers.iter().map(ServerId::as_str).collect();
             return Err(ApiError::invalid_argument(format!(

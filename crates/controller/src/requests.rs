@@ -195,7 +195,11 @@ impl Node {
                 encode_result(Ok(collect_usage(&leader.term, &leader.fleet, databases).await))
             }
             FinalizeCluster => {
-                let finalization = Finalization { term: &leader.term, fleet: &leader.fleet };
+                let finalization = Finalization {
+                    term: &leader.term,
+                    fleet: &leader.fleet,
+                    log_servers: &leader.log_servers,
+                };
                 encode_result(finalization.finalize_cluster().await)
             }
             Heartbeat(heartbeat) => encode_result(leader.fleet.handle_heartbeat(heartbeat).await),

@@ -14,7 +14,7 @@ use pagestore_protocol::{
     ControllerLink,
     control::{ControllerRequest, LogServerHeartbeat, LogServerHeartbeatReply, LogServerRequest},
 };
-use pagestore_types::{ApiError, ServerId};
+use pagestore_types::{ApiError, ServerId, envelope::FormatLevel};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
@@ -116,6 +116,7 @@ impl Heartbeats {
             failure: node.get_failure(),
             load: node.measure_load(),
             state_version: node.state_version.load(Relaxed),
+            supported_format_level: FormatLevel::LATEST,
         };
         let request = ControllerRequest::LogServer(LogServerRequest::Heartbeat(heartbeat.into()));
         let reply: LogServerHeartbeatReply = self.link.call(request, ATTEMPT_TIMEOUT).await?;

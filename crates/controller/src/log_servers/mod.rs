@@ -19,10 +19,10 @@ use pagestore_protocol::{
         LogServerHeartbeat, LogServerInfo, LogServerRequest, LogServerState, ReplicationInfo,
     },
 };
-use pagestore_types::{ApiError, LogId, ServerId};
+use pagestore_types::{ApiError, LogId, ServerId, envelope::FormatLevel};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{family::Family, gauge::Gauge};
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use self::registry::Registry;
 use crate::catalog::{Catalog, CatalogState};
@@ -65,6 +65,13 @@ impl LogServers {
 
     pub fn describe_replication(&self) -> ReplicationInfo {
         self.registry.lock().describe_replication()
+    }
+
+    /// Returns the running log servers that could not start at `level`.
+    pub async fn list_servers_below(&self, level: FormatLevel) -> Vec<ServerId> {
+        let startup_end_time = self.registry.lock().get_startup_end_time();
+        sleep_until(startup_end_time).await;
+        self.registry.lock().list_servers_below(level)
     }
 
     async fn drain_server(&self, id: &ServerId) -> Result<LogServerInfo, ApiError> {

@@ -6,7 +6,9 @@ use pagestore_protocol::control::{
     EnsembleRequest, LogServerHeartbeat, LogServerHeartbeatReply, LogServerInfo, LogServerState,
     ReplicationInfo,
 };
-use pagestore_types::{ApiError, EnsembleMembers, LogId, LogMember, ServerId};
+use pagestore_types::{
+    ApiError, EnsembleMembers, LogId, LogMember, ServerId, envelope::FormatLevel,
+};
 use tokio::time::Instant;
 
 use super::placement::{Candidate, CurrentMember, MemberCondition, choose_members};
@@ -99,6 +101,18 @@ impl Registry {
 
     pub fn get_last_heartbeat(&self, id: &ServerId) -> Option<&LogServerHeartbeat> {
         self.servers.get(id).map(|server| &server.heartbeat)
+    }
+
+    /// Returns the time by which every running log server has reported.
+    pub fn get_startup_end_time(&self) -> Instant {
+        self.start_time + STARTUP_PERIOD
+    }
+
+    pub fn list_servers_below(&self, level: FormatLevel) -> Vec<ServerId> {
+        (self.servers.iter())
+            .filter(|(_, it)| !it.is_down() && it.heartbeat.supported_format_level < level)
+            .map(|(id, _)| id.clone())
+            .collect()
     }
 
     pub fn place_ensemble(&mut self, request: EnsembleRequest) -> Option<EnsembleMembers> {

@@ -25,6 +25,7 @@ fn create_heartbeat(id: &str) -> LogServerHeartbeat {
         failure: None,
         headerless_logs: Vec::new(),
         state_version: 0,
+        supported_format_level: Default::default(),
         load: LogServerLoad::default(),
     }
 }

@@ -5,10 +5,12 @@ use std::time::Duration;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind, create_cluster_at_level};
 use pagestore_commit_log::{CommitLog, LogConfig};
 use pagestore_platform::Environment;
-use pagestore_protocol::control::{ControllerRequest, HeartbeatReply, ServerRequest, ServerState};
-use pagestore_types::{ErrorCode, envelope::FormatLevel};
+use pagestore_protocol::control::{
+    ControllerRequest, HeartbeatReply, LogServerRequest, ServerRequest, ServerState,
+};
+use pagestore_types::{DiskId, ErrorCode, Incarnation, LogMember, envelope::FormatLevel};
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
 
@@ -105,4 +107,31 @@ async fn a_standby_resumes_a_finalization_and_fences_an_unregistered_server_firs
     assert_eq!(result, json!({"previous_format_level": 1, "format_level": 3}));
     assert!(log.confirm_ownership().await.is_err());
     assert_eq!(cluster.client.get_cluster().await.unwrap().format_level, FormatLevel::LATEST);
+}
+
+#[tokio::test(start_paused = true)]
+async fn finalization_is_refused_until_the_last_old_log_server_is_down() {
+    let (mut cluster, _) = start_unfinalized_cluster().await;
+    let member = LogMember {
+        id: "log-server-0".parse().unwrap(),
+        address: "old:2".into(),
+        disk_id: DiskId(1),
+        incarnation: Incarnation(1),
+    };
+    let heartbeat =
+        json!({"member": member, "is_draining": false, "is_stopping": false, "load": {}});
+    let request = LogServerRequest::Heartbeat(serde_json::from_value(heartbeat).unwrap());
+    cluster.restart_controller().await;
+    cluster.client.get_cluster().await.unwrap();
+    // The new leader has not heard of the log server when it gets the request.
+    let send_heartbeat = async {
+        sleep(Duration::from_secs(1)).await;
+        let request = ControllerRequest::LogServer(request);
+        cluster.call_controller::<serde_json::Value>(CONTROLLER, request).await.unwrap()
+    };
+    let error = futures::join!(cluster.client.finalize_cluster(), send_heartbeat).0.unwrap_err();
+    assert!(error.code == ErrorCode::InvalidArgument && error.message.ends_with("log-server-0"));
+    sleep(Duration::from_secs(2)).await;
+    let result = cluster.client.finalize_cluster().await.unwrap();
+    assert_eq!(result.previous_format_level, FormatLevel::V1);
 }

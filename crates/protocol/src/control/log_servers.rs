@@ -1,6 +1,8 @@
 //! The control messages about log servers and ensembles.
 
-use pagestore_types::{EnsembleMembers, Incarnation, LogId, LogMember, ServerId, Zone};
+use pagestore_types::{
+    EnsembleMembers, Incarnation, LogId, LogMember, ServerId, Zone, envelope::FormatLevel,
+};
 use serde::{Deserialize, Serialize};
 
 /// Each variant names its reply type. None of them needs object storage.
@@ -50,6 +52,9 @@ pub struct LogServerHeartbeat {
     /// A version that the data directory has reached. One with a lower version is an old copy.
     #[serde(default)]
     pub state_version: u64,
+    /// The highest level at which the log server can start. Release 0.2.0 omits it.
+    #[serde(default)]
+    pub supported_format_level: FormatLevel,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
