@@ -1,7 +1,8 @@
 //! Runs the I/O-free searches of `pagestore_layers`: attempt, fetch what was missing, repeat.
 //!
 //! Fetched blocks stay pinned until the search ends, so each round makes progress however small
-//! the cache is.
+//! the cache is. A search that holds many records is charged their decompressed size. If that is refused,
+//! it drops them and waits for twice as much, so it never waits while it holds memory.
 
 use std::sync::Arc;
 
@@ -22,8 +23,11 @@ use super::{
 use crate::{Result, process::Priority};
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
-/// A search that fetches more bytes of chunks at once first waits for their memory.
-const MAX_UNCHARGED_CHUNK_BYTES: u64 = 1 << 20;
+/// A search may hold chunks of this many pages, of at least `MIN_COUNTED_PAGE_BYTES`, without a charge.
+const MAX_UNCHARGED_PAGE_COUNT: u64 = 8;
+const MIN_COUNTED_PAGE_BYTES: u64 = 8 << 10;
+/// The cache is asked to shrink at once for a larger charge.
+const MAX_UNANNOUNCED_CHARGE_BYTES: u64 = 1 << 20;
 const MIN_SCAN_WINDOW_BYTES: u64 = 32 * 1024;
 const MAX_SCAN_WINDOW_BYTES: u64 = 512 * 1024;
 
@@ -37,22 +41,72 @@ type ReplayRequest = Box<((u64, Lsn), PageReplay)>;
 pub(crate) struct PinnedBlocks {
     blocks: FxHashMap<BaseKey, Block>,
     replay_results: FxHashMap<(u64, Lsn), Bytes>,
+    /// The size of the chunks in `blocks`.
+    chunk_bytes: u64,
+    /// The size of the largest chunk so far, including dropped ones.
+    max_chunk_bytes: u64,
     memory: Option<Permit>,
 }
 
 impl PinnedBlocks {
-    /// Charges the chunks of `requests` if they are large. Only the first charge waits, because a wait
-    /// while holding one could last forever.
-    async fn reserve_memory(&mut self, provider: &CacheProvider<'_>, requests: &[BlockRequest]) {
-        let addresses = requests.iter().map(|(_, address)| address);
-        let chunks = addresses.filter(|address| matches!(address.kind, BlockKind::Chunk { .. }));
-        let byte_count: u64 = chunks.map(|address| u64::from(address.extent.length)).sum();
-        if let Some(permit) = &mut self.memory {
-            permit.set_cost(permit.get_cost() + byte_count);
-        } else if byte_count > MAX_UNCHARGED_CHUNK_BYTES {
-            let CacheProvider { store, priority } = *provider;
-            let permit = store.memory.large_reads.acquire(store.get_consumer(priority), byte_count);
-            self.memory = Some(Box::pin(permit).await);
+    fn insert_block(&mut self, (key, block): (BaseKey, Block)) {
+        self.chunk_bytes += get_chunk_bytes(&block);
+        self.max_chunk_bytes = self.max_chunk_bytes.max(get_chunk_bytes(&block));
+        self.blocks.insert(key, block);
+    }
+
+    /// Returns the expected size of the chunks of `requests`, which are newest first. Only its content
+    /// tells how large a compressed chunk is. So of many in one file, the first round gets just one.
+    fn plan_fetch(&self, requests: &mut Vec<BlockRequest>) -> u64 {
+        let is_compressed = |(_, address): &BlockRequest| {
+            matches!(address.kind, BlockKind::Chunk { is_compressed: true, .. })
+        };
+        let is_same_file = |a: &BlockRequest, b: &BlockRequest| {
+            Arc::ptr_eq(&a.0, &b.0) && is_compressed(a) && is_compressed(b)
+        };
+        if self.max_chunk_bytes == 0 && requests.chunk_by(is_same_file).any(|it| it.len() > 2) {
+            // The newest chunk is not full.
+            let groups = requests.chunk_by(is_same_file);
+            *requests = groups.map(|group| group.get(1).unwrap_or(&group[0]).clone()).collect();
+        }
+        let estimate_bytes = |(_, address): &BlockRequest| match address.kind {
+            BlockKind::Chunk { is_compressed: true, .. } => {
+                self.max_chunk_bytes.max(address.extent.length.into())
+            }
+            BlockKind::Chunk { .. } => address.extent.length.into(),
+            _ => 0,
+        };
+        requests.iter().map(estimate_bytes).sum()
+    }
+
+    /// Returns whether the search may hold `byte_count` bytes of chunks.
+    fn try_reserve_memory(&mut self, provider: CacheProvider<'_>, byte_count: u64) -> bool {
+        let CacheProvider { store, priority } = provider;
+        let page_bytes = u64::from(store.page_size).max(MIN_COUNTED_PAGE_BYTES);
+        let reserved_bytes = self.memory.as_ref().map_or(0, Permit::get_cost);
+        if byte_count <= reserved_bytes.max(MAX_UNCHARGED_PAGE_COUNT * page_bytes) {
+            return true;
+        }
+        let (resource, consumer) = (&store.memory.large_reads, store.get_consumer(priority));
+        let Some(mut permit) = resource.try_acquire(consumer, byte_count - reserved_bytes) else {
+            return false;
+        };
+        self.memory.take().into_iter().for_each(|reserved| permit.merge(reserved));
+        self.set_memory(store, permit);
+        true
+    }
+
+    /// Drops all chunks, and waits until the search may hold `byte_count` bytes of them.
+    async fn wait_for_memory(&mut self, provider: CacheProvider<'_>, byte_count: u64) {
+        let CacheProvider { store, priority } = provider;
+        self.blocks.retain(|_, block| !matches!(block, Block::Chunk(_)));
+        (self.chunk_bytes, self.memory) = (0, None);
+        let permit = store.memory.large_reads.acquire(store.get_consumer(priority), byte_count);
+        self.set_memory(store, permit.await);
+    }
+
+    fn set_memory(&mut self, store: &LayerStore, permit: Permit) {
+        if self.memory.insert(permit).get_cost() > MAX_UNANNOUNCED_CHARGE_BYTES {
             store.memory.pressure.notify_one();
         }
     }
@@ -64,6 +118,10 @@ impl PinnedBlocks {
             self.replay_results.insert(request.0, run_replay(request.1).await);
         }
     }
+}
+
+fn get_chunk_bytes(block: &Block) -> u64 {
+    if let Block::Chunk(chunk) = block { chunk.get_byte_count() as u64 } else { 0 }
 }
 
 pub(super) async fn run_replay(mut replay: PageReplay) -> Bytes {
@@ -80,6 +138,9 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
     /// Returns a block if that needs no I/O.
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block>;
 
+    fn get_cache_provider(&self) -> CacheProvider<'_>;
+
+    /// Pins at least one of `requests`, and all of them unless their memory is refused.
     fn fetch_blocks(
         &mut self,
         requests: Vec<BlockRequest>,
@@ -128,7 +189,17 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
                 if let Some(value) = search(&mut attempt) {
                     return Ok(value);
                 }
-                let Attempt { missing, replay, .. } = attempt;
+                let Attempt { mut missing, replay, cached_chunk_bytes, .. } = attempt;
+                // A replay also keeps the chunks that the cache has supplied.
+                let byte_count = pinned.chunk_bytes
+                    + pinned.plan_fetch(&mut missing)
+                    + if replay.is_some() { cached_chunk_bytes } else { 0 };
+                let provider = self.get_cache_provider();
+                if !pinned.try_reserve_memory(provider, byte_count) {
+                    drop((missing, replay));
+                    Box::pin(pinned.wait_for_memory(provider, 2 * byte_count)).await;
+                    continue;
+                }
                 match missing.is_empty() {
                     true => pinned.run_requested_replay(replay).await,
                     false => self.fetch_blocks(missing, &mut pinned).await?,
@@ -145,6 +216,8 @@ pub(crate) struct Attempt<'a, P> {
     pinned: Option<&'a PinnedBlocks>,
     missing: Vec<BlockRequest>,
     replay: Option<ReplayRequest>,
+    /// The size of the chunks that the attempt has got and that are not pinned.
+    cached_chunk_bytes: u64,
     /// A block is missing and no fetch will follow, so further lookups are useless.
     has_failed: bool,
     /// False if the caller caches the result itself.
@@ -159,6 +232,7 @@ impl<'a, P> Attempt<'a, P> {
             pinned,
             missing: Vec::new(),
             replay: None,
+            cached_chunk_bytes: 0,
             has_failed: false,
             keeps_bases: true,
         }
@@ -174,7 +248,10 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
             return block;
         };
         let block = pinned.blocks.get(&BaseKey::for_block(layer.get_cache_id(), address)).cloned();
-        let block = block.or_else(|| self.provider.get_cached(layer, address));
+        let block = block.or_else(|| {
+            let block = self.provider.get_cached(layer, address);
+            block.inspect(|block| self.cached_chunk_bytes += get_chunk_bytes(block))
+        });
         if block.is_none() {
             self.missing.push((layer.clone(), address));
         }
@@ -205,6 +282,7 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
 }
 
 /// Serves reads of single pages through the shared cache.
+#[derive(Clone, Copy)]
 pub(crate) struct CacheProvider<'a> {
     pub store: &'a LayerStore,
     pub priority: Priority,
@@ -218,6 +296,10 @@ impl<'a> CacheProvider<'a> {
 }
 
 impl BlockProvider for CacheProvider<'_> {
+    fn get_cache_provider(&self) -> CacheProvider<'_> {
+        *self
+    }
+
     #[inline]
     fn get_base(&self, file: Option<&Layer>, key: BaseKey) -> Option<Bytes> {
         file.inspect(|layer| layer.record_access(self.store.disk_cache.get_clock_s()));
@@ -248,14 +330,16 @@ impl BlockProvider for CacheProvider<'_> {
         let priority = self.priority;
         let fetch_block = move |request| fetch_block(priority, request);
         if requests.len() == 1 {
-            pinned.blocks.extend([fetch_block(requests.remove(0)).await?]);
+            pinned.insert_block(fetch_block(requests.remove(0)).await?);
             return Ok(());
         }
-        pinned.reserve_memory(self, &requests).await;
         let mut blocks =
             stream::iter(requests).map(fetch_block).buffer_unordered(MAX_CONCURRENT_FETCHES);
         while let Some(block) = blocks.try_next().await? {
-            pinned.blocks.extend([block]);
+            pinned.insert_block(block);
+            if !pinned.try_reserve_memory(*self, pinned.chunk_bytes) {
+                break;
+            }
         }
         Ok(())
     }
@@ -325,6 +409,10 @@ impl<'a> ScanProvider<'a> {
 }
 
 impl BlockProvider for ScanProvider<'_> {
+    fn get_cache_provider(&self) -> CacheProvider<'_> {
+        CacheProvider { store: self.store, priority: self.priority }
+    }
+
     fn get_base(&self, _file: Option<&Layer>, key: BaseKey) -> Option<Bytes> {
         self.store.block_cache.peek_base(key)
     }
@@ -345,16 +433,17 @@ impl BlockProvider for ScanProvider<'_> {
         let is_chunk =
             |(_, address): &mut BlockRequest| matches!(address.kind, BlockKind::Chunk { .. });
         let mut chunk_requests: Vec<_> = requests.extract_if(.., is_chunk).collect();
-        CacheProvider { store: self.store, priority: self.priority }
-            .fetch_blocks(requests, pinned)
-            .await?;
+        self.get_cache_provider().fetch_blocks(requests, pinned).await?;
         chunk_requests.sort_by_key(|(_, address)| address.extent.offset);
         for (layer, address) in chunk_requests {
             let block = match self.get_cached(&layer, address) {
                 Some(block) => block,
                 None => self.read_window(&layer, address).await?,
             };
-            pinned.blocks.insert(BaseKey::for_block(layer.get_cache_id(), address), block);
+            pinned.insert_block((BaseKey::for_block(layer.get_cache_id(), address), block));
+            if !pinned.try_reserve_memory(self.get_cache_provider(), pinned.chunk_bytes) {
+                break;
+            }
         }
         Ok(())
     }

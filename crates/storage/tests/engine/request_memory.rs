@@ -126,18 +126,48 @@ async fn a_listing_of_unflushed_pages_needs_eight_bytes_for_each() {
 
 #[tokio::test(start_paused = true)]
 async fn reads_that_replay_megabytes_wait_for_memory() {
-    assert_long_reads_wait_for_memory(false).await;
+    assert_long_reads_wait_for_memory(false, 8000, 16).await;
 }
 
-/// A known issue: a read is charged the stored size of its chunks.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reads took")]
 async fn reads_that_replay_megabytes_of_compressed_records_wait_for_memory() {
-    assert_long_reads_wait_for_memory(true).await;
+    assert_long_reads_wait_for_memory(true, 8000, 16).await;
 }
 
-async fn assert_long_reads_wait_for_memory(is_compression_enabled: bool) {
-    const RECORD_COUNT: usize = 8000;
+#[tokio::test(start_paused = true)]
+async fn many_reads_that_replay_less_than_a_megabyte_wait_for_memory() {
+    assert_long_reads_wait_for_memory(false, 1900, 64).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_read_of_megabytes_does_not_delay_an_ordinary_cold_read() {
+    let (cluster, server, database) = create_page_without_image(false, 8000).await;
+    let mut other = cluster.create_database(&server).await;
+    other.create_deltas(6).await;
+    other.attachment.evict().await.unwrap();
+    database.attachment.evict().await.unwrap();
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(10)));
+    let attachment = database.attachment.clone();
+    let large_read = tokio::spawn(async move { attachment.read_page(0, Lsn(2)).await });
+    let is_charged = || {
+        let reports = server.engine.get_scheduler().list_reports();
+        reports
+            .iter()
+            .any(|it| it.name == "large_read_bytes" && it.usage_by_class.iter().any(|it| it.1 > 0))
+    };
+    while !is_charged() {
+        assert!(!large_read.is_finished());
+        sleep(Duration::from_millis(1)).await;
+    }
+    let _pause = server.pause_at("download.before_request", &database);
+    expect_prompt(other.attachment.read_page(0, Lsn(6))).await.unwrap();
+}
+
+/// Page 0 gets `record_count` records of 500 bytes at LSN 2. The server has no cache.
+async fn create_page_without_image(
+    is_compression_enabled: bool,
+    record_count: usize,
+) -> (Cluster, Server, Database) {
     let mut config = StorageConfig::new(1 << 30, 0);
     (config.max_concurrent_compactions, config.is_compression_enabled) =
         (0, is_compression_enabled);
@@ -145,7 +175,7 @@ async fn assert_long_reads_wait_for_memory(is_compression_enabled: bool) {
     database.commit_additions(1).await;
     database.attachment.flush().await.unwrap();
     let operation = Operation::Write { offset: 12, data: vec![1; 500] };
-    let records = vec![Record { page: 0, operation }; RECORD_COUNT];
+    let records = vec![Record { page: 0, operation }; record_count];
     let commit = reference::Commit { lsn: 2, page_count: 1, records };
     database.attachment.evict().await.unwrap();
     let failpoint = server.pause_at("download.before_request", &database);
@@ -155,12 +185,24 @@ async fn assert_long_reads_wait_for_memory(is_compression_enabled: bool) {
     let server = cluster.crash_and_restart(&server, false).await;
     database.attach(&server).await;
     drop(failpoint);
+    (cluster, server, database)
+}
+
+async fn assert_long_reads_wait_for_memory(
+    is_compression_enabled: bool,
+    record_count: usize,
+    read_count: usize,
+) {
+    let (_cluster, _server, database) =
+        create_page_without_image(is_compression_enabled, record_count).await;
     let peak_bytes = measure_peak_bytes(async {
-        for outcome in join_all((0..16).map(|_| database.attachment.read_page(0, Lsn(2)))).await {
+        for outcome in
+            join_all((0..read_count).map(|_| database.attachment.read_page(0, Lsn(2)))).await
+        {
             database.check_read(0, 2, outcome);
         }
     });
-    let (peak_bytes, read_bytes) = (peak_bytes.await, 500 * RECORD_COUNT as i64);
+    let (peak_bytes, read_bytes) = (peak_bytes.await, 500 * record_count as i64);
     assert!(
         (read_bytes..6 * read_bytes).contains(&peak_bytes),
         "the reads took {peak_bytes} bytes"
