@@ -128,6 +128,10 @@ impl FairQueue {
         self.accounts.get(&consumer).map_or(0, |account| account.held)
     }
 
+    pub fn count_consumers(&self) -> usize {
+        self.accounts.len()
+    }
+
     pub fn get_waiter_count(&self) -> usize {
         self.waiter_count
     }

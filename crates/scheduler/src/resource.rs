@@ -205,6 +205,11 @@ impl Resource {
         self.state.lock().queue.get_consumer_usage(consumer)
     }
 
+    /// Returns how many consumers hold or wait for something.
+    pub fn count_consumers(&self) -> usize {
+        self.state.lock().queue.count_consumers()
+    }
+
     /// Returns for how long the oldest request of `consumer` has waited, if any waits.
     pub fn get_queue_age(&self, consumer: Consumer) -> Option<Duration> {
         self.state.lock().queue.get_oldest_arrival_time(consumer).map(|time| time.elapsed())

@@ -21,7 +21,7 @@ pub struct StorageConfig {
     pub max_open_layer_bytes: u64,
     /// The memory for layer files that are being built and uploaded.
     pub file_buffer_bytes: u64,
-    /// The memory for the layer files of all final flushes.
+    /// The memory for the layer files of all final flushes. The cache lends what exceeds `file_buffer_bytes`.
     pub max_final_flush_bytes: u64,
     /// The part of the shared memory that short-lived layers may occupy.
     pub buffer_cache_bytes: u64,
@@ -61,10 +61,13 @@ impl StorageConfig {
         let file_buffer_bytes = (memory_bytes / 16).min(512 * MIB);
         let headroom_bytes = (memory_bytes / 8 + 160 * MIB).min(memory_bytes / 2);
         let shared_memory_bytes = memory_bytes - headroom_bytes;
+        let max_unflushed_bytes = (shared_memory_bytes / 7).min(1024 * MIB);
         Self {
             shared_memory_bytes,
-            max_unflushed_bytes: (shared_memory_bytes / 7).min(1024 * MIB),
-            max_final_flush_bytes: file_buffer_bytes,
+            max_unflushed_bytes,
+            // Small and large commits each have that budget, which one large commit may exceed. So
+            // all of them can be flushed at once, and no final flush waits for a stuck one.
+            max_final_flush_bytes: 2 * max_unflushed_bytes + file_buffer_bytes / 2,
             max_open_layer_bytes: (shared_memory_bytes / 14).min(256 * MIB),
             file_buffer_bytes,
             // With little memory, files would leave it before an image supersedes them.

@@ -5,16 +5,20 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler};
-use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{StorageConfig, attachment::WaitingStream};
+use crate::StorageConfig;
 
 /// Each update returns one part in this many of the recent peak to the cache.
 const PEAK_DECAY_DIVISOR: u64 = 128;
+/// Without a cache, the read of each page would fetch the index blocks of all its layers again.
+/// It is a sixteenth of the pool of the smallest server.
+const MIN_CACHE_BYTES: u64 = 2 << 20;
 
 pub(crate) struct MemoryPool {
     total_bytes: u64,
+    /// The part of `final_flushes` that is outside `total_bytes`.
+    final_flush_headroom_bytes: u64,
     /// Commits from their admission until their flush.
     pub unflushed: Resource,
     /// Commits that are arriving in parts, or are too large for `unflushed`.
@@ -25,9 +29,11 @@ pub(crate) struct MemoryPool {
     pub file_buffers: Resource,
     /// Layer files that have not been written to the local disk yet.
     pub new_files: Resource,
+    /// Separate from the file buffers, so that no release waits for a flush or a compaction.
+    pub final_flushes: Resource,
     pub downloads: Resource,
     pub replays: Resource,
-    /// The records of reads that replay megabytes for one page.
+    /// The records of reads that hold many for one page.
     pub large_reads: Resource,
     /// Asks housekeeping to flush layers and shrink the cache before its next tick.
     pub pressure: Notify,
@@ -35,12 +41,12 @@ pub(crate) struct MemoryPool {
     pub flushed: Notify,
     /// The part of `large_commits` that has been admitted, and waits for its flush.
     pub admitted_large_commits: Resource,
-    /// The part of `large_commits` that streamed commits have.
-    pub streams: Resource,
-    /// In the order of their first refusal.
-    pub waiting_streams: Mutex<Vec<WaitingStream>>,
-    /// How often a streamed commit has been refused memory.
-    pub stream_refusal_count: AtomicU64,
+    /// The part of `large_commits` for the parts of streamed commits that have not been sorted.
+    pub stream_parts: Resource,
+    /// The part of `large_commits` for sorting, uploading and merging them.
+    pub stream_jobs: Resource,
+    /// The part of `stream_jobs` for merges that can take minutes.
+    pub long_stream_merges: Resource,
     has_store_outage: AtomicBool,
     withheld_bytes: AtomicU64,
     peak_borrowed_bytes: AtomicU64,
@@ -50,8 +56,13 @@ impl MemoryPool {
     pub fn new(config: &StorageConfig, scheduler: &Scheduler) -> Self {
         let &StorageConfig { shared_memory_bytes, file_buffer_bytes, .. } = config;
         let create_resource = |name, capacity| scheduler.create_resource(name, capacity);
+        // Streams last long, so they leave half of the memory for large commits to the others.
+        let stream_bytes = config.get_large_commit_bytes() / 2;
+        let stream_job_bytes = stream_bytes / 6 * 5;
         Self {
             total_bytes: shared_memory_bytes,
+            final_flush_headroom_bytes: file_buffer_bytes,
+            final_flushes: create_resource("final_flush_bytes", config.max_final_flush_bytes),
             unflushed: create_resource("unflushed_bytes", config.max_unflushed_bytes),
             large_commits: create_resource("large_commit_bytes", config.get_large_commit_bytes()),
             // Three compactions can hold `file_buffer_bytes`, and must leave room for a flush.
@@ -74,9 +85,9 @@ impl MemoryPool {
                 "admitted_large_commit_bytes",
                 config.max_unflushed_bytes,
             ),
-            streams: Resource::new("stream_bytes", config.get_large_commit_bytes()),
-            waiting_streams: Mutex::default(),
-            stream_refusal_count: AtomicU64::new(0),
+            stream_parts: create_resource("stream_part_bytes", stream_bytes / 6),
+            stream_jobs: create_resource("stream_job_bytes", stream_job_bytes),
+            long_stream_merges: Resource::new("long_stream_merge_bytes", stream_job_bytes / 3 * 2),
             withheld_bytes: AtomicU64::new(0),
             peak_borrowed_bytes: AtomicU64::new(0),
         }
@@ -150,7 +161,12 @@ impl MemoryPool {
         ]
         .into_iter()
         .map(Resource::get_usage)
-        .sum()
+        .sum::<u64>()
+            + self.get_borrowed_final_flush_bytes()
+    }
+
+    pub fn get_borrowed_final_flush_bytes(&self) -> u64 {
+        self.final_flushes.get_usage().saturating_sub(self.final_flush_headroom_bytes)
     }
 
     /// Makes the cache smaller by `byte_count`, for a process that is near its limit.
@@ -170,7 +186,9 @@ impl MemoryPool {
         let peak_bytes = (peak_bytes - peak_bytes.div_ceil(PEAK_DECAY_DIVISOR))
             .max(self.get_borrowed_bytes().saturating_sub(self.file_buffers.get_usage()));
         self.peak_borrowed_bytes.store(peak_bytes, Relaxed);
-        self.total_bytes.saturating_sub(peak_bytes + self.withheld_bytes.load(Relaxed))
+        let unused_bytes =
+            self.total_bytes.saturating_sub(peak_bytes + self.withheld_bytes.load(Relaxed));
+        unused_bytes.max(if self.total_bytes >= 16 * MIN_CACHE_BYTES { MIN_CACHE_BYTES } else { 0 })
     }
 }
 
@@ -184,6 +202,13 @@ mod tests {
     use pagestore_scheduler::WorkClass;
 
     use super::*;
+
+    #[test]
+    fn the_cache_of_the_smallest_server_is_never_empty() {
+        let pool = MemoryPool::new(&StorageConfig::new(64 << 20, 0), &Scheduler::default());
+        pool.set_withheld_bytes(64 << 20);
+        assert_eq!(pool.update_cache_capacity(), MIN_CACHE_BYTES);
+    }
 
     #[tokio::test]
     async fn new_files_and_outage_commits_fit_in_the_pool_together() {

@@ -13,18 +13,19 @@
 //! A stream with the header of a stored commit is a *resent* one. Its parts are only compared.
 
 use std::{
-    sync::{Arc, Weak, atomic::Ordering},
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
+use futures::future::OptionFuture;
 use pagestore_layers::MemoryLayer;
 use pagestore_types::{
     ApiError, CommitDigest, CommitHasher, CommitHeader, CommitInfo, Lsn, MAX_STREAM_PART_BYTES,
     RecordBatch, StreamId, StreamState, WriterEpoch,
 };
 use tokio::{
-    sync::{Notify, mpsc, watch},
-    time::{Instant, timeout, timeout_at},
+    sync::{Mutex, Notify, mpsc, watch},
+    time::{Instant, timeout},
 };
 
 use super::{
@@ -32,7 +33,7 @@ use super::{
     ingest::AdmissionState,
     resend::RecordComparison,
     revocation::check_token_generation,
-    stream_memory::{MAX_QUEUED_PART_COUNT, StreamMemory},
+    stream_memory::{CHECK_INTERVAL, MIN_PART_BYTES, Part, Slice, StreamMemory},
 };
 use crate::{
     Result,
@@ -43,12 +44,12 @@ use crate::{
 
 /// A stream is dropped if its next part does not arrive within this time.
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
-/// How often a stream checks that timeout, and whether it must spill.
-const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A part waits this long for an earlier one that has not arrived. Otherwise the parts behind refused ones
+/// would fill the server's memory for waiting requests.
+const GAP_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_QUEUED_PART_COUNT: usize = 8;
 /// A request waits this long for the stream's task. The client then repeats it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// A smaller part counts as this much against the size limit, which bounds the number of parts.
-const MIN_PART_BYTES: usize = 64;
 
 pub(super) struct CommitStream {
     id: StreamId,
@@ -57,11 +58,11 @@ pub(super) struct CommitStream {
     /// That of the database token that has begun the stream.
     token_generation: Option<u64>,
     /// `None` follows the last part.
-    parts: mpsc::Sender<Option<RecordBatch>>,
+    parts: mpsc::Sender<Option<Part>>,
     progress: watch::Sender<Progress>,
+    /// Held while the next part waits for a slot of `parts` and for memory.
+    next_part_lock: Mutex<()>,
     replacement_signal: Notify,
-    /// Owned by the task.
-    memory: Weak<StreamMemory>,
 }
 
 impl AdmissionState {
@@ -108,16 +109,29 @@ impl CommitStream {
     }
 
     /// Queues a part, or the end of the stream, once all earlier parts are queued.
-    async fn queue_part(&self, index: u64, part: Option<RecordBatch>) -> Result<()> {
+    /// Only the next part waits for memory, so that no later one takes what it needs.
+    async fn queue_part(
+        &self,
+        memory: StreamMemory<'_>,
+        index: u64,
+        batch: Option<RecordBatch>,
+    ) -> Result<()> {
         let is_due =
             |it: &Progress| it.part_count >= index || it.is_complete || it.outcome.is_some();
-        let _ = self.progress.subscribe().wait_for(is_due).await;
+        let (mut progress, is_end) = (self.progress.subscribe(), batch.is_none());
+        while timeout(GAP_TIMEOUT, progress.wait_for(is_due)).await.is_err() {
+            if !is_end && self.next_part_lock.try_lock().is_ok() {
+                return Err(create_part_refusal(index));
+            }
+        }
         let is_next = |it: &Progress| it.part_count == index && !it.is_complete;
-        let is_end = part.is_none();
         if is_next(&self.progress.borrow()) {
+            let _guard = self.next_part_lock.lock().await;
             let Ok(slot) = self.parts.reserve().await else { return Ok(()) };
+            let part = OptionFuture::from(batch.map(|it| memory.acquire_for_part(it))).await;
             self.progress.send_modify(|progress| {
-                if is_next(progress) {
+                // After the outcome, nothing would take the part and its memory out of the queue.
+                if is_next(progress) && progress.outcome.is_none() {
                     progress.part_count += u64::from(!is_end);
                     progress.is_complete = is_end;
                     slot.send(part);
@@ -136,6 +150,12 @@ impl CommitStream {
             _ => Ok(()),
         }
     }
+}
+
+fn create_part_refusal(index: u64) -> ApiError {
+    ApiError::throttled(format!(
+        "part_index {index} waits for the earlier parts, or for the memory of streams"
+    ))
 }
 
 fn create_idle_error() -> ApiError {
@@ -223,15 +243,10 @@ impl Attachment {
             )));
         }
         let Some(stream) = self.find_stream(id)? else { return Ok(StreamState::Unknown) };
-        if let Some(memory) = stream.memory.upgrade() {
-            memory.reserve_bytes(batch.0.len().max(MIN_PART_BYTES) as u64)?;
-        }
-        match self.wait_while_active(stream.queue_part(index, Some(batch)), REQUEST_TIMEOUT).await?
-        {
+        let wait = stream.queue_part(StreamMemory(&self.store), index, Some(batch));
+        match self.wait_while_active(wait, REQUEST_TIMEOUT).await? {
             Some(outcome) => outcome.and_then(|()| stream.get_state()),
-            None => Err(ApiError::throttled(format!(
-                "the parts before part_index {index} are not stored yet"
-            ))),
+            None => Err(create_part_refusal(index)),
         }
     }
 
@@ -239,7 +254,7 @@ impl Attachment {
     pub async fn finish_stream(&self, id: StreamId, part_count: u64) -> Result<StreamState> {
         let Some(stream) = self.find_stream(id)? else { return Ok(StreamState::Unknown) };
         let wait = async {
-            stream.queue_part(part_count, None).await?;
+            stream.queue_part(StreamMemory(&self.store), part_count, None).await?;
             let _ = stream.progress.subscribe().wait_for(|it| it.outcome.is_some()).await;
             Result::<()>::Ok(())
         };
@@ -262,9 +277,8 @@ impl Attachment {
         token_generation: Option<u64>,
         stored: Option<StoredCommit>,
     ) -> Arc<CommitStream> {
-        let memory = Arc::new(StreamMemory::new(self.store.clone()));
         let (parts, mut receiver) = mpsc::channel(MAX_QUEUED_PART_COUNT);
-        let (progress, replacement_signal) = Default::default();
+        let (progress, next_part_lock, replacement_signal) = Default::default();
         let stream = Arc::new(CommitStream {
             id,
             epoch,
@@ -272,13 +286,13 @@ impl Attachment {
             token_generation,
             parts,
             progress,
+            next_part_lock,
             replacement_signal,
-            memory: Arc::downgrade(&memory),
         });
         let (attachment, task_stream) = (self.clone(), stream.clone());
         let task = async move {
             let outcome = match stored {
-                None => attachment.store_stream(&task_stream, &memory, &mut receiver).await,
+                None => attachment.store_stream(&task_stream, &mut receiver).await,
                 Some(stored) => tokio::select! {
                     biased;
                     () = task_stream.replacement_signal.notified() => Err(create_superseded_error()),
@@ -290,7 +304,6 @@ impl Attachment {
                 Err(error) if error.is_retryable() => Ok(StreamState::Unknown),
                 Err(error) => Err(error),
             };
-            drop(memory);
             task_stream.progress.send_modify(|progress| progress.outcome = Some(outcome));
         };
         self.spawn_task(&self.scopes.maintenance, Priority::Flush, FLUSH_TASK, task);
@@ -302,11 +315,11 @@ impl Attachment {
         &self,
         header: CommitHeader,
         stored: StoredCommit,
-        parts: &mut mpsc::Receiver<Option<RecordBatch>>,
+        parts: &mut mpsc::Receiver<Option<Part>>,
     ) -> Result<Lsn> {
         let mut comparison = RecordComparison::new(self, header, stored.digest);
         let (mut byte_count, mut part_index) = (0, 0);
-        while let Some(batch) =
+        while let Some((batch, _permits)) =
             timeout(PART_TIMEOUT, parts.recv()).await.map_err(|_| create_idle_error())?.flatten()
         {
             // The server that has stored the commit may have had a higher limit than this one.
@@ -343,14 +356,13 @@ impl Attachment {
     async fn store_stream(
         self: &Arc<Self>,
         stream: &CommitStream,
-        memory: &StreamMemory,
-        parts: &mut mpsc::Receiver<Option<RecordBatch>>,
+        parts: &mut mpsc::Receiver<Option<Part>>,
     ) -> Result<Lsn> {
         let mut hasher = CommitHasher::new(stream.header);
         let (commit, layers, byte_count) = tokio::select! {
             biased;
             () = stream.replacement_signal.notified() => return Err(create_superseded_error()),
-            result = self.write_stream_layers(stream, memory, parts, &mut hasher) => result?,
+            result = self.write_stream_layers(stream, parts, &mut hasher) => result?,
         };
         self.store.reach_failpoint("stream.before_manifest").await?;
         // A flush that has loaded the map would store its own flushed commit over this one.
@@ -390,8 +402,7 @@ impl Attachment {
     async fn write_stream_layers(
         self: &Arc<Self>,
         stream: &CommitStream,
-        memory: &StreamMemory,
-        parts: &mut mpsc::Receiver<Option<RecordBatch>>,
+        parts: &mut mpsc::Receiver<Option<Part>>,
         hasher: &mut CommitHasher,
     ) -> Result<(CommitInfo, Vec<Arc<Layer>>, u64)> {
         let header = stream.header;
@@ -400,61 +411,41 @@ impl Attachment {
         let options =
             OutputOptions { scope, priority: Priority::Flush, is_urgent: false, is_cached: true };
         let mut large_commit = LargeCommit::new(store, options.clone(), (previous_lsn, lsn));
-        let (mut slice, mut slice_bytes, mut byte_count, mut part_index) = (Vec::new(), 0, 0, 0);
-        let (mut part_time, mut check_time) = (Instant::now(), Instant::now());
-        let (mut must_spill, mut has_spilled) = (memory.create_spill_check(), false);
-        let mut is_spill_due = false;
-        loop {
-            if !is_spill_due && check_time.elapsed() >= CHECK_INTERVAL {
-                // The spill begins once the queued parts have been consumed.
-                is_spill_due = must_spill(byte_count);
-                memory.set_spilling(is_spill_due);
-                check_time = if is_spill_due { check_time } else { Instant::now() };
-            }
-            let Ok(part) = timeout_at(check_time + CHECK_INTERVAL, parts.recv()).await else {
-                if part_time.elapsed() >= PART_TIMEOUT {
-                    return Err(create_idle_error());
+        let (memory, max_bytes) = (StreamMemory(store), store.config.max_streamed_commit_bytes);
+        let (mut slice, mut byte_count, mut part_index) = (None, 0, 0);
+        let (mut part_time, mut is_complete) = (Instant::now(), false);
+        while !is_complete {
+            match timeout(CHECK_INTERVAL, parts.recv()).await.map(Option::flatten) {
+                Ok(Some(part)) => {
+                    let batch = &part.0;
+                    part_time = Instant::now();
+                    self.limits.charge_ingest(batch.0.len() as u64);
+                    let record_count =
+                        self.validate_part(header, batch, part_index, &mut byte_count, max_bytes)?;
+                    hasher.add_batch(batch);
+                    part_index += 1;
+                    let commit = header.with_batches(vec![batch.clone()]);
+                    let layer_bytes = MemoryLayer::estimate_max_bytes(&commit, record_count as u64);
+                    Slice::add_part(&mut slice, part, layer_bytes);
                 }
-                if std::mem::take(&mut is_spill_due) {
-                    (has_spilled, slice_bytes) = (true, 0);
-                    let upload = async {
-                        large_commit
-                            .add_slice(header.with_batches(std::mem::take(&mut slice)))
-                            .await?;
-                        large_commit.wait_for_uploads().await
-                    };
-                    memory.spill_records(upload).await?;
-                    check_time = Instant::now();
-                }
-                continue;
-            };
-            let Some(batch) = part.flatten() else { break };
-            part_time = Instant::now();
-            self.limits.charge_ingest(batch.0.len() as u64);
-            let max_bytes = store.config.max_streamed_commit_bytes;
-            let record_count =
-                self.validate_part(header, &batch, part_index, &mut byte_count, max_bytes)?;
-            hasher.add_batch(&batch);
-            let part = header.with_batches(vec![batch]);
-            part_index += 1;
-            slice_bytes += MemoryLayer::estimate_max_bytes(&part, record_count as u64);
-            slice.extend(part.batches);
-            if slice_bytes >= store.config.compaction.target_layer_bytes {
-                slice_bytes = 0;
-                large_commit.add_slice(header.with_batches(std::mem::take(&mut slice))).await?;
+                Ok(None) => is_complete = true,
+                Err(_) if part_time.elapsed() >= PART_TIMEOUT => return Err(create_idle_error()),
+                Err(_) => {}
             }
-        }
-        memory.set_spilling(false);
-        if has_spilled {
-            memory.wait_for_bytes(byte_count).await;
+            if let Some(slice) = slice.take_if(|it| is_complete || memory.must_store_slice(it)) {
+                let (batches, permits) = memory.acquire_for_slice(slice).await;
+                large_commit
+                    .add_charged_slice(header.with_batches(batches), permits.into())
+                    .await?;
+            }
         }
         let now = store.process.environment.get_cluster_time().earliest;
-        large_commit.add_slice(header.with_batches(slice)).await?;
 
         self.wait_for_ingest_capacity(0).await;
         let barrier = self.enqueue(&mut self.admission.lock(), None);
         barrier.await?;
         self.flush().await?;
+        let _permits = memory.acquire_for_merge(byte_count).await;
         let map = self.load_map()?;
         if map.flushed.lsn != previous_lsn {
             return Err(create_superseded_error());

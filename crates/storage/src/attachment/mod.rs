@@ -59,7 +59,6 @@ use parking_lot::Mutex;
 pub use revocation::{TokenPermit, TokenValidity};
 pub(crate) use services::AttachmentServices;
 pub(crate) use shutdown::ShutdownMode;
-pub(crate) use stream_memory::WaitingStream;
 use tokio::sync::watch;
 pub use versions::ChangeQuery;
 pub use writer::{PendingEpoch, WriterCondition};

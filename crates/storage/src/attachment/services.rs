@@ -29,9 +29,7 @@ pub(crate) struct AttachmentServices {
     pub default_limits: ArcSwap<DatabaseLimits>,
     pub(super) compactions: Resource,
     pub(super) releases: Resource,
-    /// Separate from the file buffers, so that no release waits for a flush or a compaction.
-    pub(super) final_flush_memory: Resource,
-    /// For small final flushes alone, while large ones hold `final_flush_memory`.
+    /// For small final flushes alone, while the commits of a store outage fill `final_flush_bytes`.
     pub(super) final_flush_reserve: Resource,
     pub(super) resend_checks: Resource,
     foreground_handovers: Resource,
@@ -58,11 +56,9 @@ impl AttachmentServices {
             compactions: scheduler
                 .create_resource("compactions", config.max_concurrent_compactions.max(1) as u64),
             releases: scheduler.create_resource("releases", MAX_CONCURRENT_RELEASES),
-            final_flush_memory: scheduler
-                .create_resource("final_flush_bytes", config.max_final_flush_bytes),
             final_flush_reserve: Resource::new(
                 "final_flush_reserve_bytes",
-                config.max_final_flush_bytes / 16,
+                config.max_final_flush_bytes.min(config.file_buffer_bytes) / 16,
             ),
             resend_checks: scheduler.create_resource(
                 "resend_check_bytes",

@@ -47,6 +47,8 @@ const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(11);
 /// A slow or stuck release gives up its permit after this long, so that it delays no other.
 const RELEASE_PERMIT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A final flush that borrows from the cache gives it this long to shrink.
+const CACHE_SHRINK_DURATION: Duration = Duration::from_millis(100);
 /// A final flush of more than this would delay other databases' commits in the foreground.
 const MAX_FOREGROUND_FLUSH_BYTES: u64 = 1 << 20;
 
@@ -265,7 +267,7 @@ impl Attachment {
         let attachment = self.clone();
         match (mode, frozen) {
             (ShutdownMode::Release { successor, .. }, Some(frozen)) => {
-                let _memory = self.acquire_final_flush_memory().await;
+                let memory = self.acquire_final_flush_memory().await;
                 let permit =
                     self.services.releases.acquire(store.get_consumer(Priority::Handover), 1).await;
                 let (priority, _foreground_permit) = match self.has_large_final_flush() {
@@ -275,8 +277,9 @@ impl Attachment {
                 let scope = store.scope.clone();
                 let options = OutputOptions { scope, priority, is_urgent: true, is_cached: false };
                 let (map, successor) = (self.load_map()?, successor.clone());
-                let release =
-                    async move { attachment.release(options, &map, frozen, successor).await };
+                let release = async move {
+                    attachment.release(options, memory, &map, frozen, successor).await
+                };
                 let mut task = pin!(store.run_task(&store.scope, priority, "final flush", release));
                 let outcome = timeout(RELEASE_PERMIT_TIMEOUT, &mut task).await;
                 drop(permit);
@@ -299,12 +302,20 @@ impl Attachment {
         let unflushed_bytes = self.admission.lock().memory.get_byte_count();
         let byte_count = unflushed_bytes.min(self.store.config.get_max_buffered_file_bytes());
         let consumer = self.store.get_consumer(Priority::Handover);
-        let services = &self.services;
-        let is_small = byte_count <= services.final_flush_reserve.get_capacity() / 4;
+        let (pool, reserve) = (&self.store.memory, &self.services.final_flush_reserve);
+        let is_small = byte_count <= reserve.get_capacity() / 4;
+        let acquire_memory = async {
+            let permit = pool.final_flushes.acquire(consumer, byte_count).await;
+            if pool.get_borrowed_final_flush_bytes() > 0 {
+                pool.pressure.notify_one();
+                sleep(CACHE_SHRINK_DURATION).await;
+            }
+            permit
+        };
         tokio::select! {
             biased;
-            permit = services.final_flush_memory.acquire(consumer, byte_count) => permit,
-            permit = services.final_flush_reserve.acquire(consumer, byte_count), if is_small => permit,
+            permit = acquire_memory => permit,
+            permit = reserve.acquire(consumer, byte_count), if is_small => permit,
         }
     }
 
@@ -315,6 +326,7 @@ impl Attachment {
     async fn release(
         &self,
         options: OutputOptions,
+        memory: Permit,
         map: &FileMap,
         frozen: DurableState,
         successor: Option<ServerAddress>,
@@ -324,12 +336,16 @@ impl Attachment {
         let has_refused_commit = self.get_admitted_lsn() > frozen.commit.lsn;
         let mut may_have_orphans = store.may_leave_objects(map) || has_refused_commit;
         let mut current = self.manifest.load().stored.clone();
-        let mut flushed = None;
+        let (mut flushed, mut memory) = (None, Some(memory));
         while current.manifest.is_owned_in(store.generation) {
             let start_lsn = current.manifest.flushed.lsn;
             let layers = match flushed.take() {
                 Some((flushed_start_lsn, layers)) if flushed_start_lsn == start_lsn => layers,
                 _ => {
+                    let _memory = match memory.take() {
+                        Some(memory) => memory,
+                        None => self.acquire_final_flush_memory().await,
+                    };
                     let contents: Vec<_> =
                         iter_frozen_contents(map, start_lsn, frozen.commit.lsn).collect();
                     RunWriter::write_memory_layers(store, options.clone(), map, &contents).await?

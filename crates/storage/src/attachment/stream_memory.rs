@@ -1,176 +1,133 @@
-//! The memory of one streamed commit.
+//! The memory of streamed commits.
 //!
-//! Only a few large streams fit at once. While another is refused, one that is slow or has had its turn
-//! therefore *spills*: it uploads what it holds, and gives up its memory until its next part. The refused
-//! ones get it in the order of their first refusal. If so many wait that their clients would time out
-//! before their turns, only slow streams spill, so that the others finish.
+//! A stream is charged what it holds at present: its parts, and the *jobs* that sort, upload and merge them.
+//! The more streams there are, the smaller are their slices, so any number of them make progress.
+//!
+//! Invariants:
+//! - Only a slice is held while the server waits for a client, and only for [`CHECK_INTERVAL`] once
+//!   another part waits for memory. A job ends at the pace of the server.
+//! - A job never waits for the memory of parts or of another job, so every wait ends.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::time::Duration;
 
 use pagestore_layers::MemoryLayer;
-use pagestore_scheduler::{Consumer, Permit, WorkClass};
-use pagestore_types::MAX_STREAM_PART_BYTES;
-use parking_lot::Mutex;
+use pagestore_scheduler::{Consumer, Permit, Resource, WorkClass};
+use pagestore_types::RecordBatch;
 use tokio::time::{Instant, sleep};
 
-use crate::{Result, files::LayerStore};
+use crate::files::LayerStore;
 
-pub(super) const MAX_QUEUED_PART_COUNT: usize = 8;
-/// A stream that needs more than this part of the most reserves the most. So streams that have
-/// grown halfway do not wait for each other.
-const SMALL_STREAM_DIVISOR: u64 = 16;
-/// After a spill, the refused clients have this long to repeat their requests.
-const YIELD_DURATION: Duration = Duration::from_secs(3);
-/// Streams take turns while at most this many wait per stream that fits in memory. A turn lasts up to
-/// 10 s, and a client's default `request_timeout` is 30 s.
-const MAX_WAITING_TURN_COUNT: u64 = 2;
+/// How often a stream that gets no part checks whether it must store its slice.
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A smaller part counts as this much, which bounds the number of parts.
+pub(super) const MIN_PART_BYTES: usize = 64;
+/// The merge of a larger stream is *long*. Long merges leave room for one other job.
+const MAX_SHORT_MERGE_BYTES: u64 = 256 << 20;
+/// A job is charged at most one part in this many of `stream_jobs`.
+const MIN_JOB_COUNT: u64 = 3;
 const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A stream that has been refused the memory of a large one.
-pub(crate) struct WaitingStream {
-    id: u64,
-    request_time: Instant,
-    /// Only a stream whose client repeats its request keeps later ones waiting.
-    is_repeated: bool,
+/// Equal shares of `stream_parts` or `stream_jobs`, and of `large_commits`.
+type StreamPermits = [Permit; 2];
+pub(super) type Part = (RecordBatch, StreamPermits);
+
+/// The parts of a stream that have not been sorted yet.
+pub(super) struct Slice {
+    batches: Vec<RecordBatch>,
+    /// An upper bound on their size in a memory layer.
+    layer_bytes: u64,
+    permits: StreamPermits,
+    start_time: Instant,
 }
 
-pub(super) struct StreamMemory {
-    store: Arc<LayerStore>,
-    id: u64,
-    /// Equal shares of `large_commits` and `streams`.
-    permits: Mutex<[Permit; 2]>,
-    is_spilling: AtomicBool,
-    /// Whether a wait in the queue has ended since the previous spill check.
-    has_left_queue: AtomicBool,
+impl Slice {
+    /// Adds a part of `layer_bytes` to `slice`, which is `None` while it is empty.
+    pub fn add_part(slice: &mut Option<Self>, (batch, permits): Part, layer_bytes: u64) {
+        let Some(slice) = slice else {
+            let start_time = Instant::now();
+            *slice = Some(Self { batches: vec![batch], layer_bytes, permits, start_time });
+            return;
+        };
+        slice.batches.push(batch);
+        slice.layer_bytes += layer_bytes;
+        slice.permits.iter_mut().zip(permits).for_each(|(total, permit)| total.merge(permit));
+    }
 }
 
-impl StreamMemory {
-    pub fn new(store: Arc<LayerStore>) -> Self {
-        let consumer = Consumer::new(WorkClass::Commit, store.database_id);
-        let resources = [&store.memory.large_commits, &store.memory.streams];
-        let permits = Mutex::new(resources.map(|resource| resource.force_acquire(consumer, 0)));
-        let id = store.process.allocate_id().sequence;
-        let (is_spilling, has_left_queue) = Default::default();
-        Self { store, id, permits, is_spilling, has_left_queue }
+pub(super) struct StreamMemory<'a>(pub &'a LayerStore);
+
+impl StreamMemory<'_> {
+    pub async fn acquire_for_part(&self, batch: RecordBatch) -> Part {
+        let byte_count = batch.0.len().max(MIN_PART_BYTES) as u64;
+        let parts = &self.0.memory.stream_parts;
+        (batch, self.acquire_bytes(parts, WorkClass::Commit, byte_count).await)
     }
 
-    /// Returns the most memory that one stream needs, and that all may have. Streams last long, so
-    /// they leave half of the memory for large commits to the others.
-    fn get_limits(&self) -> (u64, u64) {
-        let config = &self.store.config;
-        // One slice, the file that is built from it, and the files that are being uploaded.
+    /// Returns whether `slice` has the size of a layer or its share of `stream_parts`, or delays a part.
+    pub fn must_store_slice(&self, slice: &Slice) -> bool {
+        let parts = &self.0.memory.stream_parts;
+        // The other half is for the parts that arrive while slices are sorted.
+        let share_bytes = parts.get_capacity() / 2 / parts.count_consumers().max(1) as u64;
+        slice.layer_bytes >= self.0.config.compaction.target_layer_bytes
+            || slice.permits[0].get_cost() >= share_bytes
+            || (slice.start_time.elapsed() >= CHECK_INTERVAL && parts.has_waiters())
+    }
+
+    /// Exchanges the memory of the parts of `slice` for that of its memory layer and its file.
+    pub async fn acquire_for_slice(&self, slice: Slice) -> (Vec<RecordBatch>, StreamPermits) {
+        let byte_count = slice.layer_bytes + slice.permits[0].get_cost();
+        let permits = self.acquire_for_job(WorkClass::Commit, byte_count).await;
+        (slice.batches, permits)
+    }
+
+    /// Waits for the memory of the final merge of `record_bytes`.
+    pub async fn acquire_for_merge(&self, record_bytes: u64) -> (StreamPermits, Option<Permit>) {
+        let (config, memory) = (&self.0.config, &self.0.memory);
+        // The windows of the runs, what is read ahead of them, and the files that are being uploaded.
         let layer_count = config.get_max_buffered_file_count() as u64 + 2;
-        let stream_bytes = layer_count * config.compaction.target_layer_bytes
-            + (MAX_QUEUED_PART_COUNT * MAX_STREAM_PART_BYTES) as u64;
-        let total_bytes = self.store.memory.large_commits.get_capacity() / 2;
-        (stream_bytes.min(total_bytes), total_bytes)
+        let byte_count = (layer_count * config.compaction.target_layer_bytes)
+            .min(MemoryLayer::MAX_EXPANSION * record_bytes)
+            .min(self.get_max_job_bytes());
+        // In a class of their own, merges do not delay slices by the length of their queue.
+        let is_small = record_bytes <= config.compaction.target_layer_bytes;
+        let class = if is_small { WorkClass::Commit } else { WorkClass::Flush };
+        let mut long_permit = None;
+        if record_bytes > MAX_SHORT_MERGE_BYTES {
+            let consumer = Consumer::new(class, self.0.database_id);
+            long_permit = Some(memory.long_stream_merges.acquire(consumer, byte_count).await);
+        }
+        (self.acquire_for_job(class, byte_count).await, long_permit)
     }
 
-    /// Reserves what further `record_bytes` need.
-    pub fn reserve_bytes(&self, record_bytes: u64) -> Result<()> {
-        let pool = &self.store.memory;
-        let ([permit, stream_permit], resource) = (&mut *self.permits.lock(), &pool.large_commits);
-        if self.is_spilling.load(Relaxed) {
-            return Err(resource.record_refusal().into());
-        }
-        let (stream_bytes, total_bytes) = self.get_limits();
-        let mut byte_count = permit.get_cost() + MemoryLayer::MAX_EXPANSION * record_bytes;
-        let is_large = byte_count > stream_bytes / SMALL_STREAM_DIVISOR;
-        if is_large {
-            byte_count = stream_bytes;
-        }
-        if byte_count > permit.get_cost() {
-            let (added_bytes, mut waiters) =
-                (byte_count - permit.get_cost(), pool.waiting_streams.lock());
-            let earlier_count = if is_large { self.enter_queue(&mut waiters) } else { 0 };
-            let has_room = pool.streams.get_usage() + added_bytes + earlier_count * stream_bytes
-                <= total_bytes;
-            let addition =
-                has_room.then(|| resource.try_acquire(permit.get_consumer(), added_bytes));
-            let Some(addition) = addition.flatten() else {
-                pool.stream_refusal_count.fetch_add(1, Relaxed);
-                return Err(resource.record_refusal().into());
-            };
-            if waiters.iter().any(|waiter| waiter.id == self.id && waiter.is_repeated) {
-                self.has_left_queue.store(true, Relaxed);
-            }
-            waiters.retain(|waiter| waiter.id != self.id);
-            permit.merge(addition);
-            stream_permit.set_cost(byte_count);
+    fn get_max_job_bytes(&self) -> u64 {
+        self.0.memory.stream_jobs.get_capacity() / MIN_JOB_COUNT
+    }
+
+    async fn acquire_for_job(&self, class: WorkClass, byte_count: u64) -> StreamPermits {
+        let (pool, byte_count) = (&self.0.memory, byte_count.min(self.get_max_job_bytes()));
+        let permits = self.acquire_bytes(&pool.stream_jobs, class, byte_count).await;
+        if byte_count >= self.0.config.compaction.target_layer_bytes {
             pool.pressure.notify_one();
         }
-        Ok(())
+        permits
     }
 
-    /// Returns the number of streams that go before this one.
-    fn enter_queue(&self, waiters: &mut Vec<WaitingStream>) -> u64 {
-        let (id, request_time) = (self.id, Instant::now());
-        waiters.retain(|waiter| request_time - waiter.request_time < YIELD_DURATION);
-        let index = waiters.iter().position(|waiter| waiter.id == id).unwrap_or(waiters.len());
-        let waiter = WaitingStream { id, request_time, is_repeated: index < waiters.len() };
-        match waiters.get_mut(index) {
-            Some(entry) => *entry = waiter,
-            None => waiters.push(waiter),
-        }
-        waiters[..index].iter().filter(|waiter| waiter.is_repeated).count() as u64
-    }
-
-    /// Returns whether every waiting stream would get a turn before its client times out.
-    fn can_take_turns(&self) -> bool {
-        let (stream_bytes, total_bytes) = self.get_limits();
-        let is_waiting = |waiter: &&WaitingStream| {
-            waiter.is_repeated && waiter.request_time.elapsed() < YIELD_DURATION
-        };
-        let waiter_count =
-            self.store.memory.waiting_streams.lock().iter().filter(is_waiting).count();
-        waiter_count as u64 * stream_bytes <= MAX_WAITING_TURN_COUNT * total_bytes
-    }
-
-    /// Repeats [`Self::reserve_bytes`] until it succeeds.
-    pub async fn wait_for_bytes(&self, record_bytes: u64) {
-        while self.reserve_bytes(record_bytes).is_err() {
+    /// A wait in the queue of `large_commits` would cause the refusal of commits that fit, so it polls.
+    async fn acquire_bytes(
+        &self,
+        resource: &Resource,
+        class: WorkClass,
+        byte_count: u64,
+    ) -> StreamPermits {
+        let (memory, database_id) = (&self.0.memory, self.0.database_id);
+        let permit = resource.acquire(Consumer::new(class, database_id), byte_count).await;
+        let consumer = Consumer::new(WorkClass::Commit, database_id);
+        loop {
+            if let Some(pool_permit) = memory.large_commits.try_acquire(consumer, byte_count) {
+                return [permit, pool_permit];
+            }
+            memory.large_commits.record_refusals(1);
             sleep(RESERVATION_POLL_INTERVAL).await;
         }
-    }
-
-    /// Returns a function for periodic calls with the stream's record bytes so far. Its result is
-    /// whether, since the previous call, another stream was refused, and this one was slow, or had
-    /// its memory throughout and [can take turns](Self::can_take_turns).
-    pub fn create_spill_check(&self) -> impl FnMut(u64) -> bool {
-        let count_refusals = || self.store.memory.stream_refusal_count.load(Relaxed);
-        let (mut previous_bytes, mut previous_refusal_count) = (0, count_refusals());
-        let mut had_memory = false;
-        move |record_bytes| {
-            // The time in the queue says nothing about the client's rate.
-            let is_slow = !self.has_left_queue.swap(false, Relaxed)
-                && record_bytes - previous_bytes < self.get_limits().0 / SMALL_STREAM_DIVISOR;
-            let is_contended = count_refusals() > previous_refusal_count;
-            (previous_bytes, previous_refusal_count) = (record_bytes, count_refusals());
-            let has_memory = self.permits.lock()[0].get_cost() > 0;
-            let must_spill =
-                is_contended && has_memory && (is_slow || (had_memory && self.can_take_turns()));
-            had_memory = has_memory && !must_spill;
-            must_spill
-        }
-    }
-
-    /// Parts are refused while `is_spilling`.
-    pub fn set_spilling(&self, is_spilling: bool) {
-        self.is_spilling.store(is_spilling, Relaxed);
-    }
-
-    /// Returns all memory once `upload` has stored what occupied it, and then accepts parts again.
-    pub async fn spill_records(&self, upload: impl Future<Output = Result<()>>) -> Result<()> {
-        upload.await?;
-        self.permits.lock().iter_mut().for_each(|permit| permit.set_cost(0));
-        sleep(YIELD_DURATION).await;
-        self.set_spilling(false);
-        Ok(())
     }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagestore_layers::{CommitTable, LayerFileWriter, MemoryLayer, PageReplay, PartitionPlanner};
 use pagestore_manifest::LayerKind;
+use pagestore_scheduler::Permit;
 use pagestore_types::{Commit, CommitInfo, ErrorCode, Lsn, Operation, Timestamp};
 use tokio::task::{coop::consume_budget, yield_now};
 
@@ -34,6 +35,15 @@ impl<'a> LargeCommit<'a> {
         Self { store, temporary_files: TemporaryFiles::new(store, &options, lsn_range), options }
     }
 
+    /// Like [`Self::add_slice`], and keeps `permits` until the slice has been uploaded.
+    pub async fn add_charged_slice(&mut self, slice: Commit, permits: Vec<Permit>) -> Result<()> {
+        self.temporary_files.uploader.next_file_memory = permits;
+        let outcome = self.add_slice(slice).await;
+        // A slice without records has no file.
+        self.temporary_files.uploader.next_file_memory.clear();
+        outcome
+    }
+
     /// Stores `slice`, which has the header of the commit and its next, validated records.
     pub async fn add_slice(&mut self, slice: Commit) -> Result<()> {
         let previous_commit = CommitInfo { lsn: slice.previous_lsn, ..CommitInfo::default() };
@@ -54,11 +64,6 @@ impl<'a> LargeCommit<'a> {
         }
         drop((content, layer, slice));
         self.temporary_files.end_file().await
-    }
-
-    /// Waits until no slice occupies memory.
-    pub async fn wait_for_uploads(&mut self) -> Result<()> {
-        self.temporary_files.uploader.wait_until_idle().await
     }
 
     /// Writes the deltas of the whole `commit` through `uploader`. It must follow the flushed commit

@@ -2,11 +2,13 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use futures::FutureExt;
 use pagestore_layers::{
     CommitTable, FileContent, LayerFileWriter, MemoryContent, PartitionPlanner, RunPosition,
 };
 use pagestore_lifecycle::{TaskHandle, TaskScope};
 use pagestore_manifest::{LayerDescriptor, LayerKind, ObjectName};
+use pagestore_scheduler::Permit;
 use pagestore_types::{Lsn, Operation};
 
 use super::{
@@ -38,11 +40,20 @@ pub(crate) struct Uploader<'a> {
     uploads: VecDeque<TaskHandle<Result<()>>>,
     layers: Vec<Arc<Layer>>,
     is_provisional: bool,
+    /// The upload of the next file takes over as much of each permit as that file occupies.
+    pub(super) next_file_memory: Vec<Permit>,
 }
 
 impl<'a> Uploader<'a> {
     pub fn new(store: &'a Arc<LayerStore>, options: OutputOptions) -> Self {
-        Self { store, options, uploads: VecDeque::new(), layers: Vec::new(), is_provisional: false }
+        Self {
+            store,
+            options,
+            uploads: VecDeque::new(),
+            layers: Vec::new(),
+            is_provisional: false,
+            next_file_memory: Vec::new(),
+        }
     }
 
     /// Marks the files as written before their records were a whole, durable commit.
@@ -69,7 +80,9 @@ impl<'a> Uploader<'a> {
         let OutputOptions { scope, priority, is_cached, .. } = &self.options;
         let layer = Layer::new(self.store, descriptor, false);
         self.layers.push(layer.clone());
-        let upload = upload_layer(layer, content, *priority, *is_cached);
+        let permits = std::mem::take(&mut self.next_file_memory).into_iter();
+        let permits = Vec::from_iter(permits.map(|mut it| it.split_off(content.get_byte_count())));
+        let upload = upload_layer(layer, content, *priority, *is_cached).inspect(|_| drop(permits));
         self.uploads.push_back(self.store.spawn(scope, *priority, UPLOAD_TASK, upload)?);
         self.wait_for_uploads(Self::is_memory_full).await
     }
@@ -100,12 +113,8 @@ impl<'a> Uploader<'a> {
 
     /// Returns the layers once all are in object storage. No manifest lists them yet.
     pub async fn finish(mut self) -> Result<Vec<Arc<Layer>>> {
-        self.wait_until_idle().await?;
+        self.wait_for_uploads(|uploader| !uploader.uploads.is_empty()).await?;
         Ok(self.layers)
-    }
-
-    pub async fn wait_until_idle(&mut self) -> Result<()> {
-        self.wait_for_uploads(|uploader| !uploader.uploads.is_empty()).await
     }
 }
 

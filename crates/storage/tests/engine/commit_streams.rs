@@ -266,18 +266,31 @@ async fn small_superseded_and_idle_streams_do_not_block_others() {
     for _ in 0..100 {
         assert_eq!(start_stream(&cluster, &a, 10).await.1, Ok(StreamState::Open));
     }
+    let get_part_bytes = || {
+        let reports = a.engine.get_scheduler().list_reports();
+        let report = reports.iter().find(|it| it.name == "stream_part_bytes").unwrap();
+        let byte_count: u64 = report.usage_by_class.iter().map(|it| it.1).sum();
+        assert!(byte_count <= report.capacity, "the memory for streams has no limit");
+        byte_count
+    };
+    let idle_bytes = get_part_bytes();
     let mut databases = Vec::new();
-    while let (database, Ok(_)) = start_stream(&cluster, &a, 40_000).await {
+    for _ in 0..10 {
+        let (database, outcome) = start_stream(&cluster, &a, 1000).await;
+        assert_eq!(outcome, Ok(StreamState::Open));
         databases.push(database);
-        assert!(databases.len() < 10, "the memory for streams has no limit");
     }
+    let stream_bytes = (get_part_bytes() - idle_bytes) / 10;
+    assert!(stream_bytes > 0);
     databases[0].commit_additions(4).await;
     databases[1].attachment.open_writer(WriterToken(2)).await.unwrap();
-    for is_accepted in [true, true, false] {
-        assert_eq!(start_stream(&cluster, &a, 40_000).await.1.is_ok(), is_accepted);
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(get_part_bytes(), idle_bytes + 8 * stream_bytes);
+    for _ in 0..20 {
+        assert_eq!(start_stream(&cluster, &a, 40_000).await.1, Ok(StreamState::Open));
     }
-    sleep(Duration::from_secs(6)).await;
-    assert_eq!(start_stream(&cluster, &a, 40_000).await.1, Ok(StreamState::Open));
+    sleep(Duration::from_secs(61)).await;
+    assert_eq!(get_part_bytes(), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -285,7 +298,9 @@ async fn slow_streams_block_no_other_and_still_commit() {
     const PART_COUNT: u64 = 40;
     let (cluster, a, _, _) = start_cluster(StorageConfig::new(1 << 30, 0)).await;
     let mut databases = Vec::new();
-    while let (database, Ok(_)) = start_stream(&cluster, &a, 40_000).await {
+    for _ in 0..10 {
+        let (database, outcome) = start_stream(&cluster, &a, 40_000).await;
+        assert_eq!(outcome, Ok(StreamState::Open));
         databases.push(database);
     }
     let send_slowly = async |mut database: Database| {

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use pagestore_platform::{ClockReading, ClockSource};
-use pagestore_reference::{Commit, Operation, Record, encode_records};
+use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
-use pagestore_types::{CommitHeader, ErrorCode, Lsn, StreamId, StreamState, VersionQuery};
-use tokio::time::{Instant, sleep, timeout};
+use pagestore_types::{ErrorCode, Lsn, VersionQuery};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     erasure::{SECRET, has_secret, write_data},
@@ -91,23 +90,6 @@ async fn a_damaged_page_does_not_keep_the_expired_data_of_other_pages() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the move has waited for other databases")]
-async fn stuck_final_flushes_do_not_delay_a_large_one() {
-    let config = StorageConfig { max_final_flush_bytes: 100_000, ..create_manual_config() };
-    let (cluster, a, b, _) = start_cluster(config).await;
-    let (mut pauses, mut releases) = (Vec::new(), Vec::new());
-    for index in 0..3 {
-        let mut database = cluster.create_database(&a).await;
-        // The memory layer takes about 45,000 bytes.
-        database.commit(create_additions(1, 4, std::iter::repeat_n(0, 1000))).await;
-        pauses.extend((index < 2).then(|| a.pause_at("shutdown.before_release", &database)));
-        releases.push(a.start_release(&database, &b));
-    }
-    sleep(Duration::from_secs(2)).await;
-    assert!(releases[2].is_finished(), "the move has waited for other databases");
-}
-
-#[tokio::test(start_paused = true)]
 #[should_panic(expected = "the commit is misdated by more than a second")]
 async fn a_clock_that_is_two_seconds_ahead_misdates_a_commit_by_at_most_one() {
     let (_cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
@@ -125,40 +107,4 @@ async fn a_clock_that_is_two_seconds_ahead_misdates_a_commit_by_at_most_one() {
     let max_time = b.environment.get_wall_time().saturating_add(Duration::from_secs(1));
     let version = database.attachment.find_version(VersionQuery::Lsn(Lsn(1))).await.unwrap();
     assert!(version.time <= max_time, "the commit is misdated by more than a second");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the short stream is starved of memory for 30 s")]
-async fn steady_streams_do_not_starve_a_short_one_in_a_long_queue() {
-    // Memory suffices for 3 streams, so more than twice as many wait.
-    const STEADY_STREAM_COUNT: usize = 10;
-    let (cluster, a, _, _) = start_cluster(StorageConfig::new(512 << 20, 0)).await;
-    let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
-    let records =
-        Vec::from_iter((0..1000).map(|page| Record { page, operation: operation.clone() }));
-    let part = encode_records(&records).remove(0);
-    // A stream sends two parts per second while it may.
-    let send_stream = async |part_count| {
-        let (database, id) = (cluster.create_database(&a).await, StreamId(1));
-        let header = CommitHeader { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 1000 };
-        database.attachment.begin_stream(id, database.epoch, header).await.unwrap();
-        for index in 0..part_count {
-            while database.attachment.add_stream_part(id, index, part.clone()).await.is_err() {
-                sleep(Duration::from_millis(100)).await;
-            }
-            sleep(Duration::from_millis(500)).await;
-        }
-        let state = database.start_stream_commit((id, part_count)).await.unwrap();
-        assert_eq!(state, Ok(StreamState::Committed { durable_lsn: Lsn(1) }));
-    };
-    let send_short_stream = async {
-        sleep(Duration::from_secs(2)).await;
-        timeout(Duration::from_secs(30), send_stream(2)).await
-    };
-    let result = tokio::select! {
-        biased;
-        _ = join_all([120; STEADY_STREAM_COUNT].map(&send_stream)) => unreachable!("they need 60 s"),
-        result = send_short_stream => result,
-    };
-    assert!(result.is_ok(), "the short stream is starved of memory for 30 s");
 }

@@ -30,6 +30,7 @@ mod retention;
 mod shared_resources;
 mod short_lived_layers;
 mod shutdown_races;
+mod stream_memory;
 mod support;
 mod undeletes;
 mod version_1_layers;

@@ -2,17 +2,20 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, select_all};
 use pagestore_bucket::{Interception, MemoryFaults, RequestKind};
 use pagestore_manifest::{MAX_BRANCH_COUNT, read_manifest, replace_manifest};
-use pagestore_reference::{Commit, Operation, Record, encode_records};
+use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
-use pagestore_types::{
-    CommitHeader, DatabaseId, DatabaseSettings, ErrorCode, Lsn, StreamId, StreamState,
-};
-use tokio::time::{sleep, timeout};
+use pagestore_types::{DatabaseId, DatabaseSettings, ErrorCode};
+use tokio::time::sleep;
 
 use crate::support::*;
+
+fn create_images(page_count: u64) -> Commit {
+    let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
+    let records = (0..page_count).map(|page| Record { page, operation: operation.clone() });
+    Commit { lsn: 1, page_count, records: records.collect() }
+}
 
 #[tokio::test(start_paused = true)]
 async fn stuck_large_final_flushes_do_not_delay_a_small_one() {
@@ -22,10 +25,8 @@ async fn stuck_large_final_flushes_do_not_delay_a_small_one() {
     let mut pauses = Vec::new();
     for _ in 0..3 {
         let mut database = cluster.create_database(&a).await;
-        let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
-        let records = (0..8000).map(|page| Record { page, operation: operation.clone() }).collect();
-        database.commit(Commit { lsn: 1, page_count: 8000, records }).await;
-        pauses.push(a.pause_at("shutdown.before_release", &database));
+        database.commit(create_images(8000)).await;
+        pauses.push(a.pause_at("shutdown.before_final_flush", &database));
         a.start_release(&database, &b);
     }
     small.commit_additions(4).await;
@@ -35,68 +36,66 @@ async fn stuck_large_final_flushes_do_not_delay_a_small_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_parts_of_an_unfinished_commit_do_not_block_a_stream() {
-    let config = StorageConfig::new(1 << 30, 0);
-    let (_cluster, a, _, mut database) = start_cluster(config.clone()).await;
-    let _parts = a.engine.reserve_memory(DatabaseId(1), config.max_commit_bytes * 3 / 4).unwrap();
-    expect_timely(database.commit_as_stream(create_additions(1, 4, 0..4))).await;
+async fn stuck_final_flushes_do_not_delay_a_large_one() {
+    let config = StorageConfig { max_final_flush_bytes: 100_000, ..create_manual_config() };
+    let (cluster, a, b, _) = start_cluster(config).await;
+    let (mut pauses, mut releases) = (Vec::new(), Vec::new());
+    for index in 0..3 {
+        let mut database = cluster.create_database(&a).await;
+        // The memory layer takes about 45,000 bytes.
+        database.commit(create_additions(1, 4, std::iter::repeat_n(0, 1000))).await;
+        pauses.extend((index < 2).then(|| a.pause_at("shutdown.before_release", &database)));
+        releases.push(a.start_release(&database, &b));
+    }
+    sleep(Duration::from_secs(2)).await;
+    assert!(releases[2].is_finished(), "the move has waited for other databases");
 }
 
 #[tokio::test(start_paused = true)]
-async fn steady_streams_take_turns_with_one_that_waits_for_memory() {
-    const PART_COUNT: u64 = 120;
-    let (cluster, a, _, _) = start_cluster(StorageConfig::new(512 << 20, 0)).await;
-    let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
-    let records =
-        Vec::from_iter((0..1000).map(|page| Record { page, operation: operation.clone() }));
-    let part = encode_records(&records).remove(0);
-    // A stream sends two parts per second while it may.
-    let send_stream = async |part_count| {
-        let (database, id) = (cluster.create_database(&a).await, StreamId(1));
-        let header = CommitHeader { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 1000 };
-        database.attachment.begin_stream(id, database.epoch, header).await.unwrap();
-        for index in 0..part_count {
-            let add_part = || database.attachment.add_stream_part(id, index, part.clone());
-            while add_part().await.is_err() {
-                sleep(Duration::from_millis(100)).await;
-            }
-            sleep(Duration::from_millis(500)).await;
-        }
-        let state = database.start_stream_commit((id, part_count)).await.unwrap();
-        assert_eq!(state, Ok(StreamState::Committed { durable_lsn: Lsn(1) }));
-    };
-    let send_short_stream = async {
-        sleep(Duration::from_secs(2)).await;
-        expect_timely(send_stream(2)).await;
-    };
-    tokio::join!(join_all([PART_COUNT; 4].map(&send_stream)), send_short_stream);
+async fn stuck_uploads_of_all_unflushed_commits_do_not_delay_a_large_final_flush() {
+    let mut config = StorageConfig::new(256 << 20, 0);
+    // No flush starts before the releases.
+    config.max_open_layer_bytes = u64::MAX;
+    let (cluster, a, b, _) = start_cluster(config).await;
+    let (mut stalls, mut databases) = (Vec::new(), Vec::new());
+    // Together they exceed the sixteenth of the memory that is not borrowed from the cache.
+    for page_count in [[2000; 10].as_slice(), &[4400; 5]].concat() {
+        let mut database = cluster.create_database(&a).await;
+        let key = format!("{}/layers/", database.id);
+        stalls.push(cluster.intercept(&a, RequestKind::Put, &key, Interception::Stall));
+        expect_timely(database.commit(create_images(page_count))).await;
+        databases.push(database);
+    }
+    let mut database = databases.pop().unwrap();
+    stalls.pop().unwrap().release();
+    databases.iter().for_each(|database| drop(a.start_release(database, &b)));
+    let mut healthy = cluster.create_database(&a).await;
+    healthy.commit(create_images(2000)).await;
+    sleep(Duration::from_secs(1)).await;
+    expect_prompt(a.start_release(&healthy, &b)).await.unwrap().unwrap();
+    database.move_between(&a, &b).await;
+    database.verify(&[0]).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn streams_that_have_memory_finish_while_many_others_wait() {
-    const PART_COUNT: u64 = 60;
-    let (cluster, a, _, _) = start_cluster(StorageConfig::new(512 << 20, 0)).await;
-    let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
-    let records =
-        Vec::from_iter((0..1000).map(|page| Record { page, operation: operation.clone() }));
-    let part = encode_records(&records).remove(0);
-    // A stream sends two parts per second while it may, so it needs 30 s.
-    let send_stream = async |start_index: u32| {
-        sleep(Duration::from_millis(750) * start_index).await;
-        let (database, id) = (cluster.create_database(&a).await, StreamId(1));
-        let header = CommitHeader { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 1000 };
-        database.attachment.begin_stream(id, database.epoch, header).await.unwrap();
-        for index in 0..PART_COUNT {
-            while database.attachment.add_stream_part(id, index, part.clone()).await.is_err() {
-                sleep(Duration::from_millis(100)).await;
-            }
-            sleep(Duration::from_millis(500)).await;
+async fn stuck_flushes_and_compactions_do_not_delay_a_move() {
+    let (cluster, a, b, mut healthy) = start_cluster(create_small_config()).await;
+    let mut pauses = Vec::new();
+    for index in 0..16 {
+        let mut database = cluster.create_database(&a).await;
+        if index < 4 {
+            pauses.push(a.pause_at("compaction.before_upload", &database));
+            database.create_deltas(8).await;
+        } else {
+            pauses.push(a.pause_at("flush.before_upload", &database));
+            database.commit(create_images(100)).await;
         }
-        database.start_stream_commit((id, PART_COUNT)).await.unwrap()
-    };
-    let streams = select_all((0..40).map(|start_index| Box::pin(send_stream(start_index))));
-    let (state, ..) = timeout(Duration::from_secs(55), streams).await.expect("no stream has ended");
-    assert_eq!(state, Ok(StreamState::Committed { durable_lsn: Lsn(1) }));
+    }
+    healthy.commit(create_images(100)).await;
+    sleep(Duration::from_secs(1)).await;
+    expect_prompt(a.start_release(&healthy, &b)).await.unwrap().unwrap();
+    healthy.attach(&b).await;
+    healthy.verify(&[0]).await;
 }
 
 #[tokio::test(start_paused = true)]
