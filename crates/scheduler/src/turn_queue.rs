@@ -1,8 +1,9 @@
-//! Divides the time of one event loop among databases, by start-time fair queuing.
+//! Divides the time of one event loop among consumers, by start-time fair queuing. So the reads of a
+//! database do not wait for what its commits have used.
 //!
 //! Tasks run in short *turns*. While nobody waits in the queue, a task starts its turn as soon as it is
 //! woken, and takes no lock. Otherwise the queue is *contended*: each turn advances the virtual finish
-//! time of its database, and only a database that is behind the queue's virtual time may skip the queue.
+//! time of its consumer, and only a consumer that is behind the queue's virtual time may skip the queue.
 //!
 //! The event loop's own run queue is invisible, so every [`PROBE_INTERVAL`] of work one task is sent
 //! through this queue. If others are runnable they line up behind it, and the contention lasts for as long
@@ -10,7 +11,7 @@
 //!
 //! Invariants:
 //! - `is_contended` is set exactly while `holder` is, and nobody waits without a holder.
-//! - A database with tickets is either that of the holder, or once in `order`.
+//! - A consumer with tickets is either that of the holder, or once in `order`.
 //! - Wakers are called outside the lock.
 
 use std::{
@@ -21,15 +22,14 @@ use std::{
     time::Duration,
 };
 
-use pagestore_types::DatabaseId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::Resource;
+use crate::{Consumer, Resource};
 
 /// A probe costs one poll of the sockets, or less than 0.1% of this.
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
-/// A database that has used less than its share may use this much at once.
+/// A consumer that has used less than its share may use this much at once.
 const MAX_CREDIT: Duration = Duration::from_millis(2);
 /// Queued turns run for this long between two polls of the sockets, each of which takes 1 to 2 µs.
 const EVENT_POLL_INTERVAL: Duration = Duration::from_micros(50);
@@ -53,12 +53,12 @@ pub struct TurnQueue {
 struct State {
     /// The start time of the latest turn that left the queue.
     virtual_time: Duration,
-    /// A database without an account has its full credit.
-    accounts: FxHashMap<DatabaseId, Account>,
+    /// A consumer without an account has its full credit.
+    accounts: FxHashMap<Consumer, Account>,
     /// The size of `accounts` after it was last pruned.
     pruned_count: usize,
-    /// The waiting databases, by virtual start time and first ticket.
-    order: BTreeMap<(Duration, Ticket), DatabaseId>,
+    /// The waiting consumers, by virtual start time and first ticket.
+    order: BTreeMap<(Duration, Ticket), Consumer>,
     wakers: FxHashMap<Ticket, Waker>,
     holder: Option<Ticket>,
     next_ticket: Ticket,
@@ -74,15 +74,14 @@ struct Account {
 }
 
 impl State {
-    fn get_start_time(&self, database_id: DatabaseId) -> Duration {
-        let finish_time =
-            self.accounts.get(&database_id).map_or(Duration::ZERO, |it| it.finish_time);
+    fn get_start_time(&self, consumer: Consumer) -> Duration {
+        let finish_time = self.accounts.get(&consumer).map_or(Duration::ZERO, |it| it.finish_time);
         finish_time.max(self.virtual_time.saturating_sub(MAX_CREDIT))
     }
 
-    fn charge_turn(&mut self, database_id: DatabaseId, cost: Duration) {
-        let finish_time = self.get_start_time(database_id) + cost;
-        self.accounts.entry(database_id).or_default().finish_time = finish_time;
+    fn charge_turn(&mut self, consumer: Consumer, cost: Duration) {
+        let finish_time = self.get_start_time(consumer) + cost;
+        self.accounts.entry(consumer).or_default().finish_time = finish_time;
         if self.accounts.len() > MIN_PRUNED_ACCOUNT_COUNT.max(2 * self.pruned_count) {
             self.accounts.retain(|_, account| {
                 !account.tickets.is_empty() || account.finish_time + MAX_CREDIT > self.virtual_time
@@ -91,24 +90,24 @@ impl State {
         }
     }
 
-    fn schedule_first_ticket(&mut self, database_id: DatabaseId) {
-        if let Some(&ticket) = self.accounts[&database_id].tickets.front() {
-            self.order.insert((self.get_start_time(database_id), ticket), database_id);
+    fn schedule_first_ticket(&mut self, consumer: Consumer) {
+        if let Some(&ticket) = self.accounts[&consumer].tickets.front() {
+            self.order.insert((self.get_start_time(consumer), ticket), consumer);
         }
     }
 
-    /// Ends the turn of `database_id`, and returns the waker of the next holder.
-    fn pass_turn(&mut self, mut database_id: DatabaseId) -> Option<Waker> {
+    /// Ends the turn of `consumer`, and returns the waker of the next holder.
+    fn pass_turn(&mut self, mut consumer: Consumer) -> Option<Waker> {
         loop {
-            self.accounts.get_mut(&database_id)?.tickets.pop_front();
-            self.schedule_first_ticket(database_id);
-            let ((start_time, ticket), next_id) = self.order.pop_first()?;
+            self.accounts.get_mut(&consumer)?.tickets.pop_front();
+            self.schedule_first_ticket(consumer);
+            let ((start_time, ticket), next_consumer) = self.order.pop_first()?;
             if let Some(waker) = self.wakers.remove(&ticket) {
                 (self.holder, self.virtual_time) =
                     (Some(ticket), self.virtual_time.max(start_time));
                 return Some(waker);
             }
-            database_id = next_id;
+            consumer = next_consumer;
         }
     }
 }
@@ -120,21 +119,21 @@ impl TurnQueue {
         Self { resource, is_contended, unprobed_ns, state }
     }
 
-    /// Returns whether a woken task of `database_id` may start a turn without waiting for one.
+    /// Returns whether a woken task of `consumer` may start a turn without waiting for one.
     #[inline]
-    pub fn may_skip_queue(&self, database_id: DatabaseId) -> bool {
+    pub fn may_skip_queue(&self, consumer: Consumer) -> bool {
         if !self.is_contended.load(Relaxed) {
             return self.unprobed_ns.load(Relaxed) < PROBE_INTERVAL.as_nanos() as u64;
         }
         let state = self.state.lock();
-        state.get_start_time(database_id) < state.virtual_time
+        state.get_start_time(consumer) < state.virtual_time
     }
 
     /// Charges a turn that has skipped the queue.
     #[inline]
-    pub fn record_turn(&self, database_id: DatabaseId, cost: Duration) {
+    pub fn record_turn(&self, consumer: Consumer, cost: Duration) {
         if self.is_contended.load(Relaxed) {
-            self.state.lock().charge_turn(database_id, cost);
+            self.state.lock().charge_turn(consumer, cost);
         } else {
             let unprobed_ns = self.unprobed_ns.load(Relaxed) + cost.as_nanos() as u64;
             self.unprobed_ns.store(unprobed_ns, Relaxed);
@@ -142,33 +141,33 @@ impl TurnQueue {
     }
 
     /// Cancel-safe.
-    pub async fn wait_for_turn(&self, database_id: DatabaseId) -> TurnPermit<'_> {
-        self.request_turn(database_id).wait_for_grant().await
+    pub async fn wait_for_turn(&self, consumer: Consumer) -> TurnPermit<'_> {
+        self.request_turn(consumer).wait_for_grant().await
     }
 
-    fn request_turn(&self, database_id: DatabaseId) -> TurnPermit<'_> {
+    fn request_turn(&self, consumer: Consumer) -> TurnPermit<'_> {
         let state = &mut *self.state.lock();
         let ticket = state.next_ticket;
         state.next_ticket += 1;
-        let tickets = &mut state.accounts.entry(database_id).or_default().tickets;
+        let tickets = &mut state.accounts.entry(consumer).or_default().tickets;
         tickets.push_back(ticket);
         if self.is_contended.swap(true, Relaxed) {
             state.wakers.insert(ticket, Waker::noop().clone());
             if tickets.len() == 1 {
-                state.schedule_first_ticket(database_id);
+                state.schedule_first_ticket(consumer);
             }
         } else {
             state.holder = Some(ticket);
             self.resource.set_private_queue_active(true);
         }
-        TurnPermit { queue: self, database_id, ticket }
+        TurnPermit { queue: self, consumer, ticket }
     }
 
-    fn return_ticket(&self, database_id: DatabaseId, ticket: Ticket) {
+    fn return_ticket(&self, consumer: Consumer, ticket: Ticket) {
         let mut state = self.state.lock();
         if state.holder != Some(ticket) {
             state.wakers.remove(&ticket);
-        } else if let Some(waker) = state.pass_turn(database_id) {
+        } else if let Some(waker) = state.pass_turn(consumer) {
             drop(state);
             waker.wake();
         } else {
@@ -183,7 +182,7 @@ impl TurnQueue {
 /// The right to run the next turn from the queue. Dropping it passes that right on.
 pub struct TurnPermit<'a> {
     queue: &'a TurnQueue,
-    database_id: DatabaseId,
+    consumer: Consumer,
     ticket: Ticket,
 }
 
@@ -215,15 +214,15 @@ impl<'a> TurnPermit<'a> {
     }
 
     pub fn record_turn(&self, cost: Duration) {
-        self.queue.resource.record_use(self.database_id, cost.as_nanos() as u64);
+        self.queue.resource.record_use(self.consumer.database_id, cost.as_nanos() as u64);
         let mut state = self.queue.state.lock();
-        state.charge_turn(self.database_id, cost);
+        state.charge_turn(self.consumer, cost);
         state.time_until_event_poll = state.time_until_event_poll.saturating_sub(cost);
     }
 
     /// Waits for another turn without ending the contention, even if nobody else waits.
-    pub async fn wait_for_next_turn(self, database_id: DatabaseId) -> TurnPermit<'a> {
-        let next_turn = self.queue.request_turn(database_id);
+    pub async fn wait_for_next_turn(self, consumer: Consumer) -> TurnPermit<'a> {
+        let next_turn = self.queue.request_turn(consumer);
         drop(self);
         next_turn.wait_for_grant().await
     }
@@ -231,7 +230,7 @@ impl<'a> TurnPermit<'a> {
 
 impl Drop for TurnPermit<'_> {
     fn drop(&mut self) {
-        self.queue.return_ticket(self.database_id, self.ticket);
+        self.queue.return_ticket(self.consumer, self.ticket);
     }
 }
 
@@ -240,8 +239,10 @@ mod tests {
     use std::cell::RefCell;
 
     use futures::future::join_all;
+    use pagestore_types::DatabaseId;
 
     use super::*;
+    use crate::WorkClass;
 
     const COST: Duration = Duration::from_micros(100);
 
@@ -250,12 +251,12 @@ mod tests {
         let queue = TurnQueue::new(Resource::new("cpus", 1));
         let used_times = RefCell::new([Duration::ZERO; 3]);
         let run_turns = async |(index, cost): (usize, Duration)| {
-            let database_id = DatabaseId(1 + index as u128);
-            let mut permit = queue.wait_for_turn(database_id).await;
+            let consumer = Consumer::new(WorkClass::Read, DatabaseId(1 + index as u128));
+            let mut permit = queue.wait_for_turn(consumer).await;
             while used_times.borrow().iter().sum::<Duration>() < 3000 * COST {
                 used_times.borrow_mut()[index] += cost;
                 permit.record_turn(cost);
-                permit = permit.wait_for_next_turn(database_id).await;
+                permit = permit.wait_for_next_turn(consumer).await;
                 if permit.claim_event_poll() {
                     tokio::task::yield_now().await;
                 }
@@ -272,22 +273,33 @@ mod tests {
     #[tokio::test]
     async fn only_a_database_within_its_share_skips_a_contended_queue() {
         let queue = TurnQueue::new(Resource::new("cpus", 1));
-        let [heavy_id, light_id] = [1, 2].map(DatabaseId);
-        let count_skips = |database_id| {
-            let skips = (0..).take_while(|_| queue.may_skip_queue(database_id));
-            skips.inspect(|_| queue.record_turn(database_id, COST)).count() as u32
+        let [heavy, light] = [1, 2].map(|id| Consumer::new(WorkClass::Read, DatabaseId(id)));
+        let count_skips = |consumer| {
+            let skips = (0..).take_while(|_| queue.may_skip_queue(consumer));
+            skips.inspect(|_| queue.record_turn(consumer, COST)).count() as u32
         };
-        assert_eq!(count_skips(heavy_id) * COST, PROBE_INTERVAL);
-        let mut permit = queue.wait_for_turn(heavy_id).await;
+        assert_eq!(count_skips(heavy) * COST, PROBE_INTERVAL);
+        let mut permit = queue.wait_for_turn(heavy).await;
         for _ in 0..100 {
             permit.record_turn(COST);
-            permit = permit.wait_for_next_turn(heavy_id).await;
+            permit = permit.wait_for_next_turn(heavy).await;
         }
-        assert_eq!(
-            [heavy_id, light_id].map(|id| count_skips(id) * COST),
-            [Duration::ZERO, MAX_CREDIT]
-        );
+        assert_eq!([heavy, light].map(|id| count_skips(id) * COST), [Duration::ZERO, MAX_CREDIT]);
         drop(permit);
-        assert!(queue.may_skip_queue(heavy_id));
+        assert!(queue.may_skip_queue(heavy));
+    }
+
+    #[tokio::test]
+    async fn the_reads_of_a_database_do_not_wait_for_the_cost_of_its_commits() {
+        let queue = TurnQueue::new(Resource::new("cpus", 1));
+        let [commits, reads] =
+            [WorkClass::Commit, WorkClass::Read].map(|it| Consumer::new(it, DatabaseId(1)));
+        let other = Consumer::new(WorkClass::Read, DatabaseId(2));
+        let mut permit = queue.wait_for_turn(other).await;
+        queue.record_turn(commits, 100 * COST);
+        permit.record_turn(COST);
+        permit = permit.wait_for_next_turn(other).await;
+        assert_eq!([commits, reads].map(|it| queue.may_skip_queue(it)), [false, true]);
+        drop(permit);
     }
 }

@@ -25,6 +25,7 @@ mod dispatch;
 mod large_frames;
 mod lookups;
 mod metered_stream;
+mod page_fetch;
 mod poll_quota;
 mod read_queue;
 mod reads;
@@ -198,11 +199,11 @@ impl Connection {
         let turns = &server.reactors[self.reactor_index].turns;
         let (mut permit, mut has_backlog) = (None::<TurnPermit>, false);
         loop {
-            let database_id = self.consumer.database_id;
-            if has_backlog || !turns.may_skip_queue(database_id) {
+            let consumer = self.consumer;
+            if has_backlog || !turns.may_skip_queue(consumer) {
                 let next_permit = match permit.take() {
-                    Some(permit) => permit.wait_for_next_turn(database_id).await,
-                    None => turns.wait_for_turn(database_id).await,
+                    Some(permit) => permit.wait_for_next_turn(consumer).await,
+                    None => turns.wait_for_turn(consumer).await,
                 };
                 if permit.insert(next_permit).claim_event_poll() || has_backlog {
                     // If `pending` has woken this task, one yield returns before any socket is polled.
@@ -219,7 +220,7 @@ impl Connection {
                 poll_fn(|context| Poll::Ready(self.run_turn(context, waiter_count))).await;
             match &permit {
                 Some(permit) => permit.record_turn(self.turn_cost),
-                None => turns.record_turn(self.consumer.database_id, self.turn_cost),
+                None => turns.record_turn(self.consumer, self.turn_cost),
             }
             has_backlog = matches!(outcome, Ok(TurnOutcome::Backlog));
             match outcome {

@@ -4,20 +4,21 @@
 //! steps: it waits for its attachment and LSN, it waits for its lookup in memory, and it fetches its
 //! missing pages. Only the last two hold page memory, so waiting reads do not limit the others.
 
-use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{TryFutureExt, TryStreamExt, future::BoxFuture, stream::FuturesOrdered};
+use futures::{TryFutureExt, future::BoxFuture};
 use pagestore_platform::get_disk_queue_age;
 use pagestore_protocol::{ReadRequest, RequestId};
 use pagestore_scheduler::{Consumer, READ_QUEUE_TIMEOUT, WorkClass};
 use pagestore_storage::{AttachMode, Attachment};
 use pagestore_types::{ApiError, DatabaseId, Lsn};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::{
     Connection, Event,
+    page_fetch::fetch_pages,
     poll_quota::PollQuota,
     read_queue::{QueueSummary, ReadQueue},
     turn::PAGES_PER_CLOCK_READ,
@@ -322,8 +323,9 @@ impl Connection {
         self.turn.response_cost_bytes +=
             read.get_response_bytes().max(read.request.pages.len() * PAGE_FETCH_COST_BYTES);
         let quota = self.reads.poll_quota.clone();
+        let is_overloaded = self.shedder.is_overloaded(read.request.database_id);
         self.pending.push(Box::pin(async move {
-            let result = fetch_pages(&read.attachment, &read.request, &quota).await;
+            let result = fetch_pages(&read.attachment, &read.request, &quota, is_overloaded).await;
             Event::Read(ReadEvent::Fetched(read, result))
         }));
     }
@@ -404,18 +406,4 @@ async fn wait_until_durable(
         request,
         attachment,
     })
-}
-
-async fn fetch_pages(
-    attachment: &Attachment,
-    request: &ReadRequest,
-    quota: &PollQuota,
-) -> Result<PageList, ApiError> {
-    if let [page] = request.pages[..] {
-        // `run_metered` would double the size of the future.
-        let mut read = pin!(attachment.read_page(page, request.lsn));
-        return Ok(smallvec![poll_fn(|context| quota.poll_metered(read.as_mut(), context)).await?]);
-    }
-    let read_page = |&page: &u64| quota.run_metered(attachment.read_page(page, request.lsn));
-    FuturesOrdered::from_iter(request.pages.iter().map(read_page)).try_collect().await
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagestore_bucket::MemoryStore;
+use pagestore_bucket::{MemoryFaults, MemoryStore};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::{ReadRequest, Request, Response, control::ServerRequest};
 use pagestore_types::{
@@ -229,6 +229,39 @@ async fn cached_reads_are_served_while_the_uncached_ones_of_their_database_are_r
         sleep(Duration::from_millis(10)).await;
     }
     assert_error(client.receive(request_ids[50]).await, Throttled, "overloaded");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_whose_blocks_overload_an_idle_server_without_a_cache_is_served() {
+    let node = TestServer::start_simulated(|settings| {
+        let storage = &mut settings.storage;
+        (storage.shared_memory_bytes, storage.local_disk_bytes) = (0, 0);
+        // This leaves 32 concurrent reads of the store.
+        (storage.file_buffer_bytes, storage.is_compression_enabled) = (16 << 20, false);
+    })
+    .await;
+    let (id, mut client) = (node.create_database(1).await, node.connect().await);
+    // The pages of the read are so far apart that each takes a request to the store.
+    let create_page = |page: u64| vec![(page / 32) as u8 + 1; PAGE_BYTES];
+    for index in 0..32 {
+        let (mut request, mut records) =
+            (create_commit_request(id, index + 2, 1), RecordBatchBuilder::default());
+        for page in 128 * index..128 * (index + 1) {
+            records.push(page, Operation::Image { data: &create_page(page) });
+        }
+        (request.commit.page_count, request.commit.batches) = (4096, records.finish());
+        client.call(Request::Commit(request)).await.unwrap();
+    }
+    for request in [ServerRequest::Flush, ServerRequest::Evict] {
+        client.call(create_control(id, request)).await.unwrap();
+    }
+    node.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(800)));
+    let pages = (0..4096).step_by(32);
+    let response = client.call(create_read(id, 33, pages.clone())).await.unwrap();
+    let Response::Pages(actual) = response else { panic!("expected Pages") };
+    assert!(actual.content == Vec::from_iter(pages.flat_map(create_page)), "the pages differ");
+    let reports = node.server.get_engine().get_scheduler().list_reports();
+    assert!(reports.iter().any(|it| it.name == "store_reads" && it.refusal_count > 0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,76 @@
+//! Fetches the pages of one admitted read.
+//!
+//! All pages are fetched at once, and each can need a block of every run. That alone can exceed what a
+//! disk or the store serves within the queue timeout, however idle the server is. So after a refusal the
+//! read keeps the pages that it has, and continues with fewer at a time.
+
+use std::{future::poll_fn, pin::pin};
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
+use pagestore_protocol::ReadRequest;
+use pagestore_scheduler::READ_QUEUE_TIMEOUT;
+use pagestore_storage::Attachment;
+use pagestore_types::{ApiError, ErrorCode};
+use smallvec::smallvec;
+use tokio::time::sleep;
+
+use super::{poll_quota::PollQuota, reads::PageList};
+
+/// A refusal divides the number of pages that are fetched at once by this.
+const WINDOW_DIVISOR: usize = 4;
+
+/// A refusal fails the read if its database `is_overloaded`, or if a single page was being fetched.
+pub(super) async fn fetch_pages(
+    attachment: &Attachment,
+    request: &ReadRequest,
+    quota: &PollQuota,
+    is_overloaded: bool,
+) -> Result<PageList, ApiError> {
+    if let [page] = request.pages[..] {
+        // `run_metered` would double the size of the future.
+        let mut read = pin!(attachment.read_page(page, request.lsn));
+        return Ok(smallvec![poll_fn(|context| quota.poll_metered(read.as_mut(), context)).await?]);
+    }
+    Box::pin(fetch_several_pages(attachment, request, quota, is_overloaded)).await
+}
+
+async fn fetch_several_pages(
+    attachment: &Attachment,
+    request: &ReadRequest,
+    quota: &PollQuota,
+    is_overloaded: bool,
+) -> Result<PageList, ApiError> {
+    let read_page = |index: usize| {
+        let read = quota.run_metered(attachment.read_page(request.pages[index], request.lsn));
+        read.map(move |result| (index, result))
+    };
+    let mut window_length = request.pages.len();
+    let mut pages: PageList = smallvec![Bytes::new(); window_length];
+    loop {
+        let missing_indexes = Vec::from_iter((0..pages.len()).filter(|&it| pages[it].is_empty()));
+        let (mut indexes, mut is_refused) = (missing_indexes.into_iter(), false);
+        let mut reads =
+            FuturesOrdered::from_iter(indexes.by_ref().take(window_length).map(read_page));
+        while let Some((index, result)) = reads.next().await {
+            match result {
+                Ok(page) => pages[index] = page,
+                Err(error)
+                    if error.code == ErrorCode::Throttled
+                        && window_length > 1
+                        && !is_overloaded =>
+                {
+                    is_refused = true;
+                }
+                Err(error) => return Err(error),
+            }
+            reads.extend(indexes.next().filter(|_| !is_refused).map(read_page));
+        }
+        if !is_refused {
+            return Ok(pages);
+        }
+        window_length = window_length.div_ceil(WINDOW_DIVISOR);
+        // The queue that has caused the refusal takes this long to drain.
+        sleep(READ_QUEUE_TIMEOUT / 2).await;
+    }
+}
