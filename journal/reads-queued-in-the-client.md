@@ -22,6 +22,17 @@ Found by a tester of the known issues, a model.
 
 **Test.** `writing::only_a_large_backlog_leaves_the_connection_of_the_reads`.
 
-**Open.** This has not been shown to end the waits. In a debug build, on a machine with a load average above 120, with 16,000 other reads/s and 300 commits/s,
-reads still waited for up to 9.9 s, and for 0.4 s in a database without commits. A threshold of 16 KiB gave 10.3 s. From the code, the two connections
-take alternate turns on the database's one account in the server's turn queue, so each turn of reads waits for the cost of a turn of commits.
+## Reads that still waited for 10 s or more
+
+With the second connection, a release build on a machine with a load average of 190 still had reads that waited for 18 s. By the server's histogram, only 23 uncached reads of all databases took over 4 s,
+so the wait was not there. The second connection is needed: its socket held 3.3 MB for seconds.
+
+**Causes.** Reads and commits had one account in the reactor's queue, so each turn of reads waited for the cost of a turn of commits. And `ss` showed that clients replaced dozens of connections, which they do after 1.5 s of silence.
+That counted as a failure, so for 10 s, and again after each further silence, refused reads waited in the retry pacer.
+
+**Fix.** A database's reads and commits have separate accounts. Silence starts those 10 s only if the database changes its server, or the new connection takes 1 s.
+
+**Cost.** A database that reads and commits can get two shares of a saturated reactor. After a pause of a server of under about 2.5 s, the retry budget applies to the backlog.
+
+**Tests.** `the_reads_of_a_database_do_not_wait_for_the_cost_of_its_commits` and `overload::only_a_lasting_silence_of_the_same_server_suspends_the_retry_budget`. They replace a scenario on real processes
+whose result depended on the machine's speed.

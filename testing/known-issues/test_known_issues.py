@@ -22,7 +22,6 @@ RUN_COUNT = 3
 # The pattern matches the last line that the scenario prints when it shows its issue.
 FAILURE_PATTERNS = {
     "previous_server_passes_finalization": r"the 0\.1\.0 server acknowledged \d+ commits",
-    "reads_wait_behind_commits_on_saturated_server": r"^AssertionError: .* longest wait",
 }
 
 

@@ -21,6 +21,7 @@ use futures::FutureExt;
 use pagestore_protocol::{
     Connection, ControllerLink, Endpoint, Request, Response,
     control::{ControllerRequest, DatabaseInfo},
+    is_silence_error,
 };
 use pagestore_types::{ApiError, DatabaseId, ErrorCode, Secret, ServerAddress};
 use parking_lot::Mutex;
@@ -46,7 +47,8 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 const CONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// For this long after a failure, `throttled` is taken to result from the backlog of the failure and
-/// from cold caches. Both pass, so the retry budget does not apply.
+/// from cold caches. Both pass, so the retry budget does not apply. A saturated server can be silent too,
+/// and its overload lasts. So silence is no such failure if the same server then accepts a connection at once.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(10);
 
 /// A resend that fails after this long, on a new connection, has been waiting at a working server.
@@ -69,7 +71,7 @@ struct State {
     round: Round,
     /// Valid while `Route::is_failing` is set.
     failure_start: Instant,
-    /// When the database was last unavailable, or its connection was lost.
+    /// The start of the latest `CATCH_UP_PERIOD`.
     last_failure_time: Option<Instant>,
     is_lookup_running: bool,
     last_lookup_start: Option<Instant>,
@@ -228,6 +230,7 @@ impl Route {
                 }
                 ApiError::unavailable(format!("{} did not accept a connection", endpoint.address))
             };
+            let start_time = Instant::now();
             let result = tokio::select! {
                 biased;
                 result = self.controller.connect_to_server(&endpoint) => result,
@@ -239,7 +242,9 @@ impl Route {
             };
             let mut state = self.state.lock();
             if Arc::ptr_eq(&state.endpoint, &endpoint) {
-                if state.connection.as_ref().is_some_and(Connection::is_closed) {
+                let failure = state.connection.as_ref().and_then(Connection::get_failure);
+                let is_slow = start_time.elapsed() >= MIN_SERVER_WAIT;
+                if failure.is_some_and(|error| is_slow || !is_silence_error(error)) {
                     state.last_failure_time = Some(Instant::now());
                 }
                 state.connection = result.as_ref().ok().cloned();
@@ -360,7 +365,9 @@ impl Route {
             if let Some(refusal) = &state.lookup_refusal {
                 return Err(refusal.clone());
             }
-            state.last_failure_time = Some(Instant::now());
+            if !is_silence_error(error) {
+                state.last_failure_time = Some(Instant::now());
+            }
             if state.round != round {
                 return Ok(());
             }
@@ -408,6 +415,7 @@ impl Route {
                 self.pool.release_endpoint(unused_endpoint);
             }
             state.connection = None;
+            state.last_failure_time = Some(Instant::now());
             state.round.0 += 1;
             self.change_signal.notify_waiters();
         }

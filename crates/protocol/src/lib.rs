@@ -25,7 +25,7 @@ mod token;
 
 pub use access::{Access, DatabaseGrant, MAX_TOKEN_GENERATION, Permission, Principal};
 pub use calls::{CallKey, CompletedCalls};
-pub use connection::{Connection, PendingResponse};
+pub use connection::{Connection, PendingResponse, is_silence_error};
 pub use controller_link::{CallFailure, ControllerLink};
 pub use detection::{DetectedProtocol, detect_protocol};
 pub use endpoint::{Connector, Endpoint};

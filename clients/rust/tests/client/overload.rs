@@ -178,3 +178,23 @@ async fn excess_reads_do_not_outlast_the_catch_up_of_a_new_owner() {
         assert!(outcome.0 == Some(ErrorCode::Throttled) && outcome.1 <= 11_000, "{outcome:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_lasting_silence_of_the_same_server_suspends_the_retry_budget() {
+    for (silence_ms, expected_code) in [(1900, Some(ErrorCode::Throttled)), (3300, None)] {
+        let cluster = MockCluster::start(1).await;
+        let database = cluster.open_database().await;
+        expect_successes(vec![spawn_read(&database, 0)], 100).await;
+        cluster.network.set_paused("server-a", true);
+        let read = spawn_read(&database, 0);
+        sleep(Duration::from_millis(silence_ms)).await;
+        cluster.network.set_paused("server-a", false);
+        expect_successes(vec![read], 4000).await;
+        assert!(cluster.lock_model().connection_counts["server-a"] > 1);
+
+        cluster.lock_model().throttled_read_count = 500;
+        let outcomes = try_join_all(offer_reads(&database, 100, 1).await).await.unwrap();
+        let expected_count = outcomes.iter().filter(|outcome| outcome.0 == expected_code).count();
+        assert_eq!(expected_count, 100, "after a silence of {silence_ms} ms");
+    }
+}

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
 
+pub use self::task::is_silence_error;
 use self::{request_table::RequestTable, task::ConnectionTask};
 use crate::{
     Authenticator, ConnectionLimits, Request, Response,
@@ -164,6 +165,11 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         self.get_shared().failure.get().is_some()
+    }
+
+    /// Returns why the connection has closed, if it has.
+    pub fn get_failure(&self) -> Option<&ApiError> {
+        self.get_shared().failure.get()
     }
 
     /// Submits a request. Commits are sent in call order, as credit allows.

@@ -22,6 +22,12 @@ use crate::{
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Silence is counted in ticks, so that a pause of the client does not count as silence.
 const MAX_SILENT_TICKS: u32 = 6;
+const SILENCE_MESSAGE: &str = "no response for";
+
+/// Returns whether a connection has failed with `error` because it has closed itself on a silent peer.
+pub fn is_silence_error(error: &ApiError) -> bool {
+    error.message.contains(SILENCE_MESSAGE)
+}
 
 pub(super) struct ConnectionTask {
     shared: Arc<Shared>,
@@ -139,7 +145,7 @@ impl ConnectionTask {
             1 => requests.output.push_request(PING_REQUEST_ID, &Request::Ping),
             MAX_SILENT_TICKS => {
                 let silence = TICK_INTERVAL * MAX_SILENT_TICKS;
-                return Err(create_transport_error(format!("no response for {silence:?}")));
+                return Err(create_transport_error(format!("{SILENCE_MESSAGE} {silence:?}")));
             }
             _ => {}
         }
