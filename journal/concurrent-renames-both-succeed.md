@@ -7,7 +7,7 @@ Found by a tester of the fixes for `PATCH`, a model. Release 0.2.0 does not have
 **Cause.** The dry run checked the name in one catalog transaction, and described the database by id in a second one. It could return the name that the other call
 had set in between, and the real rename took that name as its condition.
 
-**Fix.** The dry run checks and describes the database in one transaction. No other approach was tried.
+**Fix.** The dry run checked and described the database in one transaction. A rename [no longer has a dry run](partly-applied-http-update.md).
 
 **Cost.** None on the commit or read path.
 

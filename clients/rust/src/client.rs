@@ -10,7 +10,7 @@ use pagestore_protocol::{
     control::{
         ClusterInfo, ControllerRequest, CreateOptions, DatabaseInfo, DatabaseList,
         DatabaseSelector, DatabaseState, DatabaseUpdate, FinalizationResult, LogServerInfo,
-        LogServerRequest, ServerInfo,
+        LogServerRequest, ServerInfo, UpdatedDatabase,
     },
 };
 use pagestore_types::{
@@ -251,8 +251,17 @@ impl Client {
     pub async fn update_database(
         &self,
         database: impl Into<DatabaseSelector>,
-        mut update: DatabaseUpdate,
+        update: DatabaseUpdate,
     ) -> Result<DatabaseInfo, ApiError> {
+        Ok(self.update_database_with_status(database, update).await?.info)
+    }
+
+    /// Like [`Self::update_database`], for an update with `owner_settings`.
+    pub async fn update_database_with_status(
+        &self,
+        database: impl Into<DatabaseSelector>,
+        mut update: DatabaseUpdate,
+    ) -> Result<UpdatedDatabase, ApiError> {
         let (mut database, new_name) = (database.into(), update.name.clone());
         let is_identified = new_name.is_some() && update.request_id.is_some();
         if database.id.is_none() && !is_identified && !update.is_dry_run {
@@ -267,14 +276,14 @@ impl Client {
         if new_name.is_some() {
             update.request_id = Some(self.ensure_request_id(update.request_id));
         }
-        let info: DatabaseInfo =
+        let result: UpdatedDatabase =
             self.call_controller(ControllerRequest::UpdateDatabase { database, update }).await?;
-        if new_name.is_some_and(|name| name != info.name) && info.name_version == 0 {
+        if new_name.is_some_and(|name| name != result.info.name) && result.info.name_version == 0 {
             return Err(ApiError::invalid_argument(
                 "a controller of release 0.1.0 cannot rename a database",
             ));
         }
-        Ok(info)
+        Ok(result)
     }
 
     /// Changes the name. The id, the tokens and the open handles of the database stay valid.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use pagestore_protocol::{ControllerLink, Request, Response, control::ControllerRequest};
+use pagestore_protocol::{
+    CallHeader, ControllerLink, Request, Response, control::ControllerRequest,
+};
 use pagestore_types::{ApiError, ErrorCode};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
@@ -21,16 +23,21 @@ impl Retry {
         request: ControllerRequest,
         should_retry: impl Fn(&ApiError) -> bool,
     ) -> Result<T, ApiError> {
-        let request = Request::Controller(Box::new(request)).into_call(&link.connector.environment);
+        let request = Request::Controller(Box::new(request));
+        let mut header = CallHeader::new(&link.connector.environment);
         let mut previous_message = None;
         loop {
-            let mut error = match self.try_each_controller(link, &request).await {
+            let attempt = header.create_attempt(request.clone());
+            let mut error = match self.try_each_controller(link, &attempt).await {
                 // The `retry_after_ms` of one controller must not delay an attempt at the others.
                 Err(error) if error.code == ErrorCode::Unavailable && should_retry(&error) => {
                     ApiError { retry_after_ms: None, ..error }
                 }
                 Err(error) if should_retry(&error) => error,
-                result => return result?.decode_json(),
+                result => match header.handle_response(result?, self.deadline)? {
+                    Some(response) => return response.decode_json(),
+                    None => continue,
+                },
             };
             // An attempt that the deadline has ended does not say why the earlier ones failed.
             if let Some(message) = previous_message.replace(error.message.clone())

@@ -10,7 +10,7 @@ use std::{
 };
 
 use pagestore_protocol::{
-    CommitRequest, Request, Response, WriterState,
+    CallHeader, CommitRequest, Request, Response, WriterState,
     control::{ReservationReply, ReservationRequest, ServerRequest, WithNameVersion},
 };
 use pagestore_types::{
@@ -441,16 +441,11 @@ impl Database {
 
     /// Makes the owner flush and release the database. It attaches it again for the next request.
     pub async fn detach(&self) -> Result<(), ApiError> {
-        let create_request = |_: &Retry| {
-            let successor = Some(self.get_server());
-            self.create_server_request(ServerRequest::Release { successor, has_read_period: false })
+        let create_request = || ServerRequest::Release {
+            successor: Some(self.get_server()),
+            has_read_period: false,
         };
-        let timeout = self.shared.config.request_timeout;
-        self.shared
-            .route
-            .call(&mut Retry::new(timeout, timeout), Duration::ZERO, create_request)
-            .await?
-            .decode_json()
+        self.call_server_with(create_request, self.shared.config.request_timeout).await
     }
 
     /// Sets how long history stays readable. `None` keeps all of it.
@@ -479,15 +474,8 @@ impl Database {
     }
 
     pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ApiError> {
-        self.call_with_timeout(request, self.shared.config.request_timeout).await
-    }
-
-    async fn call_with_timeout(
-        &self,
-        request: &Request,
-        timeout: Duration,
-    ) -> Result<Response, ApiError> {
-        let mut retry = Retry::new(timeout, self.shared.config.request_timeout);
+        let timeout = self.shared.config.request_timeout;
+        let mut retry = Retry::new(timeout, timeout);
         self.shared.route.call(&mut retry, Duration::ZERO, |_| request.clone()).await
     }
 
@@ -496,12 +484,30 @@ impl Database {
         request: ServerRequest,
         timeout: Duration,
     ) -> Result<T, ApiError> {
-        self.call_with_timeout(&self.create_server_request(request), timeout).await?.decode_json()
+        self.call_server_with(|| request.clone(), timeout).await
+    }
+
+    /// `create_request` is called for each attempt.
+    async fn call_server_with<T: DeserializeOwned>(
+        &self,
+        create_request: impl Fn() -> ServerRequest,
+        timeout: Duration,
+    ) -> Result<T, ApiError> {
+        let mut header = CallHeader::new(&self.shared.config.environment);
+        let mut retry = Retry::new(timeout, self.shared.config.request_timeout);
+        loop {
+            let create_attempt =
+                |_: &Retry| header.create_attempt(self.create_server_request(create_request()));
+            let response =
+                self.shared.route.call(&mut retry, Duration::ZERO, create_attempt).await?;
+            if let Some(response) = header.handle_response(response, retry.deadline)? {
+                return response.decode_json();
+            }
+        }
     }
 
     fn create_server_request(&self, request: ServerRequest) -> Request {
         Request::Server { database_id: self.get_id(), request: Box::new(request) }
-            .into_call(&self.shared.config.environment)
     }
 }
 

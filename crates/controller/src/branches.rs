@@ -1,6 +1,9 @@
 //! The requests that create a database from another one: branch and undelete.
 
-use pagestore_protocol::control::{DatabaseInfo, DatabaseSelector};
+use pagestore_protocol::{
+    Fence,
+    control::{DatabaseInfo, DatabaseSelector},
+};
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, PageSize, ServerId, VersionQuery};
 
 use crate::{
@@ -23,9 +26,10 @@ impl Leader {
         name: &DatabaseName,
         version: Option<VersionQuery>,
         request_id: u64,
+        fence: &Fence,
     ) -> Result<DatabaseInfo, ApiError> {
         self.term.ensure_finalized("a branch")?;
-        self.create_database_once(name, request_id, |state| {
+        self.create_database_once(name, request_id, fence, |state| {
             let parent = state.select_database(parent)?;
             if parent.is_importing {
                 let message = format!("database {} is an unfinished import", parent.name);
@@ -49,9 +53,10 @@ impl Leader {
         (name, id): (DatabaseName, Option<DatabaseId>),
         new_name: Option<DatabaseName>,
         request_id: u64,
+        fence: &Fence,
     ) -> Result<DatabaseInfo, ApiError> {
         let selector = DatabaseSelector { name: Some(name.clone()), id };
-        self.create_database_once(new_name.as_ref().unwrap_or(&name), request_id, |state| {
+        self.create_database_once(new_name.as_ref().unwrap_or(&name), request_id, fence, |state| {
             let record = state.deleted.select_record(&selector).ok_or_else(|| {
                 let id = id.map(|id| format!(" and id {id}")).unwrap_or_default();
                 ApiError::database_not_found(format!(
@@ -70,6 +75,7 @@ impl Leader {
         &self,
         name: &DatabaseName,
         request_id: u64,
+        fence: &Fence,
         plan_creation: impl Fn(&CatalogState) -> Result<CreationPlan, ApiError>,
     ) -> Result<DatabaseInfo, ApiError> {
         let request = NamingRequest { request_id, name: name.clone() };
@@ -83,6 +89,7 @@ impl Leader {
                 }
                 let CreationPlan { operation, page_size, preferred_server } =
                     plan_creation(transaction)?;
+                self.claim_name(name, fence)?;
                 let placement = Placement { state: transaction, view: &self.fleet.get_view() };
                 let server = preferred_server.filter(|id| placement.is_destination(id));
                 let server = server.map_or_else(|| placement.place_new_database(), Ok)?;

@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use pagestore_manifest::Ownership;
 use pagestore_protocol::{
-    Principal,
-    control::{CreateOptions, DatabaseInfo, DatabaseSelector, DatabaseState, DatabaseUpdate},
+    Fence, Principal,
+    control::{
+        CreateOptions, DatabaseInfo, DatabaseSelector, DatabaseState, DatabaseUpdate,
+        UpdatedDatabase,
+    },
 };
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, ServerId};
 
@@ -17,6 +20,7 @@ use crate::{
     placement::{Placement, check_requested_server},
     rename::check_rename,
     routes::LookupPermits,
+    setting::Setting,
 };
 
 const MAX_IMPORT_KEY_BYTES: usize = 256;
@@ -26,6 +30,7 @@ impl Leader {
         &self,
         name: &DatabaseName,
         options: &CreateOptions,
+        fence: &Fence,
     ) -> Result<DatabaseInfo, ApiError> {
         if let Some(key) = &options.import_key
             && key.len() > MAX_IMPORT_KEY_BYTES
@@ -38,6 +43,7 @@ impl Leader {
         loop {
             let bind = self.catalog.transact(|transaction| {
                 let Some(record) = transaction.get_database_by_name(name) else {
+                    self.claim_name(name, fence)?;
                     return Ok((self.begin_create(transaction, name, options)?, true));
                 };
                 let id = record.id;
@@ -67,6 +73,12 @@ impl Leader {
                 result => return result,
             }
         }
+    }
+
+    /// Is called by a transaction that is about to bind the free `name`.
+    pub fn claim_name(&self, name: &DatabaseName, fence: &Fence) -> Result<(), ApiError> {
+        self.routes.renames.ensure_name_unreserved(name)?;
+        fence.record_change(Setting::Binding(name))
     }
 
     fn begin_create(
@@ -199,10 +211,12 @@ impl Leader {
         &self,
         selector: &DatabaseSelector,
         server: &ServerId,
+        fence: &Fence,
     ) -> Result<DatabaseInfo, ApiError> {
         let id = self.resolve_database(selector).await?;
         let outcome = run_move(&self.catalog, id, MoveReason::Request, |state, _| {
-            check_requested_server(state, server).map(|()| Some(server.clone()))
+            check_requested_server(state, server)?;
+            fence.record_change(Setting::Placement(id)).map(|()| Some(server.clone()))
         });
         let state = self.reconciler.wait_unless_damaged(id, outcome).await??;
         let record = state.select_database(&id.into())?;
@@ -219,48 +233,63 @@ impl Leader {
         &self,
         selector: &DatabaseSelector,
         update: &DatabaseUpdate,
-    ) -> Result<DatabaseInfo, ApiError> {
-        let selector = &match &update.name {
-            Some(new_name) if update.is_dry_run => {
-                // The caller renames from the returned name, so it must be the one that was checked.
-                let check = |state: &mut Transaction| {
-                    let (record, is_needed) =
-                        check_rename(state, selector, new_name, update.request_id)?;
-                    record.ensure_not_being_deleted()?;
-                    Ok((describe_database(state, &record), is_needed))
-                };
-                let (info, is_needed) = self.catalog.transact(check).await?;
-                if is_needed {
-                    self.term.ensure_finalized("a rename")?;
-                }
-                return Ok(info);
+        fence: &Fence,
+    ) -> Result<UpdatedDatabase, ApiError> {
+        match &update.name {
+            Some(new_name) if !update.is_dry_run => {
+                return self.rename_database(selector, new_name, update, fence).await;
             }
-            Some(new_name) => {
-                self.rename_database(selector, new_name, update.request_id).await?.into()
+            None if update.owner_settings.is_some() => {
+                return Err(ApiError::invalid_argument("owner_settings needs name"));
             }
-            None => selector.clone(),
-        };
-        self.catalog
-            .transact(|transaction| {
-                let record = transaction.select_database(selector)?;
-                record.ensure_not_being_deleted()?;
-                let id = record.id;
-                if update.is_dry_run {
-                    return Ok(describe_database(transaction, record));
-                }
-                transaction.edit_database(id, |record| {
-                    // A concurrent import or restore may have published it long ago.
-                    if (update.publish || update.if_importing) && !record.is_importing {
-                        return;
-                    }
-                    record.is_protected = update.is_protected.unwrap_or(record.is_protected);
-                    record.is_pinned = update.is_pinned.unwrap_or(record.is_pinned);
-                    record.is_importing &= !update.publish;
-                });
-                Ok(describe_database(transaction, &transaction.databases[&id]))
-            })
-            .await
+            _ => {}
+        }
+        let info = self.catalog.transact(|transaction| {
+            if let Some(new_name) = &update.name {
+                check_rename(transaction, selector, new_name)?;
+            }
+            let record = transaction.select_database(selector)?;
+            record.ensure_not_being_deleted()?;
+            let id = record.id;
+            if !update.is_dry_run {
+                record_flag_changes(id, update, fence)?;
+                update_flags(transaction, id, update, fence);
+            }
+            Ok(describe_database(transaction, &transaction.databases[&id]))
+        });
+        Ok(UpdatedDatabase { info: info.await?, status: None })
     }
+}
+
+/// Fails if a later call has changed a flag that `update` sets.
+pub(crate) fn record_flag_changes(
+    id: DatabaseId,
+    update: &DatabaseUpdate,
+    fence: &Fence,
+) -> Result<(), ApiError> {
+    update.is_protected.map_or(Ok(()), |_| fence.record_change(Setting::Protection(id)))?;
+    update.is_pinned.map_or(Ok(()), |_| fence.record_change(Setting::Pin(id)))
+}
+
+/// A flag that a later call has changed since [`record_flag_changes`] keeps that call's value.
+pub(crate) fn update_flags(
+    transaction: &mut Transaction,
+    id: DatabaseId,
+    update: &DatabaseUpdate,
+    fence: &Fence,
+) {
+    transaction.edit_database(id, |record| {
+        // A concurrent import or restore may have published it long ago.
+        if (update.publish || update.if_importing) && !record.is_importing {
+            return;
+        }
+        let is_protected =
+            update.is_protected.filter(|_| fence.try_record_change(Setting::Protection(id)));
+        let is_pinned = update.is_pinned.filter(|_| fence.try_record_change(Setting::Pin(id)));
+        record.is_protected = is_protected.unwrap_or(record.is_protected);
+        record.is_pinned = is_pinned.unwrap_or(record.is_pinned);
+        record.is_importing &= !update.publish;
+    });
 }
 
 pub(crate) fn describe_database(state: &CatalogState, record: &DatabaseRecord) -> DatabaseInfo {

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, iter::successors};
 use pagestore_manifest::{
     BranchReferences, Manifest, ManifestError, get_manifest_key, read_manifest,
 };
+use pagestore_protocol::Fence;
 use pagestore_protocol::control::{
     DatabaseSelector, DeletedDatabase, DeletedDatabaseList, DeletionMode, DeletionResult,
 };
@@ -14,6 +15,7 @@ use crate::{
     catalog::{CatalogState, Change, Operation, Transaction},
     leader::Leader,
     operations::wait_until_idle,
+    setting::Setting,
 };
 
 const LIST_LIMIT: usize = 1000;
@@ -39,9 +41,11 @@ impl Leader {
         selector: &DatabaseSelector,
         mode: DeletionMode,
         is_retry: bool,
+        fence: &Fence,
     ) -> Result<DeletionResult, ApiError> {
-        let begin =
-            self.catalog.transact(|transaction| self.begin_delete(transaction, selector, mode));
+        let begin = self
+            .catalog
+            .transact(|transaction| self.begin_delete(transaction, selector, mode, fence));
         let id = match (begin.await, selector.id) {
             (Err(error), Some(id))
                 if error.code == ErrorCode::DatabaseNotFound
@@ -68,6 +72,7 @@ impl Leader {
         transaction: &mut Transaction,
         selector: &DatabaseSelector,
         mode: DeletionMode,
+        fence: &Fence,
     ) -> Result<DatabaseId, ApiError> {
         let Ok(record) = transaction.select_any_database(selector) else {
             // The retry of a deletion by name must not reach an earlier database of that name.
@@ -91,6 +96,11 @@ impl Leader {
                 "database {} has deletion protection; turn it off first",
                 record.name
             )));
+        }
+        if !record.is_being_deleted() {
+            self.routes.renames.ensure_database_unreserved(record.id)?;
+            fence.record_change(Setting::Protection(record.id))?;
+            fence.record_change(Setting::Binding(&record.name))?;
         }
         let (id, grace_period_s) =
             (record.id, self.deletion_grace_period.as_secs_f64().ceil() as u64);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use pagestore_bucket::Bucket;
 use pagestore_node::ProcessMarker;
 use pagestore_platform::Environment;
-use pagestore_protocol::{Authenticator, compute_location_checksum};
+use pagestore_protocol::{Authenticator, ChangeSequencer, compute_location_checksum};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -40,6 +40,7 @@ pub(crate) struct Leader {
     pub routes: Arc<Routes>,
     pub servers: ServerAdministration,
     pub listing_snapshots: ListingSnapshots,
+    pub change_sequencer: Arc<ChangeSequencer>,
     pub term_ended: CancellationToken,
     pub deletion_grace_period: std::time::Duration,
     budget: Arc<StoreBudget>,
@@ -70,6 +71,7 @@ impl Leader {
             },
             rebalancer: config.rebalance.then(|| Rebalancer::new(term.clone(), fleet.clone())),
             listing_snapshots: ListingSnapshots::default(),
+            change_sequencer: ChangeSequencer::new(term.environment.generate_u64()),
             term_ended: CancellationToken::new(),
             deletion_grace_period: config.deletion_grace_period,
             term,
@@ -101,6 +103,7 @@ impl Leader {
             spawn_task(budget, StoreBudget::run_latency_probes),
             spawn_task(&self.reconciler, Reconciler::run_loop),
             spawn_task(routes, Routes::run_route_checks),
+            spawn_task(routes, Routes::run_name_version_repairs),
             spawn_task(&logs, LogCleaner::supervise_retired_logs),
             spawn_task(&logs, LogCleaner::run_log_sweeps),
             spawn_task(&ImportCleaner::new(term.clone(), fleet.clone()), ImportCleaner::run_scans),

@@ -1,16 +1,27 @@
-//! Renames a database.
+//! Renames a database, together with the other changes of the same update.
 //!
 //! A client opens a name that it has seen before without the controller, if the owner still reports the
 //! `name_version` of that lookup. So the owner's version rises before the catalog unbinds the name.
+//!
+//! The name and the flags change last, in one transaction. So a retry of a failed attempt finds the
+//! previous name, and a renamed database has every change.
 
 use std::sync::Arc;
 
-use pagestore_protocol::control::{DatabaseSelector, ServerRequest};
-use pagestore_types::{ApiError, DatabaseId, DatabaseName};
+use pagestore_protocol::{
+    Fence, Request,
+    control::{
+        DatabaseSelector, DatabaseUpdate, OwnerSettingsUpdate, ServerRequest, UpdatedDatabase,
+    },
+};
+use pagestore_types::{ApiError, DatabaseName, DatabaseStatus, LimitsUpdate};
+use serde::de::IgnoredAny;
 
 use crate::{
     catalog::{CatalogState, Change, DatabaseRecord, NamingRequest},
+    databases::{describe_database, record_flag_changes, update_flags},
     leader::Leader,
+    setting::Setting,
 };
 
 impl Leader {
@@ -18,67 +29,129 @@ impl Leader {
         &self,
         selector: &DatabaseSelector,
         new_name: &DatabaseName,
-        request_id: Option<u64>,
-    ) -> Result<DatabaseId, ApiError> {
-        let request =
-            request_id.map(|request_id| NamingRequest { request_id, name: new_name.clone() });
-        let plan =
-            self.catalog.transact(|state| check_rename(state, selector, new_name, request_id));
-        let (record, is_needed) = plan.await?;
-        if !is_needed {
-            return Ok(record.id);
-        }
-        self.term.ensure_finalized("a rename")?;
-        let (id, name_version) = (record.id, record.counters.name_version + 1);
-        let owner =
-            self.routes.wait_for_route(&id.into(), None).await?.get_live_owner(&record)?.clone();
-        self.fleet
-            .call_server::<()>(&owner, id, ServerRequest::RaiseNameVersion { name_version })
-            .await
-            .inspect_err(|_| self.fleet.record_blocked_request(&owner))?;
+        update: &DatabaseUpdate,
+        fence: &Fence,
+    ) -> Result<UpdatedDatabase, ApiError> {
+        let request = update
+            .request_id
+            .map(|request_id| NamingRequest { request_id, name: new_name.clone() });
+        let settings = update.owner_settings.unwrap_or_default();
+        settings.limits.validate_values()?;
+        let (renames, has_reservation) = (&self.routes.renames, settings != Default::default());
+        // It precedes the first change, and from there on no other call can make the attempt fail.
+        let record_changes = |id| {
+            self.claim_name(new_name, fence)?;
+            fence.record_change(Setting::Name(id))?;
+            record_flag_changes(id, update, fence)
+        };
+        let plan = self.catalog.transact(|state| {
+            if let Some(request) = &request
+                && let Some(record) = state.find_named_database(request)?
+                && selector.id.is_none_or(|id| id == record.id)
+            {
+                record.ensure_not_being_deleted()?;
+                return Ok((record.clone(), None));
+            }
+            let record = check_rename(state, selector, new_name)?;
+            if record.name != *new_name {
+                self.term.ensure_finalized("a rename")?;
+            }
+            renames.ensure_database_unreserved(record.id)?;
+            if has_reservation {
+                record_changes(record.id)?;
+            }
+            let guard = renames.begin_attempt(record.id, has_reservation.then(|| new_name.clone()));
+            Ok((record, Some(guard)))
+        });
+        let (record, guard) = plan.await?;
+        let Some(mut guard) = guard else {
+            // An earlier attempt has made every change.
+            let status =
+                self.update_owner(&record, None, update.owner_settings.map(|_| Default::default()));
+            let info = describe_database(&self.catalog.get_state(), &record);
+            return Ok(UpdatedDatabase { info, status: status.await? });
+        };
+        let id = record.id;
+        let name_version = (record.name != *new_name).then_some(record.counters.name_version + 1);
+        guard.pending_name_version = name_version;
+        let status = self.update_owner(&record, name_version, update.owner_settings).await?;
         self.term.reach_failpoint("rename.before_catalog", id).await?;
 
         let rename = self.catalog.transact(|transaction| {
-            let check = check_rename(transaction, &id.into(), new_name, request_id);
-            if check.is_err() && transaction.databases.contains_key(&id) {
+            let check = check_rename(transaction, &id.into(), new_name);
+            if let (Err(_), Some(name_version)) = (&check, name_version) {
                 // Clients trust a cached name only if its lookup had the owner's version.
-                transaction.edit_database(id, |record| {
-                    record.counters.name_version = record.counters.name_version.max(name_version);
-                });
+                transaction.raise_name_version(id, name_version);
             }
-            let (current, _) = check?;
-            if current.id != id || current.counters.name_version >= name_version {
+            let current = check?;
+            if current.id != id || current.counters.name_version != record.counters.name_version {
                 return Err(ApiError::unavailable(format!(
                     "another request has renamed database id {id}"
                 )));
             }
-            transaction.edit_database(id, |record| {
-                (record.name, record.counters.name_version) = (new_name.clone(), name_version);
-            });
-            if let Some(request) = request {
-                transaction.push_level_3_change(Change::PutNamingRequest(request, id));
+            if !has_reservation {
+                renames.ensure_database_unreserved(id)?;
+                record_changes(id)?;
             }
-            Ok(id)
+            fence.try_record_change(Setting::Binding(&current.name));
+            update_flags(transaction, id, update, fence);
+            if let Some(name_version) = name_version {
+                transaction.edit_database(id, |record| {
+                    (record.name, record.counters.name_version) = (new_name.clone(), name_version);
+                });
+                if let Some(request) = request {
+                    transaction.push_level_3_change(Change::PutNamingRequest(request, id));
+                }
+            }
+            guard.pending_name_version = None;
+            Ok(describe_database(transaction, &transaction.databases[&id]))
         });
-        rename.await
+        Ok(UpdatedDatabase { info: rename.await?, status })
+    }
+
+    /// Returns the owner's status afterwards if there are `settings`.
+    async fn update_owner(
+        &self,
+        record: &DatabaseRecord,
+        name_version: Option<u64>,
+        settings: Option<OwnerSettingsUpdate>,
+    ) -> Result<Option<DatabaseStatus>, ApiError> {
+        if name_version.is_none() && settings.is_none() {
+            return Ok(None);
+        }
+        let OwnerSettingsUpdate { retention_s, limits } = settings.unwrap_or_default();
+        let requests = [
+            name_version.map(|name_version| ServerRequest::RaiseNameVersion { name_version }),
+            (limits != LimitsUpdate::default())
+                .then_some(ServerRequest::UpdateLimits { update: limits }),
+            retention_s.map(|retention_s| ServerRequest::SetRetention { retention_s }),
+        ];
+        let database_id = record.id;
+        let state = self.routes.wait_for_route(&database_id.into(), None).await?;
+        let owner = state.get_live_owner(state.select_database(&database_id.into())?)?.clone();
+        drop(state);
+        let calls = async {
+            for request in requests.into_iter().flatten() {
+                self.fleet.call_server::<IgnoredAny>(&owner, database_id, request).await?;
+            }
+            match settings {
+                Some(_) => {
+                    let request = Request::GetStatus { database_id };
+                    self.fleet.send_request(&owner, database_id, request).await?.decode_json()
+                }
+                None => Ok(None),
+            }
+        };
+        calls.await.inspect_err(|_| self.fleet.record_blocked_request(&owner))
     }
 }
 
-/// Returns the selected database, and whether it has yet to be renamed. One that has `new_name` already
-/// matches by its id alone, as in a retry.
+/// Returns the selected database. One that has `new_name` already matches by its id alone, as in a retry.
 pub(crate) fn check_rename(
     state: &CatalogState,
     selector: &DatabaseSelector,
     new_name: &DatabaseName,
-    request_id: Option<u64>,
-) -> Result<(Arc<DatabaseRecord>, bool), ApiError> {
-    if let Some(request_id) = request_id
-        && let Some(record) =
-            state.find_named_database(&NamingRequest { request_id, name: new_name.clone() })?
-        && selector.id.is_none_or(|id| id == record.id)
-    {
-        return Ok((record.clone(), false));
-    }
+) -> Result<Arc<DatabaseRecord>, ApiError> {
     let holder = state.get_database_by_name(new_name);
     let record = match holder {
         Some(holder) if selector.id == Some(holder.id) => holder,
@@ -88,5 +161,5 @@ pub(crate) fn check_rename(
     if holder.is_some_and(|holder| holder.id != record.id) {
         return Err(ApiError::already_exists(format!("database {new_name} exists")));
     }
-    Ok((record.clone(), holder.is_none()))
+    Ok(record.clone())
 }

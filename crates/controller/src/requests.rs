@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagestore_protocol::{
-    CallKey, Principal, Request, Response,
+    CallKey, Fence, Principal, Request, Response,
     control::{ControllerRequest, DatabaseSelector, DeletionMode},
 };
 use pagestore_types::{ApiError, ErrorCode};
@@ -62,33 +62,38 @@ impl Node {
         lookup_permits: &LookupPermits,
         request: Request,
     ) -> Result<Response, ApiError> {
-        let Request::Call { call_id, request } = request else {
-            return self.execute_request(principal, lookup_permits, request).await;
+        let (header, request) = match request {
+            Request::Call { header, request } => (Some(header), *request),
+            request => (None, request),
         };
-        let key = CallKey::new(call_id, &request);
-        if let Some(response) = self.completed_calls.find_response(key) {
+        let Request::Controller(request) = request else {
+            return Err(ApiError::invalid_argument("this node is a controller, not a page server"));
+        };
+        let key = header.map(|header| CallKey::new(header.call_id, &request));
+        if let Some(response) = key.and_then(|key| self.completed_calls.find_response(key)) {
             return Ok(response);
         }
-        let result = self.execute_request(principal, lookup_permits, *request).await;
-        self.completed_calls.record_result(key, &result);
+        let leader = self.get_leader()?;
+        let execute =
+            |fence| self.execute_request(&leader, principal, lookup_permits, *request, fence);
+        let result = leader.change_sequencer.run_change(0, header, execute).await;
+        key.inspect(|&key| self.completed_calls.record_result(key, &result));
         result
     }
 
     async fn execute_request(
         &self,
+        leader: &Leader,
         principal: Principal,
         lookup_permits: &LookupPermits,
-        request: Request,
+        request: ControllerRequest,
+        fence: Fence,
     ) -> Result<Response, ApiError> {
-        let Request::Controller(request) = request else {
-            return Err(ApiError::invalid_argument("this node is a controller, not a page server"));
-        };
-        let leader = self.get_leader()?;
         let mut record = RequestRecord::new(&self.metrics, principal, &request);
         let dispatch = timeout(REQUEST_TIMEOUT, async {
             let needs_backup = changes_catalog_setting(&request);
             let response =
-                self.dispatch_request(&leader, principal, lookup_permits, *request).await?;
+                self.dispatch_request(leader, principal, lookup_permits, request, &fence).await?;
             if needs_backup {
                 leader.catalog.wait_for_backup().await;
             }
@@ -114,6 +119,7 @@ impl Node {
         principal: Principal,
         lookup_permits: &LookupPermits,
         request: ControllerRequest,
+        fence: &Fence,
     ) -> Result<Response, ApiError> {
         fn encode_result(result: Result<impl Serialize, ApiError>) -> Result<Response, ApiError> {
             result.map(|value| Response::encode_json(&value))
@@ -133,7 +139,7 @@ impl Node {
         let tokens = TokenAdministration { term: &leader.term, authenticator: &self.authenticator };
         match request {
             CreateDatabase { name, options } => {
-                encode_result(leader.create_database(&name, &options).await)
+                encode_result(leader.create_database(&name, &options, fence).await)
             }
             GetDatabase { database, is_catalog_only: true, .. } => {
                 encode_result(leader.get_catalog_entry(&database).await)
@@ -152,24 +158,24 @@ impl Node {
                 encode_result(leader.list_databases(cursor, limit, include_importing, snapshot_id))
             }
             MoveDatabase { database, server } => {
-                encode_result(leader.move_database(&database, &server).await)
+                encode_result(leader.move_database(&database, &server, fence).await)
             }
-            CreateBranch { parent, name, version, request_id } => {
-                encode_result(leader.create_branch(&parent, &name, version, request_id).await)
-            }
+            CreateBranch { parent, name, version, request_id } => encode_result(
+                leader.create_branch(&parent, &name, version, request_id, fence).await,
+            ),
             DeleteDatabase { database, mode, is_retry } => {
                 let selected_mode = mode.unwrap_or(DeletionMode::Recoverable);
-                let deletion = leader.delete_database(&database, selected_mode, is_retry);
+                let deletion = leader.delete_database(&database, selected_mode, is_retry, fence);
                 encode_result(deletion.await.map(|result| mode.and(Some(result))))
             }
             ListDeletedDatabases { cursor } => {
                 encode_result(Ok(leader.list_deleted_databases(cursor)))
             }
-            UndeleteDatabase { name, id, new_name, request_id } => {
-                encode_result(leader.undelete_database((name, id), new_name, request_id).await)
-            }
+            UndeleteDatabase { name, id, new_name, request_id } => encode_result(
+                leader.undelete_database((name, id), new_name, request_id, fence).await,
+            ),
             UpdateDatabase { database, update } => {
-                encode_result(leader.update_database(&database, &update).await)
+                encode_result(leader.update_database(&database, &update, fence).await)
             }
             IssueToken { database, access, ttl_s, oldest_lsn } => {
                 encode_result(tokens.issue_token(&database, access, ttl_s, oldest_lsn).await)
@@ -178,17 +184,21 @@ impl Node {
                 encode_result(tokens.revoke_tokens(database_id, token_generation).await)
             }
             ListServers => encode_result(Ok(leader.servers.list_servers())),
-            DrainServer { server } => encode_result(leader.servers.drain_server(&server).await),
-            ActivateServer { server } => {
-                encode_result(leader.servers.activate_server(&server).await)
+            DrainServer { server } => {
+                encode_result(leader.servers.drain_server(&server, fence).await)
             }
-            RemoveServer { server } => encode_result(leader.servers.remove_server(&server).await),
+            ActivateServer { server } => {
+                encode_result(leader.servers.activate_server(&server, fence).await)
+            }
+            RemoveServer { server } => {
+                encode_result(leader.servers.remove_server(&server, fence).await)
+            }
             GetCluster => encode_result(Ok(leader.servers.describe_cluster())),
             SetRebalancePaused { is_paused } => {
-                encode_result(leader.servers.set_rebalance_paused(is_paused).await)
+                encode_result(leader.servers.set_rebalance_paused(is_paused, fence).await)
             }
             UpdateDefaults { update } => {
-                encode_result(leader.servers.update_defaults(update).await)
+                encode_result(leader.servers.update_defaults(update, fence).await)
             }
             ListUsage { cursor, limit } => {
                 let databases = leader.list_databases(cursor, limit, true, None)?;
@@ -204,7 +214,7 @@ impl Node {
             }
             Heartbeat(heartbeat) => encode_result(leader.fleet.handle_heartbeat(heartbeat).await),
             LogServer(request) => {
-                leader.log_servers.handle_request(request, &leader.term.catalog).await
+                leader.log_servers.handle_request(request, &leader.term.catalog, fence).await
             }
             PrepareShutdown { server, log_id } => {
                 encode_result(leader.servers.prepare_shutdown(&server, log_id).await)

@@ -24,6 +24,7 @@ use crate::{
     fleet::{Fleet, FleetView},
     operations::{begin_delete_of_tombstone, begin_move, wait_until_idle},
     reconciler::Reconciler,
+    rename_table::RenameTable,
     term::Term,
 };
 
@@ -59,11 +60,12 @@ pub(crate) struct Routes {
     term: Term,
     fleet: Arc<Fleet>,
     reconciler: Arc<Reconciler>,
+    pub renames: RenameTable,
 }
 
 impl Routes {
     pub fn new(term: Term, fleet: Arc<Fleet>, reconciler: Arc<Reconciler>) -> Arc<Self> {
-        Arc::new(Self { term, fleet, reconciler })
+        Arc::new(Self { term, fleet, reconciler, renames: RenameTable::default() })
     }
 
     /// Returns a state whose route to the database may be given to a client. If the database's
@@ -170,6 +172,43 @@ impl Routes {
         }
     }
 
+    /// Gives the owner and the catalog the `name_version` of each interrupted rename. While the two differ,
+    /// clients cannot open the name without a controller.
+    pub async fn run_name_version_repairs(self: Arc<Self>) {
+        loop {
+            sleep(ROUTE_CHECK_INTERVAL).await;
+            let repair =
+                async |(id, name_version)| match self.repair_name_version(id, name_version).await {
+                    Err(error) if error.is_retryable() => {}
+                    _ => self.renames.remove_interrupted(id, name_version),
+                };
+            let renames = stream::iter(self.renames.list_interrupted());
+            renames.for_each_concurrent(ROUTE_CHECK_CONCURRENCY, repair).await;
+        }
+    }
+
+    async fn repair_name_version(&self, id: DatabaseId, name_version: u64) -> Result<(), ApiError> {
+        let state = self.term.catalog.get_state();
+        let record = state.select_database(&id.into())?;
+        record.ensure_not_being_deleted()?;
+        if record.counters.name_version >= name_version {
+            return Ok(());
+        }
+        let owner = state.get_live_owner(record)?.clone();
+        drop(state);
+        let request = ServerRequest::RaiseNameVersion { name_version };
+        self.fleet.call_server::<()>(&owner, id, request).await?;
+        let adoption = self.term.catalog.transact(|transaction| {
+            // The higher version would make that attempt fail.
+            if self.renames.has_attempt(id) {
+                return Err(ApiError::unavailable(format!("database id {id} is being renamed")));
+            }
+            transaction.raise_name_version(id, name_version);
+            Ok(())
+        });
+        adoption.await
+    }
+
     /// A branch waits for its parent as a client does.
     fn request_parent_recoveries(&self, state: &CatalogState) {
         for id in &state.busy_databases {
@@ -237,8 +276,12 @@ impl Routes {
         }
         let manifest = self.term.read_manifest(id).await?;
         if manifest.ownership == Ownership::Deleted {
-            begin_delete_of_tombstone(&self.term.catalog, id).await
-        } else if !needs_attach(&manifest) {
+            return begin_delete_of_tombstone(&self.term.catalog, id).await;
+        }
+        if manifest.name_version > record.counters.name_version {
+            self.renames.record_interruption(id, manifest.name_version);
+        }
+        if !needs_attach(&manifest) {
             Ok(())
         } else if manifest.ownership.get_server().is_none_or(|owner| owner.id != server.id) {
             self.begin_repair(&record, &manifest.ownership).await

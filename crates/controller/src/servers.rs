@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
+use pagestore_protocol::Fence;
 use pagestore_protocol::control::{
     ClusterInfo, DatabaseRates, DefaultsUpdate, RebalanceState, ServerInfo, ServerLoad, ServerState,
 };
@@ -15,6 +16,7 @@ use crate::{
     placement::Placement,
     reconciler::Reconciler,
     routes::Routes,
+    setting::Setting,
     term::Term,
 };
 
@@ -61,7 +63,7 @@ impl ServerAdministration {
         Ok(())
     }
 
-    pub async fn drain_server(&self, id: &ServerId) -> Result<ServerInfo, ApiError> {
+    pub async fn drain_server(&self, id: &ServerId, fence: &Fence) -> Result<ServerInfo, ApiError> {
         let mark_drained = self.term.catalog.transact(|transaction| {
             let server = transaction.get_server(id)?.clone();
             let is_other_active = |other: &ServerRecord| other.id != *id && other.is_schedulable();
@@ -77,6 +79,7 @@ impl ServerAdministration {
                      take them is unreachable"
                 )));
             }
+            fence.record_change(Setting::ServerState(id))?;
             transaction.push(Change::PutServer(ServerRecord { is_drained: true, ..server }));
             Ok(())
         });
@@ -101,19 +104,24 @@ impl ServerAdministration {
         }
     }
 
-    pub async fn activate_server(&self, id: &ServerId) -> Result<ServerInfo, ApiError> {
+    pub async fn activate_server(
+        &self,
+        id: &ServerId,
+        fence: &Fence,
+    ) -> Result<ServerInfo, ApiError> {
         self.term
             .catalog
             .transact(|transaction| {
                 let server =
                     ServerRecord { is_drained: false, ..transaction.get_server(id)?.clone() };
+                fence.record_change(Setting::ServerState(id))?;
                 transaction.push(Change::PutServer(server.clone()));
                 Ok(self.describe_server(transaction, &server))
             })
             .await
     }
 
-    pub async fn remove_server(&self, id: &ServerId) -> Result<(), ApiError> {
+    pub async fn remove_server(&self, id: &ServerId, fence: &Fence) -> Result<(), ApiError> {
         self.term
             .catalog
             .transact(|transaction| {
@@ -126,6 +134,7 @@ impl ServerAdministration {
                     let message = format!("server {id} is not down; stop its process first");
                     return Err(ApiError::invalid_argument(message));
                 }
+                fence.record_change(Setting::ServerState(id))?;
                 for database_id in transaction.displaced.list(id) {
                     transaction.edit_database(database_id, |record| record.home_server = None);
                 }
@@ -135,18 +144,28 @@ impl ServerAdministration {
             .await
     }
 
-    pub async fn set_rebalance_paused(&self, is_paused: bool) -> Result<ClusterInfo, ApiError> {
+    pub async fn set_rebalance_paused(
+        &self,
+        is_paused: bool,
+        fence: &Fence,
+    ) -> Result<ClusterInfo, ApiError> {
         let set_paused = self.term.catalog.transact(|transaction| {
+            fence.record_change(Setting::Rebalancing)?;
             transaction.push(Change::SetRebalancePaused(is_paused));
             Ok(())
         });
         set_paused.await.map(|()| self.describe_cluster())
     }
 
-    pub async fn update_defaults(&self, update: DefaultsUpdate) -> Result<ClusterInfo, ApiError> {
+    pub async fn update_defaults(
+        &self,
+        update: DefaultsUpdate,
+        fence: &Fence,
+    ) -> Result<ClusterInfo, ApiError> {
         update.limits.validate_values()?;
         self.term.ensure_finalized("a cluster default")?;
         let set_defaults = self.term.catalog.transact(|transaction| {
+            fence.record_change(Setting::Defaults)?;
             let mut defaults = transaction.defaults;
             defaults.retention_s = update.retention_s.unwrap_or(defaults.retention_s);
             update.limits.apply_to(&mut defaults.limits);

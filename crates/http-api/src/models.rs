@@ -10,8 +10,8 @@ use pagestore_protocol::control::{
     IssuedToken, ServerInfo, ServerLoad, ServerState,
 };
 use pagestore_types::{
-    ApiError, CommitInfo, DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName, ErrorCode,
-    Secret, ServerId, Timestamp, Zone,
+    ApiError, CommitInfo, DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName,
+    DatabaseStatus, ErrorCode, Secret, ServerId, Timestamp, Zone,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -106,7 +106,11 @@ impl DatabaseDetails {
         let status = database.get_status().await?;
         // The database may have moved since the lookup.
         let info = DatabaseInfo { server: database.get_server(), ..info };
-        Ok(Self {
+        Ok(Self::new(info, &status))
+    }
+
+    pub(crate) fn new(info: DatabaseInfo, status: &DatabaseStatus) -> Self {
+        Self {
             summary: info.into(),
             generation: status.generation.0,
             page_count: status.page_count,
@@ -119,7 +123,7 @@ impl DatabaseDetails {
             writer_epoch: status.writer_epoch.0,
             parent_id: status.branch_point.map(|point| point.parent_id),
             branch_lsn: status.branch_point.map(|point| point.lsn.0),
-        })
+        }
     }
 }
 

@@ -1,19 +1,23 @@
-//! Keeps a delayed attempt of a finished call from reverting a later change.
+//! The attempts of a call that changes a setting.
 //!
 //! A client abandons a silent connection and repeats its request on another. The network can still
-//! deliver the first attempt minutes later. So all attempts of a call that overwrites a setting have
-//! one `call_id`, and a node that has completed the call answers them without acting.
+//! deliver the first attempt minutes later. So all attempts have one `call_id`, with which a node that has
+//! completed the call answers them without acting, and a [fencing number](crate::ChangeSequencer).
 
-use std::collections::{HashMap, VecDeque};
+use std::{
+    collections::{HashMap, VecDeque},
+    fmt::Debug,
+};
 
 use bytes::Bytes;
 use pagestore_platform::Environment;
 use pagestore_types::ApiError;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::{
-    FrameWriter, Request, Response,
+    FencingNumber, FrameWriter, Request, Response,
     control::{ControllerRequest, LogServerRequest, ServerRequest},
     frame::{RequestId, decode_json, encode_json, kind},
 };
@@ -25,6 +29,8 @@ const ENTRY_OVERHEAD_BYTES: usize = 192;
 #[derive(Serialize, Deserialize)]
 struct CallMessage<T> {
     call_id: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    fencing_number: Option<FencingNumber>,
     #[serde(flatten)]
     message: T,
 }
@@ -32,18 +38,58 @@ struct CallMessage<T> {
 #[derive(Deserialize)]
 struct IgnoredFields {}
 
+/// The fields that an attempt has beside those of its control message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CallHeader {
+    pub call_id: u64,
+    pub fencing_number: Option<FencingNumber>,
+}
+
+impl CallHeader {
+    pub fn new(environment: &Environment) -> Self {
+        Self { call_id: environment.generate_u64(), fencing_number: None }
+    }
+
+    /// Adds the header to `request` if that changes a setting.
+    pub fn create_attempt(self, request: Request) -> Request {
+        match request.needs_call_id() {
+            true => Request::Call { header: self, request: Box::new(request) },
+            false => request,
+        }
+    }
+
+    /// Returns the call's result, or `None` if `response` has the fencing number for another attempt.
+    pub fn handle_response(
+        &mut self,
+        response: Response,
+        deadline: Instant,
+    ) -> Result<Option<Response>, ApiError> {
+        let Some(number) = FencingNumber::from_response(&response) else {
+            return Ok(Some(response));
+        };
+        if self.fencing_number.replace(number).is_some() && Instant::now() >= deadline {
+            return Err(ApiError::unavailable("concurrent calls keep changing the same setting"));
+        }
+        Ok(None)
+    }
+}
+
 impl Request {
-    /// Returns whether this request would undo a later one if it ran again. All of these need the admin token.
+    /// Returns whether this request could undo a later one if it arrived late.
     fn needs_call_id(&self) -> bool {
         use ControllerRequest::*;
         match self {
             Self::Server { request, .. } => matches!(
                 **request,
-                ServerRequest::SetRetention { .. } | ServerRequest::UpdateLimits { .. }
+                ServerRequest::SetRetention { .. }
+                    | ServerRequest::UpdateLimits { .. }
+                    | ServerRequest::HoldVersion { .. }
+                    | ServerRequest::Release { .. }
             ),
             Self::Controller(request) => match &**request {
                 UpdateDatabase { update, .. } => !update.is_dry_run,
                 CreateDatabase { .. }
+                | DeleteDatabase { .. }
                 | MoveDatabase { .. }
                 | DrainServer { .. }
                 | ActivateServer { .. }
@@ -61,36 +107,34 @@ impl Request {
         }
     }
 
-    /// Adds a random `call_id` if the request needs one. Every attempt must send the same result.
-    pub fn into_call(self, environment: &Environment) -> Self {
-        match self.needs_call_id() {
-            true => Self::Call { call_id: environment.generate_u64(), request: Box::new(self) },
-            false => self,
-        }
-    }
-
-    /// Adds the `call_id` that `json`, the encoding of this control message, may have.
-    pub(crate) fn decode_call_id(self, json: &[u8]) -> Result<Self, ApiError> {
+    /// Adds the header that `json`, the encoding of this control message, may have.
+    pub(crate) fn decode_call_header(self, json: &[u8]) -> Result<Self, ApiError> {
         if self.needs_call_id()
-            && let Some(call_id) = decode_json::<CallMessage<IgnoredFields>>(json)?.call_id
+            && let CallMessage { call_id: Some(call_id), fencing_number, message: IgnoredFields {} } =
+                decode_json(json)?
         {
-            return Ok(Self::Call { call_id, request: Box::new(self) });
+            return Ok(CallHeader { call_id, fencing_number }.create_attempt(self));
         }
         Ok(self)
     }
 }
 
 impl FrameWriter {
-    pub(crate) fn push_call(&mut self, request_id: RequestId, call_id: u64, request: &Request) {
-        let call_id = Some(call_id);
+    pub(crate) fn push_call(
+        &mut self,
+        request_id: RequestId,
+        header: CallHeader,
+        request: &Request,
+    ) {
+        let (call_id, fencing_number) = (Some(header.call_id), header.fencing_number);
         match request {
             Request::Server { database_id, request: message } => {
                 let fields: &[&[u8]] = &[&database_id.0.to_le_bytes()];
-                let json = encode_json(&CallMessage { call_id, message });
+                let json = encode_json(&CallMessage { call_id, fencing_number, message });
                 self.push_frame(kind::SERVER_CONTROL, request_id, fields, &[json]);
             }
             Request::Controller(message) => {
-                let json = encode_json(&CallMessage { call_id, message });
+                let json = encode_json(&CallMessage { call_id, fencing_number, message });
                 self.push_frame(kind::CONTROLLER_CONTROL, request_id, &[], &[json]);
             }
             _ => self.push_request(request_id, request),
@@ -103,7 +147,7 @@ impl FrameWriter {
 pub struct CallKey(blake3::Hash);
 
 impl CallKey {
-    pub fn new(call_id: u64, request: &Request) -> Self {
+    pub fn new(call_id: u64, request: &impl Debug) -> Self {
         Self(blake3::hash(format!("{call_id} {request:?}").as_bytes()))
     }
 }
@@ -126,9 +170,10 @@ impl CompletedCalls {
     }
 
     pub fn record_result(&self, key: CallKey, result: &Result<Response, ApiError>) {
-        let Ok(Response::Json(json)) = result else { return };
+        let Ok(response @ Response::Json(json)) = result else { return };
         let mut history = self.0.lock();
-        if history.responses.contains_key(&key) {
+        if history.responses.contains_key(&key) || FencingNumber::from_response(response).is_some()
+        {
             return;
         }
         history.responses.insert(key, Bytes::copy_from_slice(json));

@@ -10,7 +10,7 @@ use pagestore_types::{
 use smallvec::SmallVec;
 
 use crate::{
-    Access, FrameWriter, Permission, Principal,
+    Access, CallHeader, FrameWriter, Permission, Principal,
     control::{ControllerRequest, ServerRequest},
     frame::{FieldReader, Frame, RequestId, encode_json, kind},
 };
@@ -52,8 +52,8 @@ pub enum Request {
     Server { database_id: DatabaseId, request: Box<ServerRequest> },
     /// A control message for the controller. Answered with JSON.
     Controller(Box<ControllerRequest>),
-    /// A control message with the field `call_id`. See [`Request::into_call`].
-    Call { call_id: u64, request: Box<Request> },
+    /// A control message that changes a setting. See [`CallHeader::create_attempt`].
+    Call { header: CallHeader, request: Box<Request> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -208,10 +208,11 @@ impl Request {
             kind::GET_STATUS => Self::GetStatus { database_id: read_database_id(&mut fields)? },
             kind::SERVER_CONTROL => {
                 let (database_id, json) = (read_database_id(&mut fields)?, fields.0);
-                Self::Server { database_id, request: fields.read_json()? }.decode_call_id(json)?
+                Self::Server { database_id, request: fields.read_json()? }
+                    .decode_call_header(json)?
             }
             kind::CONTROLLER_CONTROL => {
-                Self::Controller(fields.read_json()?).decode_call_id(&frame.payload)?
+                Self::Controller(fields.read_json()?).decode_call_header(&frame.payload)?
             }
             kind => {
                 return Err(ApiError::invalid_argument(format!(
@@ -307,7 +308,7 @@ impl FrameWriter {
             Request::Controller(request) => {
                 self.push_frame(kind::CONTROLLER_CONTROL, request_id, &[], &[encode_json(request)]);
             }
-            Request::Call { call_id, request } => self.push_call(request_id, *call_id, request),
+            Request::Call { header, request } => self.push_call(request_id, *header, request),
         }
     }
 

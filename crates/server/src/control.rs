@@ -6,7 +6,8 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, TryFutureExt};
 use pagestore_lifecycle::{Spawner, TaskError};
 use pagestore_protocol::{
-    ControllerLink, MAX_TOKEN_GENERATION, Principal, Response, WriterState,
+    CallHeader, ControllerLink, Fence, FencingNumber, MAX_TOKEN_GENERATION, Principal, Response,
+    WriterState,
     control::{ControllerRequest, DatabaseInfo, DatabaseState, ServerRequest, WithNameVersion},
 };
 use pagestore_scheduler::{Consumer, WorkClass};
@@ -23,12 +24,22 @@ use crate::{
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// What a delayed request must not change after a later one has.
+#[derive(Hash)]
+enum Setting {
+    Ownership(DatabaseId),
+    Retention(DatabaseId),
+    Limits(DatabaseId),
+    Hold(DatabaseId, u64),
+}
+
 /// Starts a request that needs the admin token, and returns its response. It runs to its end even if
 /// that future is dropped, so a lost connection cannot interrupt it.
 pub(crate) fn start_administrative_operation(
     server: &Arc<ServerState>,
     database_id: DatabaseId,
     request: ServerRequest,
+    header: Option<CallHeader>,
     has_process_id: bool,
 ) -> Result<impl Future<Output = Result<Response, ApiError>> + use<>, ApiError> {
     let (operation, consumer) = (request.get_name(), Consumer::new(WorkClass::Commit, database_id));
@@ -44,14 +55,16 @@ pub(crate) fn start_administrative_operation(
             if matches!(request, ServerRequest::Delete) && !has_process_id {
                 Box::pin(confirm_deletion(&server.controllers, database_id)).await?;
             }
-            execute_request(server, Principal::Admin, database_id, request).await
+            execute_request(server, Principal::Admin, database_id, request, header).await
         }
     };
     let start_time = Instant::now();
     let task = server.foreground.create_spawner(consumer).spawn_task(response.map(move |result| {
         let error = result.as_ref().err().map(tracing::field::display);
         let elapsed_ms = start_time.elapsed().as_millis() as u64;
-        tracing::info!(target: "audit", operation, %database_id, target_lsn, elapsed_ms, error);
+        if result.as_ref().ok().and_then(FencingNumber::from_response).is_none() {
+            tracing::info!(target: "audit", operation, %database_id, target_lsn, elapsed_ms, error);
+        }
         drop(permit);
         result
     }));
@@ -82,11 +95,13 @@ pub(crate) fn create_query(
     principal: Principal,
     database_id: DatabaseId,
     request: ServerRequest,
+    header: Option<CallHeader>,
 ) -> (impl Future<Output = Result<Response, ApiError>> + use<>, usize) {
     let (operation, executor) = (request.get_name(), server.foreground.clone());
     let starts_transaction =
         matches!(request, ServerRequest::ReadChanges { .. } | ServerRequest::ReserveCommit(_));
-    let response = Box::pin(execute_request(server.clone(), principal, database_id, request));
+    let response =
+        Box::pin(execute_request(server.clone(), principal, database_id, request, header));
     let task_bytes = size_of_val(&*response);
     let query = async move {
         if starts_transaction {
@@ -111,8 +126,9 @@ async fn execute_request(
     principal: Principal,
     database_id: DatabaseId,
     request: ServerRequest,
+    header: Option<CallHeader>,
 ) -> Result<Response, ApiError> {
-    let engine = &server.engine;
+    let (engine, sequencer) = (&server.engine, &server.change_sequencer);
     let get_attachment = || server.wait_for_attachment(principal, database_id, ATTACH_TIMEOUT);
     let get_writable_attachment = || async {
         let attachment = get_attachment().await?;
@@ -121,7 +137,11 @@ async fn execute_request(
     };
     match request {
         ServerRequest::Attach => {
-            encode_result(engine.attach(database_id, AttachMode::Ordered).await.map(drop))
+            let attach = |fence: Fence| async move {
+                fence.record_change(Setting::Ownership(database_id))?;
+                encode_result(engine.attach(database_id, AttachMode::Ordered).await.map(drop))
+            };
+            sequencer.run_change(0, header, attach).await
         }
         ServerRequest::Prefetch { hot_set, timeout_ms } => {
             let hot_set = serde_json::from_value(hot_set).map_err(|error| {
@@ -133,12 +153,16 @@ async fn execute_request(
             let timeout = Duration::from_millis(timeout_ms.unwrap_or(u32::MAX).into());
             encode_result(engine.prefetch(database_id, hot_set, timeout).await)
         }
-        ServerRequest::Release { successor, has_read_period } => encode_result(
-            server
-                .reservations
-                .release_database(engine, database_id, successor, has_read_period)
-                .await,
-        ),
+        ServerRequest::Release { successor, has_read_period } => {
+            let reservations = &server.reservations;
+            let release = |fence: Fence| async move {
+                fence.record_change(Setting::Ownership(database_id))?;
+                let release =
+                    reservations.release_database(engine, database_id, successor, has_read_period);
+                encode_result(release.await)
+            };
+            sequencer.run_change(0, header, release).await
+        }
         ServerRequest::FinishRelease => {
             engine.finish_release(database_id).await;
             encode_result(Ok(()))
@@ -156,15 +180,25 @@ async fn execute_request(
         ServerRequest::Compact => encode_result(get_attachment().await?.compact().await),
         ServerRequest::Evict => encode_result(get_attachment().await?.evict().await),
         ServerRequest::SetRetention { retention_s } => {
-            encode_result(get_attachment().await?.set_retention(retention_s).await)
+            let attachment = &get_attachment().await?;
+            let change = |fence: Fence| async move {
+                let check = move || fence.record_change(Setting::Retention(database_id));
+                encode_result(attachment.set_retention_if(retention_s, check).await)
+            };
+            sequencer.run_change(attachment.get_generation().0, header, change).await
         }
         ServerRequest::UpdateLimits { update } => {
             update.validate_values()?;
-            let attachment = get_attachment().await?;
-            attachment
-                .change_settings(move |settings| update.apply_to(&mut settings.limits))
-                .await?;
-            Ok(Response::encode_json(&attachment.get_limits()))
+            let attachment = &get_attachment().await?;
+            let change = |fence: Fence| async move {
+                let result = attachment.change_settings(move |settings| {
+                    if fence.record_change(Setting::Limits(database_id)).is_ok() {
+                        update.apply_to(&mut settings.limits);
+                    }
+                });
+                encode_result(result.await.map(|()| attachment.get_limits()))
+            };
+            sequencer.run_change(attachment.get_generation().0, header, change).await
         }
         ServerRequest::ListUsage { database_ids } => {
             let mut usages = Vec::with_capacity(database_ids.len());
@@ -228,7 +262,14 @@ async fn execute_request(
                 generation: grant.token_generation,
                 expiration_time: grant.expires_at,
             });
-            encode_result(get_attachment().await?.hold_version(hold_id, lsn, duration, token).await)
+            let attachment = &get_attachment().await?;
+            let change = |fence: Fence| async move {
+                let check = move || fence.record_change(Setting::Hold(database_id, hold_id));
+                encode_result(
+                    attachment.hold_version_if(hold_id, lsn, duration, token, check).await,
+                )
+            };
+            sequencer.run_change(attachment.get_generation().0, header, change).await
         }
         ServerRequest::ExpireVersions { lsn } => {
             encode_result(get_attachment().await?.expire_versions(lsn).await)

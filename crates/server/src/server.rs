@@ -11,7 +11,9 @@ use pagestore_node::{
     Acceptor, AuthenticatedConnection, ProcessMarker, close_with_error, create_monitoring_router,
 };
 use pagestore_platform::{Backoff, Environment, Executor};
-use pagestore_protocol::{ConnectionLimits, ControllerLink, FrameWriter, SharedSecret};
+use pagestore_protocol::{
+    ChangeSequencer, ConnectionLimits, ControllerLink, FrameWriter, SharedSecret,
+};
 use pagestore_storage::{StorageEngine, StorageServices};
 use pagestore_types::{LogId, ServerAddress};
 use tokio::{
@@ -128,6 +130,7 @@ impl Server {
         let state = Arc::new(ServerState {
             load_reports: reports.clone(),
             completed_calls: Default::default(),
+            change_sequencer: ChangeSequencer::new(environment.generate_u64()),
             limits: ConnectionLimits {
                 max_commit_bytes: settings.storage.max_commit_bytes as usize,
                 ..ConnectionLimits::default()

@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_platform::{Environment, Executor};
-use pagestore_protocol::{CompletedCalls, ConnectionLimits, ControllerLink, Principal};
+use pagestore_protocol::{
+    ChangeSequencer, CompletedCalls, ConnectionLimits, ControllerLink, Principal,
+};
 use pagestore_storage::{AttachMode, Attachment, StorageEngine};
 use pagestore_types::{ApiError, DatabaseId};
 use tokio::{sync::watch, time::timeout};
@@ -38,6 +40,7 @@ pub(crate) struct ServerState {
     pub limits: ConnectionLimits,
     pub environment: Environment,
     pub completed_calls: CompletedCalls,
+    pub change_sequencer: Arc<ChangeSequencer>,
     pub engine: Arc<StorageEngine>,
     pub foreground: Executor,
     pub load_reports: watch::Receiver<LoadReport>,

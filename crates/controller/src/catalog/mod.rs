@@ -114,6 +114,13 @@ impl Transaction {
         }
     }
 
+    /// Makes the record of a database, if there is one, follow the `name_version` of its manifest.
+    pub fn raise_name_version(&mut self, id: DatabaseId, name_version: u64) {
+        if self.databases.get(&id).is_some_and(|it| it.counters.name_version < name_version) {
+            self.edit_database(id, |record| record.counters.name_version = name_version);
+        }
+    }
+
     /// Edits a database that exists.
     pub fn edit_database(&mut self, id: DatabaseId, edit: impl FnOnce(&mut DatabaseRecord)) {
         let mut record = DatabaseRecord::clone(&self.databases[&id]);

@@ -26,7 +26,7 @@ use std::{
     time::Duration,
 };
 
-use pagestore_protocol::{Authenticator, control::ServerRequest};
+use pagestore_protocol::{Authenticator, Request, Response, control::ServerRequest};
 use pagestore_types::{ApiError, DatabaseId, LogId, ServerId, envelope::FormatLevel};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -146,23 +146,35 @@ impl Fleet {
         )))
     }
 
-    /// Fails as soon as the process is declared down, even if its connection still responds.
     pub async fn call_server<T: DeserializeOwned>(
         &self,
         server: &ServerRecord,
         database_id: DatabaseId,
         request: ServerRequest,
     ) -> Result<T, ApiError> {
+        let request = Request::Server { database_id, request: Box::new(request) };
+        self.send_request(server, database_id, request).await?.decode_json()
+    }
+
+    /// Fails as soon as the process is declared down, even if its connection still responds.
+    pub async fn send_request(
+        &self,
+        server: &ServerRecord,
+        database_id: DatabaseId,
+        request: Request,
+    ) -> Result<Response, ApiError> {
         let call = async {
             let connection = self.links.connect(server).await?;
             if connection.get_peer_id().is_none() {
                 self.check_verified(server)?;
             }
-            if matches!(request, ServerRequest::Release { .. } | ServerRequest::Attach) {
+            if let Request::Server { request, .. } = &request
+                && matches!(**request, ServerRequest::Release { .. } | ServerRequest::Attach)
+            {
                 // Otherwise a former leader would move a database behind its successor's catalog.
                 self.term.catalog.wait_for_lease().await;
             }
-            let result = connection.call_server(database_id, request, CALL_TIMEOUT).await;
+            let result = connection.send_call(request, CALL_TIMEOUT).await;
             if result.as_ref().is_err_and(|error| error.owner.is_some()) {
                 self.queue_route_check(database_id);
             }

@@ -14,18 +14,21 @@ mod tests;
 use std::time::Duration;
 
 use pagestore_protocol::{
-    Response,
+    Fence, Response,
     control::{
         LogServerHeartbeat, LogServerInfo, LogServerRequest, LogServerState, ReplicationInfo,
     },
 };
 use pagestore_types::{ApiError, LogId, ServerId, envelope::FormatLevel};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{family::Family, gauge::Gauge};
 use tokio::time::{sleep, sleep_until};
 
 use self::registry::Registry;
-use crate::catalog::{Catalog, CatalogState};
+use crate::{
+    catalog::{Catalog, CatalogState},
+    setting::Setting,
+};
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -39,6 +42,7 @@ impl LogServers {
         &self,
         request: LogServerRequest,
         catalog: &Catalog,
+        fence: &Fence,
     ) -> Result<Response, ApiError> {
         Ok(match request {
             LogServerRequest::Heartbeat(mut heartbeat) => {
@@ -52,13 +56,13 @@ impl LogServers {
                 Response::encode_json(&self.registry.lock().place_ensemble(*request))
             }
             LogServerRequest::Drain { server } => {
-                Response::encode_json(&self.drain_server(&server).await?)
+                Response::encode_json(&self.drain_server(&server, fence).await?)
             }
-            LogServerRequest::Activate { server } => {
-                Response::encode_json(&self.registry.lock().set_draining(&server, false)?)
-            }
+            LogServerRequest::Activate { server } => Response::encode_json(
+                &self.begin_change(&server, fence)?.set_draining(&server, false)?,
+            ),
             LogServerRequest::Remove { server } => {
-                Response::encode_json(&self.registry.lock().remove_server(&server)?)
+                Response::encode_json(&self.begin_change(&server, fence)?.remove_server(&server)?)
             }
         })
     }
@@ -74,8 +78,17 @@ impl LogServers {
         self.registry.lock().list_servers_below(level)
     }
 
-    async fn drain_server(&self, id: &ServerId) -> Result<LogServerInfo, ApiError> {
-        let mut info = self.registry.lock().set_draining(id, true)?;
+    fn begin_change(
+        &self,
+        id: &ServerId,
+        fence: &Fence,
+    ) -> Result<MutexGuard<'_, Registry>, ApiError> {
+        let registry = self.registry.lock();
+        fence.record_change(Setting::LogServerState(id)).map(|()| registry)
+    }
+
+    async fn drain_server(&self, id: &ServerId, fence: &Fence) -> Result<LogServerInfo, ApiError> {
+        let mut info = self.begin_change(id, fence)?.set_draining(id, true)?;
         loop {
             let obstacle = match info.state {
                 LogServerState::Drained => return Ok(info),

@@ -2,10 +2,12 @@
 
 use std::{pin::pin, time::Duration};
 
-use futures::future::{join, join_all, select};
+use futures::future::{Either, join, join_all, select};
 use pagestore_platform::Environment;
-use pagestore_protocol::control::DatabaseUpdate;
-use pagestore_types::envelope::FormatLevel;
+use pagestore_protocol::control::{
+    ControllerRequest, CreateOptions, DatabaseUpdate, OwnerSettingsUpdate,
+};
+use pagestore_types::{ErrorCode, envelope::FormatLevel};
 use serde_json::Value;
 use tokio::time::sleep;
 
@@ -33,23 +35,34 @@ async fn a_rename_that_needs_the_finalization_changes_no_other_field() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rename_that_loses_its_new_name_keeps_the_history_and_the_flags() {
-    let cluster = Cluster::start(1).await;
-    let mut counter = cluster.create_counter("orders", 0).await;
-    counter.verify().await;
-    let expected = call_orders(&cluster, "GET", "").await;
-    let pause = cluster.pause_at("rename.before_catalog", None);
-    let take_name = async {
-        pause.wait_until_reached().await;
-        cluster.create_counter("archive", 0).await;
+    let mut refusal_count = 0;
+    for delay_ms in (0..100).step_by(2) {
+        let cluster = Cluster::start(1).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        counter.verify().await;
+        let expected = call_orders(&cluster, "GET", "").await;
+        let send_update = async {
+            sleep(Duration::from_millis(20)).await;
+            call_orders(&cluster, "PATCH", UPDATE).await
+        };
+        let take_name = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            cluster.client.create_database(parse_name("archive"), CreateOptions::default()).await
+        };
+        let (reply, holder) = tokio::join!(send_update, take_name);
+        if holder.unwrap().id == counter.id {
+            assert_eq!((&reply["retention_s"], &reply["is_pinned"]), (&0.into(), &true.into()));
+            continue;
+        }
+        refusal_count += 1;
         sleep(Duration::from_secs(3)).await;
         counter.database.compact().await.unwrap();
-        pause.release();
-    };
-    let reply = tokio::join!(call_orders(&cluster, "PATCH", UPDATE), take_name).0;
-    assert_eq!(reply["error"]["code"], "already_exists");
-    assert_eq!(call_orders(&cluster, "GET", "").await, expected);
-    assert_eq!(read_value(&counter.database, 1).await, 1);
-    assert_eq!(cluster.get_manifest(counter.id).await.version_holds, []);
+        assert_eq!(reply["error"]["code"], "already_exists");
+        assert_eq!(call_orders(&cluster, "GET", "").await, expected);
+        assert_eq!(read_value(&counter.database, 1).await, 1);
+        assert_eq!(cluster.get_manifest(counter.id).await.version_holds, []);
+    }
+    assert!((1..50).contains(&refusal_count), "{refusal_count}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -67,63 +80,86 @@ async fn overlapping_attempts_of_an_update_all_succeed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_refused_rename_keeps_the_settings_of_a_concurrent_update() {
+async fn an_update_in_progress_is_not_refused_and_keeps_the_settings_of_a_concurrent_one() {
     for (body, retention_s) in [
-        (r#"{"name": "archive", "is_protected": true, "retention_s": null}"#, None),
-        (r#"{"name": "archive", "is_protected": true, "retention_s": 60}"#, None),
+        (r#"{"name": "archive", "is_protected": false, "retention_s": null}"#, None),
+        (r#"{"name": "archive", "is_protected": false, "retention_s": 60}"#, None),
         (r#"{"name": "archive", "is_protected": true, "retention_s": 60}"#, Some(60)),
     ] {
         let cluster = Cluster::start(1).await;
-        let database = cluster.create_counter("orders", 0).await.database;
+        let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
         database.set_retention(Some(3600)).await.unwrap();
         let pause = cluster.pause_at("rename.before_catalog", None);
-        let update_and_take_name = async {
+        let send_concurrent_requests = async {
             pause.wait_until_reached().await;
+            let (name, parent) = (parse_name("archive"), id.into());
+            let update = DatabaseUpdate { name: Some(parse_name("other")), ..Default::default() };
+            for request in [
+                ControllerRequest::CreateDatabase {
+                    name: name.clone(),
+                    options: Default::default(),
+                },
+                ControllerRequest::CreateBranch { parent, name, version: None, request_id: 1 },
+                ControllerRequest::UpdateDatabase { database: id.into(), update },
+                ControllerRequest::create_deletion(id, None),
+            ] {
+                let result = cluster.call_controller::<Value>(CONTROLLER, request).await;
+                assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+            }
             call_orders(&cluster, "PATCH", r#"{"is_protected": true}"#).await;
             database.set_retention(retention_s).await.unwrap();
-            cluster.create_counter("archive", 0).await;
-            let expected = call_orders(&cluster, "GET", "").await;
             pause.release();
-            expected
         };
-        let (reply, expected) =
-            tokio::join!(call_orders(&cluster, "PATCH", body), update_and_take_name);
-        assert_eq!(reply["error"]["code"], "already_exists");
-        assert_eq!(expected["is_protected"], true);
-        assert_eq!(call_orders(&cluster, "GET", "").await, expected);
+        let reply = tokio::join!(call_orders(&cluster, "PATCH", body), send_concurrent_requests).0;
+        assert_eq!(reply["name"], "archive");
+        assert!(cluster.client.get_database(id).await.unwrap().is_protected);
+        assert_eq!(database.get_status().await.unwrap().retention_s, retention_s);
     }
 }
 
-/// Sends `body` while the owner loses the store during the rename, and again after that outage.
-async fn check_retry_after_store_outage(body: &'static str) {
-    let cluster = Cluster::start(1).await;
-    cluster.create_counter("orders", 0).await;
-    let pause = cluster.pause_at("rename.before_catalog", None);
-    let disconnect_server = async {
-        pause.wait_until_reached().await;
-        cluster.set_store_disconnected(0, true);
-        pause.release();
-    };
-    let mut reply = tokio::join!(call_orders(&cluster, "PATCH", body), disconnect_server).0;
-    cluster.set_store_disconnected(0, false);
-    if reply["error"]["retryable"] == true {
-        sleep(Duration::from_secs(30)).await;
-        reply = call_orders(&cluster, "PATCH", body).await;
+/// Sends `body` and cuts the owner off from the store at each step, and sends it again after that outage.
+async fn check_retry_after_store_outage(body: &'static str, has_id: bool) {
+    let mut retry_count = 0;
+    for delay_ms in (0..120).step_by(5) {
+        let cluster = Cluster::start(1).await;
+        let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+        let query = if has_id { format!("?id={id}") } else { String::new() };
+        let uri = format!("/v1/databases/orders{query}");
+        let send_update = || cluster.call_http_api(CONTROLLER, "PATCH", &uri, body);
+        let disconnect_server = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            cluster.set_store_disconnected(0, true);
+        };
+        let mut reply = tokio::join!(send_update(), disconnect_server).0;
+        cluster.set_store_disconnected(0, false);
+        if reply["error"]["retryable"] == true {
+            retry_count += 1;
+            sleep(Duration::from_secs(30)).await;
+            reply = send_update().await;
+        }
+        assert_eq!(reply["name"], "archive", "the retry has failed: {reply}");
+        assert_eq!((&reply["retention_s"], &reply["is_pinned"]), (&60.into(), &true.into()));
+        assert_eq!(database.get_status().await.unwrap().retention_s, Some(60));
     }
-    assert_eq!(reply["name"], "archive", "the retry has failed: {reply}");
-    assert_eq!(reply["retention_s"], 60);
+    assert!((1..24).contains(&retry_count), "{retry_count}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_retry_with_a_request_id_sets_the_retention_of_the_renamed_database() {
-    check_retry_after_store_outage(r#"{"name": "archive", "retention_s": 60, "request_id": 1}"#)
-        .await;
+    let body = r#"{"name": "archive", "retention_s": 60, "is_pinned": true, "request_id": 1}"#;
+    check_retry_after_store_outage(body, false).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the retry has failed")]
+async fn a_retry_with_an_id_sets_the_retention_of_the_renamed_database() {
+    let body = r#"{"name": "archive", "retention_s": 60, "is_pinned": true}"#;
+    check_retry_after_store_outage(body, true).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_retry_by_name_alone_sets_the_retention_of_the_renamed_database() {
-    check_retry_after_store_outage(r#"{"name": "archive", "retention_s": 60}"#).await;
+    let body = r#"{"name": "archive", "retention_s": 60, "is_pinned": true}"#;
+    check_retry_after_store_outage(body, false).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -153,4 +189,60 @@ async fn only_one_of_two_concurrent_renames_of_a_name_succeeds() {
         }
     };
     select(pin!(write_catalog), pin!(run_races)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_rename_leaves_the_cached_name_usable() {
+    for is_controller_restarted in [true, false] {
+        let mut cluster = Cluster::start(1).await;
+        let id = cluster.create_counter("orders", 0).await.id;
+        let update = DatabaseUpdate { name: Some(parse_name("archive")), ..Default::default() };
+        let rename = ControllerRequest::UpdateDatabase { database: id.into(), update };
+        let pause = cluster.pause_at("rename.before_catalog", None);
+        cluster.run_until_failpoint(rename, &pause).await;
+        if is_controller_restarted {
+            cluster.restart_controller().await;
+        }
+        sleep(Duration::from_secs(10)).await;
+        cluster.client.open_database(parse_name("orders")).await.unwrap();
+        cluster.crash_controller(CONTROLLER);
+        let result = cluster.client.open_database(parse_name("orders")).await;
+        assert!(result.is_ok(), "the cached name cannot be opened");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_request_id_keeps_the_settings_of_a_later_update() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_counter("orders", 0).await;
+    let body = r#"{"name": "archive", "retention_s": 60, "is_protected": false, "request_id": 1}"#;
+    assert_eq!(call_orders(&cluster, "PATCH", body).await["retention_s"], 60);
+    let later = r#"{"retention_s": null, "is_protected": true}"#;
+    let expected = cluster.call_http_api(CONTROLLER, "PATCH", "/v1/databases/archive", later).await;
+    assert_eq!(call_orders(&cluster, "PATCH", body).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reservation_ends_with_its_request_and_delays_no_other_database() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let owner_settings =
+        Some(OwnerSettingsUpdate { retention_s: Some(None), ..Default::default() });
+    let update =
+        DatabaseUpdate { name: Some(parse_name("archive")), owner_settings, ..Default::default() };
+    let pause = cluster.pause_at("rename.before_catalog", Some(id));
+    let use_other_database = async {
+        pause.wait_until_reached().await;
+        let other_id = cluster.create_counter("other", 0).await.id;
+        cluster.client.rename_database(other_id, parse_name("renamed")).await.unwrap();
+        cluster.client.delete_database(other_id).await.unwrap();
+    };
+    let rename = ControllerRequest::UpdateDatabase { database: id.into(), update };
+    let request = cluster.call_controller::<Value>(CONTROLLER, rename);
+    assert!(matches!(
+        select(Box::pin(request), Box::pin(use_other_database)).await,
+        Either::Right(_)
+    ));
+    cluster.create_counter("archive", 0).await;
+    cluster.client.delete_database(id).await.unwrap();
 }

@@ -5,29 +5,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_manifest::get_copy_key;
-use pagestore_protocol::{
-    Request,
-    control::{ControllerRequest, DatabaseInfo, DatabaseUpdate},
-};
-use tokio::time::{Instant, sleep, timeout};
+use pagestore_protocol::control::{ControllerRequest, DatabaseInfo};
+use tokio::time::{sleep, timeout};
 
 use crate::{drain::start_log_server, harness::*};
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the cached name cannot be opened")]
-async fn an_interrupted_rename_leaves_the_cached_name_usable() {
-    let mut cluster = Cluster::start(1).await;
-    let id = cluster.create_counter("orders", 0).await.id;
-    let update = DatabaseUpdate { name: Some(parse_name("archive")), ..Default::default() };
-    let rename = ControllerRequest::UpdateDatabase { database: id.into(), update };
-    cluster.run_until_failpoint(rename, &cluster.pause_at("rename.before_catalog", None)).await;
-    cluster.restart_controller().await;
-    sleep(Duration::from_secs(120)).await;
-    cluster.client.open_database(parse_name("orders")).await.unwrap();
-    cluster.crash_controller(CONTROLLER);
-    let result = cluster.client.open_database(parse_name("orders")).await;
-    assert!(result.is_ok(), "the cached name cannot be opened");
-}
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the second deployment has taken over")]
@@ -37,29 +18,6 @@ async fn a_controller_with_another_admin_token_does_not_take_over_while_no_leade
     cluster.start_controller_with_token(STANDBY, "token-of-another-deployment").await.unwrap();
     sleep(Duration::from_secs(10)).await;
     assert!(!cluster.get_controller(STANDBY).is_active(), "the second deployment has taken over");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the late attempt has reverted the protection")]
-async fn a_delayed_attempt_of_a_finished_call_has_no_effect_on_the_next_leader() {
-    let mut cluster = Cluster::start(1).await;
-    cluster.start_controller(STANDBY).await;
-    let id = cluster.create_counter("orders", 0).await.id;
-    let send_call = async |cluster: &Cluster, host, is_protected: bool| {
-        let update = DatabaseUpdate { is_protected: Some(is_protected), ..Default::default() };
-        let message = ControllerRequest::UpdateDatabase { database: id.into(), update };
-        let request = Request::Controller(message.into()).into();
-        let call = Request::Call { call_id: is_protected.into(), request };
-        let deadline = Instant::now() + Duration::from_secs(10);
-        cluster.connect(host).await.unwrap().send(&call, deadline).await.unwrap();
-    };
-    send_call(&cluster, CONTROLLER, false).await;
-    send_call(&cluster, CONTROLLER, true).await;
-    cluster.terminate_controller(CONTROLLER).await;
-    cluster.get_controller(STANDBY).wait_until_active().await;
-    send_call(&cluster, STANDBY, false).await;
-    let is_protected = cluster.client.get_database(id).await.unwrap().is_protected;
-    assert!(is_protected, "the late attempt has reverted the protection");
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,6 +8,7 @@ mod cleanup;
 mod cluster_status;
 mod damage;
 mod databases;
+mod delayed_requests;
 mod destinations;
 mod drain;
 mod earlier_clients;

@@ -166,7 +166,6 @@ async fn an_http_update_renames_only_once_its_other_fields_are_applied() {
     assert_eq!(reply["error"]["code"], "already_exists");
     assert_eq!(database.get_status().await.unwrap().retention_s, None);
 
-    database.set_retention(Some(60)).await.unwrap();
     let pause = cluster.pause_at("rename.before_catalog", None);
     let disconnect_server = async {
         pause.wait_until_reached().await;
@@ -174,8 +173,8 @@ async fn an_http_update_renames_only_once_its_other_fields_are_applied() {
         pause.release();
     };
     let (reply, ()) =
-        tokio::join!(update(r#"{"name": "archive", "retention_s": null}"#), disconnect_server);
-    assert_eq!((&reply["name"], &reply["retention_s"]), (&json!("archive"), &Value::Null));
+        tokio::join!(update(r#"{"name": "archive", "retention_s": 60}"#), disconnect_server);
+    assert_eq!((&reply["name"], &reply["retention_s"]), (&json!("archive"), &Value::from(60)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,7 +2,10 @@
 
 use axum::Json;
 use pagestore_client::{Client, Database};
-use pagestore_protocol::control::{CreateOptions, DatabaseList, DatabaseSelector, DatabaseUpdate};
+use pagestore_protocol::control::{
+    CreateOptions, DatabaseList, DatabaseSelector, DatabaseUpdate, OwnerSettingsUpdate,
+    UpdatedDatabase,
+};
 use pagestore_types::{
     ApiError, DatabaseDiagnostics, DatabaseId, DatabaseName, ErrorCode, LimitsUpdate, PageSize,
     ServerId, deserialize_present,
@@ -176,7 +179,7 @@ pub(super) struct UpdateRequest {
     #[schema(value_type = Option<String>)]
     name: Option<DatabaseName>,
     /// A random number, for a call with `name`. Repeating the call with the same one selects the database
-    /// that it has renamed, and does not rename it again.
+    /// that it has renamed, and changes nothing.
     request_id: Option<u64>,
     /// Null keeps all history.
     #[serde(default, deserialize_with = "deserialize_present")]
@@ -225,31 +228,32 @@ pub(super) async fn update_database(
         let message = "request_id identifies a rename, and needs name; use parameter id instead";
         return Err(ApiError::invalid_argument(message).into());
     }
-    let rename = DatabaseUpdate { name, request_id, ..DatabaseUpdate::default() };
-    // It selects the database, and refuses a rename that would fail before anything has changed.
-    let dry_run = DatabaseUpdate { is_dry_run: true, ..rename.clone() };
-    let mut info = client.update_database(parameters.into_database()?, dry_run).await?;
+    let selector = parameters.into_database()?;
+    let flags = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
+    let update = match name {
+        Some(_) => {
+            let owner_settings = Some(OwnerSettingsUpdate { retention_s, limits });
+            DatabaseUpdate { name, request_id, owner_settings, ..flags.clone() }
+        }
+        None => DatabaseUpdate { is_dry_run: true, ..DatabaseUpdate::default() },
+    };
+    let UpdatedDatabase { mut info, status } =
+        client.update_database_with_status(selector, update).await?;
+    if let Some(status) = status {
+        return Ok(Json(DatabaseDetails::new(info, &status)));
+    }
+    // There is no rename, or the active controller is of release 0.2.0.
     let database = client.open_database_from_info(info.clone());
-    // The rename can still be refused, and an undo could revert a concurrent update. So only what cannot
-    // expire history or remove the protection precedes it, for a retry by the previous name.
     if limits != LimitsUpdate::default() {
         database.update_limits(limits).await?;
     }
-    if retention_s == Some(None) {
-        database.set_retention(None).await?;
+    if flags != DatabaseUpdate::default() {
+        info = client.update_database(info.id, flags).await?;
     }
-    let mut details = DatabaseDetails::fetch(&client, info.clone()).await?;
-    let update = DatabaseUpdate { is_protected, is_pinned, ..rename };
-    if update != DatabaseUpdate::default() {
-        let name = update.name.is_some().then_some(info.name);
-        info = client.update_database(DatabaseSelector { name, id: Some(info.id) }, update).await?;
-        details.summary = info.clone().into();
+    if let Some(retention_s) = retention_s {
+        database.set_retention(retention_s).await?;
     }
-    if let Some(retention_s) = retention_s.flatten() {
-        database.set_retention(Some(retention_s)).await?;
-        details = DatabaseDetails::fetch(&client, info).await?;
-    }
-    Ok(Json(details))
+    Ok(Json(DatabaseDetails::fetch(&client, info).await?))
 }
 
 #[derive(Deserialize, ToSchema)]

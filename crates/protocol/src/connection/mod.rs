@@ -28,7 +28,7 @@ use tokio::time::{Instant, timeout};
 pub use self::task::is_silence_error;
 use self::{request_table::RequestTable, task::ConnectionTask};
 use crate::{
-    Authenticator, ConnectionLimits, Request, Response,
+    Authenticator, CallHeader, ConnectionLimits, Request, Response,
     control::{ControllerRequest, ServerRequest},
     frame::create_transport_error,
     handshake::{Welcome, exchange_hello},
@@ -43,6 +43,7 @@ struct State {
 }
 
 struct Shared {
+    environment: Environment,
     address: String,
     token: Secret,
     limits: ConnectionLimits,
@@ -124,6 +125,7 @@ impl Connection {
                 .map_err(|error| prefix_address(address, error))?;
         let state = Mutex::new(State { requests: RequestTable::new(limits), task_waker: None });
         let shared = Arc::new(Shared {
+            environment: environment.clone(),
             address: address.into(),
             token: token.clone(),
             limits,
@@ -199,7 +201,7 @@ impl Connection {
         timeout: Duration,
     ) -> Result<T, ApiError> {
         let request = Request::Server { database_id, request: Box::new(request) };
-        self.send(&request, Instant::now() + timeout).await?.decode_json()
+        self.send_call(request, timeout).await?.decode_json()
     }
 
     /// Sends a control message to the controller and decodes its result.
@@ -209,7 +211,23 @@ impl Connection {
         timeout: Duration,
     ) -> Result<T, ApiError> {
         let request = Request::Controller(Box::new(request));
-        self.send(&request, Instant::now() + timeout).await?.decode_json()
+        self.send_call(request, timeout).await?.decode_json()
+    }
+
+    /// Sends `request`, and again with each fencing number that the node answers with.
+    pub async fn send_call(
+        &self,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Response, ApiError> {
+        let mut header = CallHeader::new(&self.get_shared().environment);
+        let deadline = Instant::now() + timeout;
+        loop {
+            let response = self.send(&header.create_attempt(request.clone()), deadline).await?;
+            if let Some(response) = header.handle_response(response, deadline)? {
+                return Ok(response);
+            }
+        }
     }
 }
 

@@ -1,9 +1,10 @@
 //! The control messages that the controller answers. Each variant names its reply type.
 
 use pagestore_types::{
-    ApiError, DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName, DatabaseUsage,
-    LimitsUpdate, LogId, Lsn, PageSize, ProcessId, ResourceShortage, Secret, ServerAddress,
-    ServerId, Timestamp, VersionQuery, Zone, deserialize_present, envelope::FormatLevel,
+    ApiError, DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName, DatabaseStatus,
+    DatabaseUsage, LimitsUpdate, LogId, Lsn, PageSize, ProcessId, ResourceShortage, Secret,
+    ServerAddress, ServerId, Timestamp, VersionQuery, Zone, deserialize_present,
+    envelope::FormatLevel,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_json::Value;
@@ -70,7 +71,7 @@ pub enum ControllerRequest {
         new_name: Option<DatabaseName>,
         request_id: u64,
     },
-    /// -> [`DatabaseInfo`].
+    /// -> [`UpdatedDatabase`].
     UpdateDatabase { database: DatabaseSelector, update: DatabaseUpdate },
     /// -> [`IssuedToken`], bound to the database's id.
     IssueToken {
@@ -212,7 +213,7 @@ impl DatabaseSelector {
     }
 }
 
-/// Changes to the settings that the catalog holds. Retention is set on the owning server.
+/// Changes to the settings that the catalog holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct DatabaseUpdate {
@@ -225,13 +226,35 @@ pub struct DatabaseUpdate {
     /// Makes an importing database visible. It implies `if_importing`.
     pub publish: bool,
     /// Identifies a rename. Once it has taken effect, the same `request_id` and `name` select the
-    /// renamed database, and do not rename it again.
+    /// renamed database, and change nothing.
     pub request_id: Option<u64>,
     /// Returns the selected database or the refusal, and changes nothing. Controllers before release
     /// 0.3.0 ignore it.
     pub is_dry_run: bool,
     /// Leaves `is_protected` and `is_pinned` of a published database unchanged.
     pub if_importing: bool,
+    /// Needs `name`. They are applied once nothing can refuse the rename, and before it. Controllers
+    /// before release 0.3.0 ignore it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub owner_settings: Option<OwnerSettingsUpdate>,
+}
+
+/// Changes to the settings that the manifest holds. `None` keeps a setting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct OwnerSettingsUpdate {
+    #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
+    pub retention_s: Option<Option<u64>>,
+    pub limits: LimitsUpdate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpdatedDatabase {
+    #[serde(flatten)]
+    pub info: DatabaseInfo,
+    /// Present if the controller has applied `owner_settings`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub status: Option<DatabaseStatus>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

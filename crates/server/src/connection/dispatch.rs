@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use pagestore_protocol::{
-    Access, CallKey, Frame, Permission, Principal, Request, RequestId, Response,
+    Access, CallHeader, CallKey, Frame, Permission, Principal, Request, RequestId, Response,
+    control::ServerRequest,
 };
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_types::{ApiError, DatabaseId};
@@ -93,40 +94,15 @@ impl Connection {
                 let response = get_status(self.server.clone(), self.principal, database_id);
                 self.respond_later(request_id, 0, response)?;
             }
-            Request::Server { database_id, request }
-                if request.get_required_permission(database_id) == Permission::Admin =>
-            {
-                let response = start_administrative_operation(
-                    &self.server,
-                    database_id,
-                    *request,
-                    self.has_process_id,
-                )?;
-                self.pending.push(response.map(move |it| Event::Response(request_id, it)).boxed());
-            }
             Request::Server { database_id, request } => {
-                let (response, heap_bytes) =
-                    create_query(&self.server, self.principal, database_id, *request);
-                self.respond_later(request_id, heap_bytes, response)?;
+                self.start_control_request(request_id, database_id, *request, None)?;
             }
-            Request::Call { call_id, request } => {
-                let (key, server) = (CallKey::new(call_id, &request), self.server.clone());
-                let Request::Server { database_id, request } = *request else {
-                    return self.dispatch_request(request_id, *request);
-                };
-                if let Some(response) = server.completed_calls.find_response(key) {
-                    self.output.push_response(request_id, &response);
-                    return Ok(());
+            Request::Call { header, request } => match *request {
+                Request::Server { database_id, request } => {
+                    self.start_control_request(request_id, database_id, *request, Some(header))?;
                 }
-                let response = start_administrative_operation(
-                    &server,
-                    database_id,
-                    *request,
-                    self.has_process_id,
-                )?
-                .inspect(move |result| server.completed_calls.record_result(key, result));
-                self.pending.push(response.map(move |it| Event::Response(request_id, it)).boxed());
-            }
+                request => return self.dispatch_request(request_id, request),
+            },
             Request::Controller(_) => {
                 return Err(ApiError::invalid_argument(format!(
                     "the request is for a controller, but this is page server {}",
@@ -134,6 +110,39 @@ impl Connection {
                 )));
             }
         }
+        Ok(())
+    }
+
+    fn start_control_request(
+        &mut self,
+        request_id: RequestId,
+        database_id: DatabaseId,
+        request: ServerRequest,
+        header: Option<CallHeader>,
+    ) -> Result<(), ApiError> {
+        if request.get_required_permission(database_id) != Permission::Admin {
+            let (response, heap_bytes) =
+                create_query(&self.server, self.principal, database_id, request, header);
+            return self.respond_later(request_id, heap_bytes, response);
+        }
+        let server = self.server.clone();
+        let key = header.map(|header| CallKey::new(header.call_id, &(database_id, &request)));
+        if let Some(response) = key.and_then(|key| server.completed_calls.find_response(key)) {
+            self.output.push_response(request_id, &response);
+            return Ok(());
+        }
+        let response = start_administrative_operation(
+            &server,
+            database_id,
+            request,
+            header,
+            self.has_process_id,
+        )?;
+        let event = response.map(move |result| {
+            key.inspect(|&key| server.completed_calls.record_result(key, &result));
+            Event::Response(request_id, result)
+        });
+        self.pending.push(event.boxed());
         Ok(())
     }
 

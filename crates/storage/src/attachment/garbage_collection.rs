@@ -78,8 +78,18 @@ fn find_undelete_hold(manifest: &mut Manifest) -> Option<&mut VersionHold> {
 impl Attachment {
     /// Sets how long history is kept. `None` keeps all of it.
     pub async fn set_retention(self: &Arc<Self>, retention_s: Option<u64>) -> Result<()> {
+        self.set_retention_if(retention_s, || Ok(())).await
+    }
+
+    /// Like [`Self::set_retention`]. `check_condition` runs under the lock of the manifest.
+    pub async fn set_retention_if(
+        self: &Arc<Self>,
+        retention_s: Option<u64>,
+        check_condition: impl FnOnce() -> Result<()> + Send + 'static,
+    ) -> Result<()> {
         let now = self.store.process.environment.get_cluster_time().latest;
         self.update_history_settings(&self.history_update_queues.admin, move |manifest| {
+            check_condition()?;
             if let Some(retention_s) = retention_s.filter(|&it| Some(it) != manifest.retention_s)
                 && let Some(hold) = find_undelete_hold(manifest)
             {
@@ -102,6 +112,18 @@ impl Attachment {
         duration: Duration,
         token: Option<TokenValidity>,
     ) -> Result<()> {
+        self.hold_version_if(hold_id, lsn, duration, token, || Ok(())).await
+    }
+
+    /// Like [`Self::hold_version`]. `check_condition` runs under the lock of the manifest.
+    pub async fn hold_version_if(
+        self: &Arc<Self>,
+        hold_id: u64,
+        lsn: Lsn,
+        duration: Duration,
+        token: Option<TokenValidity>,
+        check_condition: impl FnOnce() -> Result<()> + Send + 'static,
+    ) -> Result<()> {
         if duration > MAX_VERSION_HOLD_DURATION {
             return Err(ApiError::invalid_argument(format!(
                 "the hold duration {duration:?} exceeds the limit of {MAX_VERSION_HOLD_DURATION:?}"
@@ -120,6 +142,7 @@ impl Attachment {
         let queue = if token_generation.is_some() { database_tokens } else { admin };
         self.update_history_settings(queue, move |manifest| {
             check_token_generation(manifest, token_generation)?;
+            check_condition()?;
             if hold_id == manifest.get_undelete_hold_id() {
                 let message = format!("hold_id {hold_id} is reserved; choose one at random");
                 return Err(ApiError::invalid_argument(message));

@@ -117,6 +117,10 @@ impl Attachment {
         self.run_task(&self.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy).await
     }
 
+    pub fn get_generation(&self) -> pagestore_types::Generation {
+        self.manifest.load().stored.manifest.generation
+    }
+
     /// Returns the limits in force.
     pub fn get_limits(&self) -> DatabaseLimits {
         self.limits.enforced.lock().limits

@@ -1,0 +1,131 @@
+//! An attempt that the network delivers after its call has ended, and after a later change.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagestore_protocol::{
+    CallHeader, Request,
+    control::{ControllerRequest, CreateOptions, DatabaseUpdate, DefaultsUpdate, ServerRequest},
+};
+use pagestore_types::{DatabaseId, LimitsUpdate, Lsn, ServerAddress};
+use serde_json::{from_value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+/// Returns the attempts of a call that a client can send to `host`: before and with its fencing number.
+async fn create_attempts(cluster: &Cluster, host: &str, request: Request) -> [Request; 2] {
+    let mut header = CallHeader { call_id: 7, fencing_number: None };
+    let first = header.create_attempt(request.clone());
+    let deadline = Instant::now() + Duration::from_secs(10);
+    let response = cluster.connect(host).await.unwrap().send(&first, deadline).await.unwrap();
+    assert!(header.handle_response(response, deadline).unwrap().is_none(), "{request:?}");
+    [first, header.create_attempt(request)]
+}
+
+async fn deliver_attempts(cluster: &Cluster, host: &str, attempts: &[Request]) {
+    for attempt in attempts {
+        let deadline = Instant::now() + Duration::from_secs(10);
+        cluster.connect(host).await.unwrap().send(attempt, deadline).await.unwrap();
+    }
+}
+
+fn create_protection_update(is_protected: bool) -> DatabaseUpdate {
+    DatabaseUpdate { is_protected: Some(is_protected), ..Default::default() }
+}
+
+fn create_server_request(database_id: DatabaseId, request: ServerRequest) -> Request {
+    Request::Server { database_id, request: request.into() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_attempt_of_a_finished_call_has_no_effect_on_the_next_leader() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.start_controller(STANDBY).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let update = create_protection_update(false);
+    let request = ControllerRequest::UpdateDatabase { database: id.into(), update };
+    let attempts = create_attempts(&cluster, CONTROLLER, Request::Controller(request.into())).await;
+    deliver_attempts(&cluster, CONTROLLER, &attempts).await;
+    cluster.client.update_database(id, create_protection_update(true)).await.unwrap();
+    cluster.terminate_controller(CONTROLLER).await;
+    cluster.get_controller(STANDBY).wait_until_active().await;
+    deliver_attempts(&cluster, STANDBY, &attempts).await;
+    let is_protected = cluster.client.get_database(id).await.unwrap().is_protected;
+    assert!(is_protected, "the late attempt has reverted the protection");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_attempt_reverts_no_later_change_of_the_catalog() {
+    let cluster = Cluster::start(2).await;
+    let (client, id) = (&cluster.client, cluster.create_counter("orders", 0).await.id);
+    let mut attempts = Vec::new();
+    for message in [
+        json!({"type": "update_database", "database": {"id": id}, "update": {"is_pinned": true}}),
+        json!({"type": "update_database", "database": {"id": id}, "update": {"name": "archive"}}),
+        json!({"type": "delete_database", "database": {"id": id}, "mode": "purge"}),
+        json!({"type": "move_database", "database": {"id": id}, "server": "server-1"}),
+        json!({"type": "create_database", "name": "other", "options": {}}),
+        json!({"type": "drain_server", "server": "server-0"}),
+        json!({"type": "update_defaults", "update": {"retention_s": 1}}),
+    ] {
+        let request = Request::Controller(from_value(message).unwrap());
+        attempts.extend(create_attempts(&cluster, CONTROLLER, request).await);
+    }
+    let name = Some(parse_name("orders"));
+    let update = DatabaseUpdate { name, is_pinned: Some(false), ..create_protection_update(false) };
+    client.update_database(id, update).await.unwrap();
+    client.move_database(id, get_server_id(0)).await.unwrap();
+    let other = client.create_database(parse_name("other"), CreateOptions::default()).await;
+    client.delete_database(other.unwrap().id).await.unwrap();
+    client.activate_server(get_server_id(0)).await.unwrap();
+    let update = DefaultsUpdate { retention_s: Some(None), ..Default::default() };
+    let defaults = client.update_defaults(update).await.unwrap();
+    let expected = client.list_all_databases(true).await.unwrap();
+
+    deliver_attempts(&cluster, CONTROLLER, &attempts).await;
+    assert_eq!(client.list_all_databases(true).await.unwrap(), expected);
+    assert_eq!(client.get_cluster().await.unwrap().defaults, defaults);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_attempt_reverts_no_later_change_of_the_manifest() {
+    for is_moved in [false, true] {
+        let cluster = Cluster::start(2).await;
+        let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+        let create_limits =
+            |limit| LimitsUpdate { max_size_bytes: Some(limit), ..Default::default() };
+        let successor = Some(ServerAddress { id: get_server_id(1), address: "server-1:1".into() });
+        let mut attempts = Vec::new();
+        for request in [
+            ServerRequest::SetRetention { retention_s: Some(1) },
+            ServerRequest::UpdateLimits { update: create_limits(Some(1)) },
+            ServerRequest::HoldVersion { hold_id: 1, lsn: Lsn::ZERO, duration_s: 0 },
+            ServerRequest::Release { successor, has_read_period: false },
+        ] {
+            let request = create_server_request(id, request);
+            attempts.extend(create_attempts(&cluster, "server-0", request).await);
+        }
+        cluster.client.move_database(id, get_server_id(is_moved.into())).await.unwrap();
+        database.set_retention(None).await.unwrap();
+        database.update_limits(create_limits(None)).await.unwrap();
+        database.hold_version(1, Lsn(1), Duration::from_secs(600)).await.unwrap();
+        cluster.client.move_database(id, get_server_id(0)).await.unwrap();
+        let expected = cluster.get_manifest(id).await;
+        deliver_attempts(&cluster, "server-0", &attempts).await;
+        assert_eq!(cluster.get_manifest(id).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_changes_of_one_setting_all_succeed() {
+    let cluster = Cluster::start(1).await;
+    let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+    let change_settings = async |index: u64| {
+        sleep(Duration::from_millis(index % 7)).await;
+        let client = create_client(&cluster.network, ADMIN_TOKEN);
+        client.update_database(id, create_protection_update(index < 50)).await.unwrap();
+        client.reopen_database(&database).set_retention(Some(60 + index)).await.unwrap();
+    };
+    join_all((0..100).map(change_settings)).await;
+}
