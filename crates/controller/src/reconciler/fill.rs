@@ -23,7 +23,7 @@ pub(super) fn plan_fills(placement: Placement, batch: &mut MoveBatch) {
         state.is_schedulable(id) && condition.may_refill && !condition.is_degraded
     };
     let new_servers: Vec<_> = state.filling_servers.iter().filter(is_fillable).collect();
-    if new_servers.is_empty() || state.is_rebalance_paused || has_failover_or_refill(state) {
+    if new_servers.is_empty() || state.is_rebalance_paused || has_migration(state) {
         return;
     }
     let mut counts = predict_counts(state, &new_servers, batch);
@@ -56,11 +56,11 @@ pub(super) fn plan_fills(placement: Placement, batch: &mut MoveBatch) {
     }
 }
 
-/// Both are about to change the counts, so a fill waits for them.
-fn has_failover_or_refill(state: &CatalogState) -> bool {
+/// A drain, a failover and a refill are about to change the counts, so a fill waits for them.
+fn has_migration(state: &CatalogState) -> bool {
     state.servers.values().any(|server| match server.process_state {
-        ProcessState::Running => !server.is_drained && state.displaced.count(&server.id) > 0,
-        ProcessState::Stopping | ProcessState::Down => state.hosted.count(&server.id) > 0,
+        ProcessState::Running if !server.is_drained => state.displaced.count(&server.id) > 0,
+        _ => state.hosted.count(&server.id) > 0,
     })
 }
 
