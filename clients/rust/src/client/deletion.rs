@@ -49,14 +49,36 @@ impl Client {
         let result = match result {
             // An attempt whose response was lost may have purged it.
             Err(error) if error.code == ErrorCode::DatabaseNotFound && retry.failure_count > 0 => {
-                retry
-                    .call_controller(controller, create_request(true), ApiError::is_retryable)
-                    .await
+                let request = create_request(true);
+                match retry.call_controller(controller, request, ApiError::is_retryable).await {
+                    Err(error)
+                        if error.code == ErrorCode::DatabaseNotFound
+                            && self.is_absent_in_older_controller(database.id).await? =>
+                    {
+                        Ok(None)
+                    }
+                    result => result,
+                }
             }
             result => result,
         };
         // A controller of release 0.1.0 always purges, and has no result.
         result.map(Option::unwrap_or_default)
+    }
+
+    /// A controller of release 0.2.0 or earlier ignores `is_retry`, and reports no `process_id`.
+    async fn is_absent_in_older_controller(
+        &self,
+        id: Option<DatabaseId>,
+    ) -> Result<bool, ApiError> {
+        if self.get_cluster().await?.process_id.is_some() {
+            return Ok(false);
+        }
+        // The name may be unbound because of a rename.
+        match self.get_catalog_entry(DatabaseSelector { name: None, id }).await {
+            Err(error) if error.code == ErrorCode::DatabaseNotFound => Ok(true),
+            result => result.map(|_| false),
+        }
     }
 
     /// Restores the most recently deleted database of `name`, or the one with `id`, with all its history.

@@ -35,6 +35,16 @@ async fn deletion_succeeds_when_its_response_is_lost() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn purge_succeeds_when_the_response_of_an_older_controller_is_lost() {
+    let cluster = MockCluster::start(1).await;
+    let client = Client::new(cluster.create_config()).unwrap();
+    let name: DatabaseName = "orders".parse().unwrap();
+    cluster.lock_model().ignores_is_retry = true;
+    cluster.lock_model().faults.push_back(Fault::LoseResponse);
+    assert_eq!(client.purge_database(name).await, Ok(Default::default()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn wrong_token_and_wrong_address_fail_without_retries() {
     let cluster = MockCluster::start(1).await;
     let start_time = Instant::now();
