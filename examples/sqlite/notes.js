@@ -6,6 +6,13 @@ const Database = require("better-sqlite3");
 new Database(":memory:").loadExtension(process.env.PAGESTORE_SQLITE_LIBRARY).close();
 const database = new Database("file:notes?vfs=pagestore");
 
+// The driver's get() ignores a failed commit of INSERT ... RETURNING, and its all() does not.
+const statementPrototype = Object.getPrototypeOf(database.prepare("SELECT 1"));
+const getFirstRow = statementPrototype.get;
+statementPrototype.get = function (...values) {
+  return this.readonly ? getFirstRow.apply(this, values) : this.all(...values)[0];
+};
+
 database.exec("CREATE TABLE IF NOT EXISTS notes(text)");
 database.transaction(() => database.prepare("INSERT INTO notes VALUES (?)").run("hello")).immediate();
 console.log(`${database.prepare("SELECT count(*) FROM notes").pluck().get()} notes`);

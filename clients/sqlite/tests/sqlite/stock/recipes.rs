@@ -2,6 +2,8 @@
 
 use std::{fs, process::Command};
 
+use pagestore_client::LimitsUpdate;
+
 use super::{get_example_path, run_command};
 use crate::support::*;
 
@@ -53,4 +55,19 @@ fn node_inserts_rows() {
         ["1 notes\n", "2 notes\n"],
         Some(r#"process.env.SQLITE_USE_URI = "1";"#),
     );
+}
+
+#[test]
+#[ignore = "requires Node.js and better-sqlite3"]
+fn node_returns_no_row_of_a_statement_whose_commit_fails() {
+    let cluster = TestCluster::start(1);
+    cluster.open_connection("notes", "").execute_batch("CREATE TABLE notes(text)").unwrap();
+    let update = LimitsUpdate { max_size_bytes: Some(Some(100_000)), ..Default::default() };
+    cluster.runtime.block_on(cluster.open_database("notes").update_limits(update)).unwrap();
+    let script = fs::read_to_string(get_example_path("sqlite/notes.js")).unwrap()
+        + "const insert = database.prepare('INSERT INTO notes VALUES (zeroblob(?)) RETURNING rowid').pluck();
+           console.log(insert.get(1));
+           try { console.log(insert.get(500000)); } catch (error) { console.log(error.code); }";
+    let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "1 notes\n2\nSQLITE_FULL\n");
 }
