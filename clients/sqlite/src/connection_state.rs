@@ -48,6 +48,8 @@ struct Inner {
     /// Whether any database has had `journal_mode=OFF`, with which changes open no journal.
     may_lack_journal: bool,
     read_transaction_count: usize,
+    /// How often a local database was told to use exclusive locking, which may have meant all databases.
+    exclusive_pragma_count: u64,
     /// The journal of each write transaction, or `None` if SQLite cannot name it.
     write_journals: Vec<Option<JournalHandle>>,
     /// Is alive while a transaction is between the two commit phases.
@@ -104,6 +106,10 @@ impl ConnectionState {
     /// Returns a number that changes with the credentials.
     pub fn get_credential_version(&self) -> u64 {
         self.credential_version.load(Relaxed)
+    }
+
+    pub fn get_exclusive_pragma_count(&self) -> u64 {
+        self.inner.lock().exclusive_pragma_count
     }
 
     pub fn record_journal_mode(&self, mode: &str) {
@@ -222,12 +228,13 @@ impl LocalFileObserver for ConnectionState {
         if name == "journal_mode" {
             self.record_journal_mode(argument);
         }
-        // The open transaction would never end. A later one checks the mode when it starts.
-        if name == "locking_mode"
-            && argument.eq_ignore_ascii_case("exclusive")
-            && self.inner.lock().read_transaction_count > 0
-        {
-            return Err(Error::ExclusiveLocking);
+        if name == "locking_mode" && argument.eq_ignore_ascii_case("exclusive") {
+            let mut inner = self.inner.lock();
+            // The open transaction would never end. A later one checks the mode when it starts.
+            if inner.read_transaction_count > 0 {
+                return Err(Error::ExclusiveLocking);
+            }
+            inner.exclusive_pragma_count += 1;
         }
         Ok(())
     }

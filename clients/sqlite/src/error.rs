@@ -51,6 +51,11 @@ pub enum Error {
     )]
     ExclusiveLocking,
     #[error(
+        "a PRAGMA locking_mode=EXCLUSIVE may have applied to this database, and the authorizer \
+         denies the pragma that would tell; run one statement on it before setting the authorizer"
+    )]
+    UnknownLockingMode,
+    #[error(
         "a connection whose main database is in memory or temporary can use an attached pagestore \
          database only if it was opened after the extension was loaded and has no authorizer; open \
          a new connection, or make a file or the pagestore database the main database"

@@ -64,6 +64,7 @@ impl Holder {
             if required_snapshot.is_some_and(|snapshot| snapshot != base.snapshot) {
                 return Err(Error::StaleSnapshot);
             }
+            let owned_epoch = database.shared.owned_epoch.lock().map(|owned| owned.epoch);
             let request = ReservationRequest {
                 holder_id: self.id,
                 previous_lsn: base.snapshot.lsn,
@@ -72,7 +73,7 @@ impl Holder {
                     previous_epoch: base.epoch,
                     accepts_later_lsn: required_snapshot.is_none(),
                     wait_ms: max_wait.as_millis() as u32,
-                    owned_epoch: database.shared.owned_epoch.lock().map(|owned| owned.epoch),
+                    owned_epoch,
                     writer_token: generate_writer_token(database),
                 }),
             };
@@ -86,6 +87,7 @@ impl Holder {
                 holder: self.clone(),
                 previous_lsn: outcome.durable_lsn,
                 epoch: outcome.writer_epoch,
+                is_epoch_reused: owned_epoch == Some(outcome.writer_epoch),
                 max_commit_bytes: outcome.max_commit_bytes,
                 max_streamed_commit_bytes: outcome.max_streamed_commit_bytes,
             });
@@ -136,6 +138,8 @@ struct Reservation {
     previous_lsn: Lsn,
     /// The current writer epoch at the time of the grant.
     epoch: WriterEpoch,
+    /// Whether the request named `epoch` as that of this process, so that the server opened none.
+    is_epoch_reused: bool,
     max_commit_bytes: u64,
     max_streamed_commit_bytes: u64,
     /// `None` once the reservation has ended.
@@ -165,13 +169,16 @@ impl WriteLock {
         mut request_reservation: impl FnMut() -> Result<Option<Reservation>>,
     ) -> Result<Option<Self>> {
         while let Some(lock) = request_reservation()?.map(Self) {
-            let Reservation { holder, epoch, previous_lsn, .. } = &lock.0;
+            let Reservation { holder, epoch, is_epoch_reused, previous_lsn, .. } = &lock.0;
             let mut owned_epoch = holder.database.shared.owned_epoch.lock();
             holder.database.shared.last_holder_id.store(holder.id, Relaxed);
-            let unsettled_epoch = owned_epoch
-                .take_if(|owned| owned.epoch == *epoch && owned.sent_lsn > *previous_lsn);
+            // A commit that has failed while the request was waiting has given the epoch up.
+            let is_unsettled = owned_epoch
+                .take_if(|owned| owned.epoch == *epoch && owned.sent_lsn > *previous_lsn)
+                .is_some()
+                || (*is_epoch_reused && owned_epoch.is_none_or(|owned| owned.epoch != *epoch));
             drop(owned_epoch);
-            if unsettled_epoch.is_none() {
+            if !is_unsettled {
                 return Ok(Some(lock));
             }
         }

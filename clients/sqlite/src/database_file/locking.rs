@@ -12,6 +12,7 @@ use crate::{
     header::{self, HEADER_BYTES},
     page_cache::Snapshot,
     prefetch::SnapshotReader,
+    temporary_file::TemporaryFile,
     transaction::Transaction,
     virtual_file::VirtualFile,
     write_lock::WriteLock,
@@ -20,17 +21,25 @@ use crate::{
 
 /// After a replacement of the token, the new one has this long to take its own hold.
 const HOLD_OVERLAP: Duration = Duration::from_secs(60);
+/// SQLite allocates no larger buffer.
+const MAX_SERIALIZED_BYTES: u64 = 1 << 31;
 
 impl DatabaseFile {
     /// In exclusive mode SQLite never unlocks, so it would read one snapshot forever. An attached
     /// database gets that mode from the connection, without a pragma of its own.
     pub(super) fn check_locking_mode(&mut self) -> Result<()> {
+        let pragma_count = self.connection_state.get_exclusive_pragma_count();
+        let has_new_pragma = pragma_count != self.checked_exclusive_pragma_count;
         // The check would restart the busy timeout of a refused write.
         let is_repeated_write = self.write_predictor.was_refused
             && self.connection.list_running_statements().all(|(_, is_read_only)| !is_read_only);
         let may_have_changed = !self.is_main || !self.has_checked_locking_mode;
-        if may_have_changed && !is_repeated_write && self.connection.has_exclusive_locking_mode() {
-            return Err(Error::ExclusiveLocking);
+        if may_have_changed && (has_new_pragma || !is_repeated_write) {
+            match self.connection.has_exclusive_locking_mode() {
+                Some(true) => return Err(Error::ExclusiveLocking),
+                None if has_new_pragma => return Err(Error::UnknownLockingMode),
+                _ => self.checked_exclusive_pragma_count = pragma_count,
+            }
         }
         // No pragma can run during a transaction that only loads the schema.
         self.requires_authorizer = !self.is_main
@@ -118,6 +127,20 @@ impl DatabaseFile {
         self.run_request(database.confirm_snapshot()).map(Some)
     }
 
+    /// Reads the whole snapshot while SQLite still heeds an error.
+    pub(super) fn copy_snapshot_for_serialize(&mut self) -> Result<()> {
+        let size = self.get_size();
+        if size == 0 || size > MAX_SERIALIZED_BYTES || !self.connection.may_ignore_read_errors() {
+            return Ok(());
+        }
+        let (reader, mut copy) = (self.get_reader()?, TemporaryFile::default());
+        for page in 0..reader.snapshot.page_count {
+            copy.write_at(&reader.read_page(page)?, copy.get_size())?;
+        }
+        self.snapshot_copy = Some(copy);
+        Ok(())
+    }
+
     pub(super) fn register_read_transaction(&mut self) {
         let is_past_version = self.options.version.is_some() || self.read_transaction.is_some();
         let hold = self.reader.as_ref().map(|reader| {
@@ -147,6 +170,7 @@ impl DatabaseFile {
                 result?
             }
         };
+        self.snapshot_copy = None;
         let registration = self.connection_state.register_write(self.connection);
         let transaction = Transaction::begin(lock, self.get_reader()?.snapshot, registration);
         self.write_state = WriteState::Writing(Box::new(transaction));

@@ -30,6 +30,7 @@ use crate::{
     process::DatabaseLocator,
     runtime::BackgroundTask,
     snapshot_holds::SnapshotHold,
+    temporary_file::TemporaryFile,
     transaction::Transaction,
     virtual_file::{PragmaResult, VirtualFile},
     write_lock::WriteLock,
@@ -61,6 +62,8 @@ pub struct DatabaseFile {
     is_main: bool,
     /// `None` until the database exists.
     reader: Option<SnapshotReader>,
+    /// All pages of the read transaction, if SQLite would ignore a failed read.
+    snapshot_copy: Option<TemporaryFile>,
     feed_follower: Option<Arc<BackgroundTask>>,
     /// The argument of `PRAGMA page_size`, for the creation of the database.
     requested_page_size: Option<PageSize>,
@@ -70,6 +73,8 @@ pub struct DatabaseFile {
     /// Until then, the snapshot is only the latest that the process knew.
     has_confirmed_snapshot: bool,
     has_checked_locking_mode: bool,
+    /// The connection's count of exclusive locking pragmas at the last check of the mode.
+    checked_exclusive_pragma_count: u64,
     /// Whether only the authorizer can keep the current transaction from becoming exclusive.
     requires_authorizer: bool,
     /// Whether the next read transaction only shows SQLite the page size.
@@ -121,6 +126,10 @@ impl DatabaseFile {
             && transaction.read_page(page, offset, buffer)?
         {
             return Ok(());
+        }
+        if let (Some(copy), Some(reader)) = (&mut self.snapshot_copy, &self.reader) {
+            let page_size = reader.database.get_page_size() as u64;
+            return copy.read_at(buffer, page * page_size + offset as u64);
         }
         buffer.copy_from_slice(&self.get_reader()?.read_page(page)?[offset..][..buffer.len()]);
         Ok(())
@@ -225,7 +234,11 @@ impl VirtualFile for DatabaseFile {
         if result.is_err() || matches!(self.write_state, WriteState::Predictable) {
             self.write_state = WriteState::Unlocked;
         }
-        result.map(|()| self.register_read_transaction())
+        result.map(|()| self.register_read_transaction())?;
+        self.copy_snapshot_for_serialize().inspect_err(|_| {
+            self.end_write();
+            self.end_read();
+        })
     }
 
     fn check_page_access(&mut self) -> Result<()> {
@@ -268,6 +281,7 @@ impl VirtualFile for DatabaseFile {
 
     fn end_read(&mut self) {
         self.is_header_read = false;
+        self.snapshot_copy = None;
         if !self.options.is_immutable {
             self.read_transaction = None;
             self.replaced_holds.clear();

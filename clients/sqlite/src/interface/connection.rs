@@ -473,12 +473,26 @@ impl Connection {
         (statement.result_code == ffi::SQLITE_ROW).then(copy_text)?
     }
 
-    /// Like every statement, this restarts the count of the busy handler.
-    pub fn has_exclusive_locking_mode(self) -> bool {
+    /// Returns `None` if the pragma fails. Like every statement, it restarts the count of the busy handler.
+    pub fn has_exclusive_locking_mode(self) -> Option<bool> {
         let query_own_mode = |schema| self.query_pragma(schema, "locking_mode");
         // The connection's default decides while a schema is being loaded, which refuses a name.
-        self.query_text("PRAGMA locking_mode").is_some_and(|mode| mode == "exclusive")
-            && self.find_own_schema().and_then(query_own_mode).is_none_or(|mode| mode != "normal")
+        Some(
+            self.query_text("PRAGMA locking_mode")? == "exclusive"
+                && self.find_own_schema().and_then(query_own_mode).is_none_or(|it| it != "normal"),
+        )
+    }
+
+    /// Returns whether `sqlite3_serialize` may be running, in a version that returns zeros for a page
+    /// whose read fails. It runs one pragma, and then reads every page.
+    pub fn may_ignore_read_errors(self) -> bool {
+        let is_own_page_count = |sql: &[u8]| {
+            let schema = sql.strip_prefix(b"PRAGMA \"")?.strip_suffix(b"\".page_count")?;
+            let schema = String::from_utf8_lossy(schema).replace("\"\"", "\"");
+            Some(self.get_file(&create_c_string(&schema)).cast_const() == self.file)
+        };
+        self.host.version_number < ffi::CHECKED_SERIALIZE_VERSION_NUMBER
+            && self.list_running_statements().any(|(sql, _)| is_own_page_count(sql) == Some(true))
     }
 
     /// Returns `None` if this version of SQLite has no such routine.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagestore_client::Access;
 use rusqlite::{Connection, ffi::*};
 
-use crate::support::*;
+use crate::{commit_outcomes::set_pragma_denial, support::*};
 
 /// Opens `main_uri` with `attached_uri` as `other`. Each has an empty table `items`.
 fn open_pair(main_uri: &str, attached_uri: &str) -> Connection {
@@ -157,6 +157,38 @@ fn exclusive_locking_is_refused_in_a_transaction_without_a_main_file() {
         cluster.open_connection("first", "").execute_batch("INSERT INTO items VALUES (1)").unwrap();
         assert_eq!(count_rows(&connection), [0, 1], "{main_uri:?}: {result:?}");
         assert_last_error(&connection, "locking_mode EXCLUSIVE");
+    }
+}
+
+#[test]
+fn exclusive_locking_is_noticed_after_a_refused_write_and_under_an_authorizer() {
+    let cluster = TestCluster::start(1);
+    for (denies_pragmas, mode) in
+        [(false, "locking_mode"), (true, "locking_mode"), (false, "main.locking_mode")]
+    {
+        let main_path = cluster.directory.path().join("main.db");
+        let connection = open_pair(main_path.to_str().unwrap(), &cluster.create_uri("first", ""));
+        let (writer, insert) =
+            (cluster.open_connection("first", ""), "INSERT INTO other.items VALUES (1)");
+        connection.busy_timeout(Duration::ZERO).unwrap();
+        if !denies_pragmas {
+            writer.execute_batch("BEGIN IMMEDIATE").unwrap();
+            assert_failure(&connection, insert, SQLITE_BUSY);
+            writer.execute_batch("ROLLBACK").unwrap();
+        }
+        connection.execute_batch(&format!("PRAGMA {mode} = EXCLUSIVE")).unwrap();
+        if denies_pragmas {
+            set_pragma_denial(&connection);
+        }
+        if mode == "locking_mode" {
+            assert_failure(&connection, insert, SQLITE_IOERR_READ);
+            assert_last_error(&connection, "EXCLUSIVE");
+        } else {
+            connection.execute_batch(insert).unwrap();
+            set_pragma_denial(&connection);
+            writer.execute_batch("INSERT INTO items VALUES (2)").unwrap();
+            assert_eq!(count_rows(&connection), [0, 2]);
+        }
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::{
     ffi::{c_char, c_int, c_void},
-    fs, ptr, thread,
+    fs, ptr,
+    sync::atomic::{AtomicI32, Ordering::Relaxed},
+    thread,
     time::Duration,
 };
 
@@ -210,7 +212,7 @@ fn a_local_database_whose_mode_was_set_unobserved_does_not_commit_with_another()
     }
 }
 
-fn set_pragma_denial(connection: &Connection) {
+pub fn set_pragma_denial(connection: &Connection) {
     extern "C" fn deny_pragmas(
         _: *mut c_void,
         action: c_int,
@@ -303,4 +305,29 @@ fn the_lsn_of_a_commit_outlasts_the_schema_load_after_it() {
     assert_eq!(query_value::<i64>(&connection, "SELECT pagestore_lsn()"), 2);
     assert_eq!(query_value::<i64>(&connection, COUNT_ITEMS), 1);
     assert_eq!(get_lsn(&connection), 3);
+}
+
+#[test]
+fn a_writer_that_was_waiting_settles_a_commit_with_an_unknown_outcome() {
+    static BUSY_COUNT: AtomicI32 = AtomicI32::new(0);
+    fn count_busy_call(count: i32) -> bool {
+        BUSY_COUNT.store(count, Relaxed);
+        thread::sleep(Duration::from_millis(20));
+        true
+    }
+    let cluster = TestCluster::start(1);
+    let [first, mut second] = [(); 2].map(|()| cluster.open_connection("items", ""));
+    first.execute_batch("CREATE TABLE items(value); BEGIN; INSERT INTO items VALUES (1)").unwrap();
+    let database = cluster.open_database("items");
+    let get_epoch = || cluster.runtime.block_on(database.get_status()).unwrap().writer_epoch;
+    let commit_epoch = get_epoch();
+    second.busy_handler(Some(count_busy_call)).unwrap();
+    let waiter = thread::spawn(move || second.execute_batch("BEGIN IMMEDIATE").map(|()| second));
+    wait_until("the second writer is in the queue", || BUSY_COUNT.load(Relaxed) >= 5);
+    // The VFS cannot know that no earlier attempt of a refused commit is still on its way.
+    let token = cluster.issue_token("items", pagestore_client::Access::Read, 3600);
+    first.execute_batch(&format!("PRAGMA pagestore_token = '{token}'")).unwrap();
+    assert_failure(&first, "COMMIT", SQLITE_IOERR_FSYNC);
+    let _second = waiter.join().unwrap().unwrap();
+    assert!(get_epoch() > commit_epoch, "the commit could still be stored");
 }
