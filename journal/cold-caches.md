@@ -49,3 +49,13 @@ loading 6 GB, at under 1 GB/s, on CPUs that also carry the whole load and its ba
 
 - **Inherited logs** would take the uploads out of an attach. The worst pause is set by the loads, which end seconds after the attaches.
 - **A standby with warm caches** is the only option that removes the loads from the pause. It doubles the memory of the databases that have one.
+
+## First reads that waited for a download
+
+The capacity measurements showed first reads of cold data that waited for 4 s, because a layer's third miss starts its load, and the loads of all databases queue.
+
+**Fix.** After 0.5 s, a read also fetches its single block if at most four wait for that load. That adds at most eight requests per second and pending layer. Its effect on a takeover was not measured.
+
+**What remains.** The reads of a busier layer wait for its load. Single blocks for all of them, and refusals, are the behavior under "The problem".
+
+**Tests.** `cold_reads::a_few_cold_reads_do_not_wait_for_a_slow_download`, and the expected failure `many_cold_reads_do_not_wait_for_a_slow_download`.

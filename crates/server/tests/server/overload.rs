@@ -83,6 +83,24 @@ async fn excess_reads_are_refused_promptly_and_delay_no_other_database_of_the_co
     }
 }
 
+/// A known issue: the response waits behind those that the connection has already queued.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the overload has raised the latency")]
+async fn an_overload_does_not_raise_the_latency_of_another_database_of_the_connection() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let (heavy_id, light_id) = (node.create_database(1).await, node.create_database(1).await);
+    let mut client = node.connect().await;
+    let _slow_cpu = start_slow_cpu();
+    let mut latencies = Vec::new();
+    for heavy_read_count in [0, 1000] {
+        client.send_batch((0..heavy_read_count).map(|_| create_read(heavy_id, 1, [0; 4]))).await;
+        let start_time = Instant::now();
+        assert_pages(client.call(create_read(light_id, 1, [0])).await, 1, [0]);
+        latencies.push(start_time.elapsed());
+    }
+    assert!(latencies[1] <= 2 * latencies[0], "the overload has raised the latency: {latencies:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn client_that_reads_its_responses_late_is_not_refused() {
     let node = TestServer::start_simulated(|_| {}).await;

@@ -9,9 +9,13 @@
 //! - A layer has at most one load at a time, which is a task of its store.
 //! - The content is shared only while the load holds its memory, so a stalled reader retains none.
 
-use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+use std::{
+    future::pending,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -19,7 +23,7 @@ use pagestore_layers::{Block, BlockAddress, FileContent};
 use pagestore_lifecycle::TaskScope;
 use pagestore_types::ErrorCode;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::sleep};
 
 use super::Layer;
 use crate::{Result, process::Priority};
@@ -27,6 +31,10 @@ use crate::{Result, process::Priority};
 /// One connection to object storage transfers about this much in the time of a round trip. A cold
 /// layer is loaded once it has had one miss for each such part.
 const BYTES_PER_MISS: u64 = 2 << 20;
+/// After this long, a read that waits for a load also fetches its single block, if at most
+/// `MAX_HEDGED_READ_COUNT` wait for that load. More such reads would delay the loads.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
+const MAX_HEDGED_READ_COUNT: usize = 4;
 
 #[derive(Clone)]
 enum LoadProgress {
@@ -49,6 +57,10 @@ impl LoadState {
     #[inline]
     pub fn is_cold(&self) -> bool {
         self.is_cold.load(Relaxed)
+    }
+
+    fn count_waiters(&self) -> usize {
+        self.current.lock().upgrade().map_or(0, |load| load.0.receiver_count())
     }
 }
 
@@ -123,7 +135,21 @@ impl Layer {
             }
         }
         let load = load.unwrap_or_else(|| self.start_load(Priority::Handover));
-        let block = match load.wait_for_content().await {
+        let hedge = async {
+            sleep(HEDGE_DELAY).await;
+            if self.load_state.count_waiters() <= MAX_HEDGED_READ_COUNT
+                && let Ok(block) = fetch_single_block().await
+            {
+                return block;
+            }
+            pending().await
+        };
+        let content = tokio::select! {
+            biased;
+            content = load.wait_for_content() => content,
+            block = hedge => return Ok(block),
+        };
+        let block = match content {
             Some(content) => self.decode_block(0, &content, address).ok(),
             None => store.block_cache.get(&**self, address),
         };

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagestore_bucket::MemoryFaults;
+use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
-use pagestore_types::Lsn;
+use pagestore_types::{ErrorCode, Lsn};
+use tokio::time::timeout;
 
 use crate::support::*;
 
@@ -44,6 +45,35 @@ async fn a_backlog_of_cold_reads_shares_one_download_and_none_is_refused() {
     let statistics = server.engine.get_statistics();
     assert!(statistics.remote_block_reads < PAGE_COUNT / 20, "{}", statistics.remote_block_reads);
     assert!(statistics.downloaded_bytes < 6 << 20);
+}
+
+/// Stalls the download that `read_count` concurrent reads start. Each must be served or refused.
+async fn assert_reads_end_without_download(read_count: u64) {
+    let (cluster, _server, database) = restart_with_large_layer(false).await;
+    check_pages(&database, PAGE_COUNT - 1..PAGE_COUNT).await;
+    let filter = RequestFilter::new(RequestKind::Get, "/layers/").with_max_match_count(1);
+    let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    let pages = PAGE_COUNT - 1 - read_count..PAGE_COUNT - 1;
+    let reads = join_all(pages.clone().map(|page| database.attachment.read_page(page, Lsn(1))));
+    let outcomes =
+        timeout(Duration::from_secs(1), reads).await.expect("the reads wait for the download");
+    for (page, outcome) in pages.zip(outcomes) {
+        if !matches!(&outcome, Err(error) if error.code == ErrorCode::Throttled) {
+            database.check_read(page, 1, outcome);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_cold_reads_do_not_wait_for_a_slow_download() {
+    assert_reads_end_without_download(4).await;
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reads wait for the download")]
+async fn many_cold_reads_do_not_wait_for_a_slow_download() {
+    assert_reads_end_without_download(100).await;
 }
 
 #[tokio::test(start_paused = true)]
