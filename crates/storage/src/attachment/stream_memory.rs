@@ -58,8 +58,9 @@ pub(super) struct StreamMemory<'a>(pub &'a LayerStore);
 
 impl StreamMemory<'_> {
     pub async fn acquire_for_part(&self, batch: RecordBatch) -> Part {
-        let byte_count = batch.0.len().max(MIN_PART_BYTES) as u64;
         let parts = &self.0.memory.stream_parts;
+        // With a low `max_commit_bytes`, a larger charge would leave no memory for processing the part.
+        let byte_count = (batch.0.len().max(MIN_PART_BYTES) as u64).min(parts.get_capacity());
         (batch, self.acquire_bytes(parts, WorkClass::Commit, byte_count).await)
     }
 
