@@ -3,6 +3,9 @@
 //! A server has three clocks: its own, the controller's and the object store's. If at most one is
 //! wrong, their median is right. Readings of the remote clocks are advanced with the monotonic
 //! clock, so a step of the local wall clock does not affect them.
+//!
+//! A reading is an interval, so two clocks that disagree can both agree with the third. Either may
+//! then be the wrong one, and the time is kept within [`MAX_ERROR`] of both.
 
 use std::time::Duration;
 
@@ -13,6 +16,8 @@ use tokio::time::Instant;
 /// A less precise reading would agree with a local clock that is wrong by that much. The `Date` of the
 /// object store alone has an uncertainty of 2 s.
 const MAX_UNCERTAINTY: Duration = Duration::from_millis(2500);
+/// How far one wrong clock may shift the time.
+const MAX_ERROR: Duration = Duration::from_secs(1);
 
 /// A clock on another machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,10 +44,21 @@ pub struct ClockReading {
 }
 
 impl ClockReading {
-    /// Returns the time nearest to `local_time` that the remote clock can show now.
-    fn find_nearest_time(&self, local_time: Timestamp, now: Instant) -> Timestamp {
+    /// Returns the times that the remote clock can show at `now`.
+    fn compute_bounds(&self, now: Instant) -> TimeBounds {
         let earliest = self.time.saturating_add(now.saturating_duration_since(self.arrival_time));
-        local_time.clamp(earliest, earliest.saturating_add(self.uncertainty))
+        TimeBounds { earliest, latest: earliest.saturating_add(self.uncertainty) }
+    }
+}
+
+impl TimeBounds {
+    fn find_nearest_time(self, time: Timestamp) -> Timestamp {
+        time.clamp(self.earliest, self.latest)
+    }
+
+    fn intersect(self, other: Self) -> Option<Self> {
+        let (earliest, latest) = (self.earliest.max(other.earliest), self.latest.min(other.latest));
+        (earliest <= latest).then_some(Self { earliest, latest })
     }
 }
 
@@ -54,23 +70,37 @@ pub(crate) struct ClusterClock {
 
 impl ClusterClock {
     pub fn record_reading(&self, source: ClockSource, reading: ClockReading) {
-        if reading.uncertainty <= MAX_UNCERTAINTY {
-            self.readings.write()[source as usize] = Some(reading);
+        let now = reading.arrival_time;
+        let current = &mut self.readings.write()[source as usize];
+        // A slow response that only confirms a more precise reading does not replace it.
+        let is_redundant = current
+            .map(|current| current.compute_bounds(now))
+            .is_some_and(|bounds| bounds.intersect(reading.compute_bounds(now)) == Some(bounds));
+        if reading.uncertainty <= MAX_UNCERTAINTY && !is_redundant {
+            *current = Some(reading);
         }
     }
 
     pub fn get_time(&self, local_time: Timestamp) -> TimeBounds {
         let now = Instant::now();
-        let find_time = |reading: ClockReading| reading.find_nearest_time(local_time, now);
-        let readings = *self.readings.read();
-        let times = readings.map(|reading| reading.map(find_time));
-        // If only the local clock disagrees, the median would be an end of the less precise reading.
-        if let [Some(first), Some(second)] = readings
-            && !times.contains(&Some(local_time))
-            && let time = second.find_nearest_time(find_time(first), now)
-            && first.find_nearest_time(time, now) == time
+        let remote_bounds = self.readings.read().map(|it| it.map(|it| it.compute_bounds(now)));
+        let times = remote_bounds.map(|it| it.map(|it| it.find_nearest_time(local_time)));
+        // If the remote clocks agree, the local one may be the wrong one.
+        if let [Some(first), Some(second)] = remote_bounds
+            && let Some(common) = first.intersect(second)
         {
-            return TimeBounds { earliest: time, latest: time };
+            let time = common.find_nearest_time(local_time);
+            if time == local_time || !times.contains(&Some(local_time)) {
+                return TimeBounds { earliest: time, latest: time };
+            }
+            // It may also be right, since it agrees with one of them.
+            let min_time = common.latest.max(local_time).saturating_sub(MAX_ERROR);
+            let max_time = common.earliest.min(local_time).saturating_add(MAX_ERROR);
+            let time = local_time.max(min_time);
+            return TimeBounds {
+                earliest: time.min(max_time),
+                latest: min_time.max(time.min(max_time)),
+            };
         }
         let (first, second) = match times {
             [Some(first), Some(second)] => {
@@ -141,5 +171,39 @@ mod tests {
         }
         let times = [0, 1200, 9000].map(|local_us| clock.get_time(Timestamp(local_us)).earliest.0);
         assert_eq!(times, [1500, 1200, 1510]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_wrong_clock_shifts_the_time_by_at_most_a_second() {
+        const TRUE_MS: i64 = 1_000_000;
+        let to_timestamp = |time_ms: i64| Timestamp(time_ms as u64 * 1000);
+        // The `Date` of the store is `age_ms` old when it arrives.
+        let cases = [0, 400, 999, 1999].into_iter().flat_map(|age_ms| {
+            (0..3).flat_map(move |index| (-60..=60).map(move |step| (age_ms, index, step * 50)))
+        });
+        for (age_ms, wrong_index, error_ms) in cases {
+            let [local_ms, controller_ms, store_ms] =
+                [0, 1, 2].map(|index| TRUE_MS + if index == wrong_index { error_ms } else { 0 });
+            let clock = ClusterClock::default();
+            for (source, time_ms, uncertainty_ms) in [
+                (ClockSource::Controller, controller_ms - 1, 2),
+                (ClockSource::Controller, controller_ms - 300, 2400),
+                (ClockSource::ObjectStore, store_ms - age_ms, 2500),
+            ] {
+                let (time, uncertainty) =
+                    (to_timestamp(time_ms), Duration::from_millis(uncertainty_ms));
+                let reading = ClockReading { time, arrival_time: Instant::now(), uncertainty };
+                clock.record_reading(source, reading);
+            }
+            let bounds = clock.get_time(to_timestamp(local_ms));
+            let max_error_us = if error_ms == 0 || wrong_index == 2 { 0 } else { 1_000_000 };
+            let context =
+                format!("clock {wrong_index} + {error_ms} ms, age_ms {age_ms}: {bounds:?}");
+            assert!(
+                bounds.earliest.0.abs_diff(to_timestamp(TRUE_MS).0) <= max_error_us,
+                "{context}"
+            );
+            assert!(bounds.latest.0 + max_error_us >= to_timestamp(TRUE_MS).0, "{context}");
+        }
     }
 }

@@ -50,7 +50,7 @@ impl Environment {
         self.cluster_clock.get_time(self.get_wall_time())
     }
 
-    /// Replaces the last reading of a remote clock, unless the response was too slow.
+    /// Replaces the last reading of a remote clock, unless the response was too slow to improve it.
     pub fn record_clock_reading(&self, source: ClockSource, reading: ClockReading) {
         self.cluster_clock.record_reading(source, reading);
     }

@@ -14,7 +14,6 @@ mod damage;
 mod discards;
 mod erasure;
 mod flush_races;
-mod known_issues;
 mod local_files;
 mod long_pages;
 mod memory;

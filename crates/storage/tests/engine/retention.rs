@@ -9,7 +9,9 @@ use pagestore_storage::StorageConfig;
 use pagestore_types::{ErrorCode, Lsn, VersionQuery};
 use tokio::time::{Instant, sleep};
 
-use crate::support::{Database, Server, start_cluster, wait_for_background_work};
+use crate::support::{
+    Database, Server, create_manual_config, start_cluster, wait_for_background_work,
+};
 
 const SECRET: &[u8] = b"a deleted row";
 
@@ -141,4 +143,23 @@ async fn a_late_duplicate_of_the_final_flush_is_reclaimed() {
     assert_ne!(cluster.list_layer_keys(&database), listed_keys);
     sleep(Duration::from_secs(600)).await;
     assert_eq!(cluster.list_layer_keys(&database), listed_keys);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_two_seconds_ahead_misdates_a_commit_by_at_most_one() {
+    let (_cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    // Both remote clocks are right. A reading of the store has its round trip plus the 2 s of
+    // `DATE_UNCERTAINTY`; the in-memory store sends no `Date`.
+    for (source, uncertainty_ms) in [(ClockSource::Controller, 1), (ClockSource::ObjectStore, 2010)]
+    {
+        let (time, uncertainty) =
+            (b.environment.get_wall_time(), Duration::from_millis(uncertainty_ms));
+        let reading = ClockReading { time, arrival_time: Instant::now(), uncertainty };
+        a.environment.record_clock_reading(source, reading);
+    }
+    a.environment.failpoints.shift_clock(2000);
+    database.commit_additions(1).await;
+    let max_time = b.environment.get_wall_time().saturating_add(Duration::from_secs(1));
+    let version = database.attachment.find_version(VersionQuery::Lsn(Lsn(1))).await.unwrap();
+    assert!(version.time <= max_time, "the commit is misdated by more than a second");
 }
