@@ -6,7 +6,8 @@
   branch point, and the last former id has not written it.
 - **Failed:** the first fix took the database that holds the shared layers of a restored family for a former id, and charged each branch for them. A tester of the
   fixes, a model, found that. The generation in their names tells them apart.
-- **Remains:** a branch that was undeleted twice is not charged for the images that it made at its branch point before the first deletion. The manifest names
-  only the last former id.
-- **Cost:** none.
-- **Test:** `an_undeleted_database_is_charged_for_the_layers_of_its_former_ids`.
+- **Second fix:** the manifest named only the last former id, so a second undelete dropped a branch's images at its branch point. `earlier_ids` now has the other ids
+  that wrote such layers.
+- **Remains:** that field needs format level 3.
+- **Cost:** version 4 of the manifest, which only such a branch uses.
+- **Tests:** `an_undeleted_database_is_charged_for_the_layers_of_its_former_ids`, `an_undeleted_branch_is_charged_for_its_own_images_and_not_for_those_of_its_parent`.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_types::{
     BranchPoint, CommitInfo, DatabaseId, DatabaseSettings, Lsn, ServerAddress, Timestamp,
-    WriterEpoch, WriterEpochStart, WriterToken,
+    WriterEpoch, WriterEpochStart, WriterToken, envelope::FormatLevel,
 };
 
 use crate::{LayerDescriptor, LayerOrigin, Manifest, VersionHold};
@@ -70,7 +70,9 @@ impl Manifest {
         database: NewDatabase,
         now: Timestamp,
         layers: impl Iterator<Item = &'a LayerDescriptor>,
+        format_level: FormatLevel,
     ) -> Self {
+        let layers = Vec::from_iter(layers);
         let &Self { oldest_lsn, branch_point, usage, schema_rewind_lsn, .. } = self;
         let mut manifest = Self {
             oldest_lsn,
@@ -80,8 +82,14 @@ impl Manifest {
             version_holds: self.version_holds.clone(),
             // The token generations of the new database start at 0.
             hold_token_generations: self.hold_token_generations.keys().map(|&id| (id, 0)).collect(),
-            ..self.create_branch(database, self.flushed, layers)
+            ..self.create_branch(database, self.flushed, layers.iter().copied())
         };
+        if let Some(point) = branch_point.filter(|_| format_level >= FormatLevel::V3) {
+            manifest.earlier_ids = (layers.iter())
+                .filter(|layer| layer.end_lsn <= point.lsn && self.is_own_layer(layer))
+                .filter_map(|layer| Some(layer.origin?.database_id))
+                .collect();
+        }
         manifest.version_holds.retain(|hold| hold.id != self.get_undelete_hold_id());
         if let Some(retention_s) = self.retention_s {
             let duration = Duration::from_secs(retention_s.max(MIN_UNDELETE_HOLD_S));

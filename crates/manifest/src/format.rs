@@ -3,19 +3,22 @@
 //! A value is stored in the earliest version that loses nothing. So an earlier release can read every
 //! object until a feature is used that needs a finalized cluster.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use pagestore_types::{
-    BranchPoint, CommitInfo, DatabaseId, DatabaseSettings, Generation, Lsn, PageSize,
+    BranchPoint, CommitDigest, CommitInfo, DatabaseId, DatabaseSettings, Generation, Lsn, PageSize,
     UsageCounters, WriterEpochStart,
     envelope::{FormatError, StoredFormat, decode_body, encode_envelope},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitRange, Extent, LayerDescriptor, LayerKind, LayerList, Manifest, ObjectName, Ownership,
-    RecoverableDeletion, VersionHold,
+    CommitRange, DurabilityMark, Extent, LayerDescriptor, LayerKind, LayerList, Manifest,
+    ObjectName, Ownership, RecoverableDeletion, VersionHold,
 };
 
 /// Converts between a field of an earlier version and its current type.
@@ -101,7 +104,7 @@ define_earlier_version! {
         may_have_orphans: bool,
         layer_lists: Vec<ObjectName>,
         layers: Vec<LayerDescriptorV1>,
-    } adds { branch_point, branch_ids, origin_id, deletion, name_version, settings, usage, commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn }
+    } adds { branch_point, branch_ids, origin_id, deletion, name_version, settings, usage, commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn, earlier_ids }
 }
 
 define_earlier_version! {
@@ -126,7 +129,36 @@ define_earlier_version! {
         name_version: u64,
         settings: DatabaseSettings,
         usage: UsageCounters,
-    } adds { commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn }
+    } adds { commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn, earlier_ids }
+}
+
+define_earlier_version! {
+    ManifestV3 for Manifest {
+        database_id: DatabaseId,
+        version: u64,
+        generation: Generation,
+        ownership: Ownership,
+        page_size: PageSize,
+        retention_s: Option<u64>,
+        flushed: CommitInfo,
+        oldest_lsn: Lsn,
+        writer_epochs: Vec<WriterEpochStart>,
+        version_holds: Vec<VersionHold>,
+        may_have_orphans: bool,
+        layer_lists: Vec<ObjectName>,
+        layers: Vec<Arc<LayerDescriptor>>,
+        branch_point: Option<BranchPoint>,
+        branch_ids: BTreeSet<DatabaseId>,
+        origin_id: Option<DatabaseId>,
+        deletion: Option<RecoverableDeletion>,
+        name_version: u64,
+        settings: DatabaseSettings,
+        usage: UsageCounters,
+        commit_digests: Vec<CommitDigest>,
+        hold_token_generations: BTreeMap<u64, u64>,
+        durability_marks: Vec<DurabilityMark>,
+        schema_rewind_lsn: Lsn,
+    } adds { earlier_ids }
 }
 
 macro_rules! implement_stored_format {
@@ -158,7 +190,7 @@ macro_rules! implement_stored_format {
     };
 }
 
-implement_stored_format!(Manifest, b"PSMF", 3, 1: ManifestV1, 2: ManifestV2);
+implement_stored_format!(Manifest, b"PSMF", 4, 1: ManifestV1, 2: ManifestV2, 3: ManifestV3);
 implement_stored_format!(LayerList, b"PSLL", 2, 1: LayerListV1);
 
 #[cfg(test)]
@@ -169,9 +201,12 @@ mod tests {
     fn a_later_version_is_written_only_if_one_of_its_fields_is_set() {
         let plain = Manifest::new(DatabaseId(1), PageSize::DEFAULT, Some(5), None);
         let branched = Manifest { branch_ids: [DatabaseId(2)].into(), ..plain.clone() };
-        let commit_digests = vec![pagestore_types::CommitDigest { lsn: Lsn(1), hash: 2 }];
+        let commit_digests = vec![CommitDigest { lsn: Lsn(1), hash: 2 }];
         let committed = Manifest { commit_digests, ..plain.clone() };
-        for (manifest, expected_version) in [(plain, 1), (branched, 2), (committed, 3)] {
+        let undeleted = Manifest { earlier_ids: [DatabaseId(3)].into(), ..plain.clone() };
+        for (manifest, expected_version) in
+            [(plain, 1), (branched, 2), (committed, 3), (undeleted, 4)]
+        {
             let encoded = manifest.encode();
             assert_eq!(encoded[4], expected_version);
             assert_eq!(Manifest::decode(&encoded), Ok(manifest));

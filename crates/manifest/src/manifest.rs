@@ -97,6 +97,9 @@ pub struct Manifest {
     pub durability_marks: Vec<DurabilityMark>,
     /// No rewind above this LSN has replaced a SQLite schema. Zero if that is unknown, as below format level 3.
     pub schema_rewind_lsn: Lsn,
+    /// The ids before [`Self::get_former_id`] under which an undeleted branch has written layers
+    /// that end at or below its branch point. Empty below format level 3.
+    pub earlier_ids: BTreeSet<DatabaseId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +143,7 @@ impl Manifest {
             hold_token_generations: BTreeMap::new(),
             durability_marks: Vec::new(),
             schema_rewind_lsn: Lsn::ZERO,
+            earlier_ids: BTreeSet::new(),
         }
     }
 
@@ -166,6 +170,7 @@ impl Manifest {
     pub fn is_own_layer(&self, layer: &LayerDescriptor) -> bool {
         let Some(origin) = layer.origin else { return true };
         self.branch_point.is_none_or(|point| layer.end_lsn > point.lsn)
+            || self.earlier_ids.contains(&origin.database_id)
             // The origin of a restored branch is no former id, but holds the layers of its family.
             || (self.get_former_id() == Some(origin.database_id)
                 && layer.name.generation != RESTORED_GENERATION)

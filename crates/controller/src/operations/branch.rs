@@ -56,13 +56,13 @@ impl Attempt {
                 return Err(ApiError::data_corrupt(format!("object {key} is not a tombstone")));
             }
             let catalog = LayerCatalog::load(bucket, &tombstone).await?;
-            let (now, random) =
-                (environment.get_cluster_time().earliest, environment.generate_u64());
-            let epoch = generate_first_epoch(tombstone.get_writer_epoch(), now, random);
+            let (now, random) = (environment.get_cluster_time(), environment.generate_u64());
+            let epoch = generate_first_epoch(tombstone.get_writer_epoch(), now.earliest, random);
             let server = self.term.catalog.get_state().get_route(&self.record);
             let layers = catalog.iter_layers(&tombstone).map(AsRef::as_ref);
-            let manifest =
-                tombstone.create_undeleted(NewDatabase { id, server, epoch }, now, layers);
+            let database = NewDatabase { id, server, epoch };
+            let level = self.term.catalog.get_state().required_level;
+            let manifest = tombstone.create_undeleted(database, now.latest, layers, level);
             create_derived_manifest(bucket, manifest).await
         };
         self.run_creation(creation, Some(deleted_id)).await

@@ -185,6 +185,10 @@ impl Cluster {
         &self.controllers[host].0
     }
 
+    pub fn get_controller_environment(&self) -> &Environment {
+        &self.controllers[CONTROLLER].1
+    }
+
     pub fn crash_controller(&mut self, host: &str) {
         self.controllers.remove(host);
         self.routers.remove(host);

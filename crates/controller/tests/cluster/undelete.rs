@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use pagestore_client::Database;
+use pagestore_platform::{ClockReading, ClockSource};
 use pagestore_protocol::{
     Access,
     control::{ControllerRequest, ServerRequest},
 };
 use pagestore_types::{ApiError, DatabaseId, ErrorCode};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     branches::{list_layer_keys, read_value},
@@ -141,4 +142,21 @@ async fn a_repeated_purge_keeps_an_earlier_deleted_database_of_the_name() {
     assert!(error.message.contains(&earlier_id.to_string()), "{error}");
     let database = undelete_orders(&cluster, Some(earlier_id), "orders").await.unwrap();
     assert_eq!(read_value(&database, 1).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undelete_keeps_the_history_although_the_clock_of_the_store_is_behind() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.increment().await.unwrap();
+    let set_retention = ServerRequest::SetRetention { retention_s: Some(30) };
+    cluster.call_server(0, counter.id, set_retention).await.unwrap();
+    cluster.client.delete_database(counter.id).await.unwrap();
+    sleep(Duration::from_secs(100)).await;
+    let environment = cluster.get_controller_environment();
+    let time = environment.get_wall_time().saturating_sub(Duration::from_secs(600));
+    let reading = ClockReading { time, arrival_time: Instant::now(), uncertainty: Duration::ZERO };
+    environment.record_clock_reading(ClockSource::ObjectStore, reading);
+    let database = undelete_orders(&cluster, None, "orders").await.unwrap();
+    assert_eq!(database.get_status().await.unwrap().oldest_lsn.0, 0);
 }

@@ -12,7 +12,7 @@ use crate::support::{Cluster, Database, Server, create_manual_config, start_clus
 const RETENTION_S: u64 = 1000;
 
 /// Does what the controller does for a deletion, and for an undelete after `deleted_s`.
-pub async fn delete_and_undelete(
+async fn delete_and_undelete(
     cluster: &Cluster,
     server: &Server,
     database: &mut Database,
@@ -27,6 +27,7 @@ pub async fn delete_and_undelete(
         NewDatabase { id, server: server.address.clone(), epoch },
         server.environment.get_wall_time(),
         catalog.iter_layers(&tombstone).map(AsRef::as_ref),
+        cluster.format_level,
     );
     create_manifest(&bucket, manifest).await.unwrap();
     (database.id, database.epoch) = (id, epoch);
@@ -110,5 +111,41 @@ async fn expected_epoch_0_opens_only_the_first_writer_of_a_branch() {
     for attachment in [&branch, &parent.attachment] {
         let error = attachment.open_writer_if(WriterToken(3), condition).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::WriterFenced);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compacted_branch_keeps_its_stored_bytes_through_two_undeletes() {
+    let get_stored_bytes = |it: &Database| it.attachment.get_usage().unwrap().stored_bytes;
+    let (cluster, a, _, mut parent) = start_cluster(create_manual_config()).await;
+    parent.create_deltas(2).await;
+    let mut branch = parent.create_branch(2, &a).await.unwrap();
+    branch.attachment.compact().await.unwrap();
+    let expected_bytes = get_stored_bytes(&branch);
+    delete_and_undelete(&cluster, &a, &mut branch, 0).await;
+    assert_eq!(get_stored_bytes(&branch), expected_bytes);
+    delete_and_undelete(&cluster, &a, &mut branch, 0).await;
+    assert!(
+        get_stored_bytes(&branch) == expected_bytes,
+        "the images at the branch point are not charged"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undeleted_branch_is_charged_for_its_own_images_and_not_for_those_of_its_parent() {
+    let get_stored_bytes = |it: &Database| it.attachment.get_usage().unwrap().stored_bytes;
+    let (cluster, a, _, mut parent) = start_cluster(create_manual_config()).await;
+    parent.create_deltas(2).await;
+    let mut branch = parent.create_branch(2, &a).await.unwrap();
+    branch.attachment.compact().await.unwrap();
+    let expected_bytes = get_stored_bytes(&branch);
+    for _ in 0..4 {
+        delete_and_undelete(&cluster, &a, &mut branch, 0).await;
+        assert_eq!(get_stored_bytes(&branch), expected_bytes);
+    }
+    let mut child = branch.create_branch(2, &a).await.unwrap();
+    for _ in 0..3 {
+        assert_eq!(get_stored_bytes(&child), 0);
+        delete_and_undelete(&cluster, &a, &mut child, 0).await;
     }
 }
