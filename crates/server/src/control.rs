@@ -306,7 +306,8 @@ async fn execute_request(
         }
         ServerRequest::ListWrittenPages { first_page, lsn } => {
             principal.authorize_lsn(lsn)?;
-            encode_result(get_attachment().await?.list_written_pages(first_page, lsn).await)
+            let (attachment, hidden_lsn) = (get_attachment().await?, principal.get_oldest_lsn());
+            encode_result(attachment.list_readable_pages(first_page, lsn, hidden_lsn).await)
         }
         ServerRequest::ReserveCommit(request) => {
             let (attachment, _permit) = get_writable_attachment().await?;

@@ -26,6 +26,7 @@ mod lsn_waiters;
 mod maintenance;
 mod manifest_update;
 mod open_layers;
+mod page_listing;
 mod panic_backoff;
 mod read;
 mod resend;

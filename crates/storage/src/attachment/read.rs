@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagestore_layers::{BaseOrigin, PageVersion};
-use pagestore_types::{ApiError, CommitInfo, Lsn, WrittenPages};
+use pagestore_types::{ApiError, CommitInfo, Lsn};
 use tokio::time::timeout;
 
 use super::Attachment;
@@ -17,9 +17,6 @@ use crate::{
     files::{Attempt, BlockProvider, CacheProvider, FileMap, LayerStore, ScanProvider},
     process::Priority,
 };
-
-/// A database with more unflushed bytes runs one listing at a time.
-const MAX_UNLOCKED_LISTING_BYTES: u64 = 256 << 10;
 
 pub(super) fn create_expired_error(lsn: Lsn, oldest_lsn: Lsn) -> ApiError {
     ApiError::lsn_expired(format!("lsn {lsn} is below oldest_lsn {oldest_lsn}"))
@@ -103,36 +100,6 @@ impl Attachment {
                 search_page(&self.store, &map, source, (&entry, version.clone()), page, lsn)
             })
             .await?
-    }
-
-    /// Returns the next pages from `first_page` on that may have content at the durable `lsn`.
-    pub async fn list_written_pages(&self, mut first_page: u64, lsn: Lsn) -> Result<WrittenPages> {
-        self.ensure_active()?;
-        if lsn > self.get_durable_lsn() {
-            return Err(self.create_not_durable_error(lsn));
-        }
-        // A search copies the page numbers of a memory layer, a fraction of what that is charged.
-        let _guard = if self.admission.lock().memory.get_byte_count() > MAX_UNLOCKED_LISTING_BYTES {
-            self.wait_while_active(self.listing_lock.lock(), Duration::MAX).await?
-        } else {
-            None
-        };
-        let map = self.load_map()?;
-        if lsn < map.oldest_lsn {
-            return Err(create_expired_error(lsn, map.oldest_lsn));
-        }
-        let mut provider = CacheProvider::for_client(&self.store);
-        loop {
-            let WrittenPages { ranges, end_page } =
-                provider.resolve(|source| map.find_written_pages(source, first_page, lsn)).await?;
-            // A search ends at a page of a file, which in a branch only the parent may have written.
-            match ranges.last().map(|range| range.end) {
-                _ if end_page == u64::MAX => return Ok(WrittenPages { ranges, end_page }),
-                Some(end_page) => return Ok(WrittenPages { ranges, end_page }),
-                None => first_page = end_page,
-            }
-            tokio::task::coop::consume_budget().await;
-        }
     }
 
     /// Reads `pages` in order to leave their images in the memory layer, so that no client's read

@@ -3,11 +3,12 @@
 //! Export, verify and rewind skip the pages that these answers omit. Small index blocks put a block
 //! boundary within most pages, and a branch at every LSN truncates the files at every position.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
+use pagestore_bucket::MemoryFaults;
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::{ChangeQuery, StorageConfig};
-use pagestore_types::Lsn;
+use pagestore_types::{Lsn, WrittenPages};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::support::{
@@ -144,4 +145,75 @@ async fn changes_name_no_page_of_hidden_history() {
     // Neither a caller with all history nor a later file loses its page list.
     assert_eq!(read_pages(&database, 0, 0).await, Some(list_recorded_pages(&database, 0)));
     assert_eq!(read_pages(&database, 2, 1).await, Some(list_recorded_pages(&database, 2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_listing_of_a_branch_omits_a_page_that_was_discarded_before_it() {
+    let (_cluster, a, _, mut parent) = start_cluster(create_manual_config()).await;
+    parent.commit(create_additions(1, 1000, [700])).await;
+    let records = vec![Record { page: 700, operation: Operation::Discard }];
+    parent.commit(Commit { lsn: 2, page_count: 1000, records }).await;
+    let branch = parent.create_branch(2, &a).await.unwrap();
+    let written = branch.attachment.list_written_pages(0, Lsn(2)).await.unwrap();
+    assert!(written.ranges.is_empty(), "the listing names a page of the earlier history");
+}
+
+/// Returns all responses of the listing at the last LSN.
+async fn list_responses(database: &Database, hidden_lsn: u64) -> Vec<WrittenPages> {
+    let (lsn, mut responses) = (Lsn(database.history.get_last_lsn()), Vec::<WrittenPages>::new());
+    while let first_page = responses.last().map_or(0, |it| it.end_page)
+        && first_page < u64::MAX
+    {
+        let listing = database.attachment.list_readable_pages(first_page, lsn, Lsn(hidden_lsn));
+        responses.push(listing.await.unwrap());
+        assert!(responses[responses.len() - 1].end_page > first_page);
+    }
+    responses
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_without_history_depends_only_on_the_listed_version() {
+    for seed in 0..6 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let config = if seed < 3 { create_manual_config() } else { create_small_config() };
+        let config =
+            StorageConfig { layer_block_length: 2, shared_memory_bytes: 8 << 20, ..config };
+        let (_cluster, a, _, mut parent) = start_cluster(config).await;
+        for lsn in 1..=COMMIT_COUNT {
+            commit_random_records(&mut parent, &mut random, [1, 7, 16][seed as usize % 3]).await;
+            let has_content =
+                |&page: &u64| read_expected_page(&parent, page, lsn) != [0; PAGE_BYTES];
+            let expected_pages = Vec::from_iter((0..PAGE_COUNT).filter(has_content));
+            let responses = list_responses(&parent, lsn).await;
+            assert_eq!(responses.len(), 1);
+            let pages = Vec::from_iter(responses[0].ranges.iter().cloned().flatten());
+            assert_eq!(pages, expected_pages, "seed {seed}, lsn {lsn}");
+            if lsn % 5 == 0 {
+                let branch = parent.create_branch(lsn, &a).await.unwrap();
+                assert_eq!(list_responses(&branch, 0).await, responses, "seed {seed}, lsn {lsn}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_listing_without_history_progresses_and_names_damaged_pages() {
+    let config = StorageConfig { shared_memory_bytes: 0, ..StorageConfig::new(256 << 20, 0) };
+    let (cluster, _a, _, mut database) = start_cluster(config).await;
+    let discarded_pages = (1..1000).map(|index| index * 1000 + 6);
+    let pages = [0, 1_000_001].into_iter().chain(discarded_pages.clone());
+    database.commit(create_additions(1, 1 << 20, pages)).await;
+    let records = discarded_pages.map(|page| Record { page, operation: Operation::Discard });
+    database.commit(Commit { lsn: 2, page_count: 1 << 20, records: records.collect() }).await;
+    database.attachment.flush().await.unwrap();
+    cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
+    database.attachment.evict().await.unwrap();
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(400)));
+    let responses = list_responses(&database, 2).await;
+    assert!(
+        responses.len() > 2 && responses.iter().all(|it| it.end_page % 1000 != 7),
+        "{responses:?}"
+    );
+    let pages = Vec::from_iter(responses.into_iter().flat_map(|it| it.ranges).flatten());
+    assert_eq!(pages, [0, 1_000_001]);
 }
