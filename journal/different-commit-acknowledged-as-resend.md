@@ -10,7 +10,9 @@
   - Digests alone would refuse honest resends after every move until the finalization.
   - A digest cannot be computed from a delta file, which has redundant images and merges the records of a large commit.
   - A digest in the commit table would cover every retained commit, but needs a new layer version, and still the comparison of pages for older layers.
-- **Remains:** without a digest, a commit is acknowledged if its changes are a subset of the stored commit's pages. Finding the other pages would need every chunk of the run.
+- **Second fix:** without a digest, a commit was still acknowledged if it made only some of the stored changes. The server now scans the deltas that cover the LSN
+  for other pages with a record there, and compares each with its previous version. A record without effect may be missing, since the 0.2.0 extension sends an
+  image of an unchanged page only if that is not cached. Once `previous_lsn` has expired, nothing tells a commit from a part of it, so the answer is `lsn_expired`.
 - **Cost:** one XXH3 pass over each commit, 16 bytes of memory per digest, and up to about 3 KB per manifest at level 3. An old client sends a stored stream once more.
-  A resend without a digest reads each of its pages twice, and gets `lsn_expired` if it adds to or copies within a page whose previous version has expired.
+  A resend without a digest reads each of its pages twice, the index of one run per partition, and those chunks of other pages that may have a record at its LSN.
 - **Tests:** `only_the_stored_records_are_acknowledged_after_flushes_moves_and_crashes`, and the others in `crates/storage/tests/engine/resends.rs`.

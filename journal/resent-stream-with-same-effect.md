@@ -8,7 +8,7 @@ Found by the tester of the fixes, a model. It was a regression of the [compariso
 cache. The server compared only digests, and answered `lsn_conflict`.
 
 **Fix.** A client that promises equal records sets `has_stable_records` in `begin_stream`. Other resent streams are compared with the stored pages. Doing that for
-all streams was rejected, because that comparison accepts a subset of the stored changes.
+all streams was rejected, because that comparison reads the pages and needs the previous version.
 
 **Cost.** One optional field. The resend of a 0.2.0 client reads its pages, and gets `lsn_expired` if that needs too much memory.
 

@@ -400,6 +400,11 @@ impl IndexEntry {
         self.length_and_flags.get() & HAS_IMAGE_FLAG != 0
     }
 
+    /// Returns whether the chunk is only an image, and the last one of its page in the file.
+    pub fn is_final_image(&self) -> bool {
+        self.length_and_flags.get() & FINAL_IMAGE_FLAG != 0
+    }
+
     #[inline]
     pub fn get_address(&self) -> BlockAddress {
         let length_and_flags = self.length_and_flags.get();

@@ -123,6 +123,10 @@ impl<L: LayerHandle> LayerMap<L> {
         self.files.values()
     }
 
+    pub fn find_file(&self, descriptor: &LayerDescriptor) -> Option<&Arc<L>> {
+        self.files.get(&(descriptor.end_lsn, descriptor.name.id))
+    }
+
     /// Returns the files whose checksums do not tell all pages apart, newest first.
     pub fn iter_version_1_files(&self) -> impl Iterator<Item = &Arc<L>> {
         let files = self.files.values().rev().filter(|layer| is_version_1(layer.get_descriptor()));
@@ -275,6 +279,18 @@ impl<L: LayerHandle> LayerMap<L> {
             overlaps(delta, pages) && delta.start_lsn < lsn && Some(delta.end_lsn) > image_lsn
         });
         image.into_iter().chain(deltas).chain(recent_deltas).cloned().collect()
+    }
+
+    /// Returns the deltas that cover the LSN after `lsn`, each once.
+    pub fn iter_deltas_across(&self, lsn: Lsn) -> impl Iterator<Item = &Arc<L>> {
+        let stacks = self.partitions.iter().flat_map(move |(&first_page, partition)| {
+            let deltas = partition.iter_deltas(lsn, lsn.next());
+            deltas.filter(move |layer| layer.get_descriptor().first_page >= first_page)
+        });
+        stacks.chain(self.recent_deltas.iter().filter(move |layer| {
+            let delta = layer.get_descriptor();
+            (delta.start_lsn..delta.end_lsn).contains(&lsn)
+        }))
     }
 
     /// Panics if an invariant of this module does not hold. It takes O(n) time.

@@ -312,7 +312,7 @@ impl Attachment {
 
     /// Returns the durable LSN if `parts` are the `stored` commit.
     async fn compare_stream(
-        &self,
+        self: &Arc<Self>,
         header: CommitHeader,
         stored: StoredCommit,
         parts: &mut mpsc::Receiver<Option<Part>>,
@@ -327,7 +327,7 @@ impl Attachment {
             comparison.add_batch(&batch).await?;
             part_index += 1;
         }
-        comparison.check_equality().map(|()| stored.durable_lsn)
+        comparison.check_equality().await.map(|()| stored.durable_lsn)
     }
 
     /// Adds the size of the part to `byte_count`, and returns its record count.

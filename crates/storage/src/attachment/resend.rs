@@ -1,13 +1,14 @@
 //! Decides whether a commit that does not continue the log is a resend of a stored one.
 //!
 //! The epoch, the LSNs and the page count must be those of a stored commit, and so must the digest.
-//! If that commit has no digest, the records must turn the version before it into its pages. That
-//! proves that all their changes are stored, but not that the stored commit changed no other page.
+//! If that commit has no digest, the records must turn the version before it into its version: they
+//! must yield the stored content of their pages, and the stored commit must have changed no other page.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_layers::IndexEntry;
 use pagestore_scheduler::{Consumer, Permit, WorkClass};
 use pagestore_types::{
     ApiError, Commit, CommitDigest, CommitHasher, CommitHeader, ErrorCode, Lsn, Operation, Record,
@@ -16,7 +17,11 @@ use pagestore_types::{
 use rustc_hash::FxHashMap;
 
 use super::{Attachment, CommitTicket, ingest::AdmissionState};
-use crate::{Result, process::Priority};
+use crate::{
+    Result,
+    files::{ChunkMerger, ScanProvider},
+    process::Priority,
+};
 
 /// The records of a batch are sorted by page in groups of this length.
 const GROUP_LENGTH: usize = 1 << 15;
@@ -94,7 +99,7 @@ impl Attachment {
                 for batch in &commit.batches {
                     comparison.add_batch(batch).await?;
                 }
-                comparison.check_equality()?;
+                comparison.check_equality().await?;
             }
             Ok(durable_lsn)
         };
@@ -157,7 +162,7 @@ impl Attachment {
 
 /// Compares validated records, which arrive in order, with the stored commit of the same header.
 pub(super) struct RecordComparison<'a> {
-    attachment: &'a Attachment,
+    attachment: &'a Arc<Attachment>,
     header: CommitHeader,
     stored_digest: Option<CommitDigest>,
     hasher: CommitHasher,
@@ -169,7 +174,7 @@ pub(super) struct RecordComparison<'a> {
 
 impl<'a> RecordComparison<'a> {
     pub fn new(
-        attachment: &'a Attachment,
+        attachment: &'a Arc<Attachment>,
         header: CommitHeader,
         stored_digest: Option<CommitDigest>,
     ) -> Self {
@@ -215,16 +220,7 @@ impl<'a> RecordComparison<'a> {
     /// Applies the next `records` of one page. Returns the page and its entry for `pages`.
     async fn replay_page(&self, records: &[Record<'_>]) -> Result<(u64, Option<Bytes>)> {
         let (page, CommitHeader { previous_lsn, lsn, .. }) = (records[0].page, self.header);
-        let read_page = async |read_lsn| match self.attachment.read_page(page, read_lsn).await {
-            Err(error) if error.code == ErrorCode::PageOutOfRange => {
-                Ok(vec![0; self.attachment.get_page_size().as_usize()].into())
-            }
-            Err(error) if error.code == ErrorCode::LsnExpired => {
-                Err(create_comparison_error(lsn, &error.message))
-            }
-            result => result,
-        };
-        let stored = read_page(lsn).await?;
+        let stored = self.read_page(page, lsn).await?;
         let mut content = match self.pages.get(&page) {
             Some(Some(content)) => content.to_vec(),
             _ if previous_lsn < self.attachment.load_map()?.oldest_lsn => {
@@ -233,16 +229,70 @@ impl<'a> RecordComparison<'a> {
                     matches!(record.operation, Operation::Add { .. } | Operation::Copy { .. })
                 };
                 if records.iter().any(reads_page) {
-                    let cause = format!("previous_lsn {previous_lsn} has expired");
-                    return Err(create_comparison_error(lsn, &cause));
+                    return Err(self.create_expiry_error());
                 }
                 stored.to_vec()
             }
             Some(None) => stored.to_vec(),
-            None => read_page(previous_lsn).await?.to_vec(),
+            None => self.read_page(page, previous_lsn).await?.to_vec(),
         };
         records.iter().for_each(|record| record.operation.apply(&mut content));
         Ok((page, (content != stored).then(|| content.into())))
+    }
+
+    async fn read_page(&self, page: u64, lsn: Lsn) -> Result<Bytes> {
+        match self.attachment.read_page(page, lsn).await {
+            Err(error) if error.code == ErrorCode::PageOutOfRange => {
+                Ok(vec![0; self.attachment.get_page_size().as_usize()].into())
+            }
+            Err(error) if error.code == ErrorCode::LsnExpired => {
+                Err(create_comparison_error(self.header.lsn, &error.message))
+            }
+            result => result,
+        }
+    }
+
+    fn create_expiry_error(&self) -> ApiError {
+        let CommitHeader { previous_lsn, lsn, .. } = self.header;
+        create_comparison_error(lsn, &format!("previous_lsn {previous_lsn} has expired"))
+    }
+
+    /// Returns whether the stored commit has changed a page for which no record was added.
+    async fn has_other_changed_page(&self) -> Result<bool> {
+        let (attachment, CommitHeader { previous_lsn, lsn, .. }) = (self.attachment, self.header);
+        if attachment.load_map()?.flushed.lsn < lsn {
+            attachment.flush().await?;
+        }
+        let deltas = {
+            let map = attachment.load_map()?;
+            if previous_lsn < map.oldest_lsn {
+                return Err(self.create_expiry_error());
+            }
+            Vec::from_iter(map.iter_deltas_across(previous_lsn).cloned())
+        };
+        let store = &attachment.store;
+        let max_file_bytes = deltas.iter().map(|layer| layer.descriptor.byte_count).max();
+        let consumer = store.get_consumer(Priority::Foreground);
+        let _buffer = store.memory.acquire_file_buffer(consumer, max_file_bytes.unwrap_or(0)).await;
+        let may_have_other_change = |entry: &IndexEntry| {
+            let last_lsn = if entry.is_final_image() { entry.get_first_lsn() } else { Lsn::MAX };
+            (entry.get_first_lsn()..=last_lsn).contains(&lsn)
+                && !self.pages.contains_key(&entry.get_page())
+        };
+        for layer in deltas.chunks(1) {
+            let mut merger =
+                ChunkMerger::new(ScanProvider::new(store, Priority::Foreground), layer);
+            while let Some(chunk) = merger.read_selected_chunk(may_have_other_change).await? {
+                // A record that leaves its page as it is may be missing from a resend of the same effect.
+                if chunk.iter_operations().any(|(record_lsn, _)| record_lsn == lsn)
+                    && self.read_page(chunk.page, previous_lsn).await?
+                        != self.read_page(chunk.page, lsn).await?
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     fn reserve_memory(&mut self) -> Result<()> {
@@ -262,10 +312,12 @@ impl<'a> RecordComparison<'a> {
     }
 
     /// Succeeds if all records so far are the stored commit.
-    pub fn check_equality(&self) -> Result<()> {
+    pub async fn check_equality(&self) -> Result<()> {
         let is_equal = match self.stored_digest {
             Some(stored_digest) => stored_digest == self.hasher.compute_digest(),
-            None => self.differing_page_count == 0,
+            None => {
+                self.differing_page_count == 0 && !Box::pin(self.has_other_changed_page()).await?
+            }
         };
         if is_equal { Ok(()) } else { Err(create_conflict_error(self.header)) }
     }

@@ -56,6 +56,14 @@ impl<'a> ChunkMerger<'a> {
 
     /// Returns the next chunk. Those of one page come in log order.
     pub async fn read_chunk(&mut self) -> Result<Option<PageChunk>> {
+        self.read_selected_chunk(|_| true).await
+    }
+
+    /// Like [`Self::read_chunk`], but does not fetch the chunks that `is_selected` rejects.
+    pub async fn read_selected_chunk(
+        &mut self,
+        is_selected: impl Fn(&IndexEntry) -> bool,
+    ) -> Result<Option<PageChunk>> {
         while let Some(Reverse((page, index))) = self.next_pages.pop() {
             let (layer, cursor) = (&self.layers[index], &mut self.cursors[index]);
             if cursor.entries.is_empty() {
@@ -73,6 +81,10 @@ impl<'a> ChunkMerger<'a> {
             self.next_pages.push(Reverse((entry.get_page(), index)));
             if entry.get_page() == page {
                 cursor.entries.pop_front();
+                tokio::task::coop::consume_budget().await;
+                if !is_selected(&entry) {
+                    continue;
+                }
                 let chunk = self.provider.resolve(|source| source.get_chunk(layer, &entry)).await?;
                 let (first_lsn, end_lsn) = (entry.get_first_lsn(), layer.descriptor.end_lsn);
                 return Ok(Some(PageChunk { page, first_lsn, end_lsn, chunk }));

@@ -2,10 +2,11 @@
 
 use pagestore_platform::MemoryDisk;
 use pagestore_reference::{Commit, Operation, Record};
-use pagestore_types::{ErrorCode, Lsn, envelope::FormatLevel};
+use pagestore_types::{ErrorCode, Lsn, StreamId, StreamState, envelope::FormatLevel};
 
 use crate::support::{
-    Cluster, Database, PAGE_BYTES, Server, create_additions, create_manual_config, encode_commit,
+    Cluster, Database, PAGE_BYTES, Server, create_additions, create_manual_config,
+    create_small_config, encode_commit, start_cluster, wait_for_background_work,
 };
 
 async fn start_at_level(format_level: FormatLevel) -> (Cluster, Server, Server, Database) {
@@ -80,12 +81,7 @@ async fn only_the_stored_records_are_acknowledged_after_flushes_moves_and_crashe
             let context = format!("{level:?}, is_streamed {is_streamed}, after {step}");
             let last_lsn = database.history.get_last_lsn();
             assert_eq!(resend(&database, 1, &stored).await, Ok(last_lsn), "{context}");
-            let mut others = vec![create_commit(10, 2), longer.clone(), reversed.clone()];
-            // Only a digest shows that the stored commit has changed further pages.
-            if step == "nothing" || (level == FormatLevel::V3 && step != "many commits") {
-                others.push(shorter.clone());
-            }
-            for other in others {
+            for other in [create_commit(10, 2), longer.clone(), shorter.clone(), reversed.clone()] {
                 let outcome = resend(&database, 1, &other).await;
                 assert_eq!(outcome, Err(ErrorCode::LsnConflict), "{context}: {other:?}");
             }
@@ -119,18 +115,22 @@ async fn the_latest_commit_can_be_resent_after_the_version_before_it_has_expired
 }
 
 #[tokio::test(start_paused = true)]
-async fn without_a_digest_and_the_previous_version_only_overwrites_are_recognized() {
+async fn without_a_digest_and_the_previous_version_no_resend_is_acknowledged() {
     let (_cluster, a, b, mut database) = start_at_level(FormatLevel::V2).await;
-    let create_write = |byte| {
-        let operation = Operation::Write { offset: 0, data: vec![byte; 4] };
+    let create_write = |byte, length| {
+        let operation = Operation::Write { offset: 0, data: vec![byte; length] };
         Commit { lsn: 2, page_count: 4, records: vec![Record { page: 0, operation }] }
     };
     database.commit_additions(4).await;
-    database.commit(create_write(1)).await;
+    database.commit(create_write(1, 4)).await;
     database.attachment.expire_versions(Lsn(2)).await.unwrap();
     database.move_between(&a, &b).await;
-    assert_eq!(resend(&database, 1, &create_write(1)).await, Ok(2));
-    assert_eq!(resend(&database, 1, &create_write(2)).await, Err(ErrorCode::LsnConflict));
+    // Nothing tells the stored commit from a part of it.
+    for length in [4, 2] {
+        let outcome = resend(&database, 1, &create_write(1, length)).await;
+        assert_eq!(outcome, Err(ErrorCode::LsnExpired));
+    }
+    assert_eq!(resend(&database, 1, &create_write(2, 4)).await, Err(ErrorCode::LsnConflict));
     assert_eq!(
         resend(&database, 1, &create_additions(2, 4, [0])).await,
         Err(ErrorCode::LsnExpired)
@@ -147,4 +147,68 @@ async fn a_commit_that_is_not_durable_yet_is_compared_too() {
     let (first, same, other) = tokio::join!(submit(1), submit(1), submit(2));
     assert_eq!((first, same), (Ok(Lsn(1)), Ok(Lsn(1))));
     assert_eq!(other.unwrap_err().code, ErrorCode::LsnConflict);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_of_an_old_commit_is_not_taken_for_its_resend() {
+    let (_cluster, _a, _, mut database) = start_cluster(create_manual_config()).await;
+    for _ in 0..300 {
+        database.commit_additions(2).await;
+    }
+    database.attachment.flush().await.unwrap();
+    let commit = encode_commit(0, &create_additions(1, 2, [0]));
+    let outcome = database.attachment.submit_commit(database.epoch, commit).unwrap().await;
+    assert!(outcome.is_err(), "a part of the stored commit is acknowledged");
+}
+
+/// Sends the stored commit at `commit.lsn` again as release 0.2.0 does, without `has_stable_records`.
+async fn resend_by_effect(database: &Database, commit: &Commit) -> Result<(), ErrorCode> {
+    let (attachment, id) = (&database.attachment, StreamId(rand::random()));
+    let encoded = encode_commit(commit.lsn - 1, commit);
+    let (header, part_count) = (encoded.get_header(), encoded.batches.len() as u64);
+    let begin = attachment.begin_stream_with_digest(id, database.epoch, header, None, false, None);
+    assert_eq!(begin.await, Ok(StreamState::Open));
+    for (index, batch) in (0..).zip(encoded.batches) {
+        attachment.add_stream_part(id, index, batch).await.unwrap();
+    }
+    let state = database.start_stream_commit((id, part_count)).await.unwrap();
+    assert!(matches!(state.map_err(|error| error.code)?, StreamState::Committed { .. }));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_of_the_same_effect_must_change_every_page_that_the_stored_commit_has_changed() {
+    const PAGE_COUNT: u64 = 64;
+    let (_cluster, _a, _, mut database) = start_cluster(create_small_config()).await;
+    database.commit_additions(PAGE_COUNT).await;
+    database.attachment.compact().await.unwrap();
+    for lsn in 2..30 {
+        let pages = [0, 20, 40].map(|offset| (lsn * 3 + offset) % PAGE_COUNT);
+        let mut commit = create_additions(lsn, PAGE_COUNT, pages);
+        commit.records[0].operation = Operation::Image { data: vec![lsn as u8; PAGE_BYTES] };
+        let operation = Operation::Add { offset: 8, value: 0 };
+        commit.records.push(Record { page: (pages[0] + 1) % PAGE_COUNT, operation });
+        match lsn % 7 {
+            0 => database.commit_as_stream(commit).await,
+            _ => database.commit(commit).await,
+        }
+    }
+    for step in ["nothing", "merges", "compaction"] {
+        match step {
+            "merges" => wait_for_background_work().await,
+            "compaction" => database.attachment.compact().await.unwrap(),
+            _ => {}
+        }
+        for stored in database.history.get_commits()[1..].iter().rev() {
+            assert_eq!(resend_by_effect(&database, stored).await, Ok(()));
+            for index in 0..4 {
+                let mut commit = stored.clone();
+                commit.records.remove(index);
+                // The last record changes nothing.
+                let expected = if index == 3 { Ok(()) } else { Err(ErrorCode::LsnConflict) };
+                let context = format!("after {step}, lsn {}, index {index}", stored.lsn);
+                assert_eq!(resend_by_effect(&database, &commit).await, expected, "{context}");
+            }
+        }
+    }
 }
