@@ -46,14 +46,18 @@ pub enum CompactionJob<L> {
     Image { pages: RangeInclusive<u64>, lsn: Lsn },
     /// Replace `input` by a file with the same content in the current format.
     Rewrite { input: Arc<L> },
+    /// Replace the run `inputs` by one through `lsn` and one above it.
+    Split { inputs: Vec<Arc<L>>, lsn: Lsn },
+    /// Replace the expired `input` by what the retained versions need of it, if that is less.
+    Prune { input: Arc<L> },
 }
 
 impl<L: LayerHandle> CompactionJob<L> {
     /// Returns an estimate of the bytes that the job reads or writes, whichever is more.
     pub fn estimate_bytes(&self, map: &LayerMap<L>) -> u64 {
         match self {
-            Self::Merge { inputs, .. } => sum_bytes(inputs),
-            Self::Rewrite { input } => input.get_descriptor().byte_count,
+            Self::Merge { inputs, .. } | Self::Split { inputs, .. } => sum_bytes(inputs),
+            Self::Rewrite { input } | Self::Prune { input } => input.get_descriptor().byte_count,
             Self::Image { pages, lsn } => {
                 let inputs = map.list_visible_files(pages, *lsn);
                 sum_bytes(&inputs)

@@ -178,13 +178,21 @@ impl<L: LayerHandle> LayerMap<L> {
     }
 
     /// Returns the oldest run of recent deltas if it has expired and is damaged.
-    fn get_unmergeable_run(&self) -> &[Arc<L>] {
+    pub(crate) fn get_unmergeable_run(&self) -> &[Arc<L>] {
         (self.recent_deltas)
             .chunk_by(|a, b| a.get_descriptor().start_lsn == b.get_descriptor().start_lsn)
             .next()
             .filter(|run| run[0].get_descriptor().end_lsn <= self.oldest_lsn)
             .filter(|run| run.iter().any(|layer| layer.is_damaged()))
             .unwrap_or_default()
+    }
+
+    /// Returns whether a partition that shares `image` has a later one, which hides expired pages in it.
+    fn is_partly_superseded(&self, image: &Arc<L>) -> bool {
+        let descriptor = image.get_descriptor();
+        self.iter_partitions(descriptor.first_page..=descriptor.last_page).any(|(_, partition)| {
+            partition.find_image(self.oldest_lsn).is_some_and(|other| !Arc::ptr_eq(other, image))
+        })
     }
 
     fn iter_due_partitions(
@@ -207,6 +215,9 @@ impl<L: LayerHandle> LayerMap<L> {
                 expired.iter().any(|layer| Self::is_hidden_by_shrink(layer, shrink_layer))
             });
             let is_due = has_dropped_pages
+                || image.is_some_and(|image| {
+                    image.get_descriptor().end_lsn < erasure_lsn && self.is_partly_superseded(image)
+                })
                 || oldest_delta.is_some_and(|oldest_delta| {
                     let image_bytes = estimate_page_count(expired.iter().copied(), &pages)
                         * u64::from(self.page_size);
@@ -321,6 +332,33 @@ mod tests {
             ACCESS_COUNT.get()
         };
         assert_eq!(count_accesses(10_000), count_accesses(10));
+    }
+
+    #[test]
+    fn erasure_starts_with_the_partition_that_has_the_oldest_image() {
+        let create_file = |kind, page: u64, lsns: (u64, u64)| {
+            let mut file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
+            file.push_page(page, Lsn(lsns.1), &[1; 512]);
+            let id = LayerId { log_id: LogId(1), sequence: page * 10 + lsns.1 };
+            let name = ObjectName { generation: Generation(1), id };
+            let (lsns, table) = ((Lsn(lsns.0), Lsn(lsns.1)), CommitTable::default());
+            Arc::new(file.finish(DatabaseId(1), name, kind, lsns, &table).0)
+        };
+        let flushed = CommitInfo { lsn: Lsn(9), time: Timestamp(0), page_count: 4 };
+        let mut map = LayerMap::new(PageSize::MIN, flushed, Lsn(9));
+        for (page, image_lsn) in [(0, Some(7)), (1, Some(2)), (2, Some(5)), (3, None)] {
+            map.insert_files(image_lsn.map(|lsn| create_file(LayerKind::Image, page, (lsn, lsn))));
+            map.insert_files([create_file(
+                LayerKind::Delta { partition_start: page },
+                page,
+                (8, 9),
+            )]);
+        }
+        let first_pages = map.plan_erasure_images(Lsn(9)).map(|job| match job {
+            CompactionJob::Image { pages, .. } => *pages.start(),
+            _ => unreachable!("an erasure makes images"),
+        });
+        assert_eq!(Vec::from_iter(first_pages), [3, 1, 2, 0]);
     }
 
     #[test]

@@ -96,30 +96,6 @@ impl Attachment {
         Ok(!outcomes?.is_empty())
     }
 
-    /// Tries an image of each partition in which damage blocks garbage collection, and returns whether
-    /// one succeeded. The files that an unreadable page needs stay, so a restored object repairs it.
-    pub(super) async fn create_images_above_damage(
-        self: &Arc<Self>,
-        erasure_lsn: Lsn,
-    ) -> Result<bool> {
-        let mut map = self.load_map()?;
-        Arc::make_mut(&mut map).collected_lsn = Lsn::ZERO;
-        let (partitions, lsn) = (map.list_blocked_partitions(erasure_lsn), map.oldest_lsn);
-        drop(map);
-        let mut has_succeeded = false;
-        for pages in partitions {
-            let create_job = || CompactionJob::Image { pages: pages.clone(), lsn };
-            match self.run_planned_jobs(|_| Box::new(std::iter::once(create_job()))).await {
-                Err(error) if error.code == ErrorCode::DataCorrupt => {}
-                outcome => has_succeeded |= outcome?,
-            }
-        }
-        if has_succeeded {
-            self.update_map(|map| map.collected_lsn = Lsn::ZERO);
-        }
-        Ok(has_succeeded)
-    }
-
     /// A further batch is created when the last one is full and the server has an unused permit.
     fn create_batches(
         &self,
@@ -207,8 +183,23 @@ impl Attachment {
                     image_count += 1;
                 }
                 CompactionJob::Rewrite { input } => {
-                    self.rewrite_layer(&input, &mut uploader).await?;
+                    let lsn_range = (input.descriptor.start_lsn, input.descriptor.end_lsn);
+                    self.rewrite_layer(&input, lsn_range, &mut uploader).await?;
                     removed.push(input);
+                }
+                CompactionJob::Split { inputs, lsn } => {
+                    for input in &inputs {
+                        let delta = &input.descriptor;
+                        for lsn_range in [(delta.start_lsn, lsn), (lsn, delta.end_lsn)] {
+                            self.rewrite_layer(input, lsn_range, &mut uploader).await?;
+                        }
+                    }
+                    removed.extend(inputs);
+                }
+                CompactionJob::Prune { input } => {
+                    if self.prune_layer(&map, &input, &mut uploader).await? {
+                        removed.push(input);
+                    }
                 }
             }
         }

@@ -64,6 +64,10 @@ pub(super) struct MaintenanceState {
     is_erasure_requested: AtomicBool,
     /// Overwritten data through this LSN is removed, however little it is.
     erasure_lsn: AtomicU64,
+    /// The erasure through `erasure_lsn` has yet to handle the partitions with damage.
+    is_damage_check_due: AtomicBool,
+    /// No delta has commits on both sides of this LSN, and none will.
+    pub split_lsn: AtomicU64,
     /// A check has found the format level at which layers of version 1 are rewritten.
     has_format_level_2: AtomicBool,
     /// The clock of the disk cache at the start of the running step of compaction, or 0.
@@ -237,7 +241,7 @@ impl Attachment {
         let is_compaction_enabled = forced_lsn.is_some() || config.max_concurrent_compactions > 0;
         // History that cannot be expired does not stop compaction.
         let mut expiry_outcome = Ok(());
-        let mut is_erasing = false;
+        let mut prunable_files = Vec::new();
         // A backlog leaves every second step to an erasure that is due.
         let mut prefers_erasure = true;
         loop {
@@ -253,7 +257,7 @@ impl Attachment {
             if is_erasure_due && expiry_outcome.is_ok() {
                 state.erasure_lsn.store(self.load_map()?.oldest_lsn.0, Ordering::Relaxed);
                 state.is_erasure_requested.store(false, Ordering::Relaxed);
-                is_erasing = is_compaction_enabled;
+                state.is_damage_check_due.store(is_compaction_enabled, Ordering::Relaxed);
                 // Earlier collections have tolerated small amounts of garbage.
                 self.update_map(|map| map.collected_lsn = Lsn::ZERO);
             }
@@ -263,9 +267,17 @@ impl Attachment {
             let jobs = self.run_planned_jobs(|map| {
                 plan_jobs(self.select_policy(map), map, forced_lsn, erasure_lsn, prefers_erasure)
             });
-            let has_run_job = (is_compaction_enabled && jobs.await?)
-                || (std::mem::take(&mut is_erasing)
-                    && self.create_images_above_damage(erasure_lsn).await?)
+            let mut has_run_job = is_compaction_enabled
+                && (self.split_expiring_deltas(erasure_lsn).await? || jobs.await?);
+            if let Some(file) = prunable_files.pop() {
+                self.prune_file(&file).await?;
+                has_run_job = true;
+            } else if !has_run_job && state.is_damage_check_due.swap(false, Ordering::Relaxed) {
+                has_run_job = self.create_images_above_damage(erasure_lsn).await?;
+                prunable_files = self.list_prunable_files(erasure_lsn)?;
+                has_run_job |= !prunable_files.is_empty();
+            }
+            let has_run_job = has_run_job
                 || (is_compaction_enabled
                     && self.rewrite_version_1_layers(forced_lsn.is_some()).await?);
             self.drop_garbage(erasure_lsn).await?;

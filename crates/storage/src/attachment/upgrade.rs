@@ -5,15 +5,11 @@
 
 use std::sync::Arc;
 
-use pagestore_layers::{BlockSource, CommitTable, CompactionJob, LayerHandle};
+use pagestore_layers::{CompactionJob, LayerHandle};
 use pagestore_types::envelope::FormatLevel;
 
 use super::Attachment;
-use crate::{
-    Result,
-    files::{BlockProvider, ChunkMerger, Layer, ScanProvider, Uploader},
-    process::Priority,
-};
+use crate::{Result, files::Layer};
 
 impl Attachment {
     pub(super) fn has_version_1_layer(&self) -> bool {
@@ -43,38 +39,5 @@ impl Attachment {
             Box::new(layers.map(|input| CompactionJob::Rewrite { input }))
         })
         .await
-    }
-
-    pub(super) async fn rewrite_layer(
-        &self,
-        layer: &Arc<Layer>,
-        uploader: &mut Uploader<'_>,
-    ) -> Result<()> {
-        let (store, input) = (&self.store, &layer.descriptor);
-        let mut provider = ScanProvider::new(store, Priority::Compaction);
-        let mut commit_table = CommitTable::default();
-        if let Some(range) = &input.commits {
-            let commits = provider.resolve(|source| source.list_commits(layer)).await?;
-            commit_table.extend(&commits, range.max_durability_delay_us);
-        }
-        let mut file = uploader.create_file_writer();
-        let mut merger = ChunkMerger::new(provider, std::slice::from_ref(layer));
-        while let Some(chunk) = merger.read_chunk().await? {
-            chunk
-                .iter_operations()
-                .for_each(|(lsn, operation)| file.push(chunk.page, lsn, operation));
-            tokio::task::coop::consume_budget().await;
-        }
-        if file.get_byte_count() == 0 && input.commits.is_none() && !input.is_image() {
-            // All records of this truncated delta are above its end.
-            return Ok(());
-        }
-        let (name, lsns) = (uploader.allocate_name(), (input.start_lsn, input.end_lsn));
-        let (mut output, content) =
-            file.finish(store.database_id, name, input.kind, lsns, &commit_table);
-        if input.is_image() {
-            (output.first_page, output.last_page) = (input.first_page, input.last_page);
-        }
-        uploader.push(output, content).await
     }
 }

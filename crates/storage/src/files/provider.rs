@@ -13,7 +13,7 @@ use pagestore_layers::{
 };
 use pagestore_manifest::LayerId;
 use pagestore_scheduler::Permit;
-use pagestore_types::Lsn;
+use pagestore_types::{ApiError, ErrorCode, Lsn};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -190,6 +190,10 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
                     return Ok(value);
                 }
                 let Attempt { mut missing, replay, cached_chunk_bytes, .. } = attempt;
+                // The blocks of the other layers may show that a damaged one is not needed.
+                if missing.iter().any(|(layer, _)| !layer.is_damaged()) {
+                    missing.retain(|(layer, _)| !layer.is_damaged());
+                }
                 // A replay also keeps the chunks that the cache has supplied.
                 let byte_count = pinned.chunk_bytes
                     + pinned.plan_fetch(&mut missing)
@@ -367,6 +371,8 @@ pub(crate) struct ScanProvider<'a> {
     window_bytes: u64,
     /// Each with the last page of its layer.
     windows: FxHashMap<LayerId, (u64, ScanWindow)>,
+    /// A scan that continues after damage requests such a block only once.
+    corrupt_blocks: FxHashMap<BaseKey, ApiError>,
 }
 
 impl<'a> ScanProvider<'a> {
@@ -379,7 +385,13 @@ impl<'a> ScanProvider<'a> {
     pub fn for_runs(store: &'a LayerStore, priority: Priority, run_count: usize) -> Self {
         let window_bytes = (store.config.compaction.target_layer_bytes / run_count as u64)
             .clamp(MIN_SCAN_WINDOW_BYTES, MAX_SCAN_WINDOW_BYTES);
-        Self { store, priority, window_bytes, windows: FxHashMap::default() }
+        Self {
+            store,
+            priority,
+            window_bytes,
+            windows: FxHashMap::default(),
+            corrupt_blocks: FxHashMap::default(),
+        }
     }
 
     /// Makes the scan read only the blocks that it needs.
@@ -394,6 +406,20 @@ impl<'a> ScanProvider<'a> {
     /// Frees the windows of the layers that a scan has passed when it reaches `page`.
     pub fn drop_windows_below(&mut self, page: u64) {
         self.windows.retain(|_, (last_page, _)| *last_page >= page);
+    }
+
+    async fn fetch_from_damaged_layer(
+        &mut self,
+        request: BlockRequest,
+    ) -> Result<(BaseKey, Block)> {
+        let key = BaseKey::for_block(request.0.get_cache_id(), request.1);
+        if let Some(error) = self.corrupt_blocks.get(&key) {
+            return Err(error.clone());
+        }
+        let result = fetch_block(self.priority, request).await;
+        let error = result.as_ref().err().filter(|error| error.code == ErrorCode::DataCorrupt);
+        self.corrupt_blocks.extend(error.map(|error| (key, error.clone())));
+        result
     }
 
     async fn read_window(&mut self, layer: &Arc<Layer>, address: BlockAddress) -> Result<Block> {
@@ -433,6 +459,9 @@ impl BlockProvider for ScanProvider<'_> {
         let is_chunk =
             |(_, address): &mut BlockRequest| matches!(address.kind, BlockKind::Chunk { .. });
         let mut chunk_requests: Vec<_> = requests.extract_if(.., is_chunk).collect();
+        for request in Vec::from_iter(requests.extract_if(.., |(layer, _)| layer.is_damaged())) {
+            pinned.insert_block(self.fetch_from_damaged_layer(request).await?);
+        }
         self.get_cache_provider().fetch_blocks(requests, pinned).await?;
         chunk_requests.sort_by_key(|(_, address)| address.extent.offset);
         for (layer, address) in chunk_requests {

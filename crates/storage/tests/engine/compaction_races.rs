@@ -55,9 +55,14 @@ async fn a_rerun_never_reuses_a_name_so_a_late_delete_is_harmless() {
 #[tokio::test(start_paused = true)]
 async fn a_delta_that_spans_an_image_is_applied_once_whatever_is_cached() {
     let mut config = create_manual_config();
-    config.shared_memory_bytes = 64 << 20;
+    (config.shared_memory_bytes, config.max_concurrent_compactions) = (64 << 20, 1);
+    (config.compaction.merge_run_count, config.compaction.image_run_count) = (8, 8);
+    config.is_compression_enabled = false;
     let (mut cluster, a, _, mut database) = start_cluster(config).await;
-    database.create_deltas(4).await;
+    database.create_deltas(3).await;
+    // Its size makes garbage collection create an image without an erasure, which would split the delta.
+    database.commit(create_additions(4, 4, [0; 5000])).await;
+    database.attachment.flush().await.unwrap();
     for _ in 0..6 {
         database.commit(create_additions(database.history.get_last_lsn() + 1, 4, [0; 100])).await;
         sleep(Duration::from_secs(10)).await;
@@ -66,8 +71,9 @@ async fn a_delta_that_spans_an_image_is_applied_once_whatever_is_cached() {
     // The image lands at LSN 7, in the middle of what is now one memory layer.
     database.attachment.flush().await.unwrap();
     database.verify(&[0, 1]).await;
-    database.attachment.set_retention(Some(35)).await.unwrap();
-    database.attachment.compact().await.unwrap();
+    database.attachment.expire_versions(Lsn(7)).await.unwrap();
+    database.create_deltas(1).await;
+    sleep(Duration::from_secs(10)).await;
     let layers = database.attachment.describe().layers;
     assert!(
         layers.iter().any(|layer| layer.kind == "image" && layer.end_lsn == Lsn(7)),

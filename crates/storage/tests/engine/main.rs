@@ -21,6 +21,7 @@ mod metadata_queries;
 mod ownership_races;
 mod page_versions;
 mod panics;
+mod partial_erasure;
 mod random_histories;
 mod read_period;
 mod request_memory;

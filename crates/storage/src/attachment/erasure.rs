@@ -1,0 +1,83 @@
+//! Erases the expired data that shares a file with retained commits, or a partition with damage.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use pagestore_layers::{CompactionJob, LayerHandle};
+use pagestore_manifest::LayerDescriptor;
+use pagestore_types::{ErrorCode, Lsn, envelope::FormatLevel};
+
+use super::Attachment;
+use crate::{Result, files::FileMap};
+
+impl Attachment {
+    /// Runs one step of splits at `erasure_lsn`, and returns whether there was one.
+    pub(super) async fn split_expiring_deltas(self: &Arc<Self>, erasure_lsn: Lsn) -> Result<bool> {
+        let (map, split_lsn) = (self.load_map()?, &self.maintenance.split_lsn);
+        let lsn = erasure_lsn.min(map.oldest_lsn);
+        // The search visits every partition.
+        if lsn.0 <= split_lsn.load(Relaxed) || !map.has_expired_history() {
+            return Ok(false);
+        }
+        let is_complete = !map.has_recent_delta_below(lsn)
+            && map.iter_deltas_across(lsn).all(|layer| layer.descriptor.start_lsn == lsn);
+        drop(map);
+        if is_complete {
+            split_lsn.store(lsn.0, Relaxed);
+            return Ok(false);
+        }
+        self.run_planned_jobs(|map| Box::new(map.plan_splits(lsn))).await
+    }
+
+    /// Returns the map as if garbage collection had examined no file.
+    fn load_uncollected_map(&self) -> Result<Arc<FileMap>> {
+        let mut map = self.load_map()?;
+        Arc::make_mut(&mut map).collected_lsn = Lsn::ZERO;
+        Ok(map)
+    }
+
+    /// Tries an image of each partition in which damage blocks garbage collection, and returns whether
+    /// one succeeded. The files that an unreadable page needs stay, so a restored object repairs it.
+    pub(super) async fn create_images_above_damage(
+        self: &Arc<Self>,
+        erasure_lsn: Lsn,
+    ) -> Result<bool> {
+        let map = self.load_uncollected_map()?;
+        let (partitions, lsn) = (map.list_blocked_partitions(erasure_lsn), map.oldest_lsn);
+        drop(map);
+        let mut has_succeeded = false;
+        for pages in partitions {
+            let create_job = || CompactionJob::Image { pages: pages.clone(), lsn };
+            match self.run_planned_jobs(|_| Box::new(std::iter::once(create_job()))).await {
+                Err(error) if error.code == ErrorCode::DataCorrupt => {}
+                outcome => has_succeeded |= outcome?,
+            }
+        }
+        if has_succeeded {
+            self.update_map(|map| map.collected_lsn = Lsn::ZERO);
+        }
+        Ok(has_succeeded)
+    }
+
+    /// Returns the arguments for [`Self::prune_file`], oldest first. They pin no object.
+    pub(super) fn list_prunable_files(&self, erasure_lsn: Lsn) -> Result<Vec<LayerDescriptor>> {
+        let map = self.load_uncollected_map()?;
+        // A file of version 1 cannot state that it is incomplete.
+        if !map.has_expired_history() || self.store.get_format_level() < FormatLevel::V2 {
+            return Ok(Vec::new());
+        }
+        let files = map.list_blocked_files(erasure_lsn);
+        Ok(files.iter().map(|layer| layer.descriptor.clone()).collect())
+    }
+
+    /// Later files go first, since their new images make the records in earlier ones unused.
+    pub(super) async fn prune_file(self: &Arc<Self>, file: &LayerDescriptor) -> Result<()> {
+        let step = self.run_planned_jobs(|map| {
+            let input = map.find_file(file).filter(|layer| !layer.is_damaged()).cloned();
+            Box::new(input.map(|input| CompactionJob::Prune { input }).into_iter())
+        });
+        match step.await {
+            Err(error) if error.code != ErrorCode::DataCorrupt => Err(error),
+            _ => Ok(()),
+        }
+    }
+}

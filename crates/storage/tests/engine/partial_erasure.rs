@@ -1,0 +1,210 @@
+//! Erasure of the expired data in files that stay for retained commits, or for a damaged page.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use pagestore_platform::MemoryDisk;
+use pagestore_reference::{Commit, Operation, Record};
+use pagestore_storage::StorageConfig;
+use pagestore_types::{ErrorCode, Lsn, envelope::FormatLevel};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::time::sleep;
+
+use crate::{
+    erasure::{SECRET, has_secret, write_data},
+    support::*,
+};
+
+const PAGE_COUNT: u64 = 48;
+const MARKER_PREFIX: &[u8] = b"row!";
+const MARKER_BYTES: usize = 8;
+const ERASURE_PERIOD_MS: i64 = 240_000;
+
+#[tokio::test(start_paused = true)]
+async fn compaction_erases_expired_data_from_a_file_that_has_retained_commits() {
+    let (cluster, _a, _, mut database) = start_cluster(create_manual_config()).await;
+    for data in [SECRET, &[0; SECRET.len()], b"row"] {
+        write_data(&mut database, [0], data).await;
+    }
+    database.attachment.expire_versions(Lsn(2)).await.unwrap();
+    database.attachment.compact().await.unwrap();
+    sleep(Duration::from_secs(3600)).await;
+    assert!(!has_secret(&cluster, &database), "the expired data is still stored");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_page_does_not_keep_the_expired_data_of_other_pages() {
+    let config = StorageConfig { max_concurrent_compactions: 1, ..create_manual_config() };
+    let (cluster, _a, _, mut database) = start_cluster(config).await;
+    write_data(&mut database, [0], b"row").await;
+    database.attachment.flush().await.unwrap();
+    cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
+    database.attachment.evict().await.unwrap();
+    write_data(&mut database, [1], SECRET).await;
+    write_data(&mut database, [1], &[0; SECRET.len()]).await;
+    database.attachment.flush().await.unwrap();
+    database.attachment.set_retention(Some(1)).await.unwrap();
+    sleep(Duration::from_secs(3600)).await;
+    let error = database.attachment.read_page(0, Lsn(3)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::DataCorrupt);
+    assert!(!has_secret(&cluster, &database), "the expired data is still stored");
+}
+
+/// Returns the numbers of the markers in `content`.
+fn list_markers(content: &[u8]) -> impl Iterator<Item = u32> {
+    let numbers = content.windows(MARKER_BYTES).filter_map(|it| it.strip_prefix(MARKER_PREFIX));
+    numbers.map(|number| u32::from_le_bytes(number.try_into().unwrap()))
+}
+
+/// Commits records that overwrite a marker by a new one. The marker's number ends with its page.
+async fn commit_markers(database: &mut Database, random: &mut SmallRng, commit_count: usize) {
+    for _ in 0..commit_count {
+        let lsn = database.history.get_last_lsn() + random.random_range(1..=2);
+        let page_count = if random.random_ratio(1, 12) { PAGE_COUNT - 9 } else { PAGE_COUNT };
+        let mut records = Vec::new();
+        for index in 0..random.random_range(1..10) {
+            let page = random.random_range(0..page_count);
+            let number = (lsn << 16 | index << 8 | page) as u32;
+            let data = [MARKER_PREFIX, &number.to_le_bytes()].concat();
+            let operation = match random.random_range(0..8) {
+                0 => Operation::Discard,
+                1 => Operation::Image { data: [data, vec![1; PAGE_BYTES - MARKER_BYTES]].concat() },
+                2 | 3 => Operation::Add { offset: 64, value: lsn },
+                _ => Operation::Write { offset: random.random_range(0..2) * MARKER_BYTES, data },
+            };
+            records.push(Record { page, operation });
+        }
+        database.commit(Commit { lsn, page_count, records }).await;
+        if random.random_ratio(1, 4) {
+            database.attachment.flush().await.unwrap();
+        }
+    }
+    database.attachment.flush().await.unwrap();
+}
+
+/// Returns the markers in the objects of `database` that no retained version or commit has.
+fn list_expired_markers(cluster: &Cluster, database: &Database, ignored_key: &str) -> Vec<u32> {
+    let oldest_lsn = database.attachment.describe().status.oldest_lsn.0;
+    let pages = (0..PAGE_COUNT).filter_map(|page| database.history.read_page(page, oldest_lsn));
+    let retained_markers = BTreeSet::from_iter(list_markers(&Vec::from_iter(pages.flatten())));
+    let keys = cluster.list_layer_keys(database).into_iter().filter(|key| key != ignored_key);
+    let content = Vec::from_iter(keys.flat_map(|key| cluster.store.get_object(&key).unwrap()));
+    (list_markers(&content))
+        .filter(|number| {
+            u64::from(number >> 16) <= oldest_lsn && !retained_markers.contains(number)
+        })
+        .collect()
+}
+
+/// Advances the clock of `server` by the three periods within which an erasure is promised.
+async fn wait_for_erasure(server: &Server, clock_offset_ms: &mut i64) {
+    for _ in 0..3 {
+        sleep(Duration::from_secs(2)).await;
+        *clock_offset_ms += ERASURE_PERIOD_MS;
+        server.environment.failpoints.shift_clock(*clock_offset_ms);
+    }
+    sleep(Duration::from_secs(5)).await;
+}
+
+async fn start_seeded_cluster(seed: u64) -> (Cluster, Server, Database, SmallRng) {
+    let mut config = StorageConfig { is_compression_enabled: false, ..create_small_config() };
+    config.compaction.target_layer_bytes = [2048, 8192, 1 << 20][seed as usize % 3];
+    let mut cluster = Cluster::new(config);
+    cluster.format_level =
+        if seed.is_multiple_of(5) { FormatLevel::V2 } else { FormatLevel::LATEST };
+    let server = cluster.start_server("a", MemoryDisk::new()).await;
+    let database = cluster.create_database(&server).await;
+    (cluster, server, database, SmallRng::seed_from_u64(seed))
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_within_files_takes_all_expired_data_and_no_other() {
+    let pages = Vec::from_iter(0..PAGE_COUNT);
+    for seed in 0..8 {
+        let (mut cluster, mut server, mut database, mut random) = start_seeded_cluster(seed).await;
+        commit_markers(&mut database, &mut random, 20).await;
+        // The branch shares files that the parent splits.
+        let mut branch = database.create_branch(random.random_range(1..20), &server).await.unwrap();
+        let (mut lsn, mut clock_offset_ms) = (0, 0);
+        for round in 0..3 {
+            commit_markers(&mut database, &mut random, 8).await;
+            lsn = random.random_range(lsn + 1..=database.history.get_last_lsn());
+            let attachment = database.attachment.clone();
+            if seed % 2 == 0 {
+                attachment.expire_versions(Lsn(lsn)).await.unwrap();
+                attachment.compact().await.unwrap();
+            } else {
+                attachment
+                    .hold_version(1, Lsn(lsn), Duration::from_secs(10_000), None)
+                    .await
+                    .unwrap();
+                attachment.set_retention(Some(1)).await.unwrap();
+                wait_for_erasure(&server, &mut clock_offset_ms).await;
+            }
+            database.verify(&pages).await;
+            assert!((lsn - 1..=lsn).contains(&attachment.describe().status.oldest_lsn.0));
+            if round == 0 {
+                server = cluster.verify_after_crash(&server, &mut database).await;
+                branch.attach(&server).await;
+                branch.verify(&pages).await;
+                server.engine.delete(branch.id).await.unwrap();
+            } else {
+                sleep(Duration::from_secs(if round == 1 { 40 } else { 2 })).await;
+                assert_eq!(list_expired_markers(&cluster, &database, ""), [0u32; 0], "seed {seed}");
+            }
+        }
+        cluster.verify_after_crash(&server, &mut database).await;
+        database.verify(&pages).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_around_damage_spares_only_unreadable_pages_which_a_restore_repairs() {
+    let (pages, mut unreadable_count) = (Vec::from_iter(0..PAGE_COUNT), 0);
+    for seed in 0..16 {
+        let (mut cluster, server, mut database, mut random) = start_seeded_cluster(seed).await;
+        commit_markers(&mut database, &mut random, 20).await;
+        if seed % 4 == 0 {
+            database.attachment.compact().await.unwrap();
+            commit_markers(&mut database, &mut random, 2).await;
+        }
+        sleep(Duration::from_secs(2)).await;
+        let keys = cluster.list_layer_keys(&database);
+        let key = &keys[random.random_range(0..keys.len())];
+        let content = cluster.store.get_object(key).unwrap();
+        match random.random_ratio(1, 3) {
+            true => cluster.store.remove_object(key),
+            false => cluster.store.corrupt_object(key, 0),
+        }
+        database.attachment.evict().await.unwrap();
+        database.attachment.set_retention(Some(1)).await.unwrap();
+        let mut clock_offset_ms = 0;
+        for _ in 0..2 {
+            commit_markers(&mut database, &mut random, 6).await;
+            // No page has its last record in the damaged file.
+            let lsn = database.history.get_last_lsn() + 1;
+            database.commit(create_additions(lsn, PAGE_COUNT, 0..PAGE_COUNT)).await;
+            database.attachment.flush().await.unwrap();
+            wait_for_erasure(&server, &mut clock_offset_ms).await;
+            let mut expired_markers = list_expired_markers(&cluster, &database, key);
+            for page in 0..PAGE_COUNT {
+                match database.attachment.read_page(page, Lsn(lsn)).await {
+                    Err(error) if error.code == ErrorCode::DataCorrupt => {
+                        expired_markers.retain(|number| u64::from(number & 0xff) != page);
+                        unreadable_count += 1;
+                    }
+                    outcome => database.check_read(page, lsn, outcome),
+                }
+            }
+            assert_eq!(expired_markers, [0u32; 0], "seed {seed}");
+        }
+        cluster.store.set_object(key, content);
+        database.verify(&pages).await;
+        let server = cluster.verify_after_crash(&server, &mut database).await;
+        database.verify(&pages).await;
+        database.attachment.compact().await.unwrap();
+        assert_eq!(list_expired_markers(&cluster, &database, ""), [0u32; 0], "seed {seed}");
+        cluster.verify_after_crash(&server, &mut database).await;
+        database.verify(&pages).await;
+    }
+    assert!(unreadable_count > 0);
+}
