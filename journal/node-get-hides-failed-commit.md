@@ -9,3 +9,6 @@ Found by the tester of the clients, a model.
 **Fix.** The recipe replaces `get` by one that runs a writing statement through `all`, which checks the result. The changelog has the upgrade step. Nothing in the extension can do it for a program that omits those lines.
 
 **Test.** `recipes::node_returns_no_row_of_a_statement_whose_commit_fails`.
+
+**Open.** Python's `sqlite3` ignores the result in `Blob.close`, and for a cursor that is dropped before its last row. Refusing such writes outside a transaction would break the
+programs that do check it. `test_a_blob_that_is_closed_without_an_error_is_stored` is expected to fail.

@@ -19,3 +19,4 @@ abandoned version whose counter is one higher. Reloading after every large commi
 
 **Later.** The tester of the fixes, a model, found that the settings tables were recognized only in UTF-8. The search now follows the header's text
 encoding, and the first test covers both byte orders of UTF-16.
+It also assembles a schema row that overflows its page, as that of a table with a very long name does.

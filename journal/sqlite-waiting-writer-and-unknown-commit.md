@@ -11,3 +11,4 @@ Found by the tester of the clients, a model.
 **Cost.** One more round trip for a writer that was waiting during a failed commit.
 
 **Test.** `commit_outcomes::a_writer_that_was_waiting_settles_a_commit_with_an_unknown_outcome`.
+A first version made the commit fail with a read token, and passed without the fix: the lock then expired, which also removes its process's waiters from the queue.

@@ -15,6 +15,8 @@ const INDEX_LEAF_PAGE_TYPE: u8 = 10;
 const TABLE_LEAF_PAGE_TYPE: u8 = 13;
 /// FTS5 keeps the settings of the table `x` in `x_config`, whose `CREATE TABLE` ends like this.
 const FTS5_SETTINGS_COLUMNS: &[u8] = b"(k PRIMARY KEY, v) WITHOUT ROWID";
+/// That row has the name three times. The limit bounds the memory for a malformed one.
+const MAX_SETTINGS_ROW_BYTES: usize = 1 << 20;
 const RESERVED_BYTES_OFFSET: usize = 20;
 /// The last byte of the field: 1 for UTF-8, 2 for UTF-16le and 3 for UTF-16be.
 const TEXT_ENCODING_OFFSET: usize = 59;
@@ -28,10 +30,11 @@ pub struct SchemaHash {
 }
 
 /// A page of a hashed table. SQLite counts pages from 1.
-#[derive(Clone, Copy)]
 struct PageReference {
     number: u32,
     is_overflow: bool,
+    /// The start and the length of the row of the schema table that this overflow page continues.
+    partial_row: Option<(Vec<u8>, usize)>,
 }
 
 /// Returns the page size that the database `header` states.
@@ -68,7 +71,7 @@ impl SchemaHasher {
             usable_size: page_size as usize - usize::from(header[RESERVED_BYTES_OFFSET]),
             page_count: file_size / page_size,
             visited: BTreeSet::new(),
-            pending: vec![PageReference { number: 1, is_overflow: false }],
+            pending: vec![PageReference { number: 1, is_overflow: false, partial_row: None }],
             current: None,
             page: vec![0; page_size as usize],
         }
@@ -90,12 +93,20 @@ impl SchemaHasher {
         }
     }
 
-    fn hash_page(&mut self, PageReference { number, is_overflow }: PageReference) {
+    fn hash_page(&mut self, PageReference { number, is_overflow, partial_row }: PageReference) {
         let (page, pending) = (&self.page, &mut self.pending);
         let start = if number == 1 { HEADER_BYTES } else { 0 };
         self.hasher.write(&page[start..]);
         if is_overflow {
-            pending.extend(read_reference(page, 0, true));
+            let partial_row = partial_row.and_then(|(mut row, length)| {
+                row.extend_from_slice(&page[4..self.usable_size]);
+                let Some(whole_row) = row.get(..length) else { return Some((row, length)) };
+                pending.extend(find_fts5_settings(whole_row, self.text_encoding));
+                None
+            });
+            pending.extend(
+                read_reference(page, 0, true).map(|it| PageReference { partial_row, ..it }),
+            );
         } else {
             self.has_fts5_settings |= page[start] == INDEX_LEAF_PAGE_TYPE;
             list_references(&page[..self.usable_size], start, self.text_encoding, pending);
@@ -147,7 +158,11 @@ fn list_references(
         if payload_bytes > max_local_bytes {
             let bytes = min_local_bytes + (payload_bytes - min_local_bytes) % (usable_size - 4);
             let local_bytes = if bytes <= max_local_bytes { bytes } else { min_local_bytes };
-            references.extend(read_reference(cell, local_bytes, true));
+            let partial_row = (cell.get(..local_bytes))
+                .filter(|_| is_table && payload_bytes <= MAX_SETTINGS_ROW_BYTES)
+                .map(|start| (start.to_vec(), payload_bytes));
+            let reference = read_reference(cell, local_bytes, true);
+            references.extend(reference.map(|it| PageReference { partial_row, ..it }));
         } else if is_table {
             let row = cell.get(..payload_bytes);
             references.extend(row.and_then(|row| find_fts5_settings(row, text_encoding)));
@@ -181,7 +196,7 @@ fn find_fts5_settings(row: &[u8], text_encoding: u8) -> Option<PageReference> {
     }
     let bytes = row.get(offset..)?.get(..read_varint(&mut header)?)?;
     let number = bytes.iter().fold(0, |number, &byte| number << 8 | u32::from(byte));
-    Some(PageReference { number, is_overflow: false })
+    Some(PageReference { number, is_overflow: false, partial_row: None })
 }
 
 /// Removes a varint from the front of `input`. The value is exact below 2^56.
@@ -193,5 +208,5 @@ fn read_varint(input: &mut &[u8]) -> Option<usize> {
 
 fn read_reference(content: &[u8], offset: usize, is_overflow: bool) -> Option<PageReference> {
     let number = u32::from_be_bytes(*content.get(offset..)?.first_chunk()?);
-    Some(PageReference { number, is_overflow })
+    Some(PageReference { number, is_overflow, partial_row: None })
 }

@@ -316,17 +316,21 @@ fn a_writer_that_was_waiting_settles_a_commit_with_an_unknown_outcome() {
         true
     }
     let cluster = TestCluster::start(1);
-    let [first, mut second] = [(); 2].map(|()| cluster.open_connection("items", ""));
-    first.execute_batch("CREATE TABLE items(value); BEGIN; INSERT INTO items VALUES (1)").unwrap();
+    let other = cluster.open_isolated_connection("items", "");
+    other.execute_batch("CREATE TABLE items(value)").unwrap();
+    // After one large commit, the server refuses the next ones until their timeout.
     let database = cluster.open_database("items");
+    let update = LimitsUpdate { max_ingest_bytes_per_s: Some(Some(100)), ..Default::default() };
+    cluster.runtime.block_on(database.update_limits(update)).unwrap();
+    other.execute_batch("INSERT INTO items VALUES (randomblob(100000))").unwrap();
+    let [first, mut second] =
+        [(); 2].map(|()| cluster.open_connection("items", "&timeout_ms=5000"));
+    first.execute_batch("BEGIN; INSERT INTO items VALUES (1)").unwrap();
     let get_epoch = || cluster.runtime.block_on(database.get_status()).unwrap().writer_epoch;
     let commit_epoch = get_epoch();
     second.busy_handler(Some(count_busy_call)).unwrap();
     let waiter = thread::spawn(move || second.execute_batch("BEGIN IMMEDIATE").map(|()| second));
     wait_until("the second writer is in the queue", || BUSY_COUNT.load(Relaxed) >= 5);
-    // The VFS cannot know that no earlier attempt of a refused commit is still on its way.
-    let token = cluster.issue_token("items", pagestore_client::Access::Read, 3600);
-    first.execute_batch(&format!("PRAGMA pagestore_token = '{token}'")).unwrap();
     assert_failure(&first, "COMMIT", SQLITE_IOERR_FSYNC);
     let _second = waiter.join().unwrap().unwrap();
     assert!(get_epoch() > commit_epoch, "the commit could still be stored");

@@ -168,24 +168,27 @@ fn a_connection_reloads_its_schema_after_a_rewind_to_an_empty_database_is_undone
 #[test]
 fn a_connection_drops_fts5_settings_that_a_rewind_has_undone() {
     let cluster = TestCluster::start(1);
-    let query = "SELECT rowid FROM texts WHERE texts MATCH 'term' ORDER BY rank LIMIT 1";
     // The two settings differ only in their B-tree page, or only in an overflow page.
-    for (name, space_count, encoding) in [
-        ("leaf", 0, "UTF-8"),
-        ("overflow", 6000, "UTF-8"),
-        ("little-endian", 0, "UTF-16le"),
-        ("big-endian", 0, "UTF-16be"),
+    for (name, space_count, encoding, table) in [
+        ("leaf", 0, "UTF-8", "texts"),
+        ("overflow", 6000, "UTF-8", "texts"),
+        ("little-endian", 0, "UTF-16le", "texts"),
+        ("big-endian", 0, "UTF-16be", "texts"),
+        ("long-schema-row", 0, "UTF-8", &"texts".repeat(700)),
     ] {
+        let query = &format!("SELECT rowid FROM {table}('term') ORDER BY rank LIMIT 1");
         let [idle, other] = [(); 2].map(|()| cluster.open_isolated_connection(name, ""));
         idle.pragma_update(None, "encoding", encoding).unwrap();
-        let sql = "CREATE VIRTUAL TABLE texts USING fts5(title, body);
-                   INSERT INTO texts VALUES ('term', 'other'), ('other', 'term')";
-        idle.execute_batch(sql).unwrap();
+        let sql = format!(
+            "CREATE VIRTUAL TABLE {table} USING fts5(title, body);
+             INSERT INTO {table} VALUES ('term', 'other'), ('other', 'term')"
+        );
+        idle.execute_batch(&sql).unwrap();
         let lsn = get_lsn(&idle);
         let set_rank = |connection: &Connection, weights: &str| {
             let rank = format!("bm25({}{weights})", " ".repeat(space_count));
             connection
-                .execute("INSERT INTO texts(texts, rank) VALUES ('rank', ?)", [rank])
+                .execute(&format!("INSERT INTO {table}({table}, rank) VALUES ('rank', ?)"), [rank])
                 .unwrap();
         };
         set_rank(&idle, "9.0, 1.0");
