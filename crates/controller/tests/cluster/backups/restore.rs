@@ -290,3 +290,37 @@ async fn restores_that_share_different_layers_do_not_overwrite_those_of_a_publis
     assert_eq!(read_value(&open_database(&cluster, "test").await, 2).await, 2);
     assert_eq!(list_all_names(&cluster).await, ["orders", "test"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_at_format_level_2_writes_no_later_format() {
+    use pagestore_types::envelope::FormatLevel;
+    let (source, database) =
+        crate::earlier_clients::check_feed_after_schema_rewind(FormatLevel::LATEST).await;
+    database.compact().await.unwrap();
+    let backups = Backups::new();
+    backups.create_backup(&source).await;
+    let mut cluster = Cluster::with_parts(SimulatedNetwork::new(2), MemoryStore::new());
+    cluster.store_location = "other store";
+    let environment = pagestore_platform::Environment::simulated(&cluster.network, "creator");
+    pagestore_bucket::create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V2)
+        .await
+        .unwrap();
+    let cluster = cluster.start_nodes(1).await;
+    assert_eq!(backups.restore_all(&cluster, "fast").await.failures, []);
+    let get_latest_version = |cluster: &Cluster, magic: &[u8]| {
+        let keys = cluster.store.list_keys("databases/");
+        let get_version = |key: &String| {
+            let content = cluster.store.get_object(key)?;
+            Some(content.windows(5).rfind(|window| window.starts_with(magic))?[4])
+        };
+        keys.iter().filter_map(get_version).max().unwrap()
+    };
+    for magic in [b"PSMF", b"PSLS"] {
+        assert!(get_latest_version(&source, magic) > 2 && get_latest_version(&cluster, magic) <= 2);
+    }
+    let restored = open_database(&cluster, "a").await;
+    assert_eq!(
+        restored.read_page(0, pagestore_types::Lsn(5)).await,
+        database.read_page(0, pagestore_types::Lsn(5)).await
+    );
+}

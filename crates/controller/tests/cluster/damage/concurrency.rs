@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_manifest::{get_layer_prefix, get_manifest_key};
 use pagestore_recovery::RecoveryError;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{mixed_cluster::*, run_paused, snapshot::*};
 use crate::harness::*;
@@ -35,6 +35,50 @@ async fn recovery_beside_a_page_server_changes_no_manifest() {
 }
 
 #[test]
+fn recovery_beside_a_page_server_loses_no_commit_at_any_step() {
+    for request_count in 0.. {
+        let is_finished = run_paused(async {
+            let mut cluster = Cluster::start(1).await;
+            let mut counter = cluster.create_counter("orders", 0).await;
+            let other = cluster.create_counter("other", 0).await;
+            other.database.flush().await.unwrap();
+            other.database.detach().await.unwrap();
+            cluster.crash_controller(CONTROLLER);
+            for key in [&get_manifest_key(other.id), "catalog/head"] {
+                cluster.bucket.delete(&[key.to_owned()]).await.unwrap();
+            }
+            // The recovery first waits for one lease of a controller.
+            let start_time =
+                Instant::now() + Duration::from_secs(2) + STORE_LATENCY * request_count;
+            let recovery = async {
+                let result = recover_cluster(&cluster, false, None).await;
+                (result, Instant::now() < start_time)
+            };
+            let commits = async {
+                sleep_until(start_time).await;
+                counter.verify().await;
+                counter.database.flush().await.unwrap();
+                counter.verify().await;
+            };
+            let ((result, is_finished), ()) = tokio::join!(recovery, commits);
+            println!("case: {request_count}, {result:?}");
+            assert!(matches!(result, Ok(_) | Err(RecoveryError::ServerRunning(_))), "{result:?}");
+            cluster.kill_server(0).await;
+            let findings = recover_cluster(&cluster, false, None).await.unwrap();
+            assert!(findings.iter().all(|it| it.database_id != Some(counter.id)), "{findings:?}");
+            cluster.start_controller(CONTROLLER).await;
+            cluster.start_server_with(0, |_| {});
+            counter.verify().await;
+            assert_eq!(read_version(&cluster, other.id).await, Ok(1));
+            is_finished
+        });
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[test]
 fn the_run_after_an_interrupted_recovery_reports_every_loss() {
     let mut damaged = run_paused(MixedCluster::create());
     let objects = &mut damaged.snapshot.objects;
@@ -43,7 +87,30 @@ fn the_run_after_an_interrupted_recovery_reports_every_loss() {
     for key in [&segment_key.unwrap(), &manifest_key, "catalog/head", "cluster"] {
         objects.remove(key);
     }
-    let expected = run_paused(damaged.clone().snapshot.run_recovery(false)).unwrap();
+    sweep_interruptions(&damaged);
+}
+
+#[test]
+fn the_run_after_an_interrupted_recovery_of_every_manifest_finishes_it() {
+    let intact = run_paused(MixedCluster::create());
+    for is_catalog_lost in [false, true] {
+        let mut damaged = intact.clone();
+        damaged.snapshot.objects.retain(|key, _| {
+            !(key.ends_with("/manifest")
+                || key == "cluster"
+                || is_catalog_lost && key.starts_with("catalog"))
+        });
+        sweep_interruptions(&damaged);
+    }
+}
+
+/// Interrupts the recovery of `damaged`, which must lack its marker, after each of its writes.
+fn sweep_interruptions(damaged: &MixedCluster) {
+    let mut recovered = damaged.clone();
+    let expected = run_paused(recovered.snapshot.run_recovery(false)).unwrap();
+    // Without the catalog, a lost tombstone stays unknown.
+    let remaining = run_paused(recovered.snapshot.run_recovery(false)).unwrap();
+    assert!(remaining.iter().all(|finding| finding.database_name.is_none()), "{remaining:?}");
     let mut previous_objects = Objects::new();
     for request_count in 0.. {
         let mut interrupted = damaged.clone();
@@ -70,8 +137,9 @@ fn the_run_after_an_interrupted_recovery_reports_every_loss() {
                 let result = (lost.database_id, lost.recovered_lsn);
                 assert!(results.any(|it| it == result), "{request_count}: {lost:?}, {findings:?}");
             }
-            assert_eq!(run_paused(interrupted.snapshot.run_recovery(false)).unwrap(), []);
+            assert_eq!(run_paused(interrupted.snapshot.run_recovery(false)).unwrap(), remaining);
             let versions = run_paused(interrupted.read_versions(Duration::ZERO));
+            assert!(versions.values().all(Result::is_ok), "{request_count}: {versions:?}");
             interrupted.check_versions(&versions, &findings).unwrap();
         }
         if is_finished {

@@ -11,7 +11,7 @@ use pagestore_recovery::{Finding, Outcome};
 use pagestore_types::{ApiError, DatabaseId, PageSize};
 use tokio::time::{Duration, sleep};
 
-use super::Snapshot;
+use super::{Objects, Snapshot};
 use crate::{
     branches::{add_value, create_branch},
     harness::*,
@@ -21,6 +21,8 @@ use crate::{
 #[derive(Clone)]
 pub struct MixedCluster {
     pub snapshot: Snapshot,
+    /// The objects before the last flush of each live database, and before `deleted` was deleted.
+    pub older_objects: Objects,
     /// The id and the durable LSN of each database. `deleted` is in its grace period.
     pub databases: BTreeMap<&'static str, (DatabaseId, u64)>,
 }
@@ -82,8 +84,10 @@ impl MixedCluster {
             undeleted = client.open_database_from_info(info.unwrap());
         }
         let deleted = cluster.create_counter("deleted", 0).await;
-        client.delete_database(deleted.id).await.unwrap();
         let importing = create_import(&cluster, "importing").await;
+        snapshot.capture_state(&cluster);
+        let older_objects = snapshot.objects.clone();
+        client.delete_database(deleted.id).await.unwrap();
         cluster.wait_until_settled().await;
 
         let mut databases = BTreeMap::from([("deleted", (deleted.id, 1))]);
@@ -101,7 +105,7 @@ impl MixedCluster {
         }
         snapshot.capture_state(&cluster);
         snapshot.disks = Default::default();
-        Self { snapshot, databases }
+        Self { snapshot, older_objects, databases }
     }
 
     /// Starts the cluster, reads every database, and crashes it after `idle_duration`. Panics on a wrong page.

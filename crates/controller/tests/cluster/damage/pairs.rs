@@ -1,7 +1,8 @@
-//! Removes two objects, or groups of objects, at a time from a cluster with a database in every state.
+//! Removes or replaces two objects, or groups of objects, at a time from a cluster with a database in every state.
 
 use std::{collections::BTreeSet, time::Duration};
 
+use bytes::Bytes;
 use pagestore_manifest::{get_layer_prefix, get_manifest_key};
 use pagestore_recovery::Outcome;
 use pagestore_types::{Commit, ErrorCode, Lsn, WriterToken};
@@ -40,9 +41,15 @@ fn list_key_groups(intact: &MixedCluster) -> Vec<Vec<String>> {
     groups
 }
 
-fn check_removal(intact: &MixedCluster, keys: &BTreeSet<&String>) -> Result<(), String> {
+/// Removes `keys`, except those that `replacements` has.
+fn check_damage(
+    intact: &MixedCluster,
+    keys: &BTreeSet<&String>,
+    replacements: &Objects,
+) -> Result<(), String> {
     let mut damaged = intact.clone();
     damaged.snapshot.objects.retain(|key, _| !keys.contains(key));
+    damaged.snapshot.objects.extend(replacements.clone());
     let mut findings =
         run_paused(damaged.snapshot.run_recovery(false)).map_err(|error| error.to_string())?;
     // The second run trusts what the first has written.
@@ -52,7 +59,7 @@ fn check_removal(intact: &MixedCluster, keys: &BTreeSet<&String>) -> Result<(), 
 
     let original_objects: Objects = (intact.snapshot.objects.clone().into_iter())
         .filter(|(key, _)| key.starts_with("databases/") && keys.contains(key))
-        .filter(|(key, _)| !damaged.snapshot.objects.contains_key(key))
+        .filter(|(key, _)| damaged.snapshot.objects.get(key) == replacements.get(key))
         .collect();
     if findings.iter().any(|finding| finding.outcome == Outcome::NotRecovered) {
         damaged.snapshot.objects.extend(original_objects);
@@ -74,8 +81,11 @@ fn sweep_pairs(first_index: usize, step: usize) {
     for (first, second) in pairs.skip(first_index).step_by(step) {
         let keys = BTreeSet::from_iter(groups[first].iter().chain(&groups[second]));
         println!("case: {keys:?}");
-        failures
-            .extend(check_removal(&intact, &keys).err().map(|error| format!("{keys:?}: {error}")));
+        failures.extend(
+            check_damage(&intact, &keys, &Objects::new())
+                .err()
+                .map(|error| format!("{keys:?}: {error}")),
+        );
     }
     assert!(failures.is_empty(), "{:?}\n{}", intact.databases, failures.join("\n"));
 }
@@ -88,6 +98,50 @@ fn recovery_from_two_losses_reports_them_and_deletes_nothing_else_for_even_pairs
 #[test]
 fn recovery_from_two_losses_reports_them_and_deletes_nothing_else_for_odd_pairs() {
     sweep_pairs(1, 2);
+}
+
+/// Replaces each object that `replace` returns content for, alone and together with each removal that
+/// concerns the same database or the whole cluster.
+fn sweep_replacements(replace: impl Fn(&MixedCluster, &String) -> Option<Bytes>) {
+    let intact = run_paused(MixedCluster::create());
+    let (groups, mut failures, mut case_count) = (list_key_groups(&intact), Vec::new(), 0);
+    for key in intact.snapshot.objects.keys() {
+        let Some(content) = replace(&intact, key) else { continue };
+        let replacements = Objects::from([(key.clone(), content)]);
+        let is_related = |group: &&Vec<String>| {
+            !group[0].starts_with("databases/")
+                || group[0].split('/').nth(1) == key.split('/').nth(1)
+        };
+        for group in groups.iter().filter(is_related).chain([&Vec::new()]) {
+            let keys = BTreeSet::from_iter(group.iter().chain([key]));
+            println!("case: {key} replaced, {group:?} removed");
+            let error = check_damage(&intact, &keys, &replacements).err();
+            failures.extend(error.map(|error| format!("{key} replaced, {group:?}: {error}")));
+            case_count += 1;
+        }
+    }
+    assert!(
+        case_count > 20 && failures.is_empty(),
+        "{:?}\n{}",
+        intact.databases,
+        failures.join("\n")
+    );
+}
+
+#[test]
+fn recovery_from_an_older_manifest_or_head_and_a_loss_reports_them_and_deletes_nothing_else() {
+    sweep_replacements(|intact, key| {
+        let content = intact.older_objects.get(key)?;
+        let is_selected = key.ends_with("/manifest") || key == "catalog/head";
+        (is_selected && *content != intact.snapshot.objects[key]).then(|| content.clone())
+    });
+}
+
+#[test]
+fn recovery_from_a_truncated_manifest_or_copy_and_a_loss_reports_them_and_deletes_nothing_else() {
+    sweep_replacements(|intact, key| {
+        key.ends_with("manifest").then(|| intact.snapshot.objects[key].slice(..20))
+    });
 }
 
 #[test]
