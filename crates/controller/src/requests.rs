@@ -95,7 +95,7 @@ impl Node {
             let response =
                 self.dispatch_request(leader, principal, lookup_permits, request, &fence).await?;
             if needs_backup {
-                leader.catalog.wait_for_backup().await;
+                leader.catalog.ensure_backup_or_record_lag(&leader.term.bucket).await;
             }
             Ok::<_, ApiError>(response)
         });

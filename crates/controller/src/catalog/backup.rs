@@ -1,5 +1,6 @@
 //! Keeps a second copy of the catalog, and deletes obsolete chunks. No commit waits for either, but
-//! the reply to a change of a setting that only the catalog has waits for the copy.
+//! the reply to a change of a setting that only the catalog has waits for the copy, or for a record
+//! that the copy lags.
 //!
 //! The copy proves that an older head is outdated, and `pagestore cluster recover` restores from it.
 //!
@@ -10,20 +11,24 @@
 //!   committed head is never named again. Only such chunks are deleted, and only once that head
 //!   and its chunks have been copied.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use pagestore_bucket::BucketError;
+use pagestore_bucket::{Bucket, BucketError};
 use pagestore_platform::Backoff;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::sleep};
 
 use super::{
-    CatalogError,
+    Catalog, CatalogError,
     format::{BACKUP_PREFIX, CHUNK_PREFIX, ChunkName, Head, parse_backup_version},
     reader::CatalogReader,
 };
 
 /// Earlier copies of the head are deleted together once there are this many.
 const MAX_BACKUP_HEAD_COUNT: usize = 16;
+
+/// Has an empty object for each version of the head that was acknowledged before it had a copy.
+const LAG_PREFIX: &str = "catalog-lag/";
+const BACKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The versions of two heads.
 #[derive(Clone, Copy, Default)]
@@ -41,6 +46,36 @@ struct BackupWriter {
     head_count: usize,
     /// Chunks below this name have been deleted.
     oldest_chunk: Option<ChunkName>,
+}
+
+impl Catalog {
+    /// Returns once the loss of the head cannot undo a transaction that has returned, unless its
+    /// recovery reports that.
+    pub async fn ensure_backup_or_record_lag(&self, bucket: &Bucket) {
+        let Some(progress) = self.backup_progress.get() else { return };
+        let key = format!("{LAG_PREFIX}{:016x}", progress.borrow().changed_version);
+        let record_lag = async {
+            sleep(BACKUP_TIMEOUT).await;
+            while let Err(error) = bucket.put(&key, "").await {
+                tracing::warn!(%error, "cannot record that the backup of the catalog lags");
+                sleep(BACKUP_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.wait_for_backup() => {}
+            () = record_lag => {}
+        }
+    }
+}
+
+/// Returns whether a setting was acknowledged in a later head than that with `version`.
+pub(super) async fn lacks_acknowledged_setting(
+    bucket: &Bucket,
+    version: u64,
+) -> Result<bool, BucketError> {
+    let key = format!("{LAG_PREFIX}{version:016x}");
+    Ok(bucket.list(LAG_PREFIX).await?.iter().any(|object| object.key > key))
 }
 
 /// Copies the latest value of `heads` until its sender is dropped.

@@ -17,6 +17,7 @@ use super::{
     CatalogError, CatalogState, Change, DatabaseRecord, DeletedRecord, LEASE_DURATION,
     ProcessState, ServerRecord,
     audit::check_head_is_latest,
+    backup::lacks_acknowledged_setting,
     format::{
         BACKUP_PREFIX, CHUNK_PREFIX, Chunk, ChunkName, ChunkReference, HEAD_KEY, Head,
         parse_backup_version,
@@ -45,7 +46,7 @@ pub struct ManifestSummary {
 pub struct CatalogRepair {
     pub damaged_key: String,
     pub reason: String,
-    /// Whether a head and all its chunks were found, and they list every database.
+    /// Whether a head and all its chunks were found, and they have every database and acknowledged setting.
     pub is_complete: bool,
     /// The databases that are now named `recovered-<id>`, with their last known names.
     pub renamed_databases: Vec<(DatabaseId, Option<DatabaseName>)>,
@@ -210,7 +211,9 @@ impl CatalogRecovery {
                 }
             }
         }
-        self.is_complete = self.base.is_some() && applied_chunk_count == base.chunks.len();
+        self.is_complete = self.base.is_some()
+            && applied_chunk_count == base.chunks.len()
+            && !lacks_acknowledged_setting(&reader.bucket, base.version).await?;
         base.tail.into_iter().for_each(|change| state.apply(change));
         self.state = state;
         Ok(())

@@ -6,6 +6,7 @@ use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_client::LimitsUpdate;
 use pagestore_manifest::{get_copy_key, get_manifest_key, read_latest_copy};
 use pagestore_protocol::control::DatabaseUpdate;
+use pagestore_recovery::Outcome;
 use tokio::time::{sleep, timeout};
 
 use super::snapshot::*;
@@ -73,19 +74,45 @@ async fn a_manifest_that_is_rebuilt_without_its_newest_copy_has_no_outdated_rete
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_changes_of_catalog_settings_wait_for_the_backup() {
-    let cluster = Cluster::start(2).await;
+async fn a_setting_that_a_failing_backup_lacks_is_acknowledged_and_its_loss_is_reported() {
+    for index in 0..5 {
+        let cluster = Cluster::start(2).await;
+        let (client, id) = (&cluster.client, cluster.create_counter("orders", 0).await.id);
+        sleep(Duration::from_secs(1)).await;
+        let filter = RequestFilter::new(RequestKind::Put, "catalog-backup/");
+        let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
+        let pin = DatabaseUpdate { is_pinned: Some(true), ..DatabaseUpdate::default() };
+        match index {
+            0 => _ = client.update_database(id, pin).await.unwrap(),
+            1 => client.revoke_tokens(id).await.unwrap(),
+            2 => _ = client.drain_server(get_server_id(1)).await.unwrap(),
+            3 => _ = client.set_rebalance_paused(true).await.unwrap(),
+            // The manifest shows a move, so it waits for no backup.
+            _ => {
+                let request = client.move_database(id, get_server_id(1));
+                timeout(Duration::from_millis(900), request).await.unwrap().unwrap();
+            }
+        }
+        let mut snapshot = Snapshot::default();
+        snapshot.capture_state(&cluster);
+        snapshot.objects.remove("catalog/head").unwrap();
+        let findings = snapshot.run_recovery(false).await.unwrap();
+        let expected = if index < 4 { Outcome::PossibleLoss } else { Outcome::Repaired };
+        assert!(findings.iter().map(|it| it.outcome).eq([expected]), "{index}: {findings:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_has_caught_up_is_restored_without_a_loss() {
+    let cluster = Cluster::start(1).await;
     let filter = RequestFilter::new(RequestKind::Put, "catalog-backup/");
     let stall = cluster.store.intercept_requests(filter, Interception::Stall);
-    let (client, id) = (&cluster.client, cluster.create_counter("orders", 0).await.id);
-    client.move_database(id, get_server_id(1)).await.unwrap();
-    client.rename_database(id, parse_name("renamed")).await.unwrap();
-    let pin = DatabaseUpdate { is_pinned: Some(true), ..DatabaseUpdate::default() };
-    let wait = Duration::from_secs(2);
-    timeout(wait, client.update_database(id, pin)).await.unwrap_err();
-    timeout(wait, client.revoke_tokens(id)).await.unwrap_err();
-    timeout(wait, client.drain_server(get_server_id(0))).await.unwrap_err();
-    timeout(wait, client.set_rebalance_paused(true)).await.unwrap_err();
+    cluster.client.set_rebalance_paused(true).await.unwrap();
     stall.release();
-    client.set_rebalance_paused(true).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    snapshot.objects.remove("catalog/head").unwrap();
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    assert!(findings.iter().map(|it| it.outcome).eq([Outcome::Repaired]), "{findings:?}");
 }
