@@ -8,7 +8,10 @@
 - **Rejected:** refusing stores that accept a wrong digest, because they can be made nearly safe, and clusters on them must still start.
 - **Cost:** an MD5 per upload on stores without CRC-64, and a download per upload if their ETags are opaque too.
 - **Failed first:** only the request that got the response replaced the object. A tester, a model, showed that a retry or a hedged request took it for another writer's.
-  Now a conflicting object that differs only within four consecutive bytes is replaced, because CRC-32C rules out that it is anybody's intact object.
-- **Remains:** on a store that verifies no digest, the altered object is visible until it is replaced. After a conditional write it stays if the node fails, or if the
-  change is wider and the response is slow or lost. Replacing it then could overwrite a real competitor.
-- **Tests:** `altered_upload_is_replaced_on_a_store_without_crc_and_sha256`, `upload_with_an_altered_byte_and_a_lost_response_is_replaced`.
+  The next version replaced a conflicting object that differed only within four consecutive bytes, so a wider change stayed.
+  Now it is replaced if this process has sent the same write without learning the outcome, and the object has that length and fails its checksum in two equal reads.
+- **Rejected for that:** the checksum alone, because a former owner would overwrite its successor's damaged manifest. A digest in the object's metadata, which a store need not keep.
+- **Remains:** on a store that verifies no digest, the altered object is visible until it is replaced, and stays if the node ends first. Only the store can prevent that.
+  A competitor's object of the same length is replaced if it is damaged in the store between a request without a response and its retry.
+- **Tests:** `altered_upload_is_replaced_on_a_store_without_crc_and_sha256`, `upload_with_many_altered_bytes_and_a_lost_response_is_replaced`,
+  `second_request_replaces_an_altered_upload_whose_response_is_pending`, `object_of_another_writer_is_not_taken_for_an_altered_upload`.

@@ -39,7 +39,7 @@ impl fmt::Display for RequestKind {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub(crate) enum Precondition {
     None,
     Absent,

@@ -29,6 +29,7 @@ use tokio::time::Instant;
 use crate::{
     BucketError, BucketStatistics, ListedObject, ObjectVersion, Payload, RequestKind, Result,
     RetryPolicy, StorePosition, StoredObject, WriteOutcome,
+    altered_upload::WriteId,
     backend::{ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
     cluster::BucketPairing,
     memory::OverlayBackend,
@@ -256,9 +257,19 @@ impl Bucket {
         precondition: &Precondition,
     ) -> Result<WriteOutcome> {
         let endpoint = self.routes.find_backend(key);
+        let uploads = &endpoint.identity.unconfirmed_uploads;
+        let id = WriteId::new(key, precondition, content);
         // After a lost response the retry fails its precondition, and the read finds `content`.
         let attempt = || async move {
-            match self.send_put(endpoint, key, content, precondition).await {
+            let is_recorded = endpoint.backend.may_store_altered_uploads();
+            if is_recorded {
+                uploads.record_start(id);
+            }
+            let result = self.send_put(endpoint, key, content, precondition).await;
+            if is_recorded && matches!(result, Ok(_) | Err(RequestError::PreconditionFailed)) {
+                uploads.record_outcome(id);
+            }
+            match result {
                 Err(RequestError::PreconditionFailed) => {}
                 result => return result.map(WriteOutcome::Written),
             }
@@ -270,8 +281,12 @@ impl Bucket {
                 // An earlier or concurrent request for this write has stored it.
                 Some(object)
                     if endpoint.backend.may_store_altered_uploads()
-                        && content.has_altered_copy(&object.content) =>
+                        && uploads.has_stored(id, content, &object.content) =>
                 {
+                    // Otherwise the download of another writer's object may have been altered.
+                    if self.send_get(endpoint, key, None).await?.as_ref() != Some(&object) {
+                        return Err(RequestError::Busy("two reads of the object differ".into()));
+                    }
                     let precondition = Precondition::Version(object.version);
                     self.send_put(endpoint, key, content, &precondition)
                         .await

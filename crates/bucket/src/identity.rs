@@ -13,7 +13,7 @@ use std::{
 
 use tokio::time::Instant;
 
-use crate::{evidence::Evidence, sentinel::Sentinels};
+use crate::{altered_upload::UnconfirmedUploads, evidence::Evidence, sentinel::Sentinels};
 
 /// What a process knows about one store. All its connection pools share it.
 /// Times are microseconds since `creation_time`.
@@ -25,6 +25,7 @@ pub(crate) struct StoreIdentity {
     needs_check: AtomicBool,
     pub sentinels: Sentinels,
     pub evidence: Evidence,
+    pub unconfirmed_uploads: UnconfirmedUploads,
     /// The last failure that a restart of the store may have caused.
     failure_time_us: AtomicU64,
     /// When the store last refused a write for lack of space, or 0.
@@ -41,6 +42,7 @@ impl Default for StoreIdentity {
             needs_check: false.into(),
             sentinels: Sentinels::default(),
             evidence: Evidence::default(),
+            unconfirmed_uploads: UnconfirmedUploads::default(),
             failure_time_us: 0.into(),
             full_disk_time_us: 0.into(),
             transferred_bytes: 0.into(),

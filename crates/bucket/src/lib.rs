@@ -4,6 +4,7 @@
 //! unambiguous conditional writes. The store is an S3 endpoint in production and a [`MemoryStore`]
 //! in tests.
 
+mod altered_upload;
 mod backend;
 mod bucket;
 mod cluster;

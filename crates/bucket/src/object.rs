@@ -4,9 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-/// The start of the magic of every stored format, all of whose bytes a CRC-32C covers.
-const MAGIC_PREFIX: &[u8] = b"PS";
-
 /// The opaque ETag of an object.
 ///
 /// S3 derives it from the content, so an object that is updated by compare-and-swap must contain a
@@ -61,20 +58,6 @@ impl Payload {
         }
     }
 
-    /// Returns whether `content` is this payload with a change within four consecutive bytes. CRC-32C
-    /// detects every such change, so for a stored format, no writer can have produced `content`.
-    pub(crate) fn has_altered_copy(&self, content: &[u8]) -> bool {
-        let own_bytes = || self.chunks.iter().flatten();
-        if self.get_byte_count() != content.len() as u64
-            || !own_bytes().take(MAGIC_PREFIX.len()).eq(MAGIC_PREFIX)
-        {
-            return false;
-        }
-        let mut offsets = (own_bytes().zip(content).enumerate())
-            .filter_map(|(offset, (own, other))| (own != other).then_some(offset));
-        offsets.next().is_some_and(|first| offsets.all(|offset| offset < first + size_of::<u32>()))
-    }
-
     pub(crate) fn is_equal_to(&self, content: &[u8]) -> bool {
         self.chunks
             .iter()
@@ -104,23 +87,5 @@ impl From<Vec<u8>> for Payload {
 impl From<&'static str> for Payload {
     fn from(content: &'static str) -> Self {
         Bytes::from(content).into()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use pagestore_types::compute_checksum;
-
-    use super::*;
-
-    #[test]
-    fn object_of_another_writer_is_no_altered_copy() {
-        let encode = |number: u16| {
-            let body = [&b"PSXX"[..], &number.to_le_bytes()].concat();
-            [&body[..], &compute_checksum(&body).to_le_bytes()].concat()
-        };
-        let payload = Payload::from(encode(0));
-        assert!((0..=u16::MAX).all(|number| !payload.has_altered_copy(&encode(number))));
-        assert!(!Payload::from("writer 1").has_altered_copy(b"writer 2"));
     }
 }

@@ -269,10 +269,15 @@ impl Backend for S3Backend {
         precondition: &Precondition,
     ) -> Result<ObjectVersion, RequestError> {
         let mut precondition = precondition.clone();
-        for _ in 0..MAX_UPLOAD_COUNT {
-            let version = match self.send_upload(key, content, &precondition).await? {
-                UploadOutcome::Intact(version) => return Ok(version),
-                UploadOutcome::Altered(version) => version,
+        for upload_index in 0..MAX_UPLOAD_COUNT {
+            let version = match self.send_upload(key, content, &precondition).await {
+                Ok(UploadOutcome::Intact(version)) => return Ok(version),
+                Ok(UploadOutcome::Altered(version)) => version,
+                // The caller's precondition has held, so the outcome of its write is unknown.
+                Err(error @ RequestError::PreconditionFailed) if upload_index > 0 => {
+                    return Err(RequestError::Busy(error.to_string()));
+                }
+                Err(error) => return Err(error),
             };
             tracing::warn!(key, "the store has accepted an altered upload, which is replaced");
             // The original precondition no longer holds, and the key has no other writer's content.

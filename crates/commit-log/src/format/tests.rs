@@ -194,3 +194,17 @@ proptest! {
         }
     }
 }
+
+/// The bucket relies on this to tell either from an altered upload of the other.
+#[test]
+fn segment_is_longer_than_the_seal_of_its_position() {
+    for position in [0, 127, 128, u64::MAX] {
+        let kinds = [
+            ContainerKind::Segment { position, durable_position: 0 },
+            ContainerKind::Seal { position },
+        ];
+        let [segment_bytes, seal_bytes] =
+            kinds.map(|kind| ContainerBuilder::new(LogId(1), kind, 0).finish().get_byte_count());
+        assert!(segment_bytes > seal_bytes);
+    }
+}

@@ -6,19 +6,21 @@ use std::sync::{
 };
 
 use base64::{Engine, engine::general_purpose::STANDARD};
+use bytes::Bytes;
 use hyper::{
     Method, StatusCode,
     header::{CONTENT_RANGE, RANGE},
 };
 use md5::{Digest, Md5};
-use pagestore_bucket::{Bucket, verify_cluster};
+use pagestore_bucket::{Bucket, WriteOutcome, verify_cluster};
 use pagestore_platform::Environment;
+use pagestore_types::envelope::encode_envelope;
 
 use super::assert_startup_refused;
 use crate::support::{
     TestServer, expect_written,
     gateway::{Exchange, create_response, start_gateway},
-    generate_content,
+    generate_content, wait_until,
 };
 
 const CRC_HEADER: &str = "x-amz-checksum-crc64nvme";
@@ -129,9 +131,68 @@ async fn upload_with_an_altered_byte_and_a_lost_response_is_replaced() {
     create_with_lost_response("PSXX content wath a checksum").await;
 }
 
-/// The retry cannot tell the altered object from that of another writer.
 #[tokio::test]
-#[should_panic(expected = "expected a successful write")]
 async fn upload_with_many_altered_bytes_and_a_lost_response_is_replaced() {
     create_with_lost_response("PSXX content WITH A checksum").await;
+    create_with_lost_response("----------------------------").await;
+}
+
+#[tokio::test]
+async fn object_of_another_writer_is_not_taken_for_an_altered_upload() {
+    let [own, other] = [1u8, 2].map(|number| encode_envelope(*b"PSXX", 1, &number));
+    let damaged = Bytes::from([&[0; 6], &other[6..]].concat());
+    for (stored, is_response_lost, is_download_altered) in [
+        (other.clone(), true, false),
+        (other.clone(), true, true),
+        (damaged.clone(), false, false),
+        (damaged.slice(1..), true, false),
+    ] {
+        let server = TestServer::start().await;
+        server.connect().put("key", stored.clone()).await.unwrap();
+        let (counts, damaged) = ([AtomicUsize::new(0), AtomicUsize::new(0)], damaged.clone());
+        let config = start_gateway(&server, move |exchange| {
+            let is_put = exchange.request.method() == Method::PUT;
+            let is_first = counts[usize::from(is_put)].fetch_add(1, SeqCst) == 0;
+            let damaged = damaged.clone();
+            async move {
+                let response = exchange.forward_request().await;
+                match (is_first, is_put) {
+                    (true, true) if is_response_lost => create_response(502, ""),
+                    (true, false) if is_download_altered => response.map(|_| damaged),
+                    _ => response,
+                }
+            }
+        });
+        let outcome = Bucket::connect(&config.await).unwrap().create("key", own.clone()).await;
+        assert!(matches!(outcome, Ok(WriteOutcome::Conflict(_))), "{outcome:?}");
+        assert_eq!(server.connect().get("key").await.unwrap().unwrap().content, stored);
+    }
+}
+
+#[tokio::test]
+async fn second_request_replaces_an_altered_upload_whose_response_is_pending() {
+    const CONTENT: &str = "PSXX content with a checksum";
+    let (server, put_count) = (TestServer::start().await, AtomicUsize::new(0));
+    let config = start_gateway(&server, move |mut exchange| {
+        let is_first_put =
+            exchange.request.method() == Method::PUT && put_count.fetch_add(1, SeqCst) == 0;
+        if is_first_put {
+            *exchange.request.body_mut() = CONTENT.to_uppercase().into();
+            exchange.remove_signed_header(CRC_HEADER);
+        }
+        async move {
+            let response = exchange.forward_request().await;
+            if is_first_put { std::future::pending().await } else { response }
+        }
+    });
+    let bucket = Bucket::connect(&config.await).unwrap();
+    let second_request = async {
+        wait_until(async || bucket.get("key").await.unwrap().is_some()).await;
+        bucket.create("key", CONTENT).await
+    };
+    expect_written(tokio::select! {
+        result = bucket.create("key", CONTENT) => result,
+        result = second_request => result,
+    });
+    assert_eq!(bucket.get("key").await.unwrap().unwrap().content, CONTENT);
 }
