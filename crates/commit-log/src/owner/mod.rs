@@ -214,6 +214,12 @@ impl CommitLog {
         }
     }
 
+    /// Returns whether segments go to log servers, or are about to.
+    pub fn uses_log_servers(&self) -> bool {
+        let destinations = self.0.shared.required_destinations.borrow();
+        destinations.iter().any(|destination| destination.get_members().is_some())
+    }
+
     /// Returns why the log is fenced, if it is.
     pub fn get_fence_reason(&self) -> Option<&str> {
         self.0.shared.fence_reason.get().map(String::as_str)

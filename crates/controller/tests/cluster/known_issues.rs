@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_manifest::get_copy_key;
 use pagestore_protocol::control::{ControllerRequest, DatabaseInfo};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use crate::{drain::start_log_server, harness::*};
+use crate::harness::*;
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the second deployment has taken over")]
@@ -40,29 +39,6 @@ async fn the_reports_about_one_database_delay_no_refill_of_another() {
     sleep(Duration::from_secs(10)).await;
     let server = cluster.client.get_database(counters[1].id).await.unwrap().server;
     assert_eq!(server.id, get_server_id(0), "the other database has not returned");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the attached database accepts no commit in the outage")]
-async fn log_servers_accept_commits_in_a_store_outage_right_after_an_attach() {
-    let cluster = Cluster::start(2).await;
-    let hosts = ["log-server-0", "log-server-1", "log-server-2"];
-    let _log_servers = join_all(hosts.map(|host| start_log_server(&cluster, host))).await;
-    sleep(Duration::from_secs(30)).await;
-    let mut moved = cluster.create_counter("moved", 0).await;
-    let mut resident = cluster.create_counter("resident", 1).await;
-    // The outage begins with the first manifest copy of the destination.
-    let filter =
-        RequestFilter::new(RequestKind::Put, ".manifest").with_client(cluster.get_store_client(1));
-    let upload = cluster.store.intercept_requests(filter, Interception::Fail);
-    cluster.client.move_database(moved.id, get_server_id(1)).await.unwrap();
-    moved.database.get_status().await.unwrap();
-    cluster.store.set_outage(true);
-    drop(upload);
-    let commit_timeout = Duration::from_secs(10);
-    assert_eq!(timeout(commit_timeout, resident.increment()).await, Ok(Ok(())));
-    let result = timeout(commit_timeout, moved.increment()).await;
-    assert_eq!(result, Ok(Ok(())), "the attached database accepts no commit in the outage");
 }
 
 #[tokio::test(start_paused = true)]

@@ -324,6 +324,10 @@ impl Takeover {
             }
         };
         self.attachments.log.mark_covered(store.database_id, previous.generation, Coverage::All);
+        // Commits wait for this copy, and on log servers they must not wait for the store.
+        if self.attachments.log.uses_log_servers() {
+            store.store_manifest_copy(priority, &stored.manifest).await?;
+        }
         self.files.counters.attaches.add(1);
         if stored.manifest.may_have_orphans {
             store.schedule_orphan_sweep();
