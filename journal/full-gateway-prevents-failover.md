@@ -4,6 +4,11 @@
 - **Symptom:** every PUT of one server got status 507. It stayed active, and its databases had no commit for 40 s.
 - **Cause:** a server reported no stall at all while any store reported a full disk.
 - **Fix:** such a server runs its small write probes, and reports their stall. The controller fails it over only if the same probes succeed on another server.
-- **Cost:** up to 2.5 small PUTs a second per probe and store, while a store reports a full disk.
-- **Remains:** a gateway of one server that refuses large writes with status 507 and accepts the probes.
-- **Test:** `full_store_is_a_stall_only_if_the_probes_fail`.
+  That missed a gateway that refuses only large writes. The server therefore also reports the size of its log's largest refused write, and the controller passes it on.
+  The other servers store and delete probes of that size. The stall of the log counts for as long as one of them succeeds without interruption.
+- **Rejected:** large probes at all times, which would load a slow link.
+- **Cost:** up to 2.5 small PUTs a second per probe and store, while a store reports a full disk. Each other server sends up to two large PUTs a second until the failover, or one
+  every 5 s if the store is full for it too. Heartbeats and their replies have one more optional field.
+- **Remains:** refused writes above 16 MiB, which only a very large checkpoint has, are not probed. Servers and controllers of release 0.2.0 take no part.
+- **Tests:** `full_store_is_a_stall_only_if_the_probes_fail`, `server_whose_gateway_refuses_large_writes_is_failed_over`,
+  `store_that_refuses_large_writes_of_all_servers_causes_no_failover`.

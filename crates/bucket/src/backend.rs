@@ -67,6 +67,9 @@ pub(crate) enum RequestError {
     /// Like `Transient`, but the store is running: it throttles, or has failed this one request.
     #[error("{0}")]
     Busy(String),
+    /// Like `Busy`: the store has no space for this write.
+    #[error("{0}")]
+    Full(String),
     #[error("{0}")]
     Permanent(String),
 }

@@ -27,8 +27,8 @@ use pagestore_types::{ClusterId, envelope::FormatLevel};
 use tokio::time::Instant;
 
 use crate::{
-    BucketError, BucketStatistics, ListedObject, ObjectVersion, Payload, RequestKind, Result,
-    RetryPolicy, StorePosition, StoredObject, WriteOutcome,
+    BucketError, BucketStatistics, LOG_PREFIX, ListedObject, ObjectVersion, Payload, RequestKind,
+    Result, RetryPolicy, StorePosition, StoredObject, WriteOutcome,
     altered_upload::WriteId,
     backend::{ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
     cluster::BucketPairing,
@@ -126,6 +126,13 @@ impl Bucket {
     /// Returns whether any store has refused a write for lack of space within `max_age`.
     pub fn was_full_within(&self, max_age: Duration) -> bool {
         self.routes.get_backends().iter().any(|endpoint| endpoint.identity.was_full_within(max_age))
+    }
+
+    /// Returns the size of the largest write under [`LOG_PREFIX`] that a store has refused for lack of
+    /// space in the last 5 s, or 0.
+    pub fn get_refused_log_write_bytes(&self) -> u64 {
+        let endpoints = self.routes.get_backends().iter();
+        endpoints.map(|endpoint| endpoint.identity.get_refused_log_write_bytes()).max().unwrap_or(0)
     }
 
     /// Reads a whole object. Returns `None` if `key` does not exist.
@@ -417,7 +424,11 @@ impl Bucket {
         let byte_count = content.get_byte_count();
         let upload = endpoint.backend.put(key, content, precondition);
         let request = self.upload_timer.run_upload(self.retry_policy.request_timeout, upload);
-        let version = self.send_verified(endpoint, RequestKind::Put, request).await?;
+        let result = self.send_verified(endpoint, RequestKind::Put, request).await;
+        if let Err(RequestError::Full(_)) = result {
+            endpoint.identity.record_full_disk(key.starts_with(LOG_PREFIX).then_some(byte_count));
+        }
+        let version = result?;
         self.count_bytes(RequestKind::Put, byte_count);
         Ok(version)
     }
@@ -458,7 +469,7 @@ impl Bucket {
             counters.failure_count.fetch_add(1, Relaxed);
             let is_expected =
                 kind == RequestKind::Get && endpoint.identity.sentinels.fails_only_reads();
-            if !matches!(error, RequestError::Busy(_)) && !is_expected {
+            if !matches!(error, RequestError::Busy(_) | RequestError::Full(_)) && !is_expected {
                 endpoint.identity.record_failure();
             }
         }

@@ -15,6 +15,9 @@ use tokio::time::Instant;
 
 use crate::{altered_upload::UnconfirmedUploads, evidence::Evidence, sentinel::Sentinels};
 
+/// A write that the store refuses is sent again within this time.
+const MAX_REFUSAL_AGE: Duration = Duration::from_secs(5);
+
 /// What a process knows about one store. All its connection pools share it.
 /// Times are microseconds since `creation_time`.
 pub(crate) struct StoreIdentity {
@@ -30,6 +33,8 @@ pub(crate) struct StoreIdentity {
     failure_time_us: AtomicU64,
     /// When the store last refused a write for lack of space, or 0.
     full_disk_time_us: AtomicU64,
+    /// The time and the size of the largest recent such write of a commit log.
+    refused_log_write: parking_lot::Mutex<Option<(Instant, u64)>>,
     /// The bytes of objects sent and received so far, also by requests in progress.
     pub transferred_bytes: AtomicU64,
 }
@@ -45,6 +50,7 @@ impl Default for StoreIdentity {
             unconfirmed_uploads: UnconfirmedUploads::default(),
             failure_time_us: 0.into(),
             full_disk_time_us: 0.into(),
+            refused_log_write: None.into(),
             transferred_bytes: 0.into(),
         }
     }
@@ -67,8 +73,18 @@ impl StoreIdentity {
         self.needs_check.store(needs_check, SeqCst);
     }
 
-    pub fn record_full_disk(&self) {
+    /// `log_write_bytes` is the size of the refused write, if that belongs to a commit log.
+    pub fn record_full_disk(&self, log_write_bytes: Option<u64>) {
         self.full_disk_time_us.store(self.get_time_us(), SeqCst);
+        if let Some(bytes) = log_write_bytes.filter(|&it| it >= self.get_refused_log_write_bytes())
+        {
+            *self.refused_log_write.lock() = Some((Instant::now(), bytes));
+        }
+    }
+
+    pub fn get_refused_log_write_bytes(&self) -> u64 {
+        let write = *self.refused_log_write.lock();
+        write.filter(|(time, _)| time.elapsed() < MAX_REFUSAL_AGE).map_or(0, |(_, bytes)| bytes)
     }
 
     pub fn was_full_within(&self, max_age: Duration) -> bool {

@@ -176,7 +176,11 @@ impl Server {
                 tokio::join!(biased; task_location.update_record(), task_limits.update_record(record));
             };
             tasks.spawn_on(update_records, state.foreground.get_runtime());
-            let monitor_store = membership.clone().monitor_store(marker, reports.clone());
+            let monitor_store = membership.clone().monitor_store(
+                state.environment.clone(),
+                marker,
+                reports.clone(),
+            );
             tasks.spawn_on(monitor_store, state.foreground.get_runtime());
             let engine = state.engine.clone();
             engine.set_exclusive_id(false);

@@ -5,10 +5,11 @@
 
 use std::time::{Duration, SystemTime};
 
-use futures::try_join;
+use bytes::Bytes;
+use futures::{future::join_all, try_join};
 use pagestore_platform::Environment;
 
-use crate::{Bucket, BucketError, WriteOutcome, s3::RangeIgnored};
+use crate::{Bucket, BucketError, RetryPolicy, WriteOutcome, s3::RangeIgnored};
 
 /// The prefix of the objects of all probes. They contain no data of the cluster.
 const PROBE_PREFIX: &str = "probes/";
@@ -74,13 +75,40 @@ impl From<BucketError> for ProbeError {
     }
 }
 
+impl Bucket {
+    /// Returns whether every store accepts one write of `byte_count` bytes. The objects are deleted.
+    pub async fn probe_free_space(&self, environment: &Environment, byte_count: usize) -> bool {
+        // A store that compresses would need no space for zeros.
+        let mut content = vec![0; byte_count];
+        rand::fill(&mut content[..]);
+        let content = &Bytes::from(content);
+        let key = &format!("{}space{KEY_SUFFIX}", generate_prefix(environment));
+        let single_attempt = RetryPolicy { retry_period: Duration::ZERO, ..self.retry_policy };
+        let probes = self.split_into_stores().map(|(_, store)| async move {
+            let result =
+                store.clone().with_retry_policy(single_attempt).put(key, content.clone()).await;
+            _ = store.delete(std::slice::from_ref(key)).await;
+            result.is_ok()
+        });
+        !join_all(probes).await.contains(&false)
+    }
+}
+
+fn get_time_s(environment: &Environment) -> u64 {
+    let now = SystemTime::from(environment.get_wall_time());
+    now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+fn generate_prefix(environment: &Environment) -> String {
+    format!("{PROBE_PREFIX}{}-{:016x}/", get_time_s(environment), environment.generate_u64())
+}
+
 /// `store` must be a handle of a single store.
 pub(super) async fn probe_store(
     store: &Bucket,
     environment: &Environment,
 ) -> Result<(), ProbeError> {
-    let now = SystemTime::from(environment.get_wall_time());
-    let now_s = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    let now_s = get_time_s(environment);
     // The listing comes first, so that nothing is written through a wrong endpoint URL.
     let mut expired_keys = list_keys(store, PROBE_PREFIX).await?;
     expired_keys.retain(|key| {
@@ -88,7 +116,7 @@ pub(super) async fn probe_store(
             .is_some_and(|time_s| now_s.saturating_sub(time_s) > MAX_PROBE_AGE.as_secs())
     });
 
-    let prefix = format!("{PROBE_PREFIX}{now_s}-{:016x}/", environment.generate_u64());
+    let prefix = generate_prefix(environment);
     let keys = DIRECTORY_NAMES.map(|name| format!("{prefix}{name}{KEY_SUFFIX}"));
     let write_result = probe_writes_and_reads(store, &prefix, &keys).await;
     let delete_result = store.delete(&[&keys[..], &expired_keys].concat()).await;

@@ -70,6 +70,7 @@ impl MemoryClient {
         &self,
         kind: RequestKind,
         keys: &[&str],
+        upload_bytes: u64,
         operation: impl FnOnce(&mut ObjectMap) -> Result<T, RequestError> + Send + 'static,
     ) -> Result<T, RequestError> {
         let plan = self.plan_request(kind, keys);
@@ -92,7 +93,10 @@ impl MemoryClient {
             .find(|rule| rule.try_match(&self.name, kind, keys))
             .cloned();
         let result = match rule.map(|rule| (rule.interception, rule)) {
-            None => apply_operation(),
+            Some((Interception::RefuseAbove(max_bytes), _)) if upload_bytes > max_bytes => {
+                Err(RequestError::Full("injected full disk".to_owned()))
+            }
+            None | Some((Interception::RefuseAbove(_), _)) => apply_operation(),
             Some((Interception::Fail, _)) => create_error("error"),
             Some((Interception::LoseResponse, _)) => {
                 drop(apply_operation());
@@ -147,7 +151,7 @@ impl Backend for MemoryClient {
     ) -> Result<Option<Download>, RequestError> {
         let owned_key = key.to_owned();
         let operation = move |objects: &mut ObjectMap| Ok(objects.get(&owned_key).cloned());
-        let object = self.execute_request(RequestKind::Get, &[key], operation).await?;
+        let object = self.execute_request(RequestKind::Get, &[key], 0, operation).await?;
         Ok(object.map(|object| {
             let Range { start, end } = range.unwrap_or(0..u64::MAX);
             let clamp_offset = |offset: u64| offset.min(object.content.len() as u64) as usize;
@@ -174,7 +178,7 @@ impl Backend for MemoryClient {
         let has_conflict = !matches!(precondition, Precondition::None) && self.draw_conflict();
         let (owned_key, content) = (key.to_owned(), content.concatenate_chunks());
         let precondition = precondition.clone();
-        self.execute_request(RequestKind::Put, &[key], move |objects| {
+        self.execute_request(RequestKind::Put, &[key], content.len() as u64, move |objects| {
             let version = objects.get(&owned_key).map(|object| &object.version);
             if has_conflict || !precondition.is_satisfied_by(version) {
                 return Err(RequestError::PreconditionFailed);
@@ -186,7 +190,7 @@ impl Backend for MemoryClient {
 
     async fn delete(&self, keys: &[&str]) -> Result<(), RequestError> {
         let owned_keys: Vec<String> = keys.iter().map(|key| (*key).to_owned()).collect();
-        self.execute_request(RequestKind::Delete, keys, move |objects| {
+        self.execute_request(RequestKind::Delete, keys, 0, move |objects| {
             owned_keys.iter().for_each(|key| objects.remove(key));
             Ok(())
         })
@@ -196,7 +200,7 @@ impl Backend for MemoryClient {
     async fn list(&self, request: ListRequest<'_>) -> Result<ListPage, RequestError> {
         let ListRequest { is_delimited, page_size, .. } = request;
         let (prefix, cursor) = (request.prefix.to_owned(), request.cursor.cloned());
-        self.execute_request(RequestKind::List, &[request.prefix], move |objects| {
+        self.execute_request(RequestKind::List, &[request.prefix], 0, move |objects| {
             let (prefix, cursor) = (prefix.as_str(), cursor.as_ref());
             Ok(objects.list_page(ListRequest { prefix, is_delimited, page_size, cursor }))
         })

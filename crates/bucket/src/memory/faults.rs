@@ -54,6 +54,8 @@ pub enum Interception {
     StallResponse,
     /// Fails and has no effect.
     Fail,
+    /// A PUT of more bytes than this fails as on a full disk, and has no effect.
+    RefuseAbove(u64),
     /// Takes effect, then fails.
     LoseResponse,
     /// A PUT succeeds, but does not store its content at its key.

@@ -59,6 +59,10 @@ fn classify_response(error: &object_store::Error) -> RequestError {
     }
     match find_error_response(error) {
         _ if is_permanent => RequestError::Permanent(reason),
+        // MinIO reports a full disk with status 507, and the object server with the code `StorageFull`.
+        Some((status, body)) if status == 507 || body.contains("StorageFull</Code>") => {
+            RequestError::Full(reason)
+        }
         Some((429 | 500, _)) => RequestError::Busy(reason),
         Some((503, body)) if body.contains("<Code>SlowDown") => RequestError::Busy(reason),
         _ => RequestError::Transient(reason),

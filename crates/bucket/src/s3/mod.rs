@@ -37,7 +37,6 @@ use crate::{
     Bucket, BucketConfig, ConfigError, ListedObject, ObjectVersion, Payload,
     backend::{Backend, Download, ListCursor, ListPage, ListRequest, Precondition, RequestError},
     cluster::BucketPairing,
-    request_context::REQUEST_TARGET,
     routing::Routes,
     upload_timeout::UploadProgress,
 };
@@ -193,7 +192,7 @@ impl S3Backend {
             .then(|| ContentDigest::from_payload(content))
             .inspect(|digest| _ = options.extensions.insert(*digest));
         let response = client.put_opts(&parse_key(key)?, frames.collect(), options).await;
-        let response = response.inspect_err(record_full_store).map_err(classify_error)?;
+        let response = response.map_err(classify_error)?;
         self.record_store_properties(&response);
         let version = parse_version(response.e_tag)?;
         if response.extensions.get::<ChecksumConfirmed>().is_some() {
@@ -337,15 +336,6 @@ impl Backend for S3Backend {
 
     fn retains_deleted_objects(&self) -> bool {
         self.has_versioning.load(Relaxed) && !self.allows_versioning
-    }
-}
-
-/// MinIO reports a full disk with status 507, and the object server with the code `StorageFull`.
-fn record_full_store(error: &object_store::Error) {
-    let is_full =
-        |(status, body): (u16, &str)| status == 507 || body.contains("StorageFull</Code>");
-    if find_error_response(error).is_some_and(is_full) {
-        _ = REQUEST_TARGET.try_with(|(_, identity)| identity.record_full_disk());
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
-use pagestore_protocol::control::{Heartbeat, LoadRates, StoredHeartbeat};
+use pagestore_protocol::control::{Heartbeat, LoadRates, StoredHeartbeat, WriteSizes};
 use pagestore_types::{DatabaseId, LogId, ServerId, Zone};
 
 use super::{
@@ -45,6 +45,7 @@ pub(super) struct HealthMonitor {
     histories: BTreeMap<ServerId, ServerHistory>,
     cached_view: Option<Arc<FleetView>>,
     has_stalled_server: bool,
+    max_write_sizes: WriteSizes,
     slow_idle_log_ids: Vec<LogId>,
 }
 
@@ -80,6 +81,7 @@ impl HealthMonitor {
             histories: BTreeMap::new(),
             cached_view: None,
             has_stalled_server: false,
+            max_write_sizes: WriteSizes::default(),
             slow_idle_log_ids: Vec::new(),
         }
     }
@@ -240,6 +242,13 @@ impl HealthMonitor {
             }
         }
         self.has_stalled_server = self.observations.values().any(Observation::is_stalled);
+        let write_sizes = (self.observations.values())
+            .filter(|observation| !observation.is_overdue(now))
+            .map(|observation| observation.write_sizes);
+        self.max_write_sizes = WriteSizes {
+            refused_bytes: write_sizes.clone().map(|it| it.refused_bytes).max().unwrap_or(0),
+            accepted_bytes: write_sizes.map(|it| it.accepted_bytes).max().unwrap_or(0),
+        };
         self.histories.retain(|id, history| {
             if now - history.failure_time > FAILURE_HISTORY_DURATION {
                 history.failure_count = 0;
@@ -311,6 +320,10 @@ impl HealthMonitor {
     /// An idle log never stalls, so only a probe shows whether a stall is shared.
     pub fn needs_write_probes(&self) -> bool {
         self.has_stalled_server
+    }
+
+    pub fn get_max_write_sizes(&self) -> WriteSizes {
+        self.max_write_sizes
     }
 
     pub fn is_presumed_dead(&self, log_id: LogId) -> bool {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use pagestore_protocol::control::{Heartbeat, ServerLoad, StoredHeartbeat};
+use pagestore_protocol::control::{Heartbeat, ServerLoad, StoredHeartbeat, WriteSizes};
 use pagestore_types::{LogId, envelope::FormatLevel};
 
 use super::{client_reports::ClientReports, slowness::Slowness};
@@ -69,6 +69,7 @@ pub(super) struct Observation {
     /// Since when it has been unable to read a part of the store while another server reads all of it.
     pub store_isolation_time: Option<Duration>,
     pub log_write_time: Duration,
+    pub write_sizes: WriteSizes,
     pub load: ServerLoad,
     /// The time of the latest heartbeat that reported no shortage.
     headroom_time: Duration,
@@ -102,6 +103,7 @@ impl Observation {
             read_stall: None,
             store_isolation_time: None,
             log_write_time: Duration::ZERO,
+            write_sizes: WriteSizes::default(),
             load: ServerLoad::default(),
             headroom_time: now,
             traffic_time: now,
@@ -118,6 +120,7 @@ impl Observation {
         self.stall = Duration::from_millis(heartbeat.storage_stall_ms);
         self.read_stall = heartbeat.store_read_stall_ms.map(Duration::from_millis);
         self.log_write_time = now.saturating_sub(Duration::from_millis(heartbeat.log_write_age_ms));
+        self.write_sizes = heartbeat.write_sizes;
         if heartbeat.shortages.is_empty() {
             self.headroom_time = now;
         }

@@ -42,6 +42,7 @@ impl Fleet {
         }
         // The refusal makes the server try the other controllers, one of which may be active.
         self.term.check_lease().await?;
+        let write_sizes = self.health.lock().get_max_write_sizes();
         Ok(HeartbeatReply {
             interval_ms: HEARTBEAT_INTERVAL.as_millis() as u64,
             is_fenced,
@@ -49,6 +50,7 @@ impl Fleet {
             default_limits: catalog.get_state().defaults.limits,
             time: Some(self.term.environment.get_wall_time()),
             needs_write_probe: self.health.lock().needs_write_probes(),
+            write_sizes,
             format_level: self.term.bucket.get_format_level(),
         })
     }

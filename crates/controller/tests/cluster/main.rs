@@ -34,5 +34,6 @@ mod resent_commits;
 mod retries;
 mod route_repair;
 mod standby;
+mod store_faults;
 mod tokens;
 mod undelete;

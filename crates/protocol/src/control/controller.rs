@@ -417,6 +417,8 @@ pub struct Heartbeat {
     /// The time since the last successful write to the storage of the commit log.
     #[serde(default)]
     pub log_write_age_ms: u64,
+    #[serde(default, skip_serializing_if = "WriteSizes::is_empty")]
+    pub write_sizes: WriteSizes,
     /// The sequence of the latest [`StoredHeartbeat`](super::StoredHeartbeat) whose write has begun.
     #[serde(default)]
     pub stored_heartbeat_sequence: u64,
@@ -446,6 +448,22 @@ pub struct Heartbeat {
     pub busiest_databases: Option<Vec<(DatabaseId, LoadRates)>>,
 }
 
+/// Shows whether the object store is full for all servers or for one. 0 means no such write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct WriteSizes {
+    /// The largest recent write of the commit log that was refused for lack of space.
+    pub refused_bytes: u64,
+    /// A recent probe that every store has accepted, of the size that another server was refused.
+    pub accepted_bytes: u64,
+}
+
+impl WriteSizes {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 impl Heartbeat {
     pub const MAX_DATABASE_COUNT: usize = 96;
 
@@ -457,6 +475,7 @@ impl Heartbeat {
             storage_stall_ms: 0,
             store_read_stall_ms: Some(0),
             log_write_age_ms: 0,
+            write_sizes: WriteSizes::default(),
             stored_heartbeat_sequence: 0,
             store_probe_latency_ms: None,
             round_trip_ms: None,
@@ -517,6 +536,9 @@ pub struct HeartbeatReply {
     /// Another server's log is stalled, so this one must show whether it can write.
     #[serde(default)]
     pub needs_write_probe: bool,
+    /// The largest values among all servers.
+    #[serde(default, skip_serializing_if = "WriteSizes::is_empty")]
+    pub write_sizes: WriteSizes,
     /// The memory that this server's share of the databases would need if another server failed.
     #[serde(default)]
     pub takeover_memory_bytes: u64,

@@ -142,6 +142,7 @@ impl Membership {
     /// Sends all of the membership's requests to object storage. It never returns.
     pub async fn monitor_store(
         self: Arc<Self>,
+        environment: Environment,
         marker: Arc<ProcessMarker>,
         reports: watch::Receiver<LoadReport>,
     ) {
@@ -164,6 +165,7 @@ impl Membership {
             self.store_reachability.run_probes(),
             store_heartbeats,
             monitor.probe_all_stores(&marker),
+            monitor.probe_free_space(&environment),
             restore_marker
         );
     }
@@ -208,6 +210,7 @@ impl Membership {
                             ClockReading { time, arrival_time, uncertainty },
                         );
                     }
+                    self.store_monitor.set_cluster_write_sizes(reply.write_sizes);
                     if !reply.needs_write_probe {
                         write_start_time += interval + MAX_REPLY_DELAY;
                     }
@@ -218,6 +221,7 @@ impl Membership {
                     }
                 }
                 Err(CallFailure { error, refusal }) => {
+                    self.store_monitor.set_cluster_write_sizes(Default::default());
                     if has_changed {
                         tracing::warn!(%error, "no controller accepts heartbeats");
                     }
@@ -278,6 +282,7 @@ impl Membership {
             storage_stall_ms: convert_to_ms(log_health.stall),
             store_read_stall_ms: Some(convert_to_ms(self.store_reachability.measure_stall())),
             log_write_age_ms: convert_to_ms(log_health.write_age),
+            write_sizes: self.store_monitor.get_write_sizes(),
             store_probe_latency_ms: self.store_monitor.get_probe_latency().map(convert_to_ms),
             round_trip_ms: round_trip.map(convert_to_ms),
             active_database_count: Some(report.active_database_count),

@@ -4,6 +4,7 @@
 //! - While no controller accepts heartbeats, they are written to the store. The controller can then
 //!   tell a partition from a failure. The same write is the probe that a controller can request.
 //! - All servers read the same key at an interval, so the controller can compare their latencies.
+//! - While the store refuses a log's writes as if it were full, the other servers try writes of that size.
 
 use std::{
     pin::pin,
@@ -14,7 +15,8 @@ use std::{
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::{CommitLog, LogStatistics};
 use pagestore_node::ProcessMarker;
-use pagestore_protocol::control::StoredHeartbeat;
+use pagestore_platform::Environment;
+use pagestore_protocol::control::{StoredHeartbeat, WriteSizes};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -35,6 +37,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(750);
 const WRITE_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// A write that the store refuses for lack of space is sent again within this time.
 const FULL_STORE_PERIOD: Duration = Duration::from_secs(5);
+const SPACE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_SPACE_PROBE_AGE: Duration = Duration::from_secs(2);
+/// Segments and packs are smaller.
+const MAX_SPACE_PROBE_BYTES: u64 = 16 << 20;
 const TRANSFER_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct StoreMonitor {
@@ -49,6 +55,10 @@ pub(super) struct StoreMonitor {
     write_start_time: watch::Sender<Instant>,
     /// Starts the write probes once, also before `write_start_time`.
     probe_request: Notify,
+    /// From the last reply of a controller.
+    cluster_write_sizes: watch::Sender<WriteSizes>,
+    /// The end and the size of the last probe of free space, if that has succeeded.
+    accepted_probe: Mutex<Option<(Instant, u64)>>,
 }
 
 /// The values that a heartbeat reports about the commit log.
@@ -75,6 +85,8 @@ impl StoreMonitor {
             transfer_sample,
             write_start_time,
             probe_request,
+            cluster_write_sizes: watch::Sender::default(),
+            accepted_probe: Mutex::default(),
         }
     }
 
@@ -87,8 +99,24 @@ impl StoreMonitor {
         self.write_start_time.send_replace(time);
     }
 
+    pub fn set_cluster_write_sizes(&self, sizes: WriteSizes) {
+        self.cluster_write_sizes.send_if_modified(|it| std::mem::replace(it, sizes) != sizes);
+    }
+
+    pub fn get_write_sizes(&self) -> WriteSizes {
+        let probe = self.accepted_probe.lock().filter(|(time, _)| {
+            time.elapsed() < MAX_SPACE_PROBE_AGE && !self.bucket.was_full_within(FULL_STORE_PERIOD)
+        });
+        let refused_bytes = self.bucket.get_refused_log_write_bytes();
+        WriteSizes { refused_bytes, accepted_bytes: probe.map_or(0, |(_, bytes)| bytes) }
+    }
+
     pub fn measure_health(&self) -> LogHealth {
-        if self.bucket.was_full_within(FULL_STORE_PERIOD) {
+        // The stall counts for as long as another server can store what this one cannot.
+        let accepted_bytes = self.cluster_write_sizes.borrow().accepted_bytes;
+        let is_refused_alone =
+            (1..=accepted_bytes).contains(&self.bucket.get_refused_log_write_bytes());
+        if self.bucket.was_full_within(FULL_STORE_PERIOD) && !is_refused_alone {
             return self.measure_health_on_full_store();
         }
         let mut progress = self.progress.lock();
@@ -165,6 +193,21 @@ impl StoreMonitor {
                 progress.all_stores_stall_start = None;
             }
             sleep_until(start_time + STORED_HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    /// Tries writes of the size that another server is refused. A refusal here pauses that, so a
+    /// full store gets few of them. It never returns.
+    pub async fn probe_free_space(&self, environment: &Environment) {
+        let mut receiver = self.cluster_write_sizes.subscribe();
+        loop {
+            let sizes =
+                receiver.wait_for(|it| (1..=MAX_SPACE_PROBE_BYTES).contains(&it.refused_bytes));
+            let byte_count = sizes.await.expect("self holds the sender").refused_bytes;
+            let is_accepted = !self.bucket.was_full_within(FULL_STORE_PERIOD)
+                && self.bucket.probe_free_space(environment, byte_count as usize).await;
+            *self.accepted_probe.lock() = is_accepted.then(|| (Instant::now(), byte_count));
+            sleep_until(Instant::now() + SPACE_PROBE_INTERVAL).await;
         }
     }
 
@@ -280,7 +323,7 @@ mod tests {
 
     use pagestore_bucket::{Interception, MemoryStore, RequestFilter, RequestKind};
     use pagestore_commit_log::LogConfig;
-    use pagestore_platform::{Environment, SimulatedNetwork};
+    use pagestore_platform::SimulatedNetwork;
     use pagestore_types::ClusterId;
 
     use super::*;

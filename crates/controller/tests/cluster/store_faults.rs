@@ -1,0 +1,101 @@
+//! Outages of the object store, and stores or gateways that are full.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagestore_bucket::{Interception, InterceptionHandle, RequestFilter, RequestKind};
+use pagestore_client::{Commit, Lsn, Operation, RecordBatchBuilder, WriterToken};
+use pagestore_protocol::control::ServerState;
+use tokio::time::{sleep, timeout};
+
+use crate::{drain::start_log_server, harness::*};
+
+/// Heartbeats, markers and headers are smaller.
+const MAX_ACCEPTED_BYTES: u64 = 1000;
+
+#[tokio::test(start_paused = true)]
+async fn log_servers_accept_commits_in_a_store_outage_right_after_an_attach() {
+    for interception in [Interception::Fail, Interception::Stall] {
+        for fault_duration_s in [0, 1, 8] {
+            let cluster = Cluster::start(2).await;
+            let hosts = ["log-server-0", "log-server-1", "log-server-2"];
+            let _log_servers = join_all(hosts.map(|host| start_log_server(&cluster, host))).await;
+            sleep(Duration::from_secs(30)).await;
+            let mut moved = cluster.create_counter("moved", 0).await;
+            let mut resident = cluster.create_counter("resident", 1).await;
+            // The outage begins as soon as the destination answers, whether or not it has stored its
+            // first manifest copy.
+            let filter = RequestFilter::new(RequestKind::Put, ".manifest")
+                .with_client(cluster.get_store_client(1));
+            let upload = cluster.store.intercept_requests(filter, interception);
+            let end_fault = async {
+                sleep(Duration::from_secs(fault_duration_s)).await;
+                drop(upload);
+                std::future::pending().await
+            };
+            let attach = async {
+                cluster.client.move_database(moved.id, get_server_id(1)).await.unwrap();
+                moved.database.get_status().await.unwrap();
+                cluster.store.set_outage(true);
+            };
+            tokio::select! {
+                biased;
+                () = end_fault => {}
+                () = attach => {}
+            }
+            for counter in [&mut resident, &mut moved] {
+                assert_eq!(timeout(Duration::from_secs(10), counter.increment()).await, Ok(Ok(())));
+            }
+            cluster.store.set_outage(false);
+            cluster.assert_served_by(&moved, 1).await;
+            moved.verify().await;
+        }
+    }
+}
+
+fn refuse_large_writes(cluster: &Cluster, filter: RequestFilter) -> InterceptionHandle {
+    cluster.store.intercept_requests(filter, Interception::RefuseAbove(MAX_ACCEPTED_BYTES))
+}
+
+/// Returns whether a commit of more than `MAX_ACCEPTED_BYTES` succeeds within 30 s.
+async fn try_large_commit(counter: &Counter) -> bool {
+    let epoch = counter.database.open_epoch(WriterToken(2)).await.unwrap().epoch;
+    let mut records = RecordBatchBuilder::default();
+    (0..MAX_ACCEPTED_BYTES).for_each(|value| records.push(0, Operation::Add { offset: 8, value }));
+    let commit =
+        Commit { previous_lsn: Lsn(1), lsn: Lsn(2), page_count: 1, batches: records.finish() };
+    matches!(
+        timeout(Duration::from_secs(30), counter.database.commit(epoch, commit)).await,
+        Ok(Ok(_))
+    )
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_whose_gateway_refuses_large_writes_is_failed_over() {
+    let cluster = Cluster::start(2).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    sleep(Duration::from_secs(30)).await;
+    let filter = RequestFilter::new(RequestKind::Put, "").with_client(cluster.get_store_client(0));
+    let _refusal = refuse_large_writes(&cluster, filter);
+    assert!(try_large_commit(&counter).await);
+    let server = cluster.client.get_database(counter.id).await.unwrap().server;
+    assert_eq!(server.id, get_server_id(1));
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.store.list_keys("probes/"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_that_refuses_large_writes_of_all_servers_causes_no_failover() {
+    let cluster = Cluster::start(3).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    sleep(Duration::from_secs(30)).await;
+    let processes = cluster.list_processes().await;
+    let filter = RequestFilter::new(RequestKind::Put, "probes/");
+    let probe_refusal = refuse_large_writes(&cluster, filter);
+    let _refusal = refuse_large_writes(&cluster, RequestFilter::new(RequestKind::Put, "logs/"));
+    assert!(!try_large_commit(&counter).await);
+    assert_eq!(cluster.list_processes().await, processes);
+    assert!(processes.iter().all(|(state, _)| *state == ServerState::Active));
+    // Each of the other servers sends a probe at most every 5 s.
+    assert!((2..=14).contains(&probe_refusal.get_match_count()));
+}
