@@ -5,6 +5,11 @@
 - **Cause:** the deletion aborted only the controller's attempt. The prefetch is a task of the destination, and nothing cancelled it.
 - **Fix:** `finish_release` also cancels a server's prefetches and waits for them. The controller remembers each prefetch whose answer it has not seen, and a deletion
   sends that message after the tombstone. A prefetch that arrives later finds the tombstone.
-- **Remains:** the controller keeps that list in memory. After its restart, or if it cannot reach the destination, a prefetch runs until its timeout of at most 10 s.
-- **Cost:** one more call in a deletion that replaces a move. A server of release 0.2.0 accepts the message and continues its prefetch.
-- **Tests:** `a_deletion_ends_the_prefetch_of_a_move`, `a_prefetch_starts_nothing_once_its_server_is_told_of_the_deletion`.
+- **After a restart:** a new leader takes the list from the catalog's pending moves. A deletion keeps the destination of the move that it replaces in `home_server`,
+  which needs no new format. If the destination does not answer, the deletion waits until it is down or its prefetch has timed out.
+- **Remains:** the prefetch of a move that was cancelled is forgotten if the leader also changes before the deletion, all within its timeout of 10 s.
+- **Cost:** one more call in a deletion that replaces a move, and up to 10 s if the destination is unreachable. A server of release 0.2.0 accepts the message and
+  continues its prefetch.
+- **Tests:** `a_deletion_ends_the_prefetch_of_a_move`, `a_prefetch_starts_nothing_once_its_server_is_told_of_the_deletion`,
+  `a_deletion_ends_a_prefetch_that_an_earlier_leader_has_started`, `a_deletion_that_a_later_leader_resumes_ends_the_prefetch`,
+  `a_deletion_outlasts_the_prefetch_of_a_destination_that_it_cannot_reach`.

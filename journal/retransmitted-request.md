@@ -14,6 +14,9 @@
   at the point after which the attempt cannot fail. A number for branches exceeded their budget of round trips; they have `request_id`.
 - **Needs no number:** the other messages to a server only raise a counter, follow an irrevocable catalog entry, or are advisory. A late `attach` takes only a
   database that has no owner, and the route follows.
-- **Remains:** a node cannot order the requests of HTTP clients, of clients before 0.3.0, or a call whose caller has seen no result and made no later change.
+- **Other inputs,** from the history tester: a late `expire_versions` above the durable LSN expired later commits. It now has a number, and the client sends at most
+  the durable LSN. An HTTP caller could not mark a retry. A `PATCH` of a database now stores its `request_id` in the catalog, and `Idempotency-Key` becomes the `call_id`.
+- **Remains:** a node cannot order the requests of clients before 0.3.0, or an HTTP call that has no such mark or has never succeeded. `Idempotency-Key` does not
+  outlast the controller's process.
 - **Cost:** two optional fields, one more round trip per call, and up to 8.3 MiB per node.
 - **Tests:** `delayed_requests.rs` of the controller, `a_delayed_attempt_of_a_finished_call_does_not_revert_the_retention`.

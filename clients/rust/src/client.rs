@@ -38,7 +38,7 @@ struct Shared {
 /// A handle to a cluster. Clones are cheap and share their connections, which close when the last
 /// client, database and writer are dropped.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client(Arc<Shared>, Option<u64>);
 
 impl Client {
     /// Creates a client without any I/O. Connections are opened on first use.
@@ -51,12 +51,22 @@ impl Client {
             addresses,
             config.controller_idle_timeout,
         );
-        Ok(Self(Arc::new(Shared {
-            config: Arc::new(config),
-            controller: Arc::new(controller),
-            known_databases: Arc::default(),
-            open_pool: Mutex::default(),
-        })))
+        Ok(Self(
+            Arc::new(Shared {
+                config: Arc::new(config),
+                controller: Arc::new(controller),
+                known_databases: Arc::default(),
+                open_pool: Mutex::default(),
+            }),
+            None,
+        ))
+    }
+
+    /// Returns a clone whose calls to the controller have `call_id` instead of a random one. A leader that
+    /// has completed the same request with that id does not run it again.
+    #[must_use]
+    pub fn with_call_id(&self, call_id: u64) -> Self {
+        Self(self.0.clone(), Some(call_id))
     }
 
     /// Creates a client and checks that a controller accepts its token. It tries each controller
@@ -109,6 +119,7 @@ impl Client {
         let lookup = retry.call_controller(
             &self.0.controller,
             ControllerRequest::create_lookup(database),
+            None,
             |error| error.is_retryable() && error.page_size.is_none(),
         );
         match (lookup.await, id) {
@@ -374,7 +385,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<T, ApiError> {
         self.create_retry(timeout)
-            .call_controller(&self.0.controller, request, ApiError::is_retryable)
+            .call_controller(&self.0.controller, request, self.1, ApiError::is_retryable)
             .await
     }
 

@@ -21,10 +21,12 @@ impl Retry {
         &mut self,
         link: &ControllerLink,
         request: ControllerRequest,
+        call_id: Option<u64>,
         should_retry: impl Fn(&ApiError) -> bool,
     ) -> Result<T, ApiError> {
         let request = Request::Controller(Box::new(request));
         let mut header = CallHeader::new(&link.connector.environment);
+        header.call_id = call_id.unwrap_or(header.call_id);
         let mut previous_message = None;
         loop {
             let attempt = header.create_attempt(request.clone());

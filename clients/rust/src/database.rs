@@ -299,6 +299,8 @@ impl Database {
     /// Makes every version before the last commit at or before `lsn` unreadable, whatever the
     /// retention. It is refused while one of them is held.
     pub async fn expire_versions(&self, lsn: Lsn) -> Result<(), ApiError> {
+        // A delayed attempt with a higher LSN would expire the commits that follow this call.
+        let lsn = lsn.min(self.get_status().await?.durable_lsn);
         let request = ServerRequest::ExpireVersions { lsn };
         self.call_server(request, self.shared.config.operation_timeout).await
     }

@@ -112,7 +112,10 @@ impl Leader {
             }
             _ => Operation::Delete,
         };
-        transaction.edit_database(id, |record| record.operation = Some(operation));
+        transaction.edit_database(id, |record| {
+            record.home_server = record.get_prefetching_server().cloned();
+            record.operation = Some(operation);
+        });
         Ok(id)
     }
 

@@ -6,7 +6,8 @@
 //!    server can no longer register.
 //! 2. The markers require the level. An older process can no longer start.
 //! 3. Every log of an unregistered process is sealed. A server that is suspended or partitioned
-//!    can no longer acknowledge a commit, and restarts when it notices.
+//!    can no longer acknowledge a commit, and restarts when it notices. A 0.1.0 server that has no
+//!    log yet could attach the databases of its id, so their manifests get a format that it cannot read.
 //! 4. The markers allow the new formats, and heartbeat replies tell the servers.
 //!
 //! Every step is idempotent, so repeating the request resumes an interrupted finalization.
@@ -14,8 +15,11 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_manifest::{
+    CasOutcome, Manifest, Ownership, read_existing_manifest, replace_manifest,
+};
 use pagestore_protocol::control::FinalizationResult;
-use pagestore_types::{ApiError, ServerId, envelope::FormatLevel};
+use pagestore_types::{ApiError, DatabaseId, ErrorCode, ServerId, envelope::FormatLevel};
 use tokio::time::sleep;
 
 use crate::{
@@ -50,6 +54,9 @@ impl Finalization<'_> {
             let require = bucket.raise_marker_levels(environment, level, marker.format_level);
             require.await.map_err(convert_error)?;
             self.seal_unregistered_logs().await?;
+            if marker.format_level == FormatLevel::V1 {
+                self.fence_databases_of_down_servers().await?;
+            }
             bucket.raise_marker_levels(environment, level, level).await.map_err(convert_error)?;
         }
         let is_behind = |levels: Option<(_, _)>| levels.is_none_or(|(_, current)| current < level);
@@ -99,6 +106,44 @@ impl Finalization<'_> {
             .filter(|server| !server.is_down() && is_selected(self.fleet.get_format_levels(server)))
             .map(|server| server.id.clone())
             .collect()
+    }
+
+    async fn fence_databases_of_down_servers(&self) -> Result<(), ApiError> {
+        let state = self.term.catalog.get_state();
+        let down_servers = state.servers.values().filter(|server| server.is_down());
+        let mut ids = Vec::from_iter(down_servers.flat_map(|server| state.hosted.iter(&server.id)));
+        ids.retain(|id| state.databases[id].is_created());
+        let updates = stream::iter(ids).map(|id| self.fence_database(id));
+        updates.buffer_unordered(SEAL_CONCURRENCY).try_collect().await
+    }
+
+    /// Sets `name_version`, a field of format version 2, unless a running server has the database.
+    async fn fence_database(&self, id: DatabaseId) -> Result<(), ApiError> {
+        let Term { bucket, catalog, .. } = self.term;
+        let mut stored = match read_existing_manifest(bucket, id).await {
+            Err(error) if error.code == ErrorCode::DataCorrupt => return Ok(()),
+            result => result?,
+        };
+        while stored.manifest.name_version == 0 {
+            match &stored.manifest.ownership {
+                Ownership::Deleted => return Ok(()),
+                Ownership::Owned { server, log_id }
+                    if catalog.get_state().get_live_process(&server.id, *log_id).is_some() =>
+                {
+                    return Ok(());
+                }
+                _ => {}
+            }
+            let manifest = Manifest { name_version: 1, ..stored.manifest.clone() };
+            let (CasOutcome::Written(next) | CasOutcome::Conflict(next)) =
+                replace_manifest(bucket, &stored, manifest).await?;
+            stored = next;
+        }
+        let adoption = catalog.transact(|transaction| {
+            transaction.raise_name_version(id, stored.manifest.name_version);
+            Ok(())
+        });
+        adoption.await
     }
 
     /// A server of this release that has not registered yet is fenced too, and restarts.

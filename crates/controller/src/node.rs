@@ -19,7 +19,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     ControllerConfig,
-    catalog::{Candidate, Catalog, CatalogError, qualify_listen_address},
+    catalog::{Candidate, Catalog, CatalogError, qualify_listen_address, run_announcements},
     leader::Leader,
     metrics::Metrics,
     routes::LookupPermits,
@@ -98,6 +98,7 @@ pub struct Controller {
     stop: CancellationToken,
     terms: AbortOnDropHandle<Result<(), CatalogError>>,
     _acceptor: AbortOnDropHandle<()>,
+    _announcements: AbortOnDropHandle<()>,
     _sentinels: AbortOnDropHandle<()>,
 }
 
@@ -149,6 +150,13 @@ pub async fn start(
         local_address: local_address.clone(),
         catalog: LocalCatalog(node.clone()),
     });
+    let announcing_node = node.clone();
+    let announcements = run_announcements(
+        (node.bucket.clone(), cluster_id),
+        environment.clone(),
+        authenticator.clone(),
+        move || announcing_node.get_leader().is_ok(),
+    );
     let acceptor = Acceptor {
         environment,
         authenticator,
@@ -175,6 +183,7 @@ pub async fn start(
         node,
         stop,
         terms: AbortOnDropHandle::new(tokio::spawn(terms)),
+        _announcements: AbortOnDropHandle::new(tokio::spawn(announcements)),
         _acceptor: AbortOnDropHandle::new(accept_runtime.spawn(accept)),
         _sentinels: AbortOnDropHandle::new(sentinels),
     })

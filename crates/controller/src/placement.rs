@@ -37,6 +37,14 @@ impl<'a> Placement<'a> {
         self.state.count_assigned(id) + self.state.displaced.count(id)
     }
 
+    /// Returns the number of databases that are due to return to the server, and not withheld from it.
+    pub fn count_returning(self, id: &ServerId) -> usize {
+        let withheld_ids = self.view.get_condition(id).withheld_ids.iter();
+        let records = withheld_ids.filter_map(|id| self.state.databases.get(id));
+        self.state.displaced.count(id)
+            - records.filter(|it| it.home_server.as_ref() == Some(id)).count()
+    }
+
     /// Returns the destination with the fewest databases, other than `excluded_id`.
     pub fn find_other_destination(self, excluded_id: &ServerId) -> Option<&'a ServerId> {
         let others = self.list_destinations().into_iter().filter(|id| *id != excluded_id);

@@ -99,9 +99,9 @@ impl Leader {
                 transaction.edit_database(id, |record| {
                     (record.name, record.counters.name_version) = (new_name.clone(), name_version);
                 });
-                if let Some(request) = request {
-                    transaction.push_level_3_change(Change::PutNamingRequest(request, id));
-                }
+            }
+            if let Some(request) = request {
+                transaction.push_level_3_change(Change::PutNamingRequest(request, id));
             }
             guard.pending_name_version = None;
             Ok(describe_database(transaction, &transaction.databases[&id]))

@@ -55,6 +55,8 @@ impl ClientCache {
 /// A client with the privileges of the request's token.
 pub(crate) struct Caller {
     pub client: Client,
+    /// The hash of the header `Idempotency-Key`.
+    pub call_id: Option<u64>,
     principal: Principal,
     local_lookup: LocalLookup,
 }
@@ -125,7 +127,12 @@ impl FromRequestParts<ApiState> for Caller {
         })?;
         let (client, principal) = state.clients.get_client(token)?;
         parts.extensions.insert(principal);
-        Ok(Self { client, principal, local_lookup: state.local_lookup.clone() })
+        let call_id = parts.headers.get("idempotency-key").map(|key| {
+            let hash = blake3::hash(key.as_bytes());
+            u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        });
+        let client = call_id.map(|call_id| client.with_call_id(call_id)).unwrap_or(client);
+        Ok(Self { client, call_id, principal, local_lookup: state.local_lookup.clone() })
     }
 }
 

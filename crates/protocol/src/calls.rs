@@ -84,6 +84,7 @@ impl Request {
                 ServerRequest::SetRetention { .. }
                     | ServerRequest::UpdateLimits { .. }
                     | ServerRequest::HoldVersion { .. }
+                    | ServerRequest::ExpireVersions { .. }
                     | ServerRequest::Release { .. }
             ),
             Self::Controller(request) => match &**request {

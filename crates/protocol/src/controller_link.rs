@@ -14,7 +14,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, ErrorCode, Secret};
+use pagestore_types::{ApiError, ErrorCode, ProcessId, Secret};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -34,6 +34,8 @@ struct Controller {
     /// Exists while a call, its idle period or a node keeps it open.
     endpoint: Mutex<Weak<Endpoint>>,
     was_unreachable: AtomicBool,
+    /// The process that has accepted the latest connection.
+    process_id: Mutex<Option<ProcessId>>,
     /// Whether it has answered the latest request, even with an error.
     has_answered: AtomicBool,
     /// Held by the attempt that runs in the background.
@@ -53,6 +55,9 @@ impl Controller {
     async fn open_connection(&self, connector: &Connector) -> Result<Connection, ApiError> {
         let start_time = Instant::now();
         let result = self.get_endpoint().open_connection(connector, None).await;
+        if let Ok(connection) = &result {
+            *self.process_id.lock() = connection.get_peer_id();
+        }
         // A prompt failure delays no call, so each call reports it.
         let is_unavailable =
             result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable);
@@ -208,6 +213,11 @@ impl ControllerLink {
     /// Returns whether every controller has answered the latest request that it was sent.
     pub fn have_all_answered(&self) -> bool {
         self.controllers.iter().all(|controller| controller.has_answered.load(Relaxed))
+    }
+
+    /// Returns whether `process_id` is that of a configured controller.
+    pub fn has_controller(&self, process_id: ProcessId) -> bool {
+        self.controllers.iter().any(|controller| *controller.process_id.lock() == Some(process_id))
     }
 
     /// Connects a node to every controller that accepts it, since the first handshake needs the store.

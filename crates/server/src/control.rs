@@ -45,6 +45,7 @@ pub(crate) fn start_administrative_operation(
     let (operation, consumer) = (request.get_name(), Consumer::new(WorkClass::Commit, database_id));
     let resource = &server.resources.control_operations;
     let permit = resource.try_acquire(consumer, 1).ok_or_else(|| resource.record_refusal())?;
+    let is_audited = !matches!(request, ServerRequest::AnnounceController { .. });
     let target_lsn = match request {
         ServerRequest::AnnounceRewind { target_lsn } => Some(target_lsn.0),
         _ => None,
@@ -62,7 +63,7 @@ pub(crate) fn start_administrative_operation(
     let task = server.foreground.create_spawner(consumer).spawn_task(response.map(move |result| {
         let error = result.as_ref().err().map(tracing::field::display);
         let elapsed_ms = start_time.elapsed().as_millis() as u64;
-        if result.as_ref().ok().and_then(FencingNumber::from_response).is_none() {
+        if is_audited && result.as_ref().ok().and_then(FencingNumber::from_response).is_none() {
             tracing::info!(target: "audit", operation, %database_id, target_lsn, elapsed_ms, error);
         }
         drop(permit);
@@ -272,7 +273,9 @@ async fn execute_request(
             sequencer.run_change(attachment.get_generation().0, header, change).await
         }
         ServerRequest::ExpireVersions { lsn } => {
-            encode_result(get_attachment().await?.expire_versions(lsn).await)
+            let attachment = &get_attachment().await?;
+            let change = |_| attachment.expire_versions(lsn).map(encode_result);
+            sequencer.run_change(attachment.get_generation().0, header, change).await
         }
         ServerRequest::BeginStream {
             stream_id,
@@ -338,6 +341,10 @@ async fn execute_request(
                 None => get_attachment().await?,
             };
             Ok(describe_database(&server, &attachment))
+        }
+        ServerRequest::AnnounceController { process_id } => {
+            server.ownership_lease.record_controller(process_id);
+            encode_result(Ok(()))
         }
         ServerRequest::Failpoint(request) => {
             encode_result(server.failpoint_control.execute_request(database_id, request).await)

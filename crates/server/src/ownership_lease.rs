@@ -2,10 +2,11 @@
 //!
 //! Its databases can fail over and be deleted, and their tokens be revoked, without it noticing. So it
 //! serves reads only while an accepted heartbeat or a check of its log has recently confirmed it, or
-//! every controller has answered that it is not active. No commit and no report of a durable LSN
+//! every controller has answered that it is not active, and no other has announced itself. No commit and no report of a durable LSN
 //! depends on this lease.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -14,7 +15,9 @@ use std::{
 };
 
 use pagestore_commit_log::CommitLog;
-use pagestore_types::ApiError;
+use pagestore_protocol::ControllerLink;
+use pagestore_types::{ApiError, ProcessId};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 /// Counts from the start of the request that has confirmed the process.
@@ -22,11 +25,15 @@ const LEASE_DURATION: Duration = Duration::from_secs(30);
 /// The log is checked once heartbeats have not renewed the lease for this long.
 const RENEWAL_AGE: Duration = Duration::from_secs(10);
 const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A standby announces itself several times within this period.
+const ANNOUNCEMENT_VALIDITY: Duration = Duration::from_secs(60);
 
 pub(crate) struct OwnershipLease {
     start_time: Instant,
     /// The lease lasts until this long after `start_time`.
     deadline_ms: AtomicU64,
+    /// The controllers that may not be among the configured ones, with the time of their announcement.
+    unlisted_controllers: Mutex<BTreeMap<ProcessId, Instant>>,
 }
 
 impl OwnershipLease {
@@ -34,13 +41,40 @@ impl OwnershipLease {
     pub fn new(has_controllers: bool) -> Arc<Self> {
         let deadline_ms =
             if has_controllers { LEASE_DURATION.as_millis() as u64 } else { u64::MAX };
-        Arc::new(Self { start_time: Instant::now(), deadline_ms: deadline_ms.into() })
+        Arc::new(Self {
+            start_time: Instant::now(),
+            deadline_ms: deadline_ms.into(),
+            unlisted_controllers: Mutex::default(),
+        })
     }
 
     /// Records the success of a confirmation that began at `request_time`.
     pub fn renew_lease(&self, request_time: Instant) {
         let deadline = request_time + LEASE_DURATION - self.start_time;
         self.deadline_ms.fetch_max(deadline.as_millis() as u64, Relaxed);
+    }
+
+    pub fn record_controller(&self, process_id: ProcessId) {
+        self.unlisted_controllers.lock().insert(process_id, Instant::now());
+    }
+
+    /// Records that a controller has accepted the heartbeat of `request_time`.
+    pub fn record_accepted_heartbeat(&self, request_time: Instant, link: &ControllerLink) {
+        self.renew_lease(request_time);
+        self.unlisted_controllers.lock().retain(|&process_id, time| {
+            !link.has_controller(process_id) && time.elapsed() < ANNOUNCEMENT_VALIDITY
+        });
+    }
+
+    /// Renews a valid lease if no controller can be active, as in an outage of the store. Nothing fails
+    /// over then.
+    pub fn record_unaccepted_heartbeat(&self, request_time: Instant, link: &ControllerLink) {
+        if link.have_all_answered()
+            && self.unlisted_controllers.lock().keys().all(|&id| link.has_controller(id))
+            && self.is_valid_at(request_time)
+        {
+            self.renew_lease(request_time);
+        }
     }
 
     /// Accounts for a `duration` that the monotonic clock has not counted.

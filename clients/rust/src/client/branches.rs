@@ -32,7 +32,7 @@ impl Client {
         let should_retry =
             |error: &ApiError| error.is_retryable() && error.code != ErrorCode::LsnNotDurable;
         let mut retry = self.create_retry(self.0.config.request_timeout);
-        match retry.call_controller(&self.0.controller, request, should_retry).await {
+        match retry.call_controller(&self.0.controller, request, None, should_retry).await {
             Err(error) if error.code == ErrorCode::LsnExpired => {
                 // Its error names the earliest version.
                 let selection =

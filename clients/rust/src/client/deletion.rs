@@ -44,13 +44,17 @@ impl Client {
             is_retry,
         };
         let mut retry = self.create_retry(self.0.config.request_timeout);
-        let result =
-            retry.call_controller(controller, create_request(false), ApiError::is_retryable).await;
+        let result = retry
+            .call_controller(controller, create_request(false), self.1, ApiError::is_retryable)
+            .await;
         let result = match result {
             // An attempt whose response was lost may have purged it.
             Err(error) if error.code == ErrorCode::DatabaseNotFound && retry.failure_count > 0 => {
                 let request = create_request(true);
-                match retry.call_controller(controller, request, ApiError::is_retryable).await {
+                match retry
+                    .call_controller(controller, request, self.1, ApiError::is_retryable)
+                    .await
+                {
                     Err(error)
                         if error.code == ErrorCode::DatabaseNotFound
                             && self.is_absent_in_older_controller(database.id).await? =>

@@ -116,7 +116,7 @@ impl Candidate {
             result => result?,
         };
         if let Some(check) = &self.token_check
-            && !check.allows_takeover(&state).await
+            && !check.allows_takeover(&state, &self.bucket).await?
         {
             sleep(REFUSED_TAKEOVER_DELAY).await;
             return Err(CatalogError::Superseded);

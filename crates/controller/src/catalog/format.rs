@@ -283,7 +283,8 @@ pub(crate) struct DatabaseRecord {
     pub page_size: PageSize,
     /// The route. The manifest overrides it.
     pub server: ServerId,
-    /// The server that the database left in a drain or failover, and to which it will return.
+    /// The server that the database left in a drain or failover, and to which it will return. During a
+    /// deletion it is the destination of the move that the deletion has replaced.
     pub home_server: Option<ServerId>,
     pub operation: Option<Operation>,
     pub is_protected: bool,
@@ -316,6 +317,15 @@ impl DatabaseRecord {
         match &self.operation {
             Some(Operation::Move { destination, .. }) => Some(destination),
             _ => None,
+        }
+    }
+
+    /// Returns the server on which the pending move, or the one that a deletion has replaced, may prefetch.
+    pub fn get_prefetching_server(&self) -> Option<&ServerId> {
+        match &self.operation {
+            Some(Operation::Move { reason: MoveReason::Recovery, .. }) => None,
+            _ if self.is_being_deleted() => self.home_server.as_ref(),
+            _ => self.get_destination(),
         }
     }
 

@@ -1,21 +1,24 @@
 //! Keeps the controller of a second deployment, with another admin token, from taking over.
 //!
-//! Only a leader that is seen writing this store's catalog counts as evidence. The addresses in a copy
+//! Only the refusal of a node that is seen writing to this store counts as evidence. The addresses in a copy
 //! of a bucket belong to the original cluster, whose token may rightly differ.
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use pagestore_bucket::Bucket;
 use pagestore_platform::Environment;
-use pagestore_protocol::{Connection, SharedSecret};
-use pagestore_types::{ErrorCode, Secret};
-use tokio::time::{Instant, timeout};
+use pagestore_protocol::{Connection, SharedSecret, control::StoredHeartbeat};
+use pagestore_types::{ErrorCode, LogId, Secret};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{CatalogState, format::LeaderIdentity};
+use super::{CatalogError, CatalogState, format::LeaderIdentity};
 
 /// It is at most the interval between two polls of the head, so a check delays no takeover.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(250);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A server that no controller accepts stores several heartbeats within this time.
+const STORED_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct TokenCheck {
     environment: Environment,
@@ -64,13 +67,51 @@ impl TokenCheck {
         }
     }
 
-    /// After a leader's refusal, the servers decide which of the two had the wrong token.
-    pub(super) async fn allows_takeover(&self, state: &CatalogState) -> bool {
-        let token = self.token.get_secret();
-        if self.refused_token.as_ref() != Some(&token) {
-            return true;
+    /// The servers decide. If none accepts the token, the refusal of a leader or a server forbids the takeover.
+    pub(super) async fn allows_takeover(
+        &self,
+        state: &CatalogState,
+        bucket: &Bucket,
+    ) -> Result<bool, CatalogError> {
+        let token = &self.token.get_secret();
+        let is_refused_by_leader = self.refused_token.as_ref() == Some(token);
+        if !is_refused_by_leader && self.accepting_leader.is_some() {
+            return Ok(true);
         }
-        let checks = state.servers.values().map(|it| self.present_token(&it.address, &token));
-        join_all(checks).await.contains(&Some(true))
+        let mut checks =
+            FuturesUnordered::from_iter(state.servers.values().map(|server| async move {
+                (self.present_token(&server.address, token).await, server.log_id)
+            }));
+        let mut refusing_log_ids = Vec::new();
+        while let Some((is_accepted, log_id)) = checks.next().await {
+            match is_accepted {
+                Some(true) => return Ok(true),
+                Some(false) => refusing_log_ids.push(log_id),
+                None => {}
+            }
+        }
+        Ok(!is_refused_by_leader && !is_any_process_on_store(&refusing_log_ids, bucket).await?)
     }
+}
+
+/// Returns whether the server of any of `log_ids` stores its heartbeats in `bucket`.
+async fn is_any_process_on_store(log_ids: &[LogId], bucket: &Bucket) -> Result<bool, CatalogError> {
+    if log_ids.is_empty() {
+        return Ok(false);
+    }
+    let keys = Vec::from_iter(log_ids.iter().map(|&log_id| StoredHeartbeat::get_key(log_id)));
+    let read_contents = async || {
+        let objects = try_join_all(keys.iter().map(|key| bucket.get(key))).await?;
+        Ok::<_, CatalogError>(Vec::from_iter(objects.into_iter().flatten().map(|it| it.content)))
+    };
+    let previous = read_contents().await?;
+    sleep(STORED_HEARTBEAT_TIMEOUT).await;
+    let has_changed = read_contents().await? != previous;
+    if has_changed {
+        tracing::error!(
+            "the servers of this store refuse this controller's admin token, so it will not take over \
+             unless one accepts it; correct the token or the bucket"
+        );
+    }
+    Ok(has_changed)
 }

@@ -1,11 +1,11 @@
 //! Stores a manifest copy for each database that has none, such as one that only an earlier release
-//! has attached. Without a copy, a lost manifest can seldom be rebuilt.
+//! has attached. Without a copy, a lost manifest can seldom be rebuilt. It also removes late first copies.
 
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
 use pagestore_bucket::ListedObject;
-use pagestore_manifest::{ObjectName, Ownership, parse_copy_version, store_copy};
+use pagestore_manifest::{ObjectName, Ownership, get_copy_key, parse_copy_version, store_copy};
 use pagestore_types::{ApiError, DatabaseId};
 
 use super::purges::parse_database_id;
@@ -49,6 +49,27 @@ async fn store_missing_copy(term: &Term, id: DatabaseId) -> Result<(), ApiError>
     let manifest = term.read_manifest(id).await?;
     if manifest.ownership != Ownership::Deleted {
         store_copy(&term.bucket, &manifest).await?;
+    }
+    Ok(())
+}
+
+/// Removes the copies of version 0 that have a successor. No owner has uploaded them, so none knows that
+/// an upload may land after its deletion.
+pub(super) async fn remove_replaced_first_copies(
+    term: &Term,
+    objects: &[ListedObject],
+) -> Result<(), ApiError> {
+    let parse_copy =
+        |it: &ListedObject| parse_copy_version(&it.key).zip(parse_database_id(&it.key));
+    let (first, later): (Vec<_>, Vec<_>) =
+        objects.iter().filter_map(parse_copy).partition(|&(version, _)| version == 0);
+    let later_ids = BTreeSet::from_iter(later.into_iter().map(|(_, id)| id));
+    let is_replaced =
+        |id: &_| later_ids.contains(id) && term.catalog.get_state().databases.contains_key(id);
+    let ids = first.into_iter().map(|(_, id)| id).filter(is_replaced);
+    let keys = Vec::from_iter(ids.map(|id| get_copy_key(id, 0)));
+    if !keys.is_empty() {
+        term.bucket.delete(&keys).await?;
     }
     Ok(())
 }

@@ -4,7 +4,10 @@
 //! client's own network, and any token can send a report. Reports therefore never fence a process, and
 //! move only the databases that they name. Every time is a reading of the failure detector's clock.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use pagestore_types::DatabaseId;
 
@@ -66,7 +69,7 @@ impl ClientReports {
 pub(crate) enum ClientAccess {
     #[default]
     Normal,
-    /// More of its databases were unreachable than had traffic. None returns to it.
+    /// More of its databases were unreachable than had traffic. Those do not return to it, nor does any other if the reports are widespread.
     Quarantine,
     /// Only a client can show that the fault has ended, so databases return one at a time.
     Probation,
@@ -82,6 +85,8 @@ pub(super) struct ClientAccessHistory {
     unaffected_count: usize,
     /// The most databases that were unreachable at once since the access was last normal.
     max_unreachable_count: usize,
+    /// Those that have been unreachable since then, until the reports are widespread.
+    pub reported_ids: BTreeSet<DatabaseId>,
 }
 
 impl ClientAccessHistory {
@@ -92,14 +97,17 @@ impl ClientAccessHistory {
     /// Returns whether a quarantine has begun.
     pub fn update_access(
         &mut self,
-        unreachable_count: usize,
+        unreachable_ids: &[DatabaseId],
         active_count: usize,
         now: Duration,
     ) -> bool {
-        let previous_access = self.access;
+        let (previous_access, unreachable_count) = (self.access, unreachable_ids.len());
         let min_count = if previous_access == ClientAccess::Normal { active_count } else { 0 };
         if unreachable_count > min_count {
             self.max_unreachable_count = self.max_unreachable_count.max(unreachable_count);
+            if !self.is_widespread() {
+                self.reported_ids.extend(unreachable_ids);
+            }
             if now > self.quarantine_end_time + MAX_QUARANTINE_DURATION {
                 self.quarantine_duration = Duration::ZERO;
             }
@@ -120,6 +128,7 @@ impl ClientAccessHistory {
             ClientAccess::Quarantine => self.access = ClientAccess::Probation,
             ClientAccess::Probation if has_recovered => {
                 (self.access, self.max_unreachable_count) = (ClientAccess::Normal, 0);
+                self.reported_ids.clear();
             }
             ClientAccess::Probation | ClientAccess::Normal => {}
         }

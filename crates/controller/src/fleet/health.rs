@@ -286,9 +286,10 @@ impl HealthMonitor {
                 observation.client_reports = Default::default();
             }
             observation.client_reports.remove_expired(now);
-            let unreachable_count = observation.client_reports.iter_unreachable(now).count();
+            let unreachable_ids = Vec::from_iter(observation.client_reports.iter_unreachable(now));
+            let unreachable_count = unreachable_ids.len();
             let active_count = observation.active_database_count;
-            if history.client_access.update_access(unreachable_count, active_count, now) {
+            if history.client_access.update_access(&unreachable_ids, active_count, now) {
                 tracing::warn!(server = %id, unreachable_count, active_count, "clients cannot reach a server");
             }
         }
@@ -403,7 +404,8 @@ impl HealthMonitor {
                 && observation.has_sent_heartbeat()
                 && observation.is_reachable();
             let (reports, access) = (&observation.client_reports, history.client_access.access);
-            condition.client_access = access;
+            let is_widespread = history.client_access.is_widespread();
+            condition.is_on_probation = is_widespread && access == ClientAccess::Probation;
             condition.is_degraded = observation.is_slow(self.now)
                 || access != ClientAccess::Normal
                 || reports.count_reported(self.now) > observation.active_database_count;
@@ -413,18 +415,21 @@ impl HealthMonitor {
                 let has_no_traffic = |id: &_| condition.iter_active_ids().all(|it| it != *id);
                 condition.unreachable_ids =
                     reports.iter_unreachable(self.now).filter(has_no_traffic).collect();
+                condition.withheld_ids =
+                    history.client_access.reported_ids.iter().copied().collect();
             }
             let is_avoided = self.now < history.avoidance_end_time;
-            let is_widely_reported = history.client_access.is_widespread()
-                || reports.count_reported(self.now) >= MIN_WIDESPREAD_COUNT;
+            let is_widely_reported =
+                is_widespread || reports.count_reported(self.now) >= MIN_WIDESPREAD_COUNT;
+            condition.is_widely_reported = condition.is_degraded && is_widely_reported;
             condition.is_unstable = observation.is_slow(self.now)
-                || (condition.is_degraded && is_widely_reported)
+                || condition.is_widely_reported
                 || is_avoided
                 || (!is_stable && history.failure_count > 1);
             condition.may_refill = condition.is_ready
                 && is_stable
                 && !is_avoided
-                && access != ClientAccess::Quarantine;
+                && !(is_widespread && access == ClientAccess::Quarantine);
             condition.is_saturated = observation.is_saturated();
             condition.load = observation.load;
         }

@@ -15,16 +15,13 @@ mod detector;
 mod health;
 mod links;
 mod observation;
+mod prefetches;
 mod probes;
 mod registration;
 mod slowness;
 mod view;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pagestore_protocol::{Authenticator, Request, Response, control::ServerRequest};
 use pagestore_types::{ApiError, DatabaseId, LogId, ServerId, envelope::FormatLevel};
@@ -35,11 +32,12 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-pub(crate) use self::{client_reports::ClientAccess, view::FleetView};
+pub(crate) use self::view::FleetView;
 use self::{
     health::{HealthMonitor, TICK_INTERVAL},
     links::ServerLinks,
     observation::LinkState,
+    prefetches::Prefetches,
 };
 use crate::{
     catalog::{CatalogState, Change, EndedLogState, ProcessState, ServerRecord, Transaction},
@@ -59,8 +57,7 @@ pub(crate) struct Fleet {
     exit_signal: Notify,
     /// The databases whose route may be wrong.
     route_check_ids: Mutex<BTreeSet<DatabaseId>>,
-    /// The prefetches that may still be running, each with the time by which it has ended.
-    pub prefetches: Mutex<BTreeMap<(DatabaseId, ServerId), Instant>>,
+    pub prefetches: Prefetches,
 }
 
 impl Fleet {
@@ -70,7 +67,7 @@ impl Fleet {
             health: Mutex::new(HealthMonitor::new(failure_timeout)),
             exit_signal: Notify::new(),
             route_check_ids: Mutex::default(),
-            prefetches: Mutex::default(),
+            prefetches: Prefetches::new(&term.catalog.get_state()),
             term,
         })
     }

@@ -5,8 +5,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use pagestore_protocol::control::{LoadRates, ServerLoad};
 use pagestore_types::{DatabaseId, ServerId, Zone};
 
-use super::client_reports::ClientAccess;
-
 /// A snapshot that is at most one tick of the failure detector old.
 pub(crate) struct FleetView {
     servers: BTreeMap<ServerId, ServerCondition>,
@@ -23,7 +21,12 @@ pub(crate) struct ServerCondition {
     pub is_degraded: bool,
     /// It is slow and has no traffic, so its databases leave as in a drain.
     pub needs_drain: bool,
-    pub client_access: ClientAccess,
+    /// It is degraded, and more databases are reported than one tenant is assumed to have.
+    pub is_widely_reported: bool,
+    /// Its databases return one at a time.
+    pub is_on_probation: bool,
+    /// The reported databases that may not return to it yet, even if `may_refill` is set.
+    pub withheld_ids: Vec<DatabaseId>,
     /// The databases that are to leave because their clients cannot reach it.
     pub unreachable_ids: Vec<DatabaseId>,
     /// It is slow, the clients of several databases cannot reach it, it keeps failing or cannot attach, or

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::ApiError;
 use serde::de::IgnoredAny;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Attempt;
 use crate::catalog::{MoveReason, ServerRecord};
@@ -18,9 +18,9 @@ const SHORT_FLUSH: Duration = Duration::from_millis(50);
 const BACKLOG_FLUSH_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The database's commits wait while the destination loads the layers of the final flush.
 const FINAL_PREFETCH_TIMEOUT: Duration = Duration::from_millis(150);
-/// It includes the reads of the manifest, which precede the timeout of the downloads.
-const MAX_PREFETCH_DURATION: Duration = Duration::from_secs(60);
-const PREFETCH_END_TIMEOUT: Duration = Duration::from_secs(2);
+/// No prefetch continues for longer once it has read the manifest.
+const MAX_WARM_UP_TIMEOUT: Duration = Duration::from_secs(10);
+const PREFETCH_END_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The result of `PrepareMove`, which only servers interpret.
 pub(super) type HotSet = serde_json::Value;
@@ -38,7 +38,7 @@ impl Attempt {
         let round_count = if is_among_busiest { MAX_PREFETCH_ROUND_COUNT } else { 1 };
         let timeout_s = match reason {
             MoveReason::Recovery => return None,
-            MoveReason::Request => 10,
+            MoveReason::Request => MAX_WARM_UP_TIMEOUT.as_secs(),
             // The largest databases start first, and share the destination with hundreds of others.
             _ if is_among_busiest => 8,
             _ => 3,
@@ -83,27 +83,30 @@ impl Attempt {
     ) -> Result<(), ApiError> {
         let timeout_ms = Some(prefetch_timeout.as_millis() as u32);
         let request = ServerRequest::Prefetch { hot_set, timeout_ms };
-        let (prefetches, now) = (&self.fleet.prefetches, Instant::now());
-        let key = (self.record.id, destination.id.clone());
-        prefetches.lock().retain(|_, end_time| now < *end_time);
-        prefetches.lock().insert(key.clone(), now + MAX_PREFETCH_DURATION);
+        let (prefetches, id) = (&self.fleet.prefetches, self.record.id);
+        let is_only_prefetch = prefetches.insert_prefetch(id, &destination.id);
         // A prefetch outlasts this call if that fails or is aborted.
-        self.fleet.call_server::<()>(destination, self.record.id, request).await?;
-        prefetches.lock().remove(&key);
+        self.fleet.call_server::<()>(destination, id, request).await?;
+        if is_only_prefetch {
+            prefetches.remove_prefetch(id, &destination.id);
+        }
         Ok(())
     }
 
-    /// Ends the prefetches of moves that a deletion has replaced. Later ones find its tombstone.
+    /// Ends the prefetches of moves that a deletion has replaced. Later ones find its tombstone. If a
+    /// server does not answer, it returns once that one is down or its prefetch has timed out.
     pub(super) async fn end_prefetches(&self) {
-        let (id, state) = (self.record.id, self.term.catalog.get_state());
-        let servers: Vec<_> = (self.fleet.prefetches.lock())
-            .extract_if(.., |key, _| key.0 == id)
-            .filter_map(|((_, server), _)| state.get_live_server(&server).cloned())
-            .collect();
-        let calls = servers
-            .iter()
-            .map(|server| self.fleet.call_server::<()>(server, id, ServerRequest::FinishRelease));
-        _ = timeout(PREFETCH_END_TIMEOUT, futures::future::join_all(calls)).await;
+        let (Self { term, fleet, .. }, id) = (self, self.record.id);
+        let end_prefetch = async |server_id| {
+            let get_server = || term.catalog.get_state().get_live_server(&server_id).cloned();
+            while let Some(server) = get_server()
+                && fleet.call_server::<()>(&server, id, ServerRequest::FinishRelease).await.is_err()
+            {
+                sleep(PREFETCH_END_RETRY_INTERVAL).await;
+            }
+        };
+        let calls = fleet.prefetches.list_servers(id).into_iter().map(end_prefetch);
+        _ = timeout(MAX_WARM_UP_TIMEOUT, futures::future::join_all(calls)).await;
     }
 
     /// Flushes until the flushes are short. The release pauses the database for as long as it takes

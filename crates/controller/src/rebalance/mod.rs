@@ -13,6 +13,7 @@ use crate::{
     catalog::{CatalogState, Change, DatabaseRecord, MoveReason},
     fleet::Fleet,
     operations::run_move,
+    placement::Placement,
     term::Term,
 };
 
@@ -108,7 +109,7 @@ impl Rebalancer {
         state.servers.values().all(|server| match server.is_schedulable() {
             true => {
                 view.get_condition(&server.id).may_refill
-                    && state.displaced.count(&server.id) == 0
+                    && Placement { state, view: &view }.count_returning(&server.id) == 0
                     && !state.filling_servers.contains(&server.id)
             }
             false => state.hosted.count(&server.id) == 0,

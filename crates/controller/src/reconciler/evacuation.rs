@@ -3,6 +3,8 @@
 //! The server releases them as in any planned move. Their clients are already waiting, so the moves
 //! have no rate limit and no warm-up.
 
+use std::sync::Arc;
+
 use pagestore_types::ServerId;
 
 use super::{
@@ -10,7 +12,7 @@ use super::{
     class::{Class, QueueId},
 };
 use crate::{
-    catalog::MoveReason,
+    catalog::{DatabaseRecord, MoveReason},
     placement::{DestinationHeap, Placement},
 };
 
@@ -28,8 +30,11 @@ pub(super) fn plan_evacuations(
     let Some(mut destinations) = DestinationHeap::new(placement, healthy) else { return };
     for source in state.servers.keys() {
         for &id in get_unreachable_ids(source) {
-            if !batch.is_idle(id) || state.databases.get(&id).is_none_or(|it| it.server != *source)
-            {
+            let is_movable = |record: &&Arc<DatabaseRecord>| {
+                record.server == *source
+                    && (!record.is_pinned || view.get_condition(source).is_widely_reported)
+            };
+            if !batch.is_idle(id) || state.databases.get(&id).filter(is_movable).is_none() {
                 continue;
             }
             let (source, destination) = (source.clone(), destinations.assign_database());

@@ -20,10 +20,12 @@ pub(super) fn plan_fills(placement: Placement, batch: &mut MoveBatch) {
     let Placement { state, view } = placement;
     let is_fillable = |id: &&ServerId| {
         let condition = view.get_condition(id);
-        state.is_schedulable(id) && condition.may_refill && !condition.is_degraded
+        state.is_schedulable(id)
+            && condition.may_refill
+            && !(condition.is_degraded && condition.is_unstable)
     };
     let new_servers: Vec<_> = state.filling_servers.iter().filter(is_fillable).collect();
-    if new_servers.is_empty() || state.is_rebalance_paused || has_migration(state) {
+    if new_servers.is_empty() || state.is_rebalance_paused || has_migration(placement) {
         return;
     }
     let mut counts = predict_counts(state, &new_servers, batch);
@@ -57,9 +59,10 @@ pub(super) fn plan_fills(placement: Placement, batch: &mut MoveBatch) {
 }
 
 /// A drain, a failover and a refill are about to change the counts, so a fill waits for them.
-fn has_migration(state: &CatalogState) -> bool {
+fn has_migration(placement: Placement) -> bool {
+    let state = placement.state;
     state.servers.values().any(|server| match server.process_state {
-        ProcessState::Running if !server.is_drained => state.displaced.count(&server.id) > 0,
+        ProcessState::Running if !server.is_drained => placement.count_returning(&server.id) > 0,
         _ => state.hosted.count(&server.id) > 0,
     })
 }

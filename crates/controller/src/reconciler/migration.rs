@@ -14,7 +14,6 @@ use super::{
 use crate::{
     budget::RateLimiter,
     catalog::{MoveReason, ProcessState, ServerRecord},
-    fleet::ClientAccess,
     placement::{DestinationHeap, Placement},
 };
 
@@ -40,18 +39,18 @@ struct Migration {
 /// Returns the migration that `server` needs, and its rate per second.
 fn find_migration(placement: Placement, server: &ServerRecord) -> Option<(Migration, f64)> {
     let (state, condition) = (placement.state, placement.view.get_condition(&server.id));
-    let (class, index, duration_s) = match server.process_state {
-        ProcessState::Stopping => (Class::Shutdown, &state.hosted, SHUTDOWN_DURATION_S),
+    let hosted_count = state.hosted.count(&server.id);
+    let (class, database_count, duration_s) = match server.process_state {
+        ProcessState::Stopping => (Class::Shutdown, hosted_count, SHUTDOWN_DURATION_S),
         ProcessState::Running if server.is_drained || condition.needs_drain => {
-            (Class::Drain, &state.hosted, MIGRATION_DURATION_S)
+            (Class::Drain, hosted_count, MIGRATION_DURATION_S)
         }
         ProcessState::Running if condition.may_refill => {
-            (Class::Refill, &state.displaced, MIGRATION_DURATION_S)
+            (Class::Refill, placement.count_returning(&server.id), MIGRATION_DURATION_S)
         }
         ProcessState::Running | ProcessState::Down => return None,
     };
-    let database_count = index.count(&server.id);
-    let is_probation = class == Class::Refill && condition.client_access == ClientAccess::Probation;
+    let is_probation = class == Class::Refill && condition.is_on_probation;
     let rate_per_s = match is_probation {
         true => PROBATION_MOVE_RATE_PER_S,
         false => (database_count / duration_s).max(MIN_MOVE_RATE_PER_S) as f64,
@@ -93,6 +92,7 @@ impl MigrationPlanner {
             let candidates: Box<dyn Iterator<Item = DatabaseId>> = match class {
                 Class::Refill => Box::new(state.displaced.iter(server).filter(|id| {
                     get_source(id).is_some_and(|source| !view.get_condition(source).has_fault)
+                        && !view.get_condition(server).withheld_ids.contains(id)
                 })),
                 // The busiest go first, since they take the longest to warm up.
                 _ => {

@@ -10,6 +10,10 @@ use pagestore_protocol::control::{CreateOptions, DatabaseUpdate, ServerRequest, 
 use pagestore_types::{Commit, Lsn, WriterToken};
 use tokio::time::sleep;
 
+use pagestore_manifest::get_copy_key;
+use pagestore_protocol::control::{ControllerRequest, DeletionMode, DeletionResult};
+use pagestore_types::DatabaseId;
+
 use crate::harness::*;
 
 #[tokio::test(start_paused = true)]
@@ -174,8 +178,20 @@ async fn a_deletion_ends_the_prefetch_of_a_move() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the prefetch has continued")]
-async fn a_deletion_ends_a_prefetch_that_an_earlier_leader_has_started() {
+async fn a_late_segment_of_a_log_that_the_catalog_never_listed_is_removed() {
+    let cluster = Cluster::start(1).await;
+    let environment = Environment::simulated(&cluster.network, "unregistered");
+    let (bucket, config) = (cluster.store.connect(), LogConfig::default());
+    let log = CommitLog::create(bucket, environment, get_server_id(9), config).await.unwrap();
+    let key = format!("logs/{}/000000000009.segment", log.get_id());
+    log.close().await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    cluster.store.set_object(&key, "late");
+    wait_until(async || cluster.store.get_object(&key).is_none()).await;
+}
+
+/// Interrupts a move with `inject_fault` during its prefetch, and then purges the database.
+async fn check_prefetch_ends(inject_fault: impl AsyncFnOnce(&mut Cluster, DatabaseId)) {
     let mut cluster = Cluster::start(2).await;
     let mut counter = cluster.create_counter("orders", 0).await;
     counter.increment().await.unwrap();
@@ -188,23 +204,49 @@ async fn a_deletion_ends_a_prefetch_that_an_earlier_leader_has_started() {
         () = download.wait_until_reached() => {}
         _ = cluster.client.move_database(counter.id, get_server_id(1)) => {}
     }
-    cluster.restart_controller().await;
+    inject_fault(&mut cluster, counter.id).await;
     let _failpoint = cluster.pause_at("move.before_prefetch", None);
-    cluster.client.purge_database(counter.id).await.unwrap();
+    cluster.get_controller(CONTROLLER).wait_until_active().await;
+    let purge = ControllerRequest::create_deletion(counter.id, Some(DeletionMode::Purge));
+    cluster.call_controller::<DeletionResult>(CONTROLLER, purge).await.unwrap();
     let request_count = download.get_match_count();
     sleep(Duration::from_secs(30)).await;
     assert!(download.get_match_count() == request_count, "the prefetch has continued");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_late_segment_of_a_log_that_the_catalog_never_listed_is_removed() {
+async fn a_deletion_ends_a_prefetch_that_an_earlier_leader_has_started() {
+    check_prefetch_ends(async |cluster, _| cluster.restart_controller().await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_a_later_leader_resumes_ends_the_prefetch() {
+    check_prefetch_ends(async |cluster, id| {
+        let pause = cluster.pause_at("delete.before_tombstone", None);
+        cluster.run_until_failpoint(ControllerRequest::create_deletion(id, None), &pause).await;
+        cluster.restart_controller().await;
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_outlasts_the_prefetch_of_a_destination_that_it_cannot_reach() {
+    check_prefetch_ends(async |cluster, _| cluster.network.partition_hosts(CONTROLLER, "server-1"))
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_manifest_copy_whose_upload_lands_late_is_swept() {
     let cluster = Cluster::start(1).await;
-    let environment = Environment::simulated(&cluster.network, "unregistered");
-    let (bucket, config) = (cluster.store.connect(), LogConfig::default());
-    let log = CommitLog::create(bucket, environment, get_server_id(9), config).await.unwrap();
-    let key = format!("logs/{}/000000000009.segment", log.get_id());
-    log.close().await.unwrap();
-    sleep(Duration::from_secs(20)).await;
-    cluster.store.set_object(&key, "late");
+    let filter = RequestFilter::new(RequestKind::Put, "/0.manifest").with_max_match_count(1);
+    let upload = cluster.store.intercept_requests(filter, Interception::StallThenApply);
+    let counter = cluster.create_counter("orders", 0).await;
+    counter.database.flush().await.unwrap();
+    let key = get_copy_key(counter.id, 0);
+    // The owner deletes the copy that the retry has stored.
     wait_until(async || cluster.store.get_object(&key).is_none()).await;
+    drop(upload);
+    wait_until(async || cluster.store.get_object(&key).is_some()).await;
+    sleep(Duration::from_secs(600)).await;
+    assert!(cluster.store.get_object(&key).is_none(), "the late copy of version 0 still exists");
 }

@@ -129,3 +129,65 @@ async fn concurrent_changes_of_one_setting_all_succeed() {
     };
     join_all((0..100).map(change_settings)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_attempt_of_a_finished_expiry_keeps_the_later_commits() {
+    for is_moved in [false, true] {
+        let cluster = Cluster::start(2).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        let request =
+            create_server_request(counter.id, ServerRequest::ExpireVersions { lsn: Lsn(100) });
+        let attempts = create_attempts(&cluster, "server-0", request).await;
+        deliver_attempts(&cluster, "server-0", &attempts).await;
+        counter.verify().await;
+        cluster.client.move_database(counter.id, get_server_id(is_moved.into())).await.unwrap();
+        cluster.client.move_database(counter.id, get_server_id(0)).await.unwrap();
+        deliver_attempts(&cluster, "server-0", &attempts).await;
+        assert_eq!(counter.database.get_status().await.unwrap().oldest_lsn, Lsn(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_http_update_with_a_request_id_has_no_effect_on_the_next_leader() {
+    for body in [
+        r#"{"retention_s": 1, "is_protected": false, "request_id": 1}"#,
+        r#"{"is_protected": false, "request_id": 1}"#,
+    ] {
+        let mut cluster = Cluster::start(1).await;
+        cluster.create_counter("orders", 0).await;
+        let uri = "/v1/databases/orders";
+        assert_eq!(cluster.call_http_api(CONTROLLER, "PATCH", uri, body).await["name"], "orders");
+        let later = r#"{"retention_s": null, "is_protected": true, "request_id": 2}"#;
+        let expected = cluster.call_http_api(CONTROLLER, "PATCH", uri, later).await;
+        assert_eq!(expected["is_protected"], true);
+        cluster.restart_controller().await;
+        assert_eq!(cluster.call_http_api(CONTROLLER, "PATCH", uri, body).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_http_call_with_an_idempotency_key_has_no_effect() {
+    let cluster = Cluster::start(2).await;
+    cluster.create_counter("orders", 0).await;
+    let (database, defaults) = ("/v1/databases/orders", "/v1/cluster/defaults");
+    let move_uri = "/v1/databases/orders/move";
+    for (method, uri, first, second, state_uri) in [
+        ("PATCH", database, r#"{"retention_s": 1}"#, r#"{"retention_s": null}"#, database),
+        ("PATCH", defaults, r#"{"retention_s": 1}"#, r#"{"retention_s": null}"#, defaults),
+        ("POST", move_uri, r#"{"server": "server-1"}"#, r#"{"server": "server-0"}"#, database),
+    ] {
+        let mut states = Vec::new();
+        for (key, body) in
+            [("first", first), ("second", second), ("first", first), ("third", first)]
+        {
+            let request = axum::http::Request::builder().method(method).uri(uri);
+            let reply = cluster
+                .send_http_request(CONTROLLER, request.header("Idempotency-Key", key), body)
+                .await;
+            assert!(reply["error"].is_null(), "{reply}");
+            states.push(cluster.call_http_api(CONTROLLER, "GET", state_uri, "").await);
+        }
+        assert_eq!(states[1], states[2], "{uri}");
+        assert_ne!(states[2], states[3], "{uri}");
+    }
+}

@@ -135,3 +135,23 @@ async fn finalization_is_refused_until_the_last_old_log_server_is_down() {
     let result = cluster.client.finalize_cluster().await.unwrap();
     assert_eq!(result.previous_format_level, FormatLevel::V1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_finalization_makes_the_databases_of_a_down_server_unreadable_for_release_0_1_0() {
+    for is_released in [true, false] {
+        let (mut cluster, _) = start_unfinalized_cluster().await;
+        cluster.client.drain_server(get_server_id(1)).await.unwrap();
+        let mut counter = cluster.create_counter("orders", 0).await;
+        match is_released {
+            true => cluster.terminate_server(0).await,
+            false => cluster.kill_server(0).await,
+        }
+        cluster.wait_for_state(0, ServerState::Down).await;
+        let key = pagestore_manifest::get_manifest_key(counter.id);
+        assert_eq!(get_envelope_version(&cluster, &key), 1);
+        cluster.client.finalize_cluster().await.unwrap();
+        assert!(get_envelope_version(&cluster, &key) > 1);
+        cluster.start_server(0);
+        counter.verify().await;
+    }
+}

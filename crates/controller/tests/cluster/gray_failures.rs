@@ -6,7 +6,10 @@ use futures::{StreamExt, future::join_all, stream};
 use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
 use pagestore_client::{Client, ClientConfig, Lsn, Operation, RecordBatchBuilder};
 use pagestore_platform::Environment;
-use pagestore_protocol::{Access, control::ServerState};
+use pagestore_protocol::{
+    Access,
+    control::{ControllerRequest, DatabaseInfo, DatabaseUpdate, ServerState},
+};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
@@ -295,4 +298,70 @@ async fn one_slow_write_of_the_catalog_delays_neither_opens_nor_a_failover() {
     };
     futures::join!(fail_over, open_repeatedly);
     assert_eq!(cluster.get_server(0).await.state, ServerState::Down);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_reports_about_one_database_delay_no_refill_of_another() {
+    let cluster = Cluster::start(2).await;
+    let counters = cluster.create_counters(2, 0).await;
+    sleep(Duration::from_secs(3)).await;
+    for _ in 0..12 {
+        let report = ControllerRequest::GetDatabase {
+            database: counters[0].id.into(),
+            unreachable_server: Some(get_server_id(0)),
+            is_catalog_only: false,
+        };
+        cluster.call_controller::<DatabaseInfo>(CONTROLLER, report).await.unwrap();
+        sleep(Duration::from_millis(250)).await;
+    }
+    cluster.client.drain_server(get_server_id(0)).await.unwrap();
+    cluster.client.activate_server(get_server_id(0)).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    let server = cluster.client.get_database(counters[1].id).await.unwrap().server;
+    assert_eq!(server.id, get_server_id(0), "the other database has not returned");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pinned_database_leaves_only_if_several_databases_are_reported() {
+    for (reported_count, expected_counts) in [(1, [3, 0]), (3, [0, 3])] {
+        let cluster = start_cluster(2).await;
+        let counters = cluster.create_counters(3, 0).await;
+        let update = DatabaseUpdate { is_pinned: Some(true), ..Default::default() };
+        cluster.client.update_database(counters[0].id, update).await.unwrap();
+        cluster.network.partition_hosts("tenant", "server-0");
+        let client = create_client_on(&cluster, "tenant", ADMIN_TOKEN);
+        let _requests = start_requests(&client, &counters[..reported_count]).await;
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(cluster.list_database_counts().await, expected_counts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ten_delayed_probes_in_a_row_fail_over_no_server() {
+    for key in ["probes/reachability", "logs/heartbeats/probe"] {
+        let cluster = start_cluster(3).await;
+        let mut counters = cluster.create_counters(2, 0).await;
+        sleep(Duration::from_secs(15)).await;
+        let processes = cluster.list_processes().await;
+        let filter =
+            RequestFilter::new(RequestKind::Get, key).with_client(cluster.get_store_client(0));
+        let fault =
+            cluster.store.intercept_requests(filter.with_max_match_count(10), Interception::Stall);
+        measure_pause(&mut counters, sleep(Duration::from_secs(20))).await;
+        assert_eq!(fault.get_match_count(), 10, "{key}");
+        assert_eq!(cluster.list_processes().await, processes, "{key}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_whose_gateway_takes_seconds_per_request_loses_its_databases() {
+    for latency_ms in [1600, 2500, 3900] {
+        let cluster = start_cluster(3).await;
+        let counters = cluster.create_counters(2, 0).await;
+        let _requests = start_requests(&cluster.client, &counters).await;
+        sleep(Duration::from_secs(15)).await;
+        cluster.store.set_extra_latency("server-0/", Duration::from_millis(latency_ms));
+        sleep(2 * DETECTION_TARGET).await;
+        assert_eq!(cluster.list_database_counts().await[0], 0, "{latency_ms} ms");
+    }
 }

@@ -284,10 +284,16 @@ impl Cluster {
         uri: &str,
         body: &'static str,
     ) -> serde_json::Value {
-        let request = Request::builder()
-            .method(method)
-            .uri(uri)
-            .header(header::AUTHORIZATION, format!("Bearer {ADMIN_TOKEN}"));
+        self.send_http_request(host, Request::builder().method(method).uri(uri), body).await
+    }
+
+    pub async fn send_http_request(
+        &self,
+        host: &str,
+        request: axum::http::request::Builder,
+        body: &'static str,
+    ) -> serde_json::Value {
+        let request = request.header(header::AUTHORIZATION, format!("Bearer {ADMIN_TOKEN}"));
         let response =
             self.routers[host].clone().oneshot(request.body(Body::from(body)).unwrap()).await;
         let content = to_bytes(response.unwrap().into_body(), usize::MAX).await.unwrap();

@@ -23,7 +23,6 @@ mod http_input;
 mod http_overload;
 mod http_updates;
 mod imports;
-mod known_issues;
 mod limits;
 mod outdated_manifests;
 mod overlap;

@@ -221,8 +221,10 @@ async fn a_standby_that_the_servers_accept_replaces_a_leader_with_another_admin_
     let mut cluster = Cluster::start(1).await;
     let id = cluster.create_counter("orders", 0).await.id;
     cluster.terminate_controller(CONTROLLER).await;
+    cluster.network.partition_hosts(CONTROLLER, "server-0");
     cluster.start_controller_with_token(CONTROLLER, "token-of-another-deployment").await.unwrap();
     cluster.get_controller(CONTROLLER).wait_until_active().await;
+    cluster.network.heal_all();
     cluster.start_controller(STANDBY).await;
     sleep(Duration::from_secs(5)).await;
     cluster.crash_controller(CONTROLLER);
@@ -250,7 +252,6 @@ async fn a_former_leader_does_not_extend_the_reads_of_a_server_that_is_cut_off_w
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the server still serves reads")]
 async fn reads_end_on_a_server_that_is_cut_off_with_its_only_configured_controller() {
     let mut cluster = Cluster::new();
     cluster.start_controller(CONTROLLER).await;
@@ -265,4 +266,75 @@ async fn reads_end_on_a_server_that_is_cut_off_with_its_only_configured_controll
     assert!(cluster.get_controller(STANDBY).is_active());
     let error_code = get_error_code(counter.check_value().await);
     assert_eq!(error_code, Some(ErrorCode::Unavailable), "the server still serves reads");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_with_another_admin_token_does_not_take_over_while_no_leader_runs() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.terminate_controller(CONTROLLER).await;
+    cluster.start_controller_with_token(STANDBY, "token-of-another-deployment").await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert!(!cluster.get_controller(STANDBY).is_active(), "the second deployment has taken over");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_on_a_copy_takes_over_although_the_original_servers_refuse_its_token() {
+    let original = Cluster::start(1).await;
+    let store = pagestore_bucket::MemoryStore::new();
+    for key in original.store.list_keys("") {
+        store.set_object(&key, original.store.get_object(&key).unwrap());
+    }
+    let mut copy = Cluster::with_parts(original.network.clone(), store);
+    copy.start_controller_with_token(STANDBY, "token-of-another-deployment").await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert!(copy.get_controller(STANDBY).is_active());
+}
+
+async fn start_server_with_one_controller() -> (Cluster, Counter) {
+    let mut cluster = Cluster::new();
+    cluster.start_controller(CONTROLLER).await;
+    cluster.start_server_with(0, |options| options.settings.controller_addresses.truncate(1));
+    sleep(Duration::from_secs(5)).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    (cluster, counter)
+}
+
+async fn check_reads_end_after_replacement(is_replacement_isolated: bool) {
+    let (mut cluster, counter) = start_server_with_one_controller().await;
+    cluster.set_store_disconnected(0, true);
+    cluster.store.set_disconnected(CONTROLLER, true);
+    if is_replacement_isolated {
+        cluster.network.isolate_host(STANDBY);
+    }
+    cluster.start_controller(STANDBY).await;
+    sleep(Duration::from_secs(35)).await;
+    let error_code = get_error_code(counter.check_value().await);
+    assert_eq!(error_code, Some(ErrorCode::Unavailable), "the server still serves reads");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_end_on_a_server_without_the_store_once_a_replacement_controller_starts() {
+    check_reads_end_after_replacement(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the server still serves reads")]
+async fn reads_end_on_a_server_that_a_replacement_controller_has_never_reached() {
+    check_reads_end_after_replacement(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_that_has_ended_stops_no_reads_in_a_later_outage_of_the_store() {
+    let (mut cluster, counter) = start_server_with_one_controller().await;
+    cluster.start_controller(STANDBY).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.crash_controller(STANDBY);
+    sleep(Duration::from_secs(60)).await;
+    for _ in 0..2 {
+        cluster.restart_controller().await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    cluster.store.set_outage(true);
+    sleep(Duration::from_secs(100)).await;
+    counter.check_value().await.unwrap();
 }

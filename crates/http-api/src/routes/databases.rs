@@ -178,8 +178,8 @@ pub(super) struct UpdateRequest {
     /// The new name. The id and the tokens stay valid.
     #[schema(value_type = Option<String>)]
     name: Option<DatabaseName>,
-    /// A random number, for a call with `name`. Repeating the call with the same one selects the database
-    /// that it has renamed, and changes nothing.
+    /// A random number. Repeating the call with the same one selects the database that it has updated, and
+    /// changes nothing.
     request_id: Option<u64>,
     /// Null keeps all history.
     #[serde(default, deserialize_with = "deserialize_present")]
@@ -208,7 +208,7 @@ pub(super) struct UpdateRequest {
     responses((status = OK, description = "The database", body = DatabaseDetails))
 )]
 pub(super) async fn update_database(
-    Caller { client, .. }: Caller,
+    Caller { client, call_id, .. }: Caller,
     parameters: Parameters,
     JsonBody { value: request, .. }: JsonBody<UpdateRequest>,
 ) -> HttpResult<Json<DatabaseDetails>> {
@@ -224,11 +224,9 @@ pub(super) async fn update_database(
     } = request;
     let limits = LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s };
     limits.validate_values()?;
-    if request_id.is_some() && name.is_none() {
-        let message = "request_id identifies a rename, and needs name; use parameter id instead";
-        return Err(ApiError::invalid_argument(message).into());
-    }
-    let selector = parameters.into_database()?;
+    let (selector, request_id) = (parameters.into_database()?, request_id.or(call_id));
+    // The controller remembers a `request_id` with the name that it has bound, even an unchanged one.
+    let name = name.or(request_id.and(selector.name.clone()));
     let flags = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
     let update = match name {
         Some(_) => {

@@ -2,8 +2,8 @@
 
 use pagestore_platform::FailpointAction;
 use pagestore_types::{
-    ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ReservationOutcome, ServerAddress,
-    StreamId, VersionQuery, WriterEpoch, WriterToken,
+    ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ProcessId, ReservationOutcome,
+    ServerAddress, StreamId, VersionQuery, WriterEpoch, WriterToken,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -161,6 +161,10 @@ pub enum ServerRequest {
     AnnounceRewind {
         target_lsn: Lsn,
     },
+    /// States that a controller may take over, and ignores the database of the frame.
+    AnnounceController {
+        process_id: ProcessId,
+    },
     /// Requires a server with `enable_failpoints`. Result: how often the failpoint was reached.
     Failpoint(FailpointRequest),
 }
@@ -285,6 +289,7 @@ impl ServerRequest {
             Self::ReserveCommit { .. } => "reserve_commit",
             Self::AdoptReservation { .. } => "adopt_reservation",
             Self::AnnounceRewind { .. } => "announce_rewind",
+            Self::AnnounceController { .. } => "announce_controller",
             Self::Failpoint(_) => "failpoint",
         }
     }

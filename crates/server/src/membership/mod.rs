@@ -46,6 +46,8 @@ const MIN_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Heartbeats are also written to the store while a reply is this much overdue.
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(150);
 const MIN_MARKER_WRITE_INTERVAL: Duration = Duration::from_secs(5);
+/// How many probes of the store are sent at once after a slow one.
+const REPEATED_PROBE_COUNT: usize = 4;
 
 enum Registration {
     /// The first heartbeat is in flight.
@@ -198,7 +200,7 @@ impl Membership {
             match result {
                 Ok(reply) if reply.is_fenced => return self.fenced.cancel(),
                 Ok(reply) => {
-                    lease.renew_lease(start_time);
+                    lease.record_accepted_heartbeat(start_time, &self.link);
                     interval = Duration::from_millis(reply.interval_ms);
                     self.takeover_memory_bytes.send_replace(reply.takeover_memory_bytes);
                     self.bucket.raise_format_level(reply.format_level);
@@ -225,12 +227,8 @@ impl Membership {
                     if has_changed {
                         tracing::warn!(%error, "no controller accepts heartbeats");
                     }
-                    // No controller is active, as in an outage of the store, so nothing fails over.
-                    if refusal.is_none()
-                        && self.link.have_all_answered()
-                        && lease.is_valid_at(start_time)
-                    {
-                        lease.renew_lease(start_time);
+                    if refusal.is_none() {
+                        lease.record_unaccepted_heartbeat(start_time, &self.link);
                     }
                     self.record_failed_heartbeat(refusal);
                 }

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::{CommitLog, LogStatistics};
 use pagestore_node::ProcessMarker;
@@ -23,13 +24,15 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-use super::LoadReport;
+use super::{LoadReport, REPEATED_PROBE_COUNT};
 
 const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const STORED_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 const LATENCY_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// No object has this key. It is the same on all servers, so a slow endpoint affects them equally.
 const LATENCY_PROBE_KEY: &str = "logs/heartbeats/probe";
+/// The controller takes no lower latency for slowness.
+const MIN_SLOW_LATENCY: Duration = Duration::from_millis(100);
 /// A slower request is repeated, so that one slow request does not count as a stall.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(750);
 /// No small commit waits for a checkpoint, whose objects are large. Its writes count as stalled only
@@ -154,12 +157,20 @@ impl StoreMonitor {
         tokio::join!(biased; self.measure_latencies(), self.bucket.maintain_write_sequences());
     }
 
-    /// A latency counts from the probe's due time, so it includes any wait for a CPU.
+    /// A latency counts from the probe's due time, so it includes any wait for a CPU. After a slow probe
+    /// the fastest of several counts, so that requests which the store delays at random make no series.
     async fn measure_latencies(&self) {
         let mut due_time = Instant::now();
         loop {
-            _ = timeout(REQUEST_TIMEOUT, self.bucket.get(LATENCY_PROBE_KEY)).await;
+            let was_slow = self.get_probe_latency() >= Some(MIN_SLOW_LATENCY);
+            let mut probes: FuturesUnordered<_> =
+                (0..if was_slow { REPEATED_PROBE_COUNT } else { 1 })
+                    .map(|_| timeout(REQUEST_TIMEOUT, self.bucket.get(LATENCY_PROBE_KEY)))
+                    .collect();
+            probes.next().await;
             *self.probe_latency.lock() = Some(due_time.elapsed());
+            // A cancelled request would close its connection.
+            probes.count().await;
             due_time = Instant::now().max(due_time + LATENCY_PROBE_INTERVAL);
             sleep_until(due_time).await;
         }

@@ -3,18 +3,23 @@
 //! The commit log can work without some of them, or on log servers, while no database can be read,
 //! flushed or attached.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use pagestore_bucket::Bucket;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::REPEATED_PROBE_COUNT;
+
 /// No object has this key.
 const PROBE_KEY: &str = "probes/reachability";
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Probes overlap, so a slow one does not delay the next, and its late response counts as a success.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// While a stall is this long, the controller is about to act on it. Each round then has several probes,
+/// so that requests which the store delays at random do not suffice.
+const DECISIVE_STALLS: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(4);
 
 pub(super) struct StoreReachability {
     /// Each store, with the start of its first probe since the last successful one.
@@ -55,8 +60,9 @@ async fn probe_store(store: &Bucket, stall_start: &Mutex<Option<Instant>>) {
             () = sleep_until(next_start_time) => {
                 let start_time = Instant::now();
                 next_start_time = start_time + PROBE_INTERVAL;
-                stall_start.lock().get_or_insert(start_time);
-                probes.push(timeout(PROBE_TIMEOUT, store.get(PROBE_KEY)));
+                let stall = start_time - *stall_start.lock().get_or_insert(start_time);
+                let count = if DECISIVE_STALLS.contains(&stall) { REPEATED_PROBE_COUNT } else { 1 };
+                probes.extend((0..count).map(|_| timeout(PROBE_TIMEOUT, store.get(PROBE_KEY))));
             }
         }
     }
