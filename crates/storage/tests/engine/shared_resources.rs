@@ -59,22 +59,20 @@ async fn stuck_uploads_of_all_unflushed_commits_do_not_delay_a_large_final_flush
     let (cluster, a, b, _) = start_cluster(config).await;
     let (mut stalls, mut databases) = (Vec::new(), Vec::new());
     // Together they exceed the sixteenth of the memory that is not borrowed from the cache.
-    for page_count in [[2000; 10].as_slice(), &[4400; 5]].concat() {
+    for page_count in [[2000; 10].as_slice(), &[4400; 4]].concat() {
         let mut database = cluster.create_database(&a).await;
         let key = format!("{}/layers/", database.id);
         stalls.push(cluster.intercept(&a, RequestKind::Put, &key, Interception::Stall));
         expect_timely(database.commit(create_images(page_count))).await;
         databases.push(database);
     }
-    let mut database = databases.pop().unwrap();
-    stalls.pop().unwrap().release();
     databases.iter().for_each(|database| drop(a.start_release(database, &b)));
     let mut healthy = cluster.create_database(&a).await;
-    healthy.commit(create_images(2000)).await;
+    healthy.commit(create_images(4400)).await;
     sleep(Duration::from_secs(1)).await;
     expect_prompt(a.start_release(&healthy, &b)).await.unwrap().unwrap();
-    database.move_between(&a, &b).await;
-    database.verify(&[0]).await;
+    healthy.attach(&b).await;
+    healthy.verify(&[0]).await;
 }
 
 #[tokio::test(start_paused = true)]
