@@ -32,6 +32,9 @@ That counted as a failure, so for 10 s, and again after each further silence, re
 
 **Fix.** A database's reads and commits have separate accounts. Silence starts those 10 s only if the database changes its server, or the new connection takes 1 s.
 
+**Measured.** In a debug build with 16,000 other reads/s and 300 commits/s, at a load average of about 115, the longest wait of seven runs was 0.4, 0.5, 1.3, 1.3, 1.6, 3.4 and 5.1 s.
+In the run with 3.4 s, admitted uncached reads took that long inside the server. The run with 5.1 s was not traced. A release build was not measured.
+
 **Cost.** A database that reads and commits can get two shares of a saturated reactor. After a pause of a server of under about 2.5 s, the retry budget applies to the backlog.
 
 **Tests.** `the_reads_of_a_database_do_not_wait_for_the_cost_of_its_commits` and `overload::only_a_lasting_silence_of_the_same_server_suspends_the_retry_budget`. They replace a scenario on real processes

@@ -10,6 +10,7 @@
 - **Fix for streams:** there is no reservation and no turn. A part is charged its size until it is sorted, a slice until it is uploaded, and a merge while it runs. A stream stores its slice at its share of
   the memory for parts, or after 250 ms if another part waits. So no memory that somebody needs waits for a client. Merges of over 256 MiB leave room for one other job.
   A part behind a missing one is refused after 100 ms, because such parts would fill `waiting_request_bytes` and keep the missing ones out.
+- **Measured,** in a debug build with 512 MiB: of 40 streams at 0.3 MiB/s, the first three ended after 52 s, as they do alone. 40 unpaced streams of 30 MiB all ended within 25 s. No attempt timed out.
 - **Limits:** a merge's time in the queue counts against the client's timeout of 30 s plus 1 s per MiB. In a test with 64 MiB, no disk and a store latency of 100 ms,
   40 merges of 3 MB that began together did not all end within 30 s. A client that sends one part of an unstreamed commit per minute keeps that memory, within its database's share.
 - **Cost:** many concurrent streams have smaller slices, so more store requests and more runs to merge.
