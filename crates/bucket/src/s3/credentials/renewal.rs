@@ -1,25 +1,33 @@
 //! Fetches credentials again when the store refuses them.
 //!
 //! The S3 library derives their expiry from the local clock, which may be 15 minutes behind that of
-//! the store, and has no way to invalidate them.
+//! the store, and has no way to invalidate them. A fetch runs in a task, because a slow one would
+//! otherwise end with the timeout of each request that starts it.
 
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use futures::FutureExt;
 use object_store::{
     CredentialProvider,
     aws::{AmazonS3Builder, AwsCredential, AwsCredentialProvider},
 };
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 
 /// Limits the requests to the credential service while the store refuses for another reason.
 const MIN_DISCARD_INTERVAL: Duration = Duration::from_secs(2);
 
+/// Requests use the last credentials once a fetch has taken this long.
+const MAX_FETCH_DELAY: Duration = Duration::from_secs(1);
+
 pub(in crate::s3) struct RenewableCredentials {
     /// `None` if the credentials are static.
     builder: Option<AmazonS3Builder>,
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
 }
 
 struct State {
@@ -27,13 +35,15 @@ struct State {
     discard_time: Option<Instant>,
     /// They may still be valid while the credential service is down.
     last_credential: Option<Arc<AwsCredential>>,
+    /// The start of the last fetch, and a channel that closes when it ends.
+    fetch: Option<(Instant, watch::Receiver<()>)>,
 }
 
 impl RenewableCredentials {
     pub(super) fn new(builder: AmazonS3Builder, is_static: bool) -> object_store::Result<Self> {
         let provider = builder.clone().build()?.credentials().clone();
-        let state = State { provider, discard_time: None, last_credential: None };
-        Ok(Self { builder: (!is_static).then_some(builder), state: Mutex::new(state) })
+        let state = State { provider, discard_time: None, last_credential: None, fetch: None };
+        Ok(Self { builder: (!is_static).then_some(builder), state: Arc::new(Mutex::new(state)) })
     }
 
     /// Makes the next request fetch credentials.
@@ -51,6 +61,29 @@ impl RenewableCredentials {
             Err(error) => tracing::warn!(%error, "cannot renew the credentials"),
         }
     }
+
+    /// Brings `last_credential` up to date if the provider has credentials. Otherwise it starts a
+    /// fetch, unless one is running, and returns that.
+    fn refresh_credential(&self) -> Option<(Instant, watch::Receiver<()>)> {
+        let mut state = self.state.lock();
+        if state.fetch.as_ref().is_some_and(|(_, end)| end.has_changed().is_ok()) {
+            return state.fetch.clone();
+        }
+        let provider = state.provider.clone();
+        let mut fetch = async move { provider.get_credential().await.ok() }.boxed();
+        if let Some(credential) = (&mut fetch).now_or_never() {
+            state.last_credential = credential.or(state.last_credential.take());
+            return None;
+        }
+        let ((sender, end), shared_state) = (watch::channel(()), self.state.clone());
+        tokio::spawn(async move {
+            if let Some(credential) = fetch.await {
+                shared_state.lock().last_credential = Some(credential);
+            }
+            drop(sender);
+        });
+        Some(state.fetch.insert((Instant::now(), end)).clone())
+    }
 }
 
 #[async_trait]
@@ -58,13 +91,18 @@ impl CredentialProvider for RenewableCredentials {
     type Credential = AwsCredential;
 
     async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
-        let provider = self.state.lock().provider.clone();
-        let result = provider.get_credential().await;
-        let last_credential = &mut self.state.lock().last_credential;
-        match result {
-            Ok(credential) => Ok(last_credential.insert(credential).clone()),
-            Err(error) => last_credential.clone().ok_or(error),
+        if let Some((start_time, mut end)) = self.refresh_credential() {
+            _ = timeout_at(start_time + MAX_FETCH_DELAY, end.changed()).await;
+            if self.state.lock().last_credential.is_none() {
+                _ = end.changed().await;
+            }
         }
+        let provider = match &*self.state.lock() {
+            State { last_credential: Some(credential), .. } => return Ok(credential.clone()),
+            State { provider, .. } => provider.clone(),
+        };
+        // The first fetch has failed, and the caller needs the error.
+        provider.get_credential().await
     }
 }
 

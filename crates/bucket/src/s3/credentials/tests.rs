@@ -1,11 +1,14 @@
 //! Each source of credentials, against a mock of its service on loopback.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use object_store::CredentialProvider;
 use pagestore_platform::Environment;
 use pagestore_tls::TlsConfig;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    time::timeout,
+};
 
 use super::*;
 
@@ -155,6 +158,41 @@ async fn refused_credentials_are_fetched_again_and_outlast_their_service() {
             assert_eq!(provider.get_credential().await.unwrap().key_id, "id");
         }
         provider.discard_cache();
-        assert_eq!(provider.get_credential().await.unwrap().key_id, expected_id);
+        // On a loaded machine, the fetch can take longer than a request waits for it.
+        let wait_for_id = async {
+            while provider.get_credential().await.unwrap().key_id != expected_id {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(Duration::from_secs(30), wait_for_id).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn silent_credential_service_delays_requests_once() {
+    let address = start_mock(TlsConfig::default(), &[("GET", JSON_CREDENTIALS)]).await;
+    // Only the first connection reaches the service, and the others get no response.
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/credentials", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let mut client = listener.accept().await.unwrap().0;
+        let mut service = tokio::net::TcpStream::connect(address).await.unwrap();
+        _ = tokio::io::copy_bidirectional(&mut client, &mut service).await;
+        std::future::pending::<()>().await;
+    });
+    let token_file = create_token_file();
+    let variables = [
+        ("AWS_CONTAINER_CREDENTIALS_FULL_URI", &*url),
+        ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", token_file.to_str().unwrap()),
+    ];
+    let provider = create_provider(CredentialSource::Container, None, &variables).unwrap();
+    provider.get_credential().await.unwrap();
+    provider.discard_cache();
+    tokio::time::pause();
+    let requests = async {
+        for _ in 0..10 {
+            assert_eq!(provider.get_credential().await.unwrap().key_id, "id");
+        }
+    };
+    timeout(Duration::from_secs(2), requests).await.unwrap();
 }
