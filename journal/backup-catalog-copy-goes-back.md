@@ -18,7 +18,9 @@ repeated deletion does so before it removes objects.
 
 ## Rejected
 
-Comparing the version numbers would stop updating the copy after an operator has put back an older catalog.
+Comparing the version numbers would stop updating the copy after an operator has put back an older catalog. That was the wrong choice: a later tester, a model,
+put one back, and `backup delete` overwrote the copy and erased the later backups. Every command now reads the copy first, which costs one GET, and refuses a
+catalog with a lower version. An operator who wants that catalog removes the copy. The test is `a_catalog_that_is_older_than_its_copy_is_refused_and_frees_nothing`.
 
 ## Cost
 

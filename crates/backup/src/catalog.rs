@@ -170,8 +170,11 @@ impl BackupStore {
                  {CATALOG_COPY_KEY}"
             ))
         };
+        // The copy is written second and read first, so it is later only if the catalog has gone back.
+        let copy = self.bucket.get(CATALOG_COPY_KEY).await?;
+        let copy = copy.and_then(|copy| Catalog::decode(&copy.content).ok());
         let mut object = self.bucket.get(CATALOG_KEY).await?;
-        if object.is_none() {
+        if object.is_none() && copy.is_none() {
             if self.bucket.get(CLUSTER_KEY).await?.is_some() {
                 let message =
                     "the backup bucket belongs to a cluster; backups need their own bucket";
@@ -186,6 +189,12 @@ impl BackupStore {
         let object = object.ok_or_else(|| create_damage_error(&"it does not exist"))?;
         let catalog =
             Catalog::decode(&object.content).map_err(|error| create_damage_error(&error))?;
+        if let Some(copy) = copy.filter(|copy| copy.version > catalog.version) {
+            return Err(create_damage_error(&format!(
+                "it has version {}, and its copy has version {}",
+                catalog.version, copy.version
+            )));
+        }
         Ok((catalog, Some(object.version)))
     }
 

@@ -145,7 +145,11 @@ impl Restorer {
         let sizes: BTreeMap<_, _> =
             objects.into_iter().map(|object| (object.key, object.byte_count)).collect();
         let upload_layer = |(sequence, (source_key, file)): (usize, (String, LayerFile))| {
-            let name = create_object_name(database_id, sequence);
+            let mut name = create_object_name(database_id, sequence);
+            // Its durability delay is unknown until a server rewrites it.
+            if file.descriptor.name.is_provisional() {
+                name = name.into_provisional();
+            }
             let key = format!("{prefix}{name}.{}", file.descriptor.get_extension());
             let existing_byte_count = sizes.get(&key).copied();
             let upload = LayerUpload { file, source_key, database_id, name, key };

@@ -1,12 +1,12 @@
 //! Builds the replacement of a manifest that is lost, damaged or outdated.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use pagestore_manifest::{
     LayerCatalog, Manifest, ObjectName, Ownership, RESTORED_GENERATION, may_precede_restore,
     read_manifest_copy,
 };
-use pagestore_types::{Generation, Lsn, ServerAddress, envelope::FormatLevel};
+use pagestore_types::{Generation, Lsn, PageSize, ServerAddress, envelope::FormatLevel};
 
 use super::{
     DatabaseRecovery, Failure, find_copy_version, is_provisional, is_restored, is_superseded,
@@ -179,7 +179,7 @@ impl DatabaseRecovery<'_> {
         objects.retain(|key, _| {
             !is_provisional(key) && !is_restored(key) && !is_superseded(key, &base)
         });
-        let layers = self.read_layers(objects, base.page_size).await?;
+        let layers = self.read_history_layers(objects, base.page_size).await?;
         match append_flushes(base, &layers, logged_lsns).map_err(Failure::Damage)? {
             (_, Lsn::ZERO) if !has_copy => Err(Failure::Damage("no flush is stored".into())),
             (manifest, Lsn::ZERO)
@@ -206,7 +206,7 @@ impl DatabaseRecovery<'_> {
         if !self.catalog.is_published(self.id) && objects.keys().any(|key| is_restored(key)) {
             return Err(Failure::Damage("its restore may not have finished".into()));
         }
-        let layers = self.read_layers(objects, empty.page_size).await?;
+        let layers = self.read_history_layers(objects, empty.page_size).await?;
         let (manifest, last_lsn) = match self
             .rebuild_single_partition(latest, empty, &layers, logged_lsns.clone())
             .await
@@ -254,6 +254,24 @@ impl DatabaseRecovery<'_> {
             .map_err(Failure::Damage)?;
         let Selection { layers, oldest_lsn, flushed, last_lsn } = selection;
         Ok((Manifest { flushed, oldest_lsn, layers, ..empty.clone() }, last_lsn))
+    }
+
+    /// Omits the layers of earlier generations that end above the first logged commit's predecessor.
+    /// The logged generation started without them, so they may have a commit that a release has refused.
+    async fn read_history_layers(
+        &self,
+        objects: BTreeMap<String, u64>,
+        page_size: PageSize,
+    ) -> Result<Vec<StoredLayer>, Failure> {
+        let mut layers = self.read_layers(objects, page_size).await?;
+        let Some((generation, _)) = self.logs.get_stream(self.id) else { return Ok(layers) };
+        let is_earlier = |layer: &StoredLayer| layer.descriptor.name.generation < generation;
+        if layers.iter().any(is_earlier) {
+            let ranges = self.logs.list_commit_ranges(self.cluster, self.id, Lsn::ZERO).await?;
+            let start_lsn = ranges.first().map_or(Lsn::MAX, |range| *range.start());
+            layers.retain(|layer| !is_earlier(layer) || layer.descriptor.end_lsn <= start_lsn);
+        }
+        Ok(layers)
     }
 
     fn get_log_damage_key(&self) -> String {

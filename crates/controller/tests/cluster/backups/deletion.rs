@@ -97,3 +97,19 @@ async fn a_delayed_write_does_not_set_the_catalog_copy_back() {
         ["backup-catalog", "backup-catalog-copy"].map(|key| backups.objects.get_object(key));
     assert_eq!(catalog, copy);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_that_is_older_than_its_copy_is_refused_and_frees_nothing() {
+    let (cluster, backups) = start_cluster().await;
+    backups.add_backup(&cluster).await;
+    let older_content = backups.objects.get_object("backup-catalog").unwrap();
+    backups.add_backup(&cluster).await;
+    backups.objects.set_object("backup-catalog", older_content);
+    let keys = backups.objects.list_keys("");
+    let error = backups.store.delete_backups(&KEEP_ONE).await.unwrap_err();
+    assert!(error.message.contains("backup-catalog-copy"), "{error}");
+    assert_eq!(backups.objects.list_keys(""), keys);
+    let copy = backups.objects.get_object("backup-catalog-copy").unwrap();
+    backups.objects.set_object("backup-catalog", copy);
+    assert_eq!(backups.store.list_backups().await.unwrap().len(), 2);
+}

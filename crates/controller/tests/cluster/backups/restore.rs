@@ -324,3 +324,20 @@ async fn a_restore_at_format_level_2_writes_no_later_format() {
         database.read_page(0, pagestore_types::Lsn(5)).await
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_streamed_commit_does_not_expire_versions_by_a_delay_that_was_never_recorded() {
+    let (mut source, backups) = (Cluster::new().start_nodes(0).await, Backups::new());
+    source.start_server_with(0, |options| options.settings.storage.max_concurrent_compactions = 0);
+    sleep(Duration::from_secs(1)).await;
+    let counter = source.create_counter("orders", 0).await;
+    let first_version = pagestore_client::VersionQuery::Lsn(pagestore_types::Lsn::ZERO);
+    counter.database.rewind_to_version(first_version).await.unwrap();
+    backups.create_backup(&source).await;
+    let cluster = start_other_cluster(MemoryStore::new()).await;
+    assert_eq!(backups.restore_all(&cluster, "fast").await.failures, []);
+    let id = cluster.client.get_catalog_entry(parse_name("orders")).await.unwrap().id;
+    let layers = cluster.get_manifest(id).await.layers;
+    // The retention takes the delay of such a layer for unknown, until its rewrite records one.
+    assert!(layers.iter().map(|layer| layer.name.is_provisional()).eq([false, true]), "{layers:?}");
+}

@@ -189,3 +189,33 @@ async fn the_first_manifest_of_a_restore_in_place_of_its_tombstone_frees_no_laye
     sleep(super::CLEANUP_DURATION).await;
     assert_eq!(read_version(&cluster, branch_id).await, Ok(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_layer_of_an_earlier_generation_does_not_replace_a_logged_commit() {
+    let cluster = Cluster::start(2).await;
+    let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+    database.flush().await.unwrap();
+    let mut fork = Snapshot::default();
+    fork.capture_state(&cluster);
+    // Like the replay of a commit that a late release has refused, it has another LSN 2 in generation 2.
+    let mut forked_cluster = fork.create_cluster();
+    fork.start_nodes(&mut forked_cluster).await.unwrap();
+    let forked_database = forked_cluster.client.open_database(id).await.unwrap();
+    crate::branches::add_value(&forked_database, [0], 7, 1).await;
+    forked_database.flush().await.unwrap();
+    let layer = forked_cluster.get_manifest(id).await.layers.pop().unwrap();
+    for index in [1, 0] {
+        cluster.client.move_database(id, get_server_id(index)).await.unwrap();
+    }
+    crate::branches::add_value(&database, [0], 1, 1).await;
+    assert!(layer.name.generation < cluster.get_manifest(id).await.generation);
+
+    let (mut snapshot, key) = (Snapshot::default(), layer.get_key(id));
+    snapshot.capture_state(&cluster);
+    snapshot.objects.retain(|key, _| !key.ends_with("manifest"));
+    snapshot.objects.insert(key.clone(), forked_cluster.store.get_object(&key).unwrap());
+    snapshot.run_recovery(false).await.unwrap();
+    let mut cluster = snapshot.create_cluster();
+    snapshot.start_nodes(&mut cluster).await.unwrap();
+    assert_eq!(read_version(&cluster, id).await, Ok(2));
+}
