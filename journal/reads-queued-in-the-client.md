@@ -32,8 +32,9 @@ That counted as a failure, so for 10 s, and again after each further silence, re
 
 **Fix.** A database's reads and commits have separate accounts. Silence starts those 10 s only if the database changes its server, or the new connection takes 1 s.
 
-**Measured.** In a debug build with 16,000 other reads/s and 300 commits/s, at a load average of about 115, the longest wait of seven runs was 0.4, 0.5, 1.3, 1.3, 1.6, 3.4 and 5.1 s.
-In the run with 3.4 s, admitted uncached reads took that long inside the server. The run with 5.1 s was not traced. A release build was not measured.
+**Measured.** In a release build, the longest wait was 0.2 s in two runs of the tester's workload, and 0.3 s in the one that had given 18 s. The load average was lower by then, 95 to 145, and
+the two versions were not run alternately. In a debug build with 16,000 other reads/s and 300 commits/s, at a load average of about 115, the longest wait of seven runs was 0.4, 0.5, 1.3, 1.3, 1.6, 3.4 and 5.1 s.
+In the run with 3.4 s, admitted uncached reads took that long inside the server. The run with 5.1 s was not traced.
 
 **Cost.** A database that reads and commits can get two shares of a saturated reactor. After a pause of a server of under about 2.5 s, the retry budget applies to the backlog.
 
