@@ -7,7 +7,7 @@ use pagestore_types::{
     WriterEpoch, WriterEpochStart, WriterToken, envelope::FormatLevel,
 };
 
-use crate::{LayerDescriptor, LayerOrigin, Manifest, VersionHold};
+use crate::{LayerDescriptor, LayerOrigin, Manifest, RESTORED_GENERATION, VersionHold};
 
 /// Each one adds 16 bytes to every write of the parent's manifest.
 pub const MAX_BRANCH_COUNT: usize = 10_000;
@@ -87,7 +87,11 @@ impl Manifest {
         if let Some(point) = branch_point.filter(|_| format_level >= FormatLevel::V3) {
             manifest.earlier_ids = (layers.iter())
                 .filter(|layer| layer.end_lsn <= point.lsn && self.is_own_layer(layer))
-                .filter_map(|layer| Some(layer.origin?.database_id))
+                // `origin_id` identifies the other layers of the last former id.
+                .filter(|layer| {
+                    layer.origin.is_some() || layer.name.generation == RESTORED_GENERATION
+                })
+                .map(|layer| layer.get_database_id(self.database_id))
                 .collect();
         }
         manifest.version_holds.retain(|hold| hold.id != self.get_undelete_hold_id());
@@ -119,5 +123,50 @@ impl Manifest {
             commits.end_time = commits.end_time.min(last_commit.time);
         }
         inherited
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_types::{LogId, PageSize};
+
+    use super::*;
+    use crate::{Extent, LayerId, LayerKind, ObjectName};
+
+    #[test]
+    fn a_restored_branch_owns_the_same_layers_after_undeletes() {
+        let create_image = |sequence, origin| LayerDescriptor {
+            name: ObjectName {
+                generation: RESTORED_GENERATION,
+                id: LayerId { log_id: LogId(1), sequence },
+            },
+            kind: LayerKind::Image,
+            first_page: sequence,
+            last_page: sequence,
+            last_stored_page: sequence,
+            stored_page_count: 1,
+            start_lsn: Lsn::ZERO,
+            end_lsn: Lsn::ZERO,
+            byte_count: 1,
+            summary: Extent { offset: 0, length: 1, checksum: 0 },
+            commits: None,
+            origin,
+        };
+        let (origin_id, time) = (DatabaseId(1), Timestamp(0));
+        let origin = LayerOrigin { database_id: origin_id, is_truncated: false };
+        let mut manifest = Manifest {
+            layers: [create_image(0, None), create_image(1, Some(origin))].map(Arc::new).into(),
+            branch_point: Some(BranchPoint { parent_id: DatabaseId(2), lsn: Lsn::ZERO, time }),
+            origin_id: Some(origin_id),
+            ..Manifest::new(DatabaseId(3), PageSize::DEFAULT, None, None)
+        };
+        for id in (4..8).map(DatabaseId) {
+            let owned = Vec::from_iter(manifest.layers.iter().map(|it| manifest.is_own_layer(it)));
+            assert_eq!(owned, [true, false], "before the undelete as {id}");
+            let server = ServerAddress { id: "server".parse().unwrap(), address: "host:1".into() };
+            let database = NewDatabase { id, server, epoch: WriterEpoch(1) };
+            let layers = manifest.layers.iter().map(AsRef::as_ref);
+            manifest = manifest.create_undeleted(database, time, layers, FormatLevel::V3);
+        }
     }
 }

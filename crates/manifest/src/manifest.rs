@@ -97,8 +97,8 @@ pub struct Manifest {
     pub durability_marks: Vec<DurabilityMark>,
     /// No rewind above this LSN has replaced a SQLite schema. Zero if that is unknown, as below format level 3.
     pub schema_rewind_lsn: Lsn,
-    /// The ids before [`Self::get_former_id`] under which an undeleted branch has written layers
-    /// that end at or below its branch point. Empty below format level 3.
+    /// The former ids of an undeleted branch with layers that end at or below its branch point, unless
+    /// `origin_id` identifies those. Empty below format level 3.
     pub earlier_ids: BTreeSet<DatabaseId>,
 }
 

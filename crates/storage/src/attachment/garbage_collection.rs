@@ -90,7 +90,8 @@ impl Attachment {
         let now = self.store.process.environment.get_cluster_time().latest;
         self.update_history_settings(&self.history_update_queues.admin, move |manifest| {
             check_condition()?;
-            if let Some(retention_s) = retention_s.filter(|&it| Some(it) != manifest.retention_s)
+            if let Some(retention_s) =
+                retention_s.filter(|&it| manifest.retention_s.is_none_or(|old| it < old))
                 && let Some(hold) = find_undelete_hold(manifest)
             {
                 let end_time = now.saturating_add(Duration::from_secs(retention_s));

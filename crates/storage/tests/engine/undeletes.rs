@@ -149,3 +149,16 @@ async fn an_undeleted_branch_is_charged_for_its_own_images_and_not_for_those_of_
         delete_and_undelete(&cluster, &a, &mut child, 0).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_higher_retention_does_not_shorten_the_minute_after_an_undelete() {
+    let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.attachment.set_retention(Some(5)).await.unwrap();
+    database.create_deltas(3).await;
+    delete_and_undelete(&cluster, &a, &mut database, 0).await;
+    database.attachment.set_retention(Some(10)).await.unwrap();
+    for expected_lsn in [0, 3] {
+        sleep(Duration::from_secs(50)).await;
+        assert_eq!(compute_oldest_lsn(&database).await, expected_lsn);
+    }
+}
