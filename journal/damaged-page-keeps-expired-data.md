@@ -6,6 +6,6 @@
   below such an image are removed. An unreadable page keeps all its records, so restoring the object repairs it. A pruned file has the LSN range and the position of its input.
 - **Rejected:** images of the ranges between unreadable pages. A missing file with scattered pages would leave thousands of tiny partitions, which never merge again.
 - **Remains:** the damaged object stays whole, since the manifest has the checksums of its original bytes. A readable page whose last change is in it keeps the records below that
-  change until its next one expires. A run with a damaged file is not split, so its expired part stays until all of it has expired. Files of version 1 cannot state that they are pruned, so this needs format level 2.
+  change until its next one expires. A damaged run of recent deltas is not split, so its expired part stays until all of it has expired. Files of version 1 cannot state that they are pruned, so this needs format level 2.
 - **Cost:** while the damage lasts, each erasure reads the indexes of those files, and rewrites the ones with unused records.
 - **Tests:** `a_damaged_page_does_not_keep_the_expired_data_of_other_pages`, `erasure_around_damage_spares_only_unreadable_pages_which_a_restore_repairs`.

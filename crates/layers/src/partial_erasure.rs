@@ -21,22 +21,25 @@ pub enum PageUse {
 }
 
 impl<L: LayerHandle> LayerMap<L> {
-    /// Plans a split at `lsn` of each intact run that has commits on both sides of it. Recent deltas
-    /// are left to their merge, unless damage prevents that.
+    /// Plans a split at `lsn` of each run that has commits on both sides of it. A damaged file stays
+    /// whole, and [`Self::insert_files`] then separates its pages from the others. Recent deltas have no
+    /// partitions for that, and are left to their merge unless earlier damage prevents it.
     pub fn plan_splits(&self, lsn: Lsn) -> impl Iterator<Item = CompactionJob<L>> + use<L> {
-        let first_recent_lsn = (self.recent_deltas.first())
-            .filter(|_| self.get_unmergeable_run().is_empty())
+        let is_spanning = |layer: &Arc<L>| {
+            layer.get_descriptor().end_lsn > lsn && layer.get_descriptor().start_lsn < lsn
+        };
+        let skips_recent_deltas = self.get_unmergeable_run().is_empty()
+            || self.recent_deltas.iter().any(|layer| is_spanning(layer) && layer.is_damaged());
+        let end_lsn = (self.recent_deltas.first().filter(|_| skips_recent_deltas))
             .map_or(Lsn::MAX, |layer| layer.get_descriptor().start_lsn);
         let mut runs = BTreeMap::<_, Vec<_>>::new();
         for layer in self.iter_deltas_across(lsn) {
             let delta = layer.get_descriptor();
-            if delta.start_lsn < lsn.min(first_recent_lsn) {
+            if is_spanning(layer) && delta.start_lsn < end_lsn && !layer.is_damaged() {
                 runs.entry((delta.start_lsn, delta.end_lsn)).or_default().push(layer.clone());
             }
         }
-        (runs.into_values())
-            .filter(|inputs| inputs.iter().all(|layer| !layer.is_damaged()))
-            .map(move |inputs| CompactionJob::Split { inputs, lsn })
+        runs.into_values().map(move |inputs| CompactionJob::Split { inputs, lsn })
     }
 
     /// Returns whether a merge of recent deltas may yet make a run that spans `lsn`.

@@ -35,13 +35,13 @@ pub fn has_secret(cluster: &Cluster, database: &Database) -> bool {
 }
 
 /// Returns a configuration with which [`create_partitions`] makes several.
-fn create_partitioned_config(max_concurrent_compactions: usize) -> StorageConfig {
+pub fn create_partitioned_config(max_concurrent_compactions: usize) -> StorageConfig {
     let mut config = create_small_config();
     config.compaction.target_layer_bytes = 16 << 10;
     StorageConfig { max_concurrent_compactions, is_compression_enabled: false, ..config }
 }
 
-async fn create_partitions(database: &mut Database) {
+pub async fn create_partitions(database: &mut Database) {
     write_data(database, 0..PAGE_COUNT, &[1; 400]).await;
     database.attachment.compact().await.unwrap();
 }

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
 
 use crate::{
-    erasure::{SECRET, has_secret, write_data},
+    erasure::{SECRET, create_partitioned_config, create_partitions, has_secret, write_data},
     support::*,
 };
 
@@ -207,4 +207,78 @@ async fn erasure_around_damage_spares_only_unreadable_pages_which_a_restore_repa
         database.verify(&pages).await;
     }
     assert!(unreadable_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_file_does_not_prevent_the_split_of_the_others_in_its_run() {
+    let (mut cluster, server, _, mut database) = start_cluster(create_partitioned_config(1)).await;
+    create_partitions(&mut database).await;
+    let earlier_keys = cluster.list_layer_keys(&database);
+    write_data(&mut database, [0], SECRET).await;
+    write_data(&mut database, [0, 199], &[0; SECRET.len()]).await;
+    write_data(&mut database, [0, 199], b"row").await;
+    database.attachment.flush().await.unwrap();
+    let is_damage_target = |key: &String| {
+        let content = cluster.store.get_object(key).unwrap();
+        !earlier_keys.contains(key) && !content.windows(SECRET.len()).any(|it| it == SECRET)
+    };
+    let key = cluster.list_layer_keys(&database).into_iter().find(is_damage_target).unwrap();
+    let content = cluster.store.get_object(&key).unwrap();
+    cluster.store.corrupt_object(&key, 0);
+    database.attachment.evict().await.unwrap();
+    database.attachment.hold_version(1, Lsn(3), Duration::from_secs(3600), None).await.unwrap();
+    database.attachment.set_retention(Some(1)).await.unwrap();
+    wait_for_erasure(&server, &mut 0).await;
+    assert!(!has_secret(&cluster, &database));
+    cluster.store.set_object(&key, content);
+    cluster.verify_after_crash(&server, &mut database).await;
+    database.verify(&[0, 100, 199]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_at_a_hold_beside_damage_changes_no_retained_version() {
+    for seed in 0..8 {
+        let (mut cluster, server, mut database, mut random) = start_seeded_cluster(seed).await;
+        commit_markers(&mut database, &mut random, 24).await;
+        sleep(Duration::from_secs(2)).await;
+        let mut objects = Vec::new();
+        for key in cluster.list_layer_keys(&database) {
+            if random.random_ratio(1, 4) {
+                objects.push((cluster.store.get_object(&key).unwrap(), key.clone()));
+                cluster.store.corrupt_object(&key, 0);
+            }
+        }
+        database.attachment.evict().await.unwrap();
+        let lsn = Lsn(random.random_range(1..database.history.get_last_lsn()));
+        database.attachment.hold_version(1, lsn, Duration::from_secs(3600), None).await.unwrap();
+        database.attachment.set_retention(Some(1)).await.unwrap();
+        wait_for_erasure(&server, &mut 0).await;
+        objects.into_iter().for_each(|(content, key)| cluster.store.set_object(&key, content));
+        let pages = Vec::from_iter(0..PAGE_COUNT);
+        database.verify(&pages).await;
+        cluster.verify_after_crash(&server, &mut database).await;
+        database.attachment.compact().await.unwrap();
+        database.verify(&pages).await;
+        assert!(database.attachment.describe().status.oldest_lsn <= lsn, "seed {seed}");
+    }
+}
+
+/// A known issue: no intact expired file lies above that change, to take an image of the page.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the expired data is still stored")]
+async fn a_page_whose_last_change_is_in_a_damaged_file_loses_its_earlier_records() {
+    let config = StorageConfig { max_concurrent_compactions: 1, ..create_manual_config() };
+    let (cluster, server, _, mut database) = start_cluster(config).await;
+    write_data(&mut database, [1], SECRET).await;
+    database.attachment.flush().await.unwrap();
+    let earlier_keys = cluster.list_layer_keys(&database);
+    write_data(&mut database, [0, 1], &[0; SECRET.len()]).await;
+    database.attachment.flush().await.unwrap();
+    let mut keys = cluster.list_layer_keys(&database).into_iter();
+    cluster.store.corrupt_object(&keys.find(|key| !earlier_keys.contains(key)).unwrap(), 0);
+    database.attachment.evict().await.unwrap();
+    database.attachment.set_retention(Some(1)).await.unwrap();
+    wait_for_erasure(&server, &mut 0).await;
+    database.verify(&[1]).await;
+    assert!(!has_secret(&cluster, &database), "the expired data is still stored");
 }
