@@ -8,7 +8,7 @@ use pagestore_types::{ApiError, DatabaseId, DatabaseName, PageSize, ServerId, Ve
 
 use crate::{
     catalog::{CatalogState, Change, DatabaseRecord, NamingRequest, Operation},
-    databases::describe_database,
+    databases::{claim_name, describe_database},
     leader::Leader,
     placement::Placement,
 };
@@ -89,7 +89,7 @@ impl Leader {
                 }
                 let CreationPlan { operation, page_size, preferred_server } =
                     plan_creation(transaction)?;
-                self.claim_name(name, fence)?;
+                claim_name(transaction, name, fence)?;
                 let placement = Placement { state: transaction, view: &self.fleet.get_view() };
                 let server = preferred_server.filter(|id| placement.is_destination(id));
                 let server = server.map_or_else(|| placement.place_new_database(), Ok)?;

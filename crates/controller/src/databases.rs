@@ -43,7 +43,7 @@ impl Leader {
         loop {
             let bind = self.catalog.transact(|transaction| {
                 let Some(record) = transaction.get_database_by_name(name) else {
-                    self.claim_name(name, fence)?;
+                    claim_name(transaction, name, fence)?;
                     return Ok((self.begin_create(transaction, name, options)?, true));
                 };
                 let id = record.id;
@@ -73,12 +73,6 @@ impl Leader {
                 result => return result,
             }
         }
-    }
-
-    /// Is called by a transaction that is about to bind the free `name`.
-    pub fn claim_name(&self, name: &DatabaseName, fence: &Fence) -> Result<(), ApiError> {
-        self.routes.renames.ensure_name_unreserved(name)?;
-        fence.record_change(Setting::Binding(name))
     }
 
     fn begin_create(
@@ -259,6 +253,16 @@ impl Leader {
         });
         Ok(UpdatedDatabase { info: info.await?, status: None })
     }
+}
+
+/// Is called by a transaction that is about to bind the free `name` to a new database.
+pub(crate) fn claim_name(
+    state: &CatalogState,
+    name: &DatabaseName,
+    fence: &Fence,
+) -> Result<(), ApiError> {
+    state.ensure_no_reservation(|_, reserved_name| reserved_name == name)?;
+    fence.record_change(Setting::Binding(name))
 }
 
 /// Fails if a later call has changed a flag that `update` sets.

@@ -98,7 +98,7 @@ impl Leader {
             )));
         }
         if !record.is_being_deleted() {
-            self.routes.renames.ensure_database_unreserved(record.id)?;
+            transaction.ensure_no_reservation(|id, _| id == record.id)?;
             fence.record_change(Setting::Protection(record.id))?;
             fence.record_change(Setting::Binding(&record.name))?;
         }

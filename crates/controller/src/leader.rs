@@ -103,6 +103,7 @@ impl Leader {
             spawn_task(budget, StoreBudget::run_latency_probes),
             spawn_task(&self.reconciler, Reconciler::run_loop),
             spawn_task(routes, Routes::run_route_checks),
+            spawn_task(routes, Routes::run_reservation_expirations),
             spawn_task(routes, Routes::run_name_version_repairs),
             spawn_task(&logs, LogCleaner::supervise_retired_logs),
             spawn_task(&logs, LogCleaner::run_log_sweeps),

@@ -40,7 +40,7 @@ impl Leader {
         let (renames, has_reservation) = (&self.routes.renames, settings != Default::default());
         // It precedes the first change, and from there on no other call can make the attempt fail.
         let record_changes = |id| {
-            self.claim_name(new_name, fence)?;
+            fence.record_change(Setting::Binding(new_name))?;
             fence.record_change(Setting::Name(id))?;
             record_flag_changes(id, update, fence)
         };
@@ -56,11 +56,19 @@ impl Leader {
             if record.name != *new_name {
                 self.term.ensure_finalized("a rename")?;
             }
-            renames.ensure_database_unreserved(record.id)?;
+            state.ensure_no_reservation(|id, name| match (id == record.id, name == new_name) {
+                // A retry resumes the update.
+                (true, true) => !has_reservation || renames.is_reservation_in_use(id),
+                (is_same_database, is_same_name) => is_same_database || is_same_name,
+            })?;
             if has_reservation {
                 record_changes(record.id)?;
+                state.push_level_3_change(Change::SetReservedName(
+                    record.id,
+                    Some(new_name.clone()),
+                ));
             }
-            let guard = renames.begin_attempt(record.id, has_reservation.then(|| new_name.clone()));
+            let guard = renames.begin_attempt(record.id, has_reservation);
             Ok((record, Some(guard)))
         });
         let (record, guard) = plan.await?;
@@ -74,7 +82,15 @@ impl Leader {
         let id = record.id;
         let name_version = (record.name != *new_name).then_some(record.counters.name_version + 1);
         guard.pending_name_version = name_version;
-        let status = self.update_owner(&record, name_version, update.owner_settings).await?;
+        let status = self.update_owner(&record, name_version, update.owner_settings).await;
+        if has_reservation && status.as_ref().is_err_and(|error| !error.is_retryable()) {
+            let release = self.catalog.transact(|transaction| {
+                guard.end_reservation(transaction);
+                Ok(())
+            });
+            release.await?;
+        }
+        let status = status?;
         self.term.reach_failpoint("rename.before_catalog", id).await?;
 
         let rename = self.catalog.transact(|transaction| {
@@ -90,7 +106,8 @@ impl Leader {
                 )));
             }
             if !has_reservation {
-                renames.ensure_database_unreserved(id)?;
+                transaction
+                    .ensure_no_reservation(|other_id, name| other_id == id || name == new_name)?;
                 record_changes(id)?;
             }
             fence.try_record_change(Setting::Binding(&current.name));
@@ -104,6 +121,7 @@ impl Leader {
                 transaction.push_level_3_change(Change::PutNamingRequest(request, id));
             }
             guard.pending_name_version = None;
+            guard.end_reservation(transaction);
             Ok(describe_database(transaction, &transaction.databases[&id]))
         });
         Ok(UpdatedDatabase { info: rename.await?, status })

@@ -1,26 +1,32 @@
-//! The renames that are in progress during this term.
+//! The attempts at renames during this term.
 //!
-//! A rename that also changes the owner's settings has a *reservation*. It keeps other requests from taking
-//! the new name and from renaming or deleting the database, so nothing refuses the rename once a setting
-//! has changed. Reservations are taken and checked inside transactions, which orders them.
+//! A rename that also changes the owner's settings has a *reservation* in the catalog. It keeps other
+//! requests from taking the new name and from renaming or deleting the database, so nothing refuses the
+//! rename once a setting has changed. It outlasts a failed attempt, so that this holds for the retry too.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use pagestore_types::{ApiError, DatabaseId, DatabaseName};
+use pagestore_types::DatabaseId;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-#[derive(Default)]
+use crate::catalog::{CatalogState, Change, Transaction};
+
+/// It exceeds the time for which the HTTP API retries a call.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(12);
+
 pub(crate) struct RenameTable(Mutex<Renames>);
 
 #[derive(Default)]
 struct Renames {
     attempt_counts: BTreeMap<DatabaseId, usize>,
-    reservations: BTreeMap<DatabaseId, DatabaseName>,
+    /// When each reservation ends, or `None` while an attempt uses it.
+    reservation_end_times: BTreeMap<DatabaseId, Option<Instant>>,
     /// The `name_version` that an attempt may have sent to the owner before it failed or was dropped.
     interrupted: BTreeMap<DatabaseId, u64>,
 }
 
-/// Ends the attempt and its reservation when it is dropped.
+/// Ends the attempt when it is dropped.
 pub(crate) struct RenameGuard<'a> {
     table: &'a RenameTable,
     id: DatabaseId,
@@ -30,14 +36,16 @@ pub(crate) struct RenameGuard<'a> {
 }
 
 impl RenameTable {
-    pub fn begin_attempt(
-        &self,
-        id: DatabaseId,
-        reserved_name: Option<DatabaseName>,
-    ) -> RenameGuard<'_> {
-        let (mut renames, has_reservation) = (self.0.lock(), reserved_name.is_some());
+    pub fn new(state: &CatalogState) -> Self {
+        let end_time = Some(Instant::now() + RESERVATION_TIMEOUT);
+        let reservation_end_times = state.reserved_names.keys().map(|&id| (id, end_time)).collect();
+        Self(Mutex::new(Renames { reservation_end_times, ..Renames::default() }))
+    }
+
+    pub fn begin_attempt(&self, id: DatabaseId, has_reservation: bool) -> RenameGuard<'_> {
+        let mut renames = self.0.lock();
         *renames.attempt_counts.entry(id).or_default() += 1;
-        renames.reservations.extend(reserved_name.map(|name| (id, name)));
+        renames.reservation_end_times.extend(has_reservation.then_some((id, None)));
         RenameGuard { table: self, id, has_reservation, pending_name_version: None }
     }
 
@@ -45,18 +53,19 @@ impl RenameTable {
         self.0.lock().attempt_counts.contains_key(&id)
     }
 
-    pub fn ensure_database_unreserved(&self, id: DatabaseId) -> Result<(), ApiError> {
-        match self.0.lock().reservations.get(&id) {
-            Some(name) => Err(create_reservation_error(id, name)),
-            None => Ok(()),
-        }
+    pub fn is_reservation_in_use(&self, id: DatabaseId) -> bool {
+        self.0.lock().reservation_end_times.get(&id) == Some(&None)
     }
 
-    pub fn ensure_name_unreserved(&self, name: &DatabaseName) -> Result<(), ApiError> {
-        match self.0.lock().reservations.iter().find(|(_, reserved)| *reserved == name) {
-            Some((&id, _)) => Err(create_reservation_error(id, name)),
-            None => Ok(()),
-        }
+    pub fn list_expired_reservations(&self) -> Vec<DatabaseId> {
+        let (renames, now) = (self.0.lock(), Instant::now());
+        let entries = renames.reservation_end_times.iter();
+        entries.filter(|(_, time)| time.is_some_and(|it| it <= now)).map(|(&id, _)| id).collect()
+    }
+
+    pub fn end_reservation(&self, transaction: &mut Transaction, id: DatabaseId) {
+        self.0.lock().reservation_end_times.remove(&id);
+        transaction.push_level_3_change(Change::SetReservedName(id, None));
     }
 
     pub fn record_interruption(&self, id: DatabaseId, name_version: u64) {
@@ -77,8 +86,12 @@ impl RenameTable {
     }
 }
 
-fn create_reservation_error(id: DatabaseId, name: &DatabaseName) -> ApiError {
-    ApiError::unavailable(format!("database id {id} is being renamed to {name}"))
+impl RenameGuard<'_> {
+    pub fn end_reservation(&mut self, transaction: &mut Transaction) {
+        if std::mem::take(&mut self.has_reservation) {
+            self.table.end_reservation(transaction, self.id);
+        }
+    }
 }
 
 impl Drop for RenameGuard<'_> {
@@ -91,7 +104,7 @@ impl Drop for RenameGuard<'_> {
             renames.attempt_counts.insert(id, count - 1);
         }
         if self.has_reservation {
-            renames.reservations.remove(&id);
+            renames.reservation_end_times.insert(id, Some(Instant::now() + RESERVATION_TIMEOUT));
         }
     }
 }

@@ -65,7 +65,8 @@ pub(crate) struct Routes {
 
 impl Routes {
     pub fn new(term: Term, fleet: Arc<Fleet>, reconciler: Arc<Reconciler>) -> Arc<Self> {
-        Arc::new(Self { term, fleet, reconciler, renames: RenameTable::default() })
+        let renames = RenameTable::new(&term.catalog.get_state());
+        Arc::new(Self { term, fleet, reconciler, renames })
     }
 
     /// Returns a state whose route to the database may be given to a client. If the database's
@@ -169,6 +170,21 @@ impl Routes {
                 }
             };
             stream::iter(ids).for_each_concurrent(ROUTE_CHECK_CONCURRENCY, check_route).await;
+        }
+    }
+
+    pub async fn run_reservation_expirations(self: Arc<Self>) {
+        loop {
+            sleep(ROUTE_CHECK_INTERVAL).await;
+            if !self.renames.list_expired_reservations().is_empty() {
+                let expiration = self.term.catalog.transact(|transaction| {
+                    for id in self.renames.list_expired_reservations() {
+                        self.renames.end_reservation(transaction, id);
+                    }
+                    Ok(())
+                });
+                _ = expiration.await;
+            }
         }
     }
 

@@ -231,6 +231,8 @@ pub(crate) enum Change {
     SetServerZone(ServerId, Option<Zone>),
     /// Since format level 3. When a database was rebalanced; `None` once that no longer matters.
     SetRebalanceTime(DatabaseId, Option<Timestamp>),
+    /// Since format level 3. The name that an unfinished update of the database has reserved.
+    SetReservedName(DatabaseId, Option<DatabaseName>),
 }
 
 impl Serialize for Change {

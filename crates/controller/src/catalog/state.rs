@@ -47,6 +47,8 @@ pub(crate) struct CatalogState {
     pub is_rebalance_paused: bool,
     /// The recently rebalanced databases. Below format level 3 they last for one term.
     pub rebalance_times: OrdMap<DatabaseId, Timestamp>,
+    /// The new names of unfinished updates. Below format level 3 they last for one term.
+    pub reserved_names: OrdMap<DatabaseId, DatabaseName>,
     /// The level that every node must support, and in whose formats the catalog is stored.
     pub required_level: FormatLevel,
 
@@ -118,6 +120,8 @@ impl CatalogState {
             }
             Change::SetRebalanceTime(id, Some(time)) => _ = self.rebalance_times.insert(id, time),
             Change::SetRebalanceTime(id, None) => _ = self.rebalance_times.remove(&id),
+            Change::SetReservedName(id, Some(name)) => _ = self.reserved_names.insert(id, name),
+            Change::SetReservedName(id, None) => _ = self.reserved_names.remove(&id),
             Change::SetRebalancePaused(is_paused) => self.is_rebalance_paused = is_paused,
             Change::RequireFormatLevel(level) => {
                 self.required_level = self.required_level.max(level)
@@ -168,6 +172,11 @@ impl CatalogState {
                 self.rebalance_times
                     .iter()
                     .map(|(&id, &time)| Change::SetRebalanceTime(id, Some(time))),
+            )
+            .chain(
+                self.reserved_names
+                    .iter()
+                    .map(|(&id, name)| Change::SetReservedName(id, Some(name.clone()))),
             )
             .filter(|_| self.required_level >= FormatLevel::V3);
         std::iter::once(Change::SetRebalancePaused(self.is_rebalance_paused))
@@ -252,6 +261,19 @@ impl CatalogState {
         match self.iter_undeleting_ids().any(|undeleting_id| undeleting_id == id) {
             true => Err(ApiError::unavailable(format!("database id {id} is being undeleted"))),
             false => Ok(()),
+        }
+    }
+
+    /// Fails if an unfinished update has reserved a name, and `is_conflict` accepts its database and that name.
+    pub fn ensure_no_reservation(
+        &self,
+        is_conflict: impl Fn(DatabaseId, &DatabaseName) -> bool,
+    ) -> Result<(), ApiError> {
+        match self.reserved_names.iter().find(|(id, name)| is_conflict(**id, name)) {
+            Some((id, name)) => Err(ApiError::unavailable(format!(
+                "an update of database id {id} with name {name} is in progress"
+            ))),
+            None => Ok(()),
         }
     }
 

@@ -223,7 +223,7 @@ async fn a_repeated_request_id_keeps_the_settings_of_a_later_update() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_reservation_ends_with_its_request_and_delays_no_other_database() {
+async fn an_abandoned_reservation_ends_and_delays_no_other_database() {
     let cluster = Cluster::start(1).await;
     let id = cluster.create_counter("orders", 0).await.id;
     let owner_settings =
@@ -243,6 +243,35 @@ async fn a_reservation_ends_with_its_request_and_delays_no_other_database() {
         select(Box::pin(request), Box::pin(use_other_database)).await,
         Either::Right(_)
     ));
+    sleep(Duration::from_secs(5)).await;
     cluster.create_counter("archive", 0).await;
     cluster.client.delete_database(id).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_next_leader_keeps_the_new_name_for_the_retry_of_an_update() {
+    for is_retried in [true, false] {
+        let mut cluster = Cluster::start(1).await;
+        let id = cluster.create_counter("orders", 0).await.id;
+        let owner_settings =
+            Some(OwnerSettingsUpdate { retention_s: Some(Some(0)), ..Default::default() });
+        let name = parse_name("archive");
+        let update =
+            DatabaseUpdate { name: Some(name.clone()), owner_settings, ..Default::default() };
+        let rename = ControllerRequest::UpdateDatabase { database: id.into(), update };
+        let pause = cluster.pause_at("rename.before_catalog", None);
+        cluster.run_until_failpoint(rename, &pause).await;
+        cluster.restart_controller().await;
+        sleep(Duration::from_secs(5)).await;
+        let create = ControllerRequest::CreateDatabase { name, options: Default::default() };
+        let result = cluster.call_controller::<Value>(CONTROLLER, create).await;
+        assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+        if is_retried {
+            assert_eq!(call_orders(&cluster, "PATCH", UPDATE).await["name"], "archive");
+        } else {
+            cluster.create_counter("archive", 0).await;
+        }
+        cluster.restart_controller().await;
+        cluster.client.delete_database(id).await.unwrap();
+    }
 }
