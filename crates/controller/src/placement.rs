@@ -45,6 +45,14 @@ impl<'a> Placement<'a> {
             - records.filter(|it| it.home_server.as_ref() == Some(id)).count()
     }
 
+    /// Returns whether the server has a database that it will lose when a stopped server restarts.
+    pub fn has_temporary_database(self, id: &ServerId) -> bool {
+        let Self { state, .. } = self;
+        let stopped = state.servers.values().filter(|it| !it.is_drained && !it.is_schedulable());
+        let mut displaced_ids = stopped.flat_map(|server| state.displaced.iter(&server.id));
+        displaced_ids.any(|database_id| state.databases[&database_id].server == *id)
+    }
+
     /// Returns the destination with the fewest databases, other than `excluded_id`.
     pub fn find_other_destination(self, excluded_id: &ServerId) -> Option<&'a ServerId> {
         let others = self.list_destinations().into_iter().filter(|id| *id != excluded_id);

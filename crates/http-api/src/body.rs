@@ -211,6 +211,13 @@ pub(crate) fn discard_body(mut chunks: BodyDataStream) {
     }));
 }
 
+/// Like [`discard_body`], but for as long as the body makes progress, since a stream has no time limit.
+pub(crate) fn discard_stream_body(mut chunks: BodyDataStream) {
+    tokio::spawn(async move {
+        while let Ok(Some(Ok(_))) = timeout(DISCARD_TIMEOUT, chunks.next()).await {}
+    });
+}
+
 /// `subject` names the content in errors.
 pub(crate) fn parse_json<T: DeserializeOwned>(
     content: &[u8],
@@ -266,6 +273,18 @@ mod tests {
         assert_eq!(receive(2).await.err(), Some(ErrorCode::Throttled));
         drop(first_body);
         assert!(receive(3).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refused_stream_is_read_until_its_sender_is_silent() {
+        let (sender, receiver) = futures::channel::mpsc::unbounded::<Result<&str, ApiError>>();
+        discard_stream_body(Body::from_stream(receiver).into_data_stream());
+        for _ in 0..100 {
+            tokio::time::sleep(DISCARD_TIMEOUT / 2).await;
+            sender.unbounded_send(Ok("0123456789")).unwrap();
+        }
+        tokio::time::sleep(DISCARD_TIMEOUT * 2).await;
+        assert!(sender.is_closed());
     }
 
     #[tokio::test(start_paused = true)]

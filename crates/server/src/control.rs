@@ -23,6 +23,7 @@ use crate::{
 };
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_HOLD_ATTEMPT_COUNT: usize = 3;
 
 /// What a delayed request must not change after a later one has.
 #[derive(Hash)]
@@ -265,10 +266,18 @@ async fn execute_request(
             });
             let attachment = &get_attachment().await?;
             let change = |fence: Fence| async move {
-                let check = move || fence.record_change(Setting::Hold(database_id, hold_id));
-                encode_result(
-                    attachment.hold_version_if(hold_id, lsn, duration, token, check).await,
-                )
+                // The duration counts from the start of the update, which can wait for the store.
+                for _ in 0..MAX_HOLD_ATTEMPT_COUNT {
+                    let (fence, start_time) = (fence.clone(), Instant::now());
+                    let check = move || fence.record_change(Setting::Hold(database_id, hold_id));
+                    attachment.hold_version_if(hold_id, lsn, duration, token, check).await?;
+                    if duration.is_zero() || start_time.elapsed() <= duration / 2 {
+                        return encode_result(Ok(()));
+                    }
+                }
+                Err(ApiError::unavailable(format!(
+                    "storing the hold takes more than half of its duration_s {duration_s}"
+                )))
             };
             sequencer.run_change(attachment.get_generation().0, header, change).await
         }

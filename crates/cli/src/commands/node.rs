@@ -1,13 +1,20 @@
 //! `pagestore node`: administration of page servers and log servers.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use pagestore_client::{Client, LogServerInfo, ReplicationInfo};
 use pagestore_http_api::models::{Server, ServerListing};
 use pagestore_types::ServerId;
 use serde::Serialize;
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use crate::output::{Output, format_bytes, format_table, format_variant};
+
+/// A new leader knows a log server only from its first heartbeat.
+const LOG_SERVER_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+const LOG_SERVER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
@@ -79,9 +86,19 @@ impl NodeCommand {
 
 /// A page server takes precedence over a log server with the same id.
 async fn is_log_server(client: &Client, id: &ServerId) -> Result<bool> {
-    let cluster = client.get_cluster().await?;
-    Ok(cluster.servers.iter().all(|server| server.id != *id)
-        && cluster.replication.log_servers.iter().any(|server| server.member.id == *id))
+    let deadline = Instant::now() + LOG_SERVER_REPORT_TIMEOUT;
+    loop {
+        let cluster = client.get_cluster().await?;
+        if cluster.servers.iter().any(|server| server.id == *id) {
+            return Ok(false);
+        }
+        let is_listed =
+            cluster.replication.log_servers.iter().any(|server| server.member.id == *id);
+        if is_listed || Instant::now() >= deadline {
+            return Ok(is_listed);
+        }
+        sleep(LOG_SERVER_POLL_INTERVAL).await;
+    }
 }
 
 fn format_log_server_state(server: &LogServerInfo) -> String {

@@ -84,6 +84,7 @@ impl LogServers {
         fence: &Fence,
     ) -> Result<MutexGuard<'_, Registry>, ApiError> {
         let registry = self.registry.lock();
+        registry.ensure_reported(id)?;
         fence.record_change(Setting::LogServerState(id)).map(|()| registry)
     }
 

@@ -108,6 +108,16 @@ impl Registry {
         self.start_time + STARTUP_PERIOD
     }
 
+    /// Fails while the absence of `id` may only mean that its first heartbeat is still to come.
+    pub fn ensure_reported(&self, id: &ServerId) -> Result<(), ApiError> {
+        if self.servers.contains_key(id) || Instant::now() >= self.get_startup_end_time() {
+            return Ok(());
+        }
+        Err(ApiError::unavailable(format!(
+            "log server {id} has not reported to this controller yet"
+        )))
+    }
+
     pub fn list_servers_below(&self, level: FormatLevel) -> Vec<ServerId> {
         (self.servers.iter())
             .filter(|(_, it)| !it.is_down() && it.heartbeat.supported_format_level < level)

@@ -106,11 +106,13 @@ impl Rebalancer {
     /// Loads measured during a drain, failover, fill or refill are about to change anyway.
     fn is_cluster_stable(&self, state: &CatalogState) -> bool {
         let view = self.fleet.get_view();
+        let placement = Placement { state, view: &view };
         state.servers.values().all(|server| match server.is_schedulable() {
             true => {
                 view.get_condition(&server.id).may_refill
-                    && Placement { state, view: &view }.count_returning(&server.id) == 0
-                    && !state.filling_servers.contains(&server.id)
+                    && placement.count_returning(&server.id) == 0
+                    // Such a fill stays open for a server that may never return.
+                    && (!state.filling_servers.contains(&server.id) || placement.has_temporary_database(&server.id))
             }
             false => state.hosted.count(&server.id) == 0,
         })

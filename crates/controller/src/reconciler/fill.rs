@@ -52,7 +52,7 @@ pub(super) fn plan_fills(placement: Placement, batch: &mut MoveBatch) {
             batch.push_move(&queue_id, id, PlannedMove { source, destination, reason });
             is_finished = false;
         }
-        if is_finished {
+        if is_finished && !placement.has_temporary_database(destination) {
             batch.finish_fill(destination.clone());
         }
     }

@@ -250,3 +250,14 @@ async fn a_first_manifest_copy_whose_upload_lands_late_is_swept() {
     sleep(Duration::from_secs(600)).await;
     assert!(cluster.store.get_object(&key).is_none(), "the late copy of version 0 still exists");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the prefetch has continued")]
+async fn a_deletion_ends_the_prefetch_of_a_move_that_an_earlier_leader_has_cancelled() {
+    check_prefetch_ends(async |cluster, _| {
+        cluster.network.partition_hosts(CONTROLLER, "server-1");
+        wait_until(async || cluster.client.get_cluster().await.unwrap().operation_count == 0).await;
+        cluster.restart_controller().await;
+    })
+    .await;
+}

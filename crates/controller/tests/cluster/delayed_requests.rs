@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_protocol::{
     CallHeader, Request,
     control::{ControllerRequest, CreateOptions, DatabaseUpdate, DefaultsUpdate, ServerRequest},
@@ -190,4 +191,37 @@ async fn a_delayed_http_call_with_an_idempotency_key_has_no_effect() {
         assert_eq!(states[1], states[2], "{uri}");
         assert_ne!(states[2], states[3], "{uri}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_whose_write_is_delayed_lasts_beyond_its_confirmation() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.verify().await;
+    let filter = RequestFilter::new(RequestKind::Put, "/manifest");
+    let fault = cluster.store.intercept_requests(filter, Interception::Fail);
+    let end_fault = async {
+        sleep(Duration::from_secs(5)).await;
+        drop(fault);
+    };
+    let hold = counter.database.hold_version(1, Lsn(1), Duration::from_secs(4));
+    tokio::join!(hold, end_fault).0.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert!(counter.database.expire_versions(Lsn(2)).await.is_err(), "the hold has ended");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late attempt has reverted the default")]
+async fn a_delayed_http_call_with_an_idempotency_key_has_no_effect_on_the_next_leader() {
+    let mut cluster = Cluster::start(1).await;
+    let set_default = async |cluster: &Cluster, key: &str, body| {
+        let request = axum::http::Request::patch("/v1/cluster/defaults");
+        cluster.send_http_request(CONTROLLER, request.header("Idempotency-Key", key), body).await;
+    };
+    set_default(&cluster, "first", r#"{"retention_s": 1}"#).await;
+    set_default(&cluster, "second", r#"{"retention_s": null}"#).await;
+    cluster.restart_controller().await;
+    set_default(&cluster, "first", r#"{"retention_s": 1}"#).await;
+    let retention_s = cluster.client.get_cluster().await.unwrap().defaults.retention_s;
+    assert_eq!(retention_s, None, "the late attempt has reverted the default");
 }

@@ -251,3 +251,24 @@ async fn a_log_without_a_header_delays_a_log_server_drain_only_if_the_catalog_ha
         assert_eq!(drain_log_server(&cluster).await, expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_waits_for_the_first_heartbeat_of_a_log_server() {
+    for is_removal in [false, true] {
+        let mut cluster = Cluster::start(0).await;
+        let _log_server = start_log_server(&cluster, "log-server").await;
+        cluster.network.isolate_host("log-server");
+        cluster.restart_controller().await;
+        cluster.get_controller(CONTROLLER).wait_until_active().await;
+        let server = "log-server".parse().unwrap();
+        let request = match is_removal {
+            true => LogServerRequest::Remove { server },
+            false => LogServerRequest::Drain { server },
+        };
+        let call = cluster.call_controller::<serde_json::Value>(
+            CONTROLLER,
+            ControllerRequest::LogServer(request),
+        );
+        assert_eq!(get_error_code(call.await), Some(ErrorCode::Unavailable));
+    }
+}

@@ -99,3 +99,18 @@ async fn a_fill_outlasts_a_short_fault_of_its_source() {
     sleep(FILL_DURATION).await;
     assert_eq!(cluster.list_database_counts().await, [64, 64]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_outlasts_a_restart_of_its_source() {
+    let mut cluster = Cluster::start(2).await;
+    for index in 0..2 {
+        cluster.create_counters(48, index).await;
+    }
+    cluster.start_server(2);
+    sleep(Duration::from_secs(1)).await;
+    cluster.terminate_server(0).await;
+    sleep(Duration::from_secs(8)).await;
+    cluster.start_server(0);
+    sleep(FILL_DURATION).await;
+    assert_eq!(cluster.list_database_counts().await, [32, 32, 32]);
+}

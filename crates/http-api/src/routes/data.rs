@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 
 use super::databases::open_database;
 use crate::{
-    body::{BodyReservation, JsonBody, discard_body, receive_commit},
+    body::{BodyReservation, JsonBody, discard_body, discard_stream_body, receive_commit},
     caller::Caller,
     error::HttpResult,
     models::{Version, parse_time},
@@ -197,6 +197,7 @@ pub(super) async fn stream_commit(
     body: Body,
 ) -> HttpResult<Json<Acknowledgement>> {
     let mut body = body.into_data_stream();
+    let is_writer = caller.ensure_write_access().is_ok();
     let commit = async {
         let epoch = WriterEpoch(parameters.take_required("epoch")?);
         let header = CommitHeader {
@@ -218,6 +219,10 @@ pub(super) async fn stream_commit(
         HttpResult::Ok(Json(Acknowledgement { durable_lsn: durable_lsn.0 }))
     };
     let result = commit.await;
-    discard_body(body);
+    if is_writer {
+        discard_stream_body(body)
+    } else {
+        discard_body(body)
+    }
     result
 }
