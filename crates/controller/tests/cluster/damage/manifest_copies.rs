@@ -192,7 +192,16 @@ async fn the_first_manifest_of_a_restore_in_place_of_its_tombstone_frees_no_laye
 
 #[tokio::test(start_paused = true)]
 async fn a_layer_of_an_earlier_generation_does_not_replace_a_logged_commit() {
-    let cluster = Cluster::start(2).await;
+    for level in [FormatLevel::V1, FormatLevel::V2, FormatLevel::LATEST] {
+        check_recovery_with_refused_commit(level).await;
+    }
+}
+
+async fn check_recovery_with_refused_commit(level: FormatLevel) {
+    let cluster = Cluster::new();
+    let environment = Environment::simulated(&cluster.network, "creator");
+    create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
+    let cluster = cluster.start_nodes(2).await;
     let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
     database.flush().await.unwrap();
     let mut fork = Snapshot::default();
