@@ -38,6 +38,9 @@ use crate::{
 /// A new destination that has not received the tail by then is tried again after a checkpoint.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const FAILURE_BACKOFF: Duration = Duration::from_millis(100);
+/// The bounds of the intervals at which an idle log deletes objects whose PUT has landed late.
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(45);
+const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(60 * 60);
 
 /// A stored header, and the packs that it or a later one may need.
 type Trim = (LogHeader, RetainedPacks);
@@ -238,7 +241,14 @@ async fn update_header(
 
 /// Deletes the garbage of the latest trim, until the checkpointer ends.
 async fn run_cleanup(shared: &SharedState, mut trims: watch::Receiver<Option<Trim>>) {
-    while trims.changed().await.is_ok() {
+    let mut sweep_interval = MIN_SWEEP_INTERVAL;
+    loop {
+        sweep_interval = match timeout(sweep_interval, trims.changed()).await {
+            Ok(Ok(())) => MIN_SWEEP_INTERVAL,
+            Ok(Err(_)) => return,
+            Err(_) if !shared.store_check.may_have_late_writes() => continue,
+            Err(_) => MAX_SWEEP_INTERVAL.min(2 * sweep_interval),
+        };
         let Some((header, retained_packs)) = trims.borrow_and_update().clone() else { continue };
         let cleanup = async {
             shared.environment.failpoints.reach("log.checkpoint.before_delete", None).await?;

@@ -14,6 +14,7 @@ use std::{
     time::Duration,
 };
 
+use futures::TryFutureExt;
 use pagestore_bucket::{Bucket, BucketError, RetryPolicy};
 use pagestore_platform::Backoff;
 use tokio::time::Instant;
@@ -38,6 +39,8 @@ pub(super) struct StoreCheck {
     /// Microseconds from `start_time` until which a write needs no header read.
     valid_until_us: AtomicU64,
     pub stored_object_count: AtomicU64,
+    /// The attempts that are running, or that have ended without a success and may still land.
+    unconfirmed_attempt_count: AtomicU64,
     /// Each write that is waiting for the store holds a clone.
     pending_writes: Arc<()>,
 }
@@ -49,6 +52,7 @@ impl StoreCheck {
             start_time: Instant::now(),
             valid_until_us: 0.into(),
             stored_object_count: 0.into(),
+            unconfirmed_attempt_count: 0.into(),
             pending_writes: Arc::default(),
         }
     }
@@ -68,6 +72,10 @@ impl StoreCheck {
 
     pub fn count_pending_writes(&self) -> u64 {
         Arc::strong_count(&self.pending_writes) as u64 - 1
+    }
+
+    pub fn may_have_late_writes(&self) -> bool {
+        self.unconfirmed_attempt_count.load(SeqCst) > 0
     }
 
     fn is_valid(&self) -> bool {
@@ -168,7 +176,11 @@ impl SharedState {
                     false => Ok(()),
                 }
             };
-            let error = match tokio::join!(biased; write(bucket.clone()), check) {
+            let attempt_count = &self.store_check.unconfirmed_attempt_count;
+            attempt_count.fetch_add(1, SeqCst);
+            let attempt =
+                write(bucket.clone()).inspect_ok(|_| _ = attempt_count.fetch_sub(1, SeqCst));
+            let error = match tokio::join!(biased; attempt, check) {
                 (_, Err(LogError::Closed(_) | LogError::HeaderLost { .. })) => {
                     return Err(LogClosed);
                 }

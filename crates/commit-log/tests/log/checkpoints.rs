@@ -211,3 +211,21 @@ async fn trim_continues_while_the_background_runtime_makes_no_progress() {
     assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=3));
     runtime.shutdown_background();
 }
+
+#[tokio::test(start_paused = true)]
+async fn idle_log_deletes_a_segment_that_lands_after_its_trim() {
+    for delay_s in [10, 5000] {
+        let fixture = Fixture::new().await;
+        let filter = RequestFilter::new(RequestKind::Put, ".segment").with_max_match_count(1);
+        let upload = fixture.store.intercept_requests(filter, Interception::StallThenApply);
+        fixture.write_commits(FIRST, 1..=1).await;
+        sleep(Duration::from_secs(delay_s)).await;
+        assert_eq!(fixture.list_keys(".segment"), [""; 0]);
+        drop(upload);
+        sleep(LATENCY).await;
+        assert_eq!(fixture.list_keys(".segment").len(), 1);
+        sleep(Duration::from_secs(delay_s + 45)).await;
+        assert_eq!(fixture.list_keys(".segment"), [""; 0]);
+        assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=1));
+    }
+}
