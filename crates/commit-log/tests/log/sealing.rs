@@ -209,3 +209,47 @@ async fn stalled_confirmation_is_hedged() {
         fixture.log.confirm_ownership().await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn partial_trim_keeps_exactly_the_uncovered_databases() {
+    for failing_request in
+        [None, Some((RequestKind::Put, "header")), Some((RequestKind::Delete, ""))]
+    {
+        let fixture = Fixture::new().await;
+        let mut expected = create_small_commits(1..=3);
+        fixture.write_commits(FIRST, 1..=3).await;
+        fixture.append(SECOND, create_commit(1, &[BULK_BYTES])).await.unwrap();
+        advance_until_idle().await;
+        expected.extend([create_commit(4, &[20 << 20]), create_small_commit(5)]);
+        for payload in &expected[3..] {
+            fixture.append(FIRST, payload.clone()).await.unwrap();
+        }
+        fixture.write_commits(SECOND, 2..=3).await;
+        let (recovery, log_id) = (fixture.create_recovery(), fixture.log.get_id());
+        recovery.seal(log_id).await.unwrap();
+        fixture.store_manifest(SECOND, |manifest| manifest.generation = Generation(2));
+        let earlier_reader = fixture.create_recovery();
+        earlier_reader.list_databases(log_id).await.unwrap();
+        let earlier_keys = fixture.list_keys("");
+
+        if let Some((kind, key)) = failing_request {
+            let _failure =
+                fixture.store.intercept_requests(RequestFilter::new(kind, key), Interception::Fail);
+            recovery.trim_covered_databases(log_id).await.unwrap_err();
+            assert!(fixture.recover(FIRST, 0).await.unwrap() == expected);
+        }
+        let competitor = fixture.create_recovery();
+        let trims = [&recovery, &competitor].map(|it| it.trim_covered_databases(log_id));
+        assert!(futures::future::join_all(trims).await.contains(&Ok(())));
+        recovery.trim_covered_databases(log_id).await.unwrap();
+        let keys = fixture.list_keys("");
+        assert_eq!(keys.iter().filter(|key| earlier_keys.contains(key)).count(), 2, "{keys:?}");
+        assert_eq!(recovery.list_databases(log_id).await.unwrap(), [FIRST]);
+        assert!(fixture.recover(FIRST, 0).await.unwrap() == expected);
+        let read = || read_entries(&earlier_reader, log_id, FIRST, GENERATION, Lsn::ZERO);
+        assert!(read().await == Err(LogError::Changed(log_id)));
+        assert!(read().await.unwrap() == expected);
+        recovery.trim_covered_databases(log_id).await.unwrap();
+        assert_eq!(fixture.list_keys(""), keys);
+    }
+}

@@ -1,10 +1,13 @@
-//! Outages of the object store, and stores or gateways that are full.
+//! Faults of the object store: outages, full disks or gateways, and damage that delays a trim.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use pagestore_bucket::{Interception, InterceptionHandle, RequestFilter, RequestKind};
 use pagestore_client::{Commit, Lsn, Operation, RecordBatchBuilder, WriterToken};
+use pagestore_commit_log::LogRecovery;
+use pagestore_manifest::get_manifest_key;
+use pagestore_platform::Environment;
 use pagestore_protocol::control::ServerState;
 use tokio::time::{sleep, timeout};
 
@@ -98,4 +101,23 @@ async fn store_that_refuses_large_writes_of_all_servers_causes_no_failover() {
     assert!(processes.iter().all(|(state, _)| *state == ServerState::Active));
     // Each of the other servers sends a probe at most every 5 s.
     assert!((2..=14).contains(&probe_refusal.get_match_count()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_database_delays_no_erasure_of_others_from_a_sealed_log() {
+    let mut cluster = Cluster::start(1).await;
+    let mut counters = cluster.create_counters(2, 0).await;
+    let (_, log_id) = cluster.list_processes().await[0];
+    cluster.kill_server(0).await;
+    let key = get_manifest_key(counters[0].id);
+    let manifest = cluster.store.get_object(&key).unwrap();
+    cluster.store.set_object(&key, "damaged");
+    cluster.start_server(0);
+    cluster.client.purge_database(counters[1].id).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    let environment = Environment::simulated(&cluster.network, "inspector");
+    let recovery = LogRecovery::new(cluster.store.connect(), environment);
+    assert_eq!(recovery.list_databases(log_id).await.unwrap(), [counters[0].id]);
+    cluster.store.set_object(&key, manifest);
+    counters[0].verify().await;
 }
