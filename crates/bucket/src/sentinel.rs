@@ -188,8 +188,10 @@ impl Bucket {
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::Instant;
+
     use super::*;
-    use crate::{Interception, MemoryStore, RequestFilter};
+    use crate::{Interception, MemoryStore, RequestFilter, RetryPolicy};
 
     const CLUSTER_ID: ClusterId = ClusterId(1);
 
@@ -230,14 +232,15 @@ mod tests {
         let bucket = connect_node(&store).await;
         let filter = RequestFilter::new(RequestKind::Get, "");
         let _failure = store.intercept_requests(filter, Interception::Fail);
-        let writes = async {
-            sleep(Duration::from_millis(200)).await;
-            for _ in 0..100 {
-                timeout(Duration::from_millis(1), bucket.put("key", "")).await.unwrap().unwrap();
-                sleep(Duration::from_millis(3)).await;
-            }
-        };
-        _ = tokio::join!(bucket.get("key"), writes);
+        let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
+        let bucket = bucket.with_retry_policy(policy);
+        for index in 0..100 {
+            bucket.get("key").await.unwrap_err();
+            let start_time = Instant::now();
+            bucket.put("key", "content").await.unwrap();
+            assert!(index == 0 || start_time.elapsed().is_zero(), "write {index} has waited");
+            sleep(Duration::from_millis(3)).await;
+        }
     }
 
     #[tokio::test(start_paused = true)]
