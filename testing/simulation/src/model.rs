@@ -27,8 +27,20 @@ pub(crate) enum Existence {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Knowledge {
     pub durable_lsn: u64,
+    /// A backup can have a streamed commit that is stored, but that no server has reported yet. Only a
+    /// status may be below it: every later epoch, undelete and backup must include it.
+    pub backed_up_lsn: u64,
     pub oldest_lsn: u64,
     pub existence: Existence,
+}
+
+fn check_backup_is_included(known: Knowledge, lsn: u64) -> Result<(), Violation> {
+    let backed_up_lsn = known.backed_up_lsn;
+    ensure!(
+        lsn >= backed_up_lsn,
+        "P1: the log ends at {lsn}, but a backup has LSN {backed_up_lsn}"
+    );
+    Ok(())
 }
 
 pub(crate) struct DatabaseModel {
@@ -96,6 +108,7 @@ impl DatabaseModel {
     /// Checks the first `status` of the database that has replaced this deleted one, and returns its model.
     pub fn check_undeleted(&mut self, status: &DatabaseStatus) -> Result<Self, Violation> {
         self.check_status(Knowledge { existence: Existence::Live, ..self.knowledge }, status)?;
+        check_backup_is_included(self.knowledge, status.durable_lsn.0)?;
         // A late acknowledgement of a commit that the undeleted database lacks then fails its check.
         self.start_lsns.insert(WriterEpoch(u64::MAX), status.durable_lsn.0);
         self.derive_model(self.branch_lsn, status)
@@ -129,6 +142,12 @@ impl DatabaseModel {
         Ok(())
     }
 
+    pub fn record_backup(&mut self, lsn: u64) -> Result<(), Violation> {
+        self.check_commit_lsn(lsn)?;
+        self.knowledge.backed_up_lsn = self.knowledge.backed_up_lsn.max(lsn);
+        Ok(())
+    }
+
     /// Checks a reply that claims to know where the log ends.
     fn check_log_end(&mut self, before: Knowledge, lsn: u64) -> Result<(), Violation> {
         ensure!(before.existence != Existence::Deleted, "I9: a deleted database is served");
@@ -156,6 +175,9 @@ impl DatabaseModel {
         start_lsn: u64,
     ) -> Result<(), Violation> {
         self.check_log_end(before, start_lsn)?;
+        // Every backed up commit is older than the newest epoch, which has submitted nothing yet.
+        let is_newest = self.get_end_lsn(epoch).is_none();
+        check_backup_is_included(if is_newest { self.knowledge } else { before }, start_lsn)?;
         ensure!(
             self.start_lsns.insert(epoch, start_lsn).is_none(),
             "two writers have epoch {epoch}"
@@ -244,6 +266,16 @@ impl DatabaseModel {
         content: Option<&[u8]>,
     ) -> Result<(), Violation> {
         self.record_durable_lsn(lsn)?;
+        self.compare_page(page, lsn, content)
+    }
+
+    /// Like [`Self::check_page`], for a page that does not come from the database's own server.
+    pub fn compare_page(
+        &self,
+        page: u64,
+        lsn: u64,
+        content: Option<&[u8]>,
+    ) -> Result<(), Violation> {
         ensure!(lsn >= self.branch_lsn, "LSN {lsn} is served, but is before the branch point");
         let expected = self.history.read_page(page, lsn);
         ensure!(

@@ -130,8 +130,8 @@ impl BackupWorkload {
     /// Returns whether it has created a complete backup.
     async fn create_backup(&self) -> Result<bool, Violation> {
         let databases = self.workload.list_databases();
-        let known_lsns: Vec<_> =
-            databases.iter().map(|database| database.get_knowledge().durable_lsn).collect();
+        let knowledge = databases.iter().map(|database| database.get_knowledge());
+        let known_lsns = Vec::from_iter(knowledge.map(|it| it.durable_lsn.max(it.backed_up_lsn)));
         let (is_full, job) = (self.context.random.generate_bool(0.1), self.create_job());
         let creation = self.store.create_backup(&self.cluster, is_full, &job);
         let Some(report) = self.run_or_interrupt("backup interrupted", creation).await? else {
@@ -142,10 +142,10 @@ impl BackupWorkload {
         for (database, known_lsn) in databases.iter().zip(known_lsns) {
             let is_required = is_complete && database.get_knowledge().existence == Existence::Live;
             match report.databases.iter().find(|entry| entry.id == database.info.id) {
-                Some(entry) => ensure!(
-                    entry.lsn.0 >= known_lsn,
-                    "{entry:?} lacks the acknowledged LSN {known_lsn}"
-                ),
+                Some(entry) => {
+                    ensure!(entry.lsn.0 >= known_lsn, "{entry:?} lacks the stored LSN {known_lsn}");
+                    database.get_model().record_backup(entry.lsn.0)?;
+                }
                 None => ensure!(!is_required, "the backup lacks {database}"),
             }
         }
@@ -263,6 +263,7 @@ impl BackupWorkload {
         );
         if let Some(original) = self.find_database(source.id) {
             let (oldest_lsn, last_lsn) = (source.oldest_lsn.0, source.lsn.0);
+            original.get_model().record_backup(last_lsn)?;
             for lsn in [last_lsn, random.generate_in_range(oldest_lsn..=last_lsn), oldest_lsn] {
                 let pages = Vec::from_iter(0..original.get_model().history.get_page_count(lsn));
                 for pages in pages.chunks(8) {
@@ -272,7 +273,7 @@ impl BackupWorkload {
                         })
                         .await?;
                     for (page, content) in pages.iter().zip(reply.iter()) {
-                        original.get_model().check_page(*page, lsn, Some(content))?;
+                        original.get_model().compare_page(*page, lsn, Some(content))?;
                     }
                 }
             }
