@@ -45,6 +45,7 @@ async fn check_reads(disk: &dyn Disk) {
     let mut ranges: Vec<_> = (0..1500).map(|index| index * 449..index * 450 + 8192).collect();
     ranges.extend([0..0, 0..700_001, 511..513, 4096..8192, 700_000..700_001]);
     let mut reads = JoinSet::new();
+    let start_time = std::time::Instant::now();
     for range in ranges {
         let (file, expected) = (Arc::clone(&file), content.slice(range.clone()));
         reads.spawn(async move {
@@ -52,6 +53,8 @@ async fn check_reads(disk: &dyn Disk) {
             for _ in 0..1000 {
                 match file.read_range(range.start as u64, range.len(), create_guard()).await {
                     Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                        let max_wait = start_time.elapsed();
+                        assert!(max_wait >= READ_QUEUE_TIMEOUT / 2, "refused after {max_wait:?}");
                         sleep(READ_QUEUE_TIMEOUT / 2).await;
                     }
                     actual => {

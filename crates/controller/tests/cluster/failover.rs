@@ -126,6 +126,47 @@ async fn takeover_from_a_busy_owner_finishes_on_a_slow_store() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn every_request_that_needs_a_busy_partitioned_owner_finishes_on_a_slow_store() {
+    for request in ["drain", "delete", "purge", "branch", "rename", "revoke", "retention"] {
+        let cluster = Cluster::start(2).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        let mut busy_counter = cluster.create_counter("busy", 0).await;
+        counter.increment().await.unwrap();
+        let latency = Duration::from_millis(100)..=Duration::from_millis(500);
+        cluster.store.set_faults(MemoryFaults { latency, ..MemoryFaults::default() });
+        cluster.network.partition_hosts("server-0", CONTROLLER);
+        let (client, id, name) = (&cluster.client, counter.id, parse_name("other"));
+        let send_request = async {
+            match request {
+                "drain" => client.drain_server(get_server_id(0)).await.map(drop),
+                "delete" => client.delete_database(id).await.map(drop),
+                "purge" => client.purge_database(id).await.map(drop),
+                "branch" => client.create_branch(id, name, None).await.map(drop),
+                "rename" => client.rename_database(id, name).await.map(drop),
+                "revoke" => client.revoke_tokens(id).await.map(drop),
+                _ => {
+                    let (uri, body) = ("/v1/databases/orders", r#"{"retention_s": 60}"#);
+                    let reply = cluster.call_http_api(CONTROLLER, "PATCH", uri, body).await;
+                    assert_eq!(reply["retention_s"], 60, "{reply}");
+                    Ok(())
+                }
+            }
+        };
+        let start_time = Instant::now();
+        let keep_owner_busy = async {
+            while start_time.elapsed() < Duration::from_secs(30) {
+                busy_counter.verify().await;
+                busy_counter.database.flush().await.unwrap();
+            }
+        };
+        tokio::select! {
+            result = send_request => result.expect(request),
+            () = keep_owner_busy => panic!("{request} has not finished within 30 s"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_quickly_restarted_server_keeps_and_recovers_its_databases() {
     let mut cluster = Cluster::start(2).await;
     let mut counters = cluster.create_counters(10, 0).await;

@@ -2,13 +2,17 @@ use std::time::Duration;
 
 use axum::Router;
 use pagestore_bucket::MemoryStore;
+use pagestore_commit_log::LogRecovery;
 use pagestore_controller::{Controller, ControllerConfig, ControllerServices};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::{
     CommitRequest, Request, Response,
-    control::{ControllerRequest, CreateOptions, DatabaseInfo, ServerInfo, ServerState},
+    control::{
+        ControllerRequest, CreateOptions, DatabaseInfo, ReservationReply, ReservationRequest,
+        ServerInfo, ServerRequest, ServerState,
+    },
 };
-use pagestore_types::{DatabaseId, ErrorCode};
+use pagestore_types::{DatabaseId, ErrorCode, Lsn};
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
@@ -155,6 +159,31 @@ async fn idle_server_learns_from_the_store_that_it_is_fenced() {
     };
     timeout(Duration::from_secs(30), wait_for_failover).await.unwrap();
     timeout(Duration::from_secs(10), nodes[0].server.wait_until_fenced()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_owner_refuses_a_reservation() {
+    let cluster = Cluster::new();
+    let controller = cluster.start_controller().await;
+    let (node, id, mut client) = start_owner(&cluster).await;
+    let holder_id = 1;
+    let request = ReservationRequest {
+        holder_id,
+        previous_lsn: Lsn(1),
+        duration_ms: 1000,
+        transaction: None,
+    };
+    let create_request = || create_control(id, ServerRequest::ReserveCommit(request));
+    let reply = client.call(create_request()).await.unwrap();
+    assert!(reply.decode_json::<ReservationReply>().unwrap().outcome.is_granted);
+
+    // The server has not noticed the seal when it gets the request.
+    drop(controller);
+    let environment = Environment::simulated(&cluster.network, "successor");
+    let recovery = LogRecovery::new(cluster.store.connect(), environment);
+    recovery.seal(recovery.list_logs().await.unwrap()[0]).await.unwrap();
+    assert!(client.call(create_request()).await.unwrap_err().is_retryable());
+    node.server.wait_until_fenced().await;
 }
 
 /// Returns a server that the controller has accepted, with a database and a client of it.

@@ -64,15 +64,17 @@ async fn excess_reads_are_refused_promptly_and_delay_no_other_database_of_the_co
         assert_pages(client.receive(request_id).await, 1, [0; 4]);
     }
     let mut served_count = 0;
-    for &request_id in &heavy_requests[7000..] {
+    for (index, request_id) in heavy_requests.into_iter().enumerate() {
         match client.receive(request_id).await {
             outcome @ Ok(_) => {
                 assert_pages(outcome, 1, [0; 4]);
-                served_count += 1;
+                served_count += usize::from(index >= 7000);
             }
             outcome => assert_error(outcome, Throttled, "reactor_cpus"),
         }
     }
+    let last_response_time = start_time.elapsed();
+    assert!(last_response_time <= Duration::from_millis(100), "{last_response_time:?}");
     assert_eq!(count_page_reads(heavy_id), final_read_count, "reads were queued for over 100 ms");
     assert!((500..2000).contains(&served_count), "{served_count} reads were served");
 

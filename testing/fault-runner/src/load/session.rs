@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use pagestore_client::{
-    ApiError, Database, DatabaseInfo, DatabaseStatus, ErrorCode, Lsn, ReadOptions, Writer,
+    ApiError, Database, DatabaseInfo, DatabaseStatus, DeletionMode, ErrorCode, Lsn, ReadOptions,
+    Writer,
 };
 use pagestore_protocol::{self as protocol, ReadRequest, Response};
 use rand::{random_bool, random_range};
@@ -73,10 +74,18 @@ impl<'a> Session<'a> {
         join_all(reads).await;
     }
 
+    /// Half of the databases get the default, recoverable deletion before their purge.
     pub async fn delete_database(&self) -> Result<()> {
+        if random_bool(0.5) {
+            self.delete_with_mode(DeletionMode::Recoverable).await?;
+        }
+        self.delete_with_mode(DeletionMode::Purge).await
+    }
+
+    async fn delete_with_mode(&self, mode: DeletionMode) -> Result<()> {
         let (start_time, database_id) = (Instant::now(), self.database.get_id());
         loop {
-            let deletion = self.load.client.purge_database(database_id);
+            let deletion = self.load.client.delete_database_with_mode(database_id, mode);
             match self.record_operation(Request::Delete, deletion).await {
                 Err(error) if error.code == ErrorCode::DatabaseNotFound => break,
                 Err(_) if start_time.elapsed() < RECOVERY_TIMEOUT => sleep(LSN_TIMEOUT).await,
