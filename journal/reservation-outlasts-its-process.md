@@ -8,3 +8,7 @@ Found by the SQLite tester, a model, and the tester of request histories, a mode
 | After a move, a dead holder's lock was still there 15 s later. | Its whole duration started again with the first request. | The rest of it starts with the attach. | `progress::a_move_keeps_a_reservation_and_does_not_prolong_it` |
 
 A live process whose lock has expired loses its other positions in the queue.
+
+**Later.** A tester of the fixes, a model, found that a paused process still blocked writers for 3 s per distinct `timeout_ms`, since each had its own writer id. The id
+now belongs to the process. Connections with different settings therefore share the one old epoch that a server remembers for it, so after 1,024 later epochs more fenced
+commits have an unknown outcome. The test is `requests::all_connections_of_a_process_request_the_write_lock_as_one_writer`.

@@ -13,3 +13,6 @@ Found by the tester of the clients, a model.
 A reset after every slow attempt would make a flush wait for an hour in a store outage. A reset only after a hint missed the refusal of a server that is shutting down, which has none.
 
 **Cost.** A move or a drain that is stuck now ends at `operation_timeout`, as documented, and not after 2 minutes.
+
+**Later.** A tester of the fixes, a model, found that a rewind timed out below about 68 reads/s, because each of its 16 reads waited behind the others. It now shares the rule
+of the transfers, in `read_pages_in_scan`, and sends an empty part every 10 s also while it waits for a read. The test is `a_rewind_slows_down_to_a_low_read_limit`.

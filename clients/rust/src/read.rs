@@ -3,6 +3,7 @@
 //! A read is first sent with no wait. Only if its LSN is not durable yet is it sent again as a wait,
 //! which takes another kind of credit, so reads that wait never delay reads that need not.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -46,6 +47,24 @@ impl Database {
     /// Returns one or more pages as of `lsn`, in the order of `pages`.
     pub async fn read_pages(&self, pages: &[u64], lsn: Lsn) -> Result<Pages, ApiError> {
         self.read_pages_with_options(pages, lsn, ReadOptions::default()).await
+    }
+
+    /// Like [`Self::read_pages`], for one of several concurrent reads of a scan. It is repeated after
+    /// its timeout if another has succeeded meanwhile. `success_count` is shared by all of them.
+    pub async fn read_pages_in_scan(
+        &self,
+        pages: &[u64],
+        lsn: Lsn,
+        success_count: &AtomicU64,
+    ) -> Result<Pages, ApiError> {
+        loop {
+            let earlier_count = success_count.load(Relaxed);
+            match self.read_pages(pages, lsn).await {
+                Err(error)
+                    if error.is_retryable() && success_count.load(Relaxed) > earlier_count => {}
+                result => return result.inspect(|_| _ = success_count.fetch_add(1, Relaxed)),
+            }
+        }
     }
 
     pub async fn read_pages_with_options(

@@ -2,7 +2,10 @@
 //!
 //! Until that commit, a rewind has only fenced the earlier writers, so it can be interrupted anywhere.
 
-use std::{collections::BTreeSet, convert::Infallible, ops::Range, time::Duration};
+use std::{
+    collections::BTreeSet, convert::Infallible, future::ready, ops::Range, sync::atomic::AtomicU64,
+    time::Duration,
+};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pagestore_protocol::{
@@ -13,7 +16,7 @@ use pagestore_types::{
     ApiError, ChangeSet, CommitHeader, CommitInfo, ErrorCode, Lsn, Operation, RecordBatch,
     RecordBatchBuilder, VersionQuery, WriterToken,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::{Database, WriterCondition, commit_stream::StreamSource};
 
@@ -25,7 +28,7 @@ const RESERVATION_DURATION: Duration = Duration::from_secs(6);
 const FIRST_QUEUE_WAIT: Duration = Duration::from_millis(1500);
 /// Once a writer has fenced the rewind, it waits for its turn, since the next one would do so again.
 const LATER_QUEUE_WAIT: Duration = Duration::from_secs(60);
-/// The server drops a stream after 60 s without a part, so equal pages give an empty one this often.
+/// The server drops a stream after 60 s without a part, so equal pages and slow reads give an empty one this often.
 const PART_INTERVAL: Duration = Duration::from_secs(10);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each writer that opens an epoch during a rewind costs one attempt.
@@ -39,6 +42,7 @@ struct Rewind {
     /// Identifies the version hold and the reservation.
     holder_id: u64,
     expected_lsn: Option<Lsn>,
+    read_count: AtomicU64,
 }
 
 impl Database {
@@ -69,8 +73,13 @@ impl Database {
             VersionQuery::Lsn(Lsn::ZERO) => self.find_version(version).await?,
             _ => self.select_version(Some(version)).await?,
         };
-        let rewind =
-            Rewind { database: self.with_retry_budget(false), target, holder_id, expected_lsn };
+        let rewind = Rewind {
+            database: self.with_retry_budget(false),
+            target,
+            holder_id,
+            expected_lsn,
+            read_count: AtomicU64::new(0),
+        };
         rewind.announce_rewind().await?;
         self.hold_version(holder_id, target.lsn, HOLD_DURATION).await?;
         let outcome = tokio::select! {
@@ -203,19 +212,17 @@ impl Rewind {
         });
         let pages_per_read =
             (MAX_READ_BYTES / self.database.get_page_size().as_usize()).min(MAX_PAGES_PER_READ);
-        let mut part_time = Instant::now();
-        (stream::iter(listed_pages).map(Ok).chain(written_pages.try_flatten()))
+        let comparisons = (stream::iter(listed_pages).map(Ok).chain(written_pages.try_flatten()))
             .try_chunks(pages_per_read)
             .map_err(|stream::TryChunksError(_, error)| error)
             .map_ok(move |pages| self.compare_pages(pages, changes))
             .try_buffered(MAX_READS_IN_FLIGHT)
-            .map_ok(move |mut batches| {
-                if batches.is_empty() && part_time.elapsed() >= PART_INTERVAL {
-                    part_time = Instant::now();
-                    batches.push(RecordBatch(Default::default()));
-                }
-                batches
-            })
+            .try_filter(|batches| ready(!batches.is_empty()));
+        stream::unfold(comparisons.boxed(), async |mut comparisons| {
+            let part = timeout(PART_INTERVAL, comparisons.next()).await;
+            let empty_part = || Some(Ok(vec![RecordBatch(Default::default())]));
+            Some((part.unwrap_or_else(|_| empty_part())?, comparisons))
+        })
     }
 
     /// Returns disjoint ranges of the next pages that may have content in either version, and where they end.
@@ -250,14 +257,16 @@ impl Rewind {
         current: &ChangeSet,
     ) -> Result<Vec<RecordBatch>, ApiError> {
         let existing_pages = &pages[..pages.partition_point(|&page| page < current.page_count)];
+        let read_pages =
+            |pages, lsn| self.database.read_pages_in_scan(pages, lsn, &self.read_count);
         let read_current = async {
             match existing_pages {
                 [] => Ok(None),
-                _ => self.database.read_pages(existing_pages, current.lsn).await.map(Some),
+                _ => read_pages(existing_pages, current.lsn).await.map(Some),
             }
         };
         let (target, current) =
-            futures::try_join!(self.database.read_pages(&pages, self.target.lsn), read_current)?;
+            futures::try_join!(read_pages(&pages, self.target.lsn), read_current)?;
         let mut current_pages = current.iter().flat_map(|pages| pages.iter());
         let mut records = RecordBatchBuilder::default();
         for (&page, data) in pages.iter().zip(target.iter()) {

@@ -17,15 +17,15 @@ use std::{
 };
 
 use pagestore_client::{
-    ChangeQuery, ChangeSet, Client, Database, DatabaseStatus, Lsn, VersionQuery, WriterEpoch,
+    ChangeQuery, ChangeSet, Database, DatabaseStatus, Lsn, VersionQuery, WriterEpoch,
 };
-use pagestore_platform::Environment;
 use parking_lot::Mutex;
 
 use crate::{
     error::{Error, Result},
     page_cache::{CacheState, History, Page, PageStore, Snapshot},
     runtime::{BackgroundTask, Runtime},
+    shared_client::SharedClient,
     snapshot_holds::SnapshotHolds,
 };
 
@@ -50,7 +50,6 @@ pub struct SharedDatabase {
     runtime: &'static Runtime,
     store: &'static PageStore,
     cache: Mutex<CacheState>,
-    pub writer_id: u64,
     pub owned_epoch: Mutex<Option<OwnedEpoch>>,
     /// The holder that got the write lock last. It is accessed under the lock of `owned_epoch`.
     pub last_holder_id: AtomicU64,
@@ -71,7 +70,6 @@ impl SharedDatabase {
             runtime,
             store,
             cache: Mutex::new(cache),
-            writer_id: Environment::system().generate_u64(),
             owned_epoch: Mutex::default(),
             last_holder_id: AtomicU64::default(),
             last_commit,
@@ -93,7 +91,7 @@ pub struct DatabaseHandle {
     pub remote: Database,
     pub holds: Arc<SnapshotHolds>,
     /// Keeps the client available for other databases with the same credentials.
-    _client: Arc<Client>,
+    pub client: Arc<SharedClient>,
     confirmation_time: Mutex<Option<Instant>>,
     /// The latest version that a server has reported to this token.
     authorized_version: Mutex<(History, Lsn)>,
@@ -103,13 +101,17 @@ pub struct DatabaseHandle {
 }
 
 impl DatabaseHandle {
-    pub fn new(shared: Arc<SharedDatabase>, client: Arc<Client>, remote: Database) -> Arc<Self> {
+    pub fn new(
+        shared: Arc<SharedDatabase>,
+        client: Arc<SharedClient>,
+        remote: Database,
+    ) -> Arc<Self> {
         Arc::new(Self {
             shared,
             holds: SnapshotHolds::new(remote.clone()),
             verified_connection_count: AtomicU64::new(remote.get_connection_count()),
             remote,
-            _client: client,
+            client,
             confirmation_time: Mutex::default(),
             authorized_version: Mutex::default(),
             feed_follower: Mutex::default(),

@@ -23,6 +23,7 @@ mod page_difference;
 mod prefetch;
 mod process;
 mod runtime;
+mod shared_client;
 mod snapshot_holds;
 mod temporary_file;
 mod transaction;

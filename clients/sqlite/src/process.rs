@@ -25,6 +25,7 @@ use crate::{
     options::{ClusterOptions, Credentials, parse_value},
     page_cache::PageStore,
     runtime::Runtime,
+    shared_client::SharedClient,
 };
 
 const CACHE_SIZE_VARIABLE: &str = "PAGESTORE_SQLITE_CACHE_SIZE";
@@ -63,7 +64,7 @@ impl<K: Eq + Hash, V> WeakMap<K, V> {
 
 #[derive(Default)]
 struct Registry {
-    clients: WeakMap<Credentials, Client>,
+    clients: WeakMap<Credentials, SharedClient>,
     handles: WeakMap<(Credentials, DatabaseName), DatabaseHandle>,
     /// The handle that was registered last, with any token.
     latest_handles: WeakMap<(ClusterOptions, DatabaseName), DatabaseHandle>,
@@ -164,16 +165,20 @@ impl DatabaseLocator {
         }
     }
 
-    fn find_client(&self) -> Option<Arc<Client>> {
+    fn find_client(&self) -> Option<Arc<SharedClient>> {
         self.process.registry.lock().clients.get(&self.credentials)
     }
 
-    fn share_client(&self, client: Client) -> Arc<Client> {
-        self.process.registry.lock().clients.get_or_insert_with(self.credentials.clone(), || client)
+    fn share_client(&self, client: Client) -> Arc<SharedClient> {
+        self.process
+            .registry
+            .lock()
+            .clients
+            .get_or_insert_with(self.credentials.clone(), || SharedClient::new(client))
     }
 
     /// Fails at once if the URL or the token is wrong.
-    async fn connect_client(&self) -> Result<Arc<Client>> {
+    async fn connect_client(&self) -> Result<Arc<SharedClient>> {
         match self.find_client() {
             Some(client) => Ok(client),
             None => {
@@ -185,7 +190,7 @@ impl DatabaseLocator {
 
     async fn create_handle(
         self,
-        client: Arc<Client>,
+        client: Arc<SharedClient>,
         info: DatabaseInfo,
     ) -> Result<Arc<DatabaseHandle>> {
         let remote = client.open_database_from_info(info);

@@ -2,6 +2,7 @@
 
 use std::{process, time::Duration};
 
+use pagestore_platform::Environment;
 use tokio::sync::oneshot;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -16,6 +17,8 @@ const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 pub struct Runtime {
     event_loop: &'static EventLoop,
     process_id: u32,
+    /// When a write lock expires, the server refuses the waiting requests with this id too.
+    pub writer_id: u64,
 }
 
 /// The end of a task.
@@ -69,7 +72,8 @@ pub type BackgroundTask = AbortOnDropHandle<()>;
 
 impl Runtime {
     pub fn start() -> Result<Self> {
-        Ok(Self { event_loop: EventLoop::start()?, process_id: process::id() })
+        let writer_id = Environment::system().generate_u64();
+        Ok(Self { event_loop: EventLoop::start()?, process_id: process::id(), writer_id })
     }
 
     /// Returns whether this process is a fork of the one that has the event loop.

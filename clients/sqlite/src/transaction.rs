@@ -22,9 +22,6 @@ use crate::{
     write_lock::WriteLock,
 };
 
-/// A larger commit has another connection, so that renewals of write locks do not wait behind it.
-const MAX_SHARED_CONNECTION_BYTES: usize = 256 << 10;
-
 /// Dropping it rolls the transaction back.
 pub struct Transaction {
     database: Arc<DatabaseHandle>,
@@ -118,9 +115,10 @@ impl Transaction {
             }
             Some((records, pages)) => {
                 let commit = header.with_batches(records.finish());
-                let is_bulk = commit.get_byte_count() > MAX_SHARED_CONNECTION_BYTES;
+                let permit = self.database.client.admit_commit(commit.get_byte_count());
                 let send = |remote: Database, epoch| async move {
-                    let remote = if is_bulk { remote.with_bulk_connection() } else { remote };
+                    let remote =
+                        if permit.is_some() { remote } else { remote.with_bulk_connection() };
                     remote.commit(epoch, commit).await
                 };
                 (self.lock.send_commit(header, send, || {})?, pages)

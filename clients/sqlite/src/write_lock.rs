@@ -125,7 +125,7 @@ impl Holder {
 }
 
 fn generate_writer_token(database: &DatabaseHandle) -> WriterToken {
-    WriterToken::new(database.shared.writer_id, Environment::system().generate_u64())
+    WriterToken::new(database.get_runtime().writer_id, Environment::system().generate_u64())
 }
 
 fn record_epoch(database: &DatabaseHandle, epoch: WriterEpoch, start_lsn: Lsn) {

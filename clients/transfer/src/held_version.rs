@@ -3,7 +3,10 @@
 //! The protection is a lease in the database's manifest, which a task renews. If the lease expires
 //! anyway, reads may fail with `lsn_expired`, but they never return another version.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use pagestore_client::{
@@ -25,6 +28,7 @@ pub struct HeldVersion {
     database: Database,
     commit: CommitInfo,
     hold_id: u64,
+    read_count: Arc<AtomicU64>,
     renewal_task: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -46,7 +50,13 @@ impl HeldVersion {
         };
         let renewal = tokio::spawn(renew_hold(database.clone(), hold_id, commit.lsn));
         let renewal_task = Arc::new(AbortOnDropHandle::new(renewal));
-        Ok(Self { database: database.with_retry_budget(false), commit, hold_id, renewal_task })
+        Ok(Self {
+            database: database.with_retry_budget(false),
+            commit,
+            hold_id,
+            read_count: Arc::default(),
+            renewal_task,
+        })
     }
 
     pub fn get_database(&self) -> &Database {
@@ -107,7 +117,11 @@ impl PageSource for HeldVersion {
     }
 
     async fn read_pages(&self, pages: &[u64]) -> Result<Bytes> {
-        Ok(self.database.read_pages(pages, self.commit.lsn).await?.content)
+        Ok(self
+            .database
+            .read_pages_in_scan(pages, self.commit.lsn, &self.read_count)
+            .await?
+            .content)
     }
 
     async fn check_unchanged(&self) -> Result<()> {

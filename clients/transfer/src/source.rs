@@ -1,13 +1,6 @@
 //! A fixed sequence of pages, and its conversion to an ordered stream of chunks.
 
-use std::{
-    future::ready,
-    iter, panic,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-};
+use std::{future::ready, iter, panic};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -15,7 +8,7 @@ use pagestore_client::{PageSize, WrittenPages};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Result, TransferError};
+use crate::Result;
 
 /// The unit of reads and commits. It is a multiple of every page size.
 pub(crate) const CHUNK_BYTES: usize = 1 << 20;
@@ -105,36 +98,19 @@ pub(crate) fn stream_chunks<T: Send + 'static>(
         });
         Ok(Some((stream::iter(page_lists).map(Result::<_>::Ok).boxed(), end_page)))
     };
-    let read_count = Arc::new(AtomicU64::new(0));
     stream::try_unfold(first_page, list_chunks)
         .try_flatten()
         .map(move |pages| {
-            let (source, read_count) = (source.clone(), read_count.clone());
+            let source = source.clone();
             AbortOnDropHandle::new(tokio::spawn(async move {
                 let pages = pages?;
-                let content = read_chunk(&source, &pages, &read_count).await?;
+                let content = source.read_pages(&pages).await?;
                 Ok(convert(Chunk { pages, content }))
             }))
         })
         .buffered(MAX_CONCURRENT_CHUNKS)
         .map(propagate_panic)
         .boxed()
-}
-
-/// Repeats a read that has timed out while others, which `read_count` counts, have succeeded.
-async fn read_chunk(
-    source: &impl PageSource,
-    pages: &[u64],
-    read_count: &AtomicU64,
-) -> Result<Bytes> {
-    loop {
-        let earlier_read_count = read_count.load(Relaxed);
-        match source.read_pages(pages).await {
-            Err(TransferError::Api(error))
-                if error.is_retryable() && read_count.load(Relaxed) > earlier_read_count => {}
-            result => return result.inspect(|_| _ = read_count.fetch_add(1, Relaxed)),
-        }
-    }
 }
 
 /// Yields the extents of each chunk, and then an empty extent at the end of `source`.

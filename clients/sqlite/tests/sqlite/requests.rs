@@ -32,7 +32,12 @@ struct Proxy {
     is_partitioned: AtomicBool,
     /// Holds back a large frame, and with it the rest of its connection.
     delays_large_frames: AtomicBool,
+    large_frame_count: AtomicUsize,
     renewal_count: AtomicUsize,
+    /// Makes it observe the new connections of the admin token too.
+    observes_admin: AtomicBool,
+    /// The first half of the writer token of each request for the write lock.
+    writer_ids: Mutex<Vec<String>>,
 }
 
 impl Proxy {
@@ -91,7 +96,12 @@ impl Proxy {
             let length = u32::from_le_bytes(frame[..4].try_into().unwrap());
             client.take(length.into()).read_to_end(&mut frame)?;
             let payload = String::from_utf8_lossy(&frame[16..]);
-            is_observed |= frame[4] == 1 && payload.contains("psdb");
+            is_observed |=
+                frame[4] == 1 && (payload.contains("psdb") || self.observes_admin.load(SeqCst));
+            self.large_frame_count.fetch_add((is_observed && length > 100_000).into(), SeqCst);
+            if is_observed && let Some((_, token)) = payload.split_once(r#""writer_token":""#) {
+                self.writer_ids.lock().push(token[..16].to_owned());
+            }
             while is_observed && length > 100_000 && self.delays_large_frames.load(SeqCst) {
                 self.requests.lock().push("delayed");
                 thread::sleep(Duration::from_millis(10));
@@ -297,6 +307,36 @@ fn the_write_lock_is_renewed_while_a_large_commit_is_being_sent() {
     wait_until("the lock is renewed", || proxy.renewal_count.load(SeqCst) >= renewal_count + 3);
     proxy.delays_large_frames.store(false, SeqCst);
     commit.join().unwrap().unwrap();
+}
+
+#[test]
+fn commits_that_together_would_delay_the_renewals_use_both_connections() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    proxy.observes_admin.store(true, SeqCst);
+    proxy.delays_large_frames.store(true, SeqCst);
+    let commits = ["first", "second"].map(|name| {
+        let connection = cluster.open_connection(name, "&timeout_ms=120000");
+        connection.execute_batch(SCHEMA).unwrap();
+        connection.execute_batch("BEGIN; UPDATE items SET value = randomblob(200000)").unwrap();
+        connection
+    });
+    let commits =
+        commits.map(|connection| thread::spawn(move || connection.execute_batch("COMMIT")));
+    // The proxy reads no further frame from a connection while it delays one.
+    wait_until("both commits are sent", || proxy.large_frame_count.load(SeqCst) == 2);
+    proxy.delays_large_frames.store(false, SeqCst);
+    commits.into_iter().for_each(|commit| commit.join().unwrap().unwrap());
+}
+
+#[test]
+fn all_connections_of_a_process_request_the_write_lock_as_one_writer() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    for parameters in ["&timeout_ms=120000", "&timeout_ms=120001"] {
+        let connection = cluster.open_connection_with_access("items", Access::Write, parameters);
+        connection.execute_batch(UPDATE).unwrap();
+    }
+    let writer_ids = proxy.writer_ids.lock();
+    assert!(writer_ids.len() >= 2 && writer_ids.iter().all(|id| *id == writer_ids[0]));
 }
 
 #[test]

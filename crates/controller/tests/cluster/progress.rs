@@ -103,6 +103,20 @@ async fn a_rewind_can_compare_equal_pages_for_over_a_minute() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rewind_slows_down_to_a_low_read_limit() {
+    let cluster = Cluster::start(1).await;
+    let database = cluster.create_counter("orders", 0).await.database;
+    for _ in 0..2 {
+        add_value(&database, 0..1200, 1, 1200).await;
+    }
+    let expected = database.read_page(1199, Lsn(2)).await.unwrap();
+    let update = LimitsUpdate { max_reads_per_s: Some(Some(15)), ..Default::default() };
+    database.update_limits(update).await.unwrap();
+    let lsn = database.rewind_to_version(VersionQuery::Lsn(Lsn(2))).await.unwrap();
+    assert_eq!(database.read_page(1199, lsn).await.unwrap(), expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_wait_continues_through_several_moves() {
     let cluster = Cluster::start(2).await;
     let database = cluster.create_counter("orders", 0).await.database;
