@@ -5,6 +5,7 @@ mod deletion;
 
 use std::{fmt, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use pagestore_protocol::{
     ControllerLink, Request,
     control::{
@@ -14,10 +15,11 @@ use pagestore_protocol::{
     },
 };
 use pagestore_types::{
-    ApiError, DatabaseId, DatabaseName, PageSize, Secret, ServerAddress, ServerId,
+    ApiError, DatabaseId, DatabaseName, ErrorCode, PageSize, Secret, ServerAddress, ServerId,
 };
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout_at;
 
 use crate::{
     ClientConfig, Database, endpoint_pool::EndpointPool, known_databases::KnownDatabases,
@@ -70,12 +72,28 @@ impl Client {
     }
 
     /// Creates a client and checks that a controller accepts its token. It tries each controller
-    /// once, so a wrong URL fails quickly.
+    /// once, so a wrong URL fails quickly, and again if a host name has been resolved only since.
     pub async fn connect(config: ClientConfig) -> Result<Self, ApiError> {
-        let client = Self::new(config)?;
-        let mut retry = client.create_retry(client.0.config.request_timeout);
-        retry.try_each_controller(&client.0.controller, &Request::Ping).await?;
-        Ok(client)
+        let (addresses, timeout) = (config.parse_controller_addresses()?, config.request_timeout);
+        let mut retry = Retry::new(timeout, timeout);
+        // A lookup can take longer than the timeout of a connection attempt.
+        let lookups = addresses.iter().map(|it| config.environment.network.wait_for_lookup(it));
+        let mut lookups = FuturesUnordered::from_iter(lookups).ready_chunks(addresses.len());
+        let mut error = ApiError::unavailable(format!(
+            "the host name lookup of {} has not ended within {timeout:?}",
+            addresses.join(", ")
+        ));
+        while error.code == ErrorCode::Unavailable
+            && let Ok(Some(_)) = timeout_at(retry.deadline, lookups.next()).await
+        {
+            // The link of an earlier attempt would skip the controllers that it has not reached.
+            let client = Self::new(config.clone())?;
+            match retry.try_each_controller(&client.0.controller, &Request::Ping).await {
+                Ok(_) => return Ok(client),
+                Err(cause) => error = cause,
+            }
+        }
+        Err(error)
     }
 
     /// Replaces the token, before or after it expires. Open databases and writers reconnect

@@ -45,6 +45,10 @@ impl Network for TlsNetwork {
         Ok(Box::new(stream))
     }
 
+    async fn wait_for_lookup(&self, address: &str) {
+        self.transport.wait_for_lookup(address).await;
+    }
+
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         self.contexts.load().get_acceptor()?;
         let transport = self.transport.listen(address).await?;

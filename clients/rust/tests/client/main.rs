@@ -2,6 +2,7 @@
 
 mod administration;
 mod mock_cluster;
+mod name_resolution;
 mod overload;
 mod routing;
 mod streaming;

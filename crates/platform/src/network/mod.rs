@@ -23,6 +23,10 @@ pub trait Network: Send + Sync {
     /// Connects to `address`. The caller supplies the timeout.
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
 
+    /// Waits until `connect` has no lookup of the host name in `address` to wait for, unless that
+    /// lookup fails. The caller supplies the timeout.
+    async fn wait_for_lookup(&self, _address: &str) {}
+
     /// Listens on `address`. Port 0 selects a free port.
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
 

@@ -26,6 +26,10 @@ impl Network for TcpNetwork {
         configure_stream(TcpStream::connect(&socket_addresses[..]).await?)
     }
 
+    async fn wait_for_lookup(&self, address: &str) {
+        _ = self.resolver.resolve_address(address).await;
+    }
+
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let socket_address = lookup_host(address).await?.next().ok_or_else(|| {
             io::Error::new(io::ErrorKind::InvalidInput, format!("{address} resolves to no address"))
