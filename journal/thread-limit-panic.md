@@ -8,3 +8,14 @@
 - **Cost:** a thread per lookup and per background file operation of a log server.
 - **Remains:** the S3 library resolves the name of a credential service in the blocking pool.
 - **Tests:** `failure_to_start_a_thread_gives_the_previous_addresses_or_an_error`. The restart and the log server have none.
+
+## During a restart
+
+- **Found by** a tester who reviewed the fixes, a model.
+- **Symptom:** a fenced page server exited with "cannot start the log thread" if the limit fell into its restart.
+- **Cause:** every failure of a start was final, although a restarted server has already run with the same limits.
+- **Fix:** a restarted server that fails with `EAGAIN` executes itself again after 1 s, which also frees the threads that it has created. It retries the log thread
+  in place. tokio's panic at the first thread of a pool becomes that error. A first start still reports the limit and exits.
+- **Cost:** under a limit that stays, the server logs a warning every second and does not exit.
+- **Remains:** a host name in `listen` is resolved in the blocking pool, which panics.
+- **Test:** `a_restart_outlasts_a_thread_limit_and_a_first_start_reports_it`.

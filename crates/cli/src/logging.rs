@@ -27,9 +27,10 @@ impl LogOptions {
     pub fn install_subscriber(&self) -> Result<()> {
         let filter = parse_filter(&self.log_level)
             .with_context(|| format!("--log-level {:?}", self.log_level))?;
+        let queue = pagestore_server::retry_during_restart(LogQueue::install);
         let builder = tracing_subscriber::fmt()
             .with_env_filter(filter)
-            .with_writer(LogQueue::install().context("cannot start the log thread")?)
+            .with_writer(queue.context("cannot start the log thread")?)
             // Internal errors would be written directly to standard error, which can block.
             .log_internal_errors(false);
         match self.log_format {

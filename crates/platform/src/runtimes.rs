@@ -179,5 +179,8 @@ fn start_pool(config: PoolConfig, cpus: Vec<usize>) -> io::Result<Arc<WorkerPool
             prepare_thread();
             set_affinity(None, &thread_cpus);
         });
-    WorkerPool::start(config, builder.build()?, cpus)
+    // tokio panics if it cannot create the first thread of a multi-threaded runtime.
+    let runtime = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| builder.build()))
+        .map_err(|_| io::Error::from_raw_os_error(libc::EAGAIN))??;
+    WorkerPool::start(config, runtime, cpus)
 }

@@ -28,6 +28,8 @@ mod suspension;
 mod token_lifetime;
 
 pub use error::ServerError;
-pub use process::{ALLOCATOR_OPTIONS, ServerConfig, get_default_memory_limit, run};
+pub use process::{
+    ALLOCATOR_OPTIONS, ServerConfig, get_default_memory_limit, retry_during_restart, run,
+};
 pub use server::Server;
 pub use settings::{ServerServices, ServerSettings, StorageResources};

@@ -17,5 +17,6 @@ mod recovery;
 mod status_page;
 mod streamed_commits;
 mod support;
+mod thread_limit;
 mod transfer;
 mod upgrade;

@@ -11,7 +11,7 @@ mod memory;
 mod resources;
 mod tuning;
 
-use std::{env, io, path::Path, sync::Arc};
+use std::{env, fmt::Display, io, path::Path, sync::Arc, thread, time::Duration};
 
 use pagestore_bucket::{Bucket, wait_for_cluster};
 use pagestore_node::{LogQueue, ProcessSignals};
@@ -19,7 +19,8 @@ use pagestore_platform::{
     Listener, Network, Runtimes, SystemDisk, raise_descriptor_limit, replace_process_image,
 };
 use pagestore_types::ApiError;
-use tokio::{net::lookup_host, runtime::Builder};
+use rustix::io::Errno;
+use tokio::{net::lookup_host, runtime::Builder, time::timeout};
 
 pub use self::{
     allocator::ALLOCATOR_OPTIONS, config::ServerConfig, resources::get_default_memory_limit,
@@ -30,10 +31,11 @@ const _: () = assert!(SHUTDOWN_TIMEOUT.as_secs() < 29, "SIGTERM must end the pro
 
 /// Tells a server that has restarted itself which cluster it belongs to.
 const CLUSTER_ID_VARIABLE: &str = "PAGESTORE_RESTARTED_CLUSTER_ID";
+const RESTART_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 enum StopReason {
     Signal,
-    Fenced(ProcessSignals),
+    Restart(ProcessSignals),
 }
 
 /// Runs a server until SIGTERM or SIGINT. Call it outside any runtime, and exit when it returns.
@@ -51,12 +53,15 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
     }
     let main_runtime = Builder::new_current_thread().enable_all().build();
     let main_runtime = main_runtime.map_err(ServerError::wrap_system("start the main runtime"))?;
-    let runtimes = Runtimes::start(config.create_runtime_config())
-        .map_err(ServerError::wrap_system("start the worker threads"))?;
-    let start = start_server(&config, &runtimes, bucket.clone(), descriptor_limit);
+    let mut runtimes = None;
+    let started_runtimes = Runtimes::start(config.create_runtime_config())
+        .map(|started| &*runtimes.insert(started))
+        .map_err(ServerError::wrap_system("start the worker threads"));
+    let start =
+        async { start_server(&config, started_runtimes?, bucket.clone(), descriptor_limit).await };
     let result = match main_runtime.block_on(serve_until_stopped(start)) {
         Ok(StopReason::Signal) => Ok(()),
-        Ok(StopReason::Fenced(signals)) => {
+        Ok(StopReason::Restart(signals)) => {
             main_runtime.block_on(replace_process(&executable, &bucket, signals))
         }
         Err(error) => Err(error),
@@ -68,6 +73,28 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
     result
 }
 
+/// Calls `start_thread` before [`run`], and again while a restarting server cannot create a thread.
+pub fn retry_during_restart<T>(start_thread: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match start_thread() {
+            Err(error) if is_retryable_restart_error(&error) => {
+                LogQueue::write_line(&format!(
+                    "the restart cannot create a thread; retrying: {error}"
+                ));
+                thread::sleep(RESTART_RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
+}
+
+/// A server that has run with the same limits can expect a shortage of threads to pass. It looks at
+/// the message, since some errors keep only the text of their cause.
+fn is_retryable_restart_error(error: &impl Display) -> bool {
+    env::var_os(CLUSTER_ID_VARIABLE).is_some()
+        && error.to_string().contains(&io::Error::from(Errno::AGAIN).to_string())
+}
+
 async fn serve_until_stopped(
     start: impl Future<Output = Result<Server, ServerError>>,
 ) -> Result<StopReason, ServerError> {
@@ -76,7 +103,17 @@ async fn serve_until_stopped(
     let server = tokio::select! {
         biased;
         () = signals.wait_for_termination() => return Ok(StopReason::Signal),
-        server = start => server?,
+        server = start => server,
+    };
+    let server = match server {
+        Err(error) if is_retryable_restart_error(&error) => {
+            tracing::warn!(%error, "the restart has failed; retrying");
+            return Ok(match timeout(RESTART_RETRY_DELAY, signals.wait_for_termination()).await {
+                Ok(()) => StopReason::Signal,
+                Err(_) => StopReason::Restart(signals),
+            });
+        }
+        server => server?,
     };
     tokio::select! {
         biased;
@@ -87,7 +124,7 @@ async fn serve_until_stopped(
         }
         () = server.wait_until_fenced() => {
             tracing::warn!(log_id = %server.get_log_id(), "the commit log is fenced; restarting");
-            Ok(StopReason::Fenced(signals))
+            Ok(StopReason::Restart(signals))
         }
     }
 }
