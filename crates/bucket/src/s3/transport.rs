@@ -168,8 +168,11 @@ impl Transport {
             }))
         });
         let response = self.client.execute(request.try_into()?).await?;
-        // Stores report expired credentials with either status, and with several error codes.
-        if matches!(response.status(), StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN) {
+        // Stores report expired credentials with any of these, and with several error codes.
+        if matches!(
+            response.status(),
+            StatusCode::BAD_REQUEST | StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN
+        ) {
             self.credentials.discard_cache();
         }
         if matches!(response.status().as_u16(), 200..300 | 404 | 412) {

@@ -1,8 +1,11 @@
 //! Each source of credentials, against a mock of its service on loopback.
 
-use std::{fs, time::Duration};
+use std::{fs, sync::Arc, time::Duration};
 
-use object_store::CredentialProvider;
+use object_store::{
+    CredentialProvider,
+    client::{HttpConnector, HttpRequestBody},
+};
 use pagestore_platform::Environment;
 use pagestore_tls::TlsConfig;
 use tokio::{
@@ -11,6 +14,7 @@ use tokio::{
 };
 
 use super::*;
+use crate::s3::transport::SharedTransport;
 
 const JSON_CREDENTIALS: &str = r#"{"AccessKeyId": "id", "SecretAccessKey": "secret",
     "Token": "token", "Expiration": "2999-01-01T00:00:00Z"}"#;
@@ -165,6 +169,44 @@ async fn refused_credentials_are_fetched_again_and_outlast_their_service() {
             }
         };
         timeout(Duration::from_secs(30), wait_for_id).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn each_status_for_expired_credentials_starts_a_fetch() {
+    const NEW_CREDENTIALS: &str = r#"{"AccessKeyId": "new", "SecretAccessKey": "secret",
+        "Token": "token", "Expiration": "2999-01-01T00:00:00Z"}"#;
+    for status in [400, 401, 403] {
+        let exchanges = &[("GET", JSON_CREDENTIALS), ("GET", NEW_CREDENTIALS)];
+        let address = start_mock(TlsConfig::default(), exchanges).await;
+        let token_file = create_token_file();
+        let variables = [
+            ("AWS_CONTAINER_CREDENTIALS_FULL_URI", &*format!("http://{address}/credentials")),
+            ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", token_file.to_str().unwrap()),
+        ];
+        let provider = create_provider(CredentialSource::Container, None, &variables);
+        let provider = Arc::new(provider.unwrap());
+        provider.get_credential().await.unwrap();
+
+        let store = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = Url::parse(&format!("http://{}", store.local_addr().unwrap())).unwrap();
+        let refuse_request = async {
+            let mut stream = BufReader::new(store.accept().await.unwrap().0);
+            while stream.read_line(&mut String::new()).await.unwrap() > "\r\n".len() {}
+            let response = format!("HTTP/1.1 {status} Refused\r\nContent-Length: 0\r\n\r\n");
+            stream.write_all(response.as_bytes()).await.unwrap();
+        };
+        let transport = SharedTransport::new(&url, None, provider.clone(), 1).unwrap();
+        let client = transport.connect(&ClientOptions::new()).unwrap();
+        let request = http::Request::get(url.as_str()).body(HttpRequestBody::empty()).unwrap();
+        tokio::join!(client.execute(request), refuse_request).0.unwrap();
+        let wait_for_id = async {
+            while provider.get_credential().await.unwrap().key_id != "new" {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let result = timeout(Duration::from_secs(30), wait_for_id).await;
+        assert!(result.is_ok(), "status {status} starts no fetch");
     }
 }
 
