@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagestore_bucket::{CLUSTER_KEY, ObjectVersion, WriteOutcome};
+use pagestore_bucket::{CLUSTER_KEY, ObjectVersion, StoredObject, WriteOutcome};
 use pagestore_platform::Environment;
 use pagestore_types::{ApiError, ClusterId, Timestamp, envelope::StoredFormat};
 use serde::{Deserialize, Serialize};
@@ -160,10 +160,38 @@ impl Catalog {
 impl BackupStore {
     /// Returns all backups, oldest first.
     pub async fn list_backups(&self) -> Result<Vec<BackupInfo>, ApiError> {
-        Ok(self.read_catalog().await?.0.backups.into_iter().map(|record| record.info).collect())
+        let catalog = self.read_catalog_for_lookup().await?;
+        Ok(catalog.backups.into_iter().map(|record| record.info).collect())
     }
 
+    /// Reads the catalog for a change. It needs the copy, because it must not be outdated.
     pub(crate) async fn read_catalog(&self) -> Result<(Catalog, Option<ObjectVersion>), ApiError> {
+        self.read_catalog_after_copy(self.read_catalog_copy().await?).await
+    }
+
+    /// Does without a copy that the store cannot read, so that a restore does not depend on it.
+    pub(crate) async fn read_catalog_for_lookup(&self) -> Result<Catalog, ApiError> {
+        let copy = self.read_catalog_copy().await.unwrap_or(None);
+        Ok(self.read_catalog_after_copy(copy).await?.0)
+    }
+
+    async fn read_catalog_copy(&self) -> Result<Option<StoredObject>, ApiError> {
+        let error = match self.bucket.get(CATALOG_COPY_KEY).await {
+            Ok(copy) => return Ok(copy),
+            Err(error) => ApiError::from(error),
+        };
+        let message = format!(
+            "{}; if the store fails only for object {CATALOG_COPY_KEY}, remove it, and the next \
+             change writes it again",
+            error.message
+        );
+        Err(ApiError { message, ..error })
+    }
+
+    async fn read_catalog_after_copy(
+        &self,
+        copy: Option<StoredObject>,
+    ) -> Result<(Catalog, Option<ObjectVersion>), ApiError> {
         let create_damage_error = |cause: &dyn fmt::Display| {
             ApiError::data_corrupt(format!(
                 "object {CATALOG_KEY} of the backup bucket is damaged ({cause}); replace it by \
@@ -171,7 +199,6 @@ impl BackupStore {
             ))
         };
         // The copy is written second and read first, so it is later only if the catalog has gone back.
-        let copy = self.bucket.get(CATALOG_COPY_KEY).await?;
         let copy = copy.and_then(|copy| Catalog::decode(&copy.content).ok());
         let mut object = self.bucket.get(CATALOG_KEY).await?;
         if object.is_none() && copy.is_none() {
@@ -223,8 +250,10 @@ impl BackupStore {
     /// The catalog is read after the copy that it replaces, so no delayed write sets the copy back.
     async fn update_catalog_copy(&self) -> Result<(), ApiError> {
         loop {
-            let copy = self.bucket.get(CATALOG_COPY_KEY).await?;
-            let (catalog, Some(_)) = self.read_catalog().await? else { return Ok(()) };
+            let copy = self.read_catalog_copy().await?;
+            let (catalog, Some(_)) = self.read_catalog_after_copy(copy.clone()).await? else {
+                return Ok(());
+            };
             let content = catalog.encode();
             if copy.as_ref().is_some_and(|copy| copy.content == content)
                 || (self.try_write_object(CATALOG_COPY_KEY, copy.map(|it| it.version), content))

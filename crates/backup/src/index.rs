@@ -119,7 +119,7 @@ impl BackupStore {
         id: &BackupId,
         database: Option<&DatabaseName>,
     ) -> Result<(BackupInfo, Index), ApiError> {
-        let record = self.read_catalog().await?.0.find_backup(id)?.clone();
+        let record = self.read_catalog_for_lookup().await?.find_backup(id)?.clone();
         let id = &record.info.id;
         if !record.is_finished() {
             return Err(ApiError::invalid_argument(format!("backup {id} is unfinished")));
@@ -153,7 +153,7 @@ impl BackupStore {
         for &hash in &record.index_hashes {
             let key = get_part_key(id, hash);
             let Some(object) = self.bucket.get(&key).await? else {
-                return Err(match self.read_catalog().await?.0.find_backup(id) {
+                return Err(match self.read_catalog_for_lookup().await?.find_backup(id) {
                     Ok(_) => ApiError::data_corrupt(format!("object {key} does not exist")),
                     Err(_) => ApiError::unavailable(format!("backup {id} has just been deleted")),
                 });

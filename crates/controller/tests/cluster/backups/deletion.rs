@@ -113,3 +113,26 @@ async fn a_catalog_that_is_older_than_its_copy_is_refused_and_frees_nothing() {
     backups.objects.set_object("backup-catalog", copy);
     assert_eq!(backups.store.list_backups().await.unwrap().len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_catalog_copy_stops_only_changes_and_can_be_removed() {
+    let (cluster, backups) = start_cluster().await;
+    let id = backups.add_backup(&cluster).await;
+    let keys = backups.objects.list_keys("");
+    let filter = RequestFilter::new(RequestKind::Get, "backup-catalog-copy");
+    let failure = backups.objects.intercept_requests(filter, Interception::Fail);
+    let report = backups.store.verify_backup(&id, None, &Job::default()).await.unwrap();
+    assert_eq!((report.failures, backups.list_ids().await), (vec![], vec![id]));
+    let deletion_error = backups.store.delete_backups(&KEEP_ONE).await.unwrap_err();
+    for error in [deletion_error, backups.try_create(&cluster).await.unwrap_err()] {
+        assert!(error.message.contains("backup-catalog-copy, remove it"), "{error}");
+    }
+    assert_eq!(backups.objects.list_keys(""), keys);
+
+    backups.objects.remove_object("backup-catalog-copy");
+    failure.release();
+    backups.add_backup(&cluster).await;
+    let [catalog, copy] =
+        ["backup-catalog", "backup-catalog-copy"].map(|key| backups.objects.get_object(key));
+    assert_eq!(catalog, copy);
+}
