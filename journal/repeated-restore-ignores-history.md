@@ -20,7 +20,10 @@ Changing the retention of the existing database cannot bring expired versions ba
 
 ## Cost
 
-A restore with `--keep-history` that 0.2.0 has started cannot be resumed. Delete its unfinished imports, and start again.
+A restore with `--keep-history` that 0.2.0 has started cannot be resumed. Delete its unfinished imports, and start again. The error first advised to
+resume it, as the tester of the operator's tools, a model, reported. It now gives these steps
+(`a_restore_with_history_says_how_to_replace_an_import_that_it_cannot_continue`). Adopting such an import is unsafe: its key equals that of a restore without the
+option, which may still be running, and would then set the retention.
 
 ## Test
 

@@ -43,15 +43,7 @@ impl Restorer {
         let shared_files = list_shared_files(&entries);
         let mut targets = self.job.run_tasks(entries, |entry| {
             let restorer = self.clone();
-            async move {
-                let BackedUpDatabase { name, id, .. } = &entry.database;
-                // A call with the other option must not take this result for its own.
-                let source = match restorer.keeps_history && entry.manifest.retention_s.is_some() {
-                    true => format!("all history of database {id}"),
-                    false => format!("database {id}"),
-                };
-                (restorer.create_target(name, &source, entry.manifest.page_size).await, entry)
-            }
+            async move { (restorer.create_member_target(&entry).await, entry) }
         });
         let (mut members, mut restored_databases, mut outcomes) =
             (Vec::new(), Vec::new(), Vec::new());
@@ -75,6 +67,25 @@ impl Restorer {
             outcomes.push((database.name.clone(), error.cloned().map_or(Ok(database), Err)));
         }
         outcomes
+    }
+
+    async fn create_member_target(&self, entry: &DatabaseEntry) -> Result<DatabaseInfo, ApiError> {
+        let BackedUpDatabase { name, id, .. } = &entry.database;
+        let (source, page_size) = (format!("database {id}"), entry.manifest.page_size);
+        if !self.keeps_history || entry.manifest.retention_s.is_none() {
+            return self.create_target(name, &source, page_size).await;
+        }
+        // A call with the other option must not take this result for its own.
+        let result = self.create_target(name, &format!("all history of {source}"), page_size).await;
+        let conflict = format!("unfinished import of {source} in backup {}", self.backup_id);
+        result.map_err(|error| match error.message.contains(&conflict) {
+            true => ApiError::already_exists(format!(
+                "database {name} exists as an unfinished import of a restore without keep_history \
+                 or of release 0.2.0, which a restore with keep_history cannot continue; turn off \
+                 the protection of that import, delete it, and repeat this restore"
+            )),
+            false => error,
+        })
     }
 
     async fn is_published(&self, id: DatabaseId) -> bool {

@@ -198,6 +198,26 @@ async fn a_restore_with_history_does_not_accept_the_result_of_one_without() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restore_with_history_says_how_to_replace_an_import_that_it_cannot_continue() {
+    let (source, backups) = (Cluster::start(1).await, Backups::new());
+    let options = CreateOptions { retention_s: Some(60), ..CreateOptions::default() };
+    source.client.create_database(parse_name("limited"), options).await.unwrap();
+    backups.create_backup(&source).await;
+
+    // It leaves the import key that release 0.2.0 uses with either option.
+    let cluster = start_other_cluster(MemoryStore::new()).await;
+    let stall = stall_slow_command(&cluster, RequestKind::Get, "/manifest");
+    interrupt_at_stall(stall, backups.restore_all(&cluster, SLOW_COMMAND)).await;
+    let options = RestoreOptions { keeps_history: true, ..RestoreOptions::default() };
+    let report = backups.restore_databases(&cluster, "second", options.clone()).await.unwrap();
+    let message = &report.failures[0].message;
+    assert!(message.contains("delete it, and repeat") && !message.contains("resume"), "{message}");
+    let id = cluster.client.list_all_databases(true).await.unwrap()[0].id;
+    cluster.client.delete_database(id).await.unwrap();
+    assert_eq!(backups.restore_databases(&cluster, "third", options).await.unwrap().failures, []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_purge_of_a_restored_database_names_exactly_its_branches() {
     let (source, backups) = (Cluster::start(1).await, Backups::new());
     let counter = source.create_counter("orders", 0).await;
