@@ -6,7 +6,7 @@
 - **Fix:** the new manifest has the old holds, and one more on `oldest_lsn` for one retention, at least a minute. That hold has a reserved id. A lower retention
   shortens it and `expire_versions` raises it, so it never blocks an operator who wants data erased.
 - **Failed:** the hold started at the earlier of the controller's two clocks, so one that was behind voided it. The operations tester, a model, found that. It starts at the later one.
-- **Failed:** any change of the retention shortened the hold, so a higher one below a minute ended it early. A tester of the fixes, a model, found that.
+- **Failed:** any change of the retention shortened the hold, so a higher one below a minute ended it early. A tester of the fixes, a model, found that. A higher one now extends it.
 - **Rejected:** subtracting the time spent deleted from the cutoff needs a new manifest field.
 - **Cost:** history can last up to one retention longer. A hold does not record its token, so those of earlier tokens are kept too, for at most 24 hours.
 - **Tests:** `history_expires_one_retention_after_an_undelete_unless_the_operator_ends_it`, `an_undeleted_database_keeps_its_version_holds`,

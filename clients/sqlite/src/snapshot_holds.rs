@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - A task runs while any transaction is registered. It sends nothing until one has lasted for
-//!   `CHECK_INTERVAL`, and takes a hold only if the database has a retention that could end soon.
+//!   `CHECK_INTERVAL`, and takes a hold only if the database has a retention that could end soon. If no
+//!   status arrives in time, as in an outage of the store, it acts on the last one or assumes that it could.
 //! - One hold, at the lowest LSN of those that have lasted that long and have not expired, covers them
 //!   all, since it keeps later versions.
 
@@ -11,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use pagestore_client::{ApiError, Database, ErrorCode, Lsn};
 use pagestore_platform::Environment;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::runtime::Runtime;
 
@@ -20,6 +21,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the hold of a killed process lasts.
 const HOLD_DURATION: Duration = Duration::from_secs(120);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
+/// How long the first status may take, after which a hold is sent without it.
+const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 struct Reader {
@@ -29,8 +32,23 @@ struct Reader {
     is_past_version: bool,
 }
 
+impl Reader {
+    /// Returns the time until this reader needs a hold.
+    fn compute_hold_delay(&self, retention_s: Option<u64>) -> Duration {
+        match retention_s {
+            None => Duration::MAX,
+            Some(_) if self.is_past_version => Duration::ZERO,
+            Some(retention_s) => {
+                (Duration::from_secs(retention_s) / 4).saturating_sub(self.start_time.elapsed())
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 struct State {
+    /// The `retention_s` of the last status, if there was one.
+    last_retention_s: Option<Option<u64>>,
     readers: BTreeMap<u64, Reader>,
     next_reader_id: u64,
     is_task_running: bool,
@@ -128,14 +146,23 @@ impl SnapshotHolds {
         reader: Reader,
         is_held: bool,
     ) -> Result<bool, ApiError> {
-        let is_needed = is_held
-            || self.remote.get_status().await?.retention_s.is_some_and(|retention_s| {
-                reader.is_past_version
-                    || reader.start_time.elapsed() >= Duration::from_secs(retention_s) / 4
-            });
+        let is_needed = is_held || self.is_hold_needed(reader).await?;
         if is_needed {
             self.remote.hold_version(hold_id, reader.lsn, HOLD_DURATION).await?;
         }
         Ok(is_needed)
+    }
+
+    async fn is_hold_needed(&self, reader: Reader) -> Result<bool, ApiError> {
+        let status_timeout = match self.state.lock().last_retention_s {
+            Some(retention_s) => reader.compute_hold_delay(retention_s).max(CHECK_INTERVAL),
+            None => FIRST_STATUS_TIMEOUT,
+        };
+        let Ok(status) = timeout(status_timeout, self.remote.get_status()).await else {
+            return Ok(true);
+        };
+        let retention_s = status?.retention_s;
+        self.state.lock().last_retention_s = Some(retention_s);
+        Ok(reader.compute_hold_delay(retention_s).is_zero())
     }
 }

@@ -15,7 +15,7 @@ pub const MAX_BRANCH_COUNT: usize = 10_000;
 const MAX_EPOCH_TIME: Timestamp = Timestamp(1 << 52);
 const MAX_EPOCH_GAP: u64 = 1 << 26;
 /// However short the retention is, the operator has this long to raise it after an undelete.
-const MIN_UNDELETE_HOLD_S: u64 = 60;
+pub const MIN_UNDELETE_HOLD_S: u64 = 60;
 
 /// Returns the first epoch of an attachment or a branch. The time and a random gap keep it distinct
 /// from the epochs of another database that had the same name, and from those that a restore has discarded.

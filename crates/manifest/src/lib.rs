@@ -13,7 +13,9 @@ mod manifest;
 mod references;
 mod store;
 
-pub use branch::{MAX_BRANCH_COUNT, NewDatabase, generate_first_epoch, has_had_no_writer};
+pub use branch::{
+    MAX_BRANCH_COUNT, MIN_UNDELETE_HOLD_S, NewDatabase, generate_first_epoch, has_had_no_writer,
+};
 pub use copy::{
     ManifestCopy, get_copy_key, may_precede_restore, parse_copy_version, read_latest_copy,
     read_manifest_copy, replace_copies, store_copy,

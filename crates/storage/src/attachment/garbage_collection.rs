@@ -6,10 +6,11 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pagestore_manifest::{
-    DurabilityMark, Manifest, ObjectName, VersionHold, get_copy_key, get_layer_prefix,
+    DurabilityMark, MIN_UNDELETE_HOLD_S, Manifest, ObjectName, VersionHold, get_copy_key,
+    get_layer_prefix,
 };
 use pagestore_platform::TimeBounds;
-use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery, envelope::FormatLevel};
+use pagestore_types::{ApiError, ErrorCode, Lsn, Timestamp, VersionQuery, envelope::FormatLevel};
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
@@ -90,12 +91,16 @@ impl Attachment {
         let now = self.store.process.environment.get_cluster_time().latest;
         self.update_history_settings(&self.history_update_queues.admin, move |manifest| {
             check_condition()?;
-            if let Some(retention_s) =
-                retention_s.filter(|&it| manifest.retention_s.is_none_or(|old| it < old))
-                && let Some(hold) = find_undelete_hold(manifest)
-            {
-                let end_time = now.saturating_add(Duration::from_secs(retention_s));
-                hold.expiration_time = hold.expiration_time.min(end_time);
+            let old_s = manifest.retention_s.unwrap_or(u64::MAX);
+            if let Some((new_s, hold)) = retention_s.zip(find_undelete_hold(manifest)) {
+                let end_time = hold.expiration_time;
+                if new_s < old_s {
+                    hold.expiration_time =
+                        end_time.min(now.saturating_add(Duration::from_secs(new_s)));
+                } else if end_time > now {
+                    let added_s = new_s.saturating_sub(old_s.max(MIN_UNDELETE_HOLD_S));
+                    hold.expiration_time = end_time.saturating_add(Duration::from_secs(added_s));
+                }
             }
             manifest.retention_s = retention_s;
             Ok(())
@@ -141,7 +146,11 @@ impl Attachment {
         let stores_generation = self.store.get_format_level() >= FormatLevel::V3;
         let HistoryUpdateQueues { database_tokens, admin } = &self.history_update_queues;
         let queue = if token_generation.is_some() { database_tokens } else { admin };
-        self.update_history_settings(queue, move |manifest| {
+        let hold = VersionHold { id: hold_id, lsn, expiration_time };
+        if !duration.is_zero() {
+            self.pending_holds.insert_hold(hold, token_generation, max_hold_count, now);
+        }
+        let update = self.update_history_settings(queue, move |manifest| {
             check_token_generation(manifest, token_generation)?;
             check_condition()?;
             if hold_id == manifest.get_undelete_hold_id() {
@@ -163,13 +172,20 @@ impl Attachment {
                     format!("the database has the limit of {max_hold_count} version holds");
                 return Err(ApiError::throttled(message));
             }
-            manifest.version_holds.push(VersionHold { id: hold_id, lsn, expiration_time });
+            manifest.version_holds.push(hold);
             if let Some(generation) = token_generation.filter(|_| stores_generation) {
                 manifest.hold_token_generations.insert(hold_id, generation);
             }
             Ok(())
-        })
-        .await
+        });
+        let outcome = update.await;
+        // The limit on holds is the only source of `throttled`.
+        let is_final =
+            |error: &ApiError| !error.is_retryable() || error.code == ErrorCode::Throttled;
+        if outcome.as_ref().err().is_none_or(is_final) {
+            self.pending_holds.remove_hold(hold_id);
+        }
+        outcome
     }
 
     /// Raises `oldest_lsn` to the last commit at or before `lsn`, whatever the retention.
@@ -240,7 +256,8 @@ impl Attachment {
         self.map
             .load()
             .as_ref()
-            .is_some_and(|map| find_expired_file_end(manifest, map, now).is_some())
+            .and_then(|map| find_expired_file_end(manifest, map, now))
+            .is_some_and(|end_lsn| end_lsn <= self.pending_holds.get_held_lsn(manifest, now))
     }
 
     /// Returns whether the retention has passed the commit at which the database was branched.
@@ -267,6 +284,8 @@ impl Attachment {
         let TimeBounds { earliest: now, latest } = store.process.environment.get_cluster_time();
         let limits = get_retention_limits(&committed.stored.manifest, now);
         let Some((cutoff_time, held_lsn)) = limits else { return Ok(()) };
+        let held_lsn =
+            held_lsn.min(self.pending_holds.get_held_lsn(&committed.stored.manifest, now));
         let new_mark = (map.find_last_delayed_lsn(MAX_UNMARKED_DELAY_US))
             .filter(|_| store.get_format_level() >= FormatLevel::V3)
             .map(|lsn| DurabilityMark { lsn, time: latest });
@@ -283,7 +302,9 @@ impl Attachment {
         self.update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |manifest| {
             // The settings may have changed during the search.
             let limits = get_retention_limits(manifest, now);
-            if limits.is_some_and(|(time, held_lsn)| time >= cutoff_time && held_lsn >= lsn) {
+            if limits.is_some_and(|(time, held_lsn)| time >= cutoff_time && held_lsn >= lsn)
+                && self.pending_holds.get_held_lsn(manifest, now) >= lsn
+            {
                 manifest.oldest_lsn = manifest.oldest_lsn.max(lsn);
             }
             let marks = &mut manifest.durability_marks;

@@ -29,6 +29,7 @@ mod manifest_update;
 mod open_layers;
 mod page_listing;
 mod panic_backoff;
+mod pending_holds;
 mod read;
 mod resend;
 mod revocation;
@@ -110,6 +111,7 @@ pub struct Attachment {
     manifest_lock: tokio::sync::Mutex<()>,
     flush_lock: tokio::sync::Mutex<()>,
     history_update_queues: garbage_collection::HistoryUpdateQueues,
+    pending_holds: pending_holds::PendingHolds,
     /// Held by a listing that sorts the pages of large memory layers.
     listing_lock: tokio::sync::Mutex<()>,
     is_flush_scheduled: AtomicBool,
@@ -181,6 +183,7 @@ impl Attachment {
             manifest_lock: tokio::sync::Mutex::new(()),
             flush_lock: tokio::sync::Mutex::new(()),
             history_update_queues: Default::default(),
+            pending_holds: Default::default(),
             listing_lock: tokio::sync::Mutex::new(()),
             is_flush_scheduled: AtomicBool::new(false),
             shutdown: OnceLock::new(),

@@ -7,7 +7,7 @@ use pagestore_platform::{ClockReading, ClockSource};
 use pagestore_reference as reference;
 use pagestore_storage::StorageConfig;
 use pagestore_types::{ErrorCode, Lsn, VersionQuery};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::{
     Database, Server, create_manual_config, start_cluster, wait_for_background_work,
@@ -162,4 +162,33 @@ async fn a_clock_that_is_two_seconds_ahead_misdates_a_commit_by_at_most_one() {
     let max_time = b.environment.get_wall_time().saturating_add(Duration::from_secs(1));
     let version = database.attachment.find_version(VersionQuery::Lsn(Lsn(1))).await.unwrap();
     assert!(version.time <= max_time, "the commit is misdated by more than a second");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_protects_its_version_from_its_arrival_in_an_outage() {
+    for ending in ["retry", "release", "expiration"] {
+        let (cluster, server, _, mut database) = start_cluster(create_manual_config()).await;
+        database.attachment.set_retention(Some(4)).await.unwrap();
+        database.create_deltas(2).await;
+        let attachment = &database.attachment;
+        let hold =
+            |duration_s| attachment.hold_version(1, Lsn(1), Duration::from_secs(duration_s), None);
+        let compute_oldest_lsn = async || {
+            attachment.compact().await.unwrap();
+            attachment.get_status().await.unwrap().oldest_lsn.0
+        };
+        cluster.store.set_disconnected(&server.client_name, true);
+        assert!(!matches!(timeout(Duration::from_secs(1), hold(60)).await, Ok(Ok(()))));
+        sleep(Duration::from_secs(7)).await;
+        cluster.store.set_disconnected(&server.client_name, false);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(compute_oldest_lsn().await, 1);
+        match ending {
+            "retry" => hold(120).await.unwrap(),
+            "release" => hold(0).await.unwrap(),
+            _ => {}
+        }
+        sleep(Duration::from_secs(if ending == "release" { 0 } else { 60 })).await;
+        assert_eq!(compute_oldest_lsn().await, if ending == "retry" { 1 } else { 2 }, "{ending}");
+    }
 }

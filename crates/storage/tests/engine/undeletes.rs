@@ -162,3 +162,16 @@ async fn a_higher_retention_does_not_shorten_the_minute_after_an_undelete() {
         assert_eq!(compute_oldest_lsn(&database).await, expected_lsn);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_higher_retention_extends_the_period_after_an_undelete() {
+    let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.attachment.set_retention(Some(70)).await.unwrap();
+    database.create_deltas(3).await;
+    delete_and_undelete(&cluster, &a, &mut database, 200).await;
+    for expected_lsn in [0, 3] {
+        database.attachment.set_retention(Some(140)).await.unwrap();
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(compute_oldest_lsn(&database).await, expected_lsn);
+    }
+}
