@@ -20,6 +20,10 @@ pub(crate) struct NumberedRun {
 /// of its vector, and in a pack plan. The fourth share is the unused capacity of those three.
 pub(crate) const MAX_INDEX_BYTES_PER_RUN: usize = 4 * size_of::<NumberedRun>();
 
+/// The part of that which is allocated only when a checkpoint begins.
+pub(crate) const CHECKPOINT_BYTES_PER_RUN: usize =
+    MAX_INDEX_BYTES_PER_RUN - size_of::<NumberedRun>();
+
 /// Returns the unused capacity for a vector of `run_count` runs. Only a short vector doubles.
 fn compute_spare_capacity(run_count: usize) -> usize {
     run_count.clamp(4, 64).max(run_count / 8)
@@ -50,6 +54,11 @@ pub(crate) struct RunTable {
 impl RunTable {
     pub fn is_empty(&self) -> bool {
         self.streams.is_empty()
+    }
+
+    /// Includes the runs that have been removed.
+    pub fn count_appended_runs(&self) -> u64 {
+        self.next_number
     }
 
     pub fn iter_streams(&self) -> impl Iterator<Item = (StreamId, &[NumberedRun])> {

@@ -16,7 +16,7 @@ use tokio::{sync::watch, time::Instant};
 use crate::{
     Coverage, LogConfig,
     format::{Run, StreamId},
-    run_table::RunTable,
+    run_table::{CHECKPOINT_BYTES_PER_RUN, RunTable},
 };
 
 /// Counters since the creation of the log, and gauges.
@@ -135,6 +135,8 @@ pub(super) struct Ledger {
     demand: watch::Sender<CheckpointDemand>,
     /// The segment count, segment bytes and bulk bytes at which a checkpoint is due immediately.
     checkpoint_thresholds: [u64; 3],
+    /// The runs that had been appended when the last checkpoint began.
+    checkpointed_run_count: u64,
 }
 
 impl Ledger {
@@ -148,6 +150,7 @@ impl Ledger {
             next_pack_sequence: 0,
             demand: watch::Sender::new(CheckpointDemand::None),
             checkpoint_thresholds: LogStatistics::default().compute_checkpoint_thresholds(config),
+            checkpointed_run_count: 0,
         }
     }
 
@@ -218,7 +221,13 @@ impl Ledger {
         });
     }
 
+    pub fn estimate_checkpoint_bytes(&self) -> u64 {
+        let run_count = self.runs.count_appended_runs() - self.checkpointed_run_count;
+        run_count * CHECKPOINT_BYTES_PER_RUN as u64
+    }
+
     pub fn begin_checkpoint(&mut self, config: &LogConfig) -> CheckpointSnapshot {
+        self.checkpointed_run_count = self.runs.count_appended_runs();
         self.demand.send_replace(CheckpointDemand::None);
         self.checkpoint_thresholds = self.statistics.compute_checkpoint_thresholds(config);
         let mut reserved_packs = self.pending_packs.clone();

@@ -214,6 +214,11 @@ impl CommitLog {
         }
     }
 
+    /// Returns the part of `tail_bytes` that is not allocated yet. The next checkpoint allocates it at once.
+    pub fn estimate_checkpoint_bytes(&self) -> u64 {
+        self.0.shared.ledger.lock().estimate_checkpoint_bytes()
+    }
+
     /// Returns whether segments go to log servers, or are about to.
     pub fn uses_log_servers(&self) -> bool {
         let destinations = self.0.shared.required_destinations.borrow();

@@ -75,7 +75,9 @@ fn manage_memory(
             withheld_bytes -= withheld_bytes.div_ceil(RELEASE_DIVISOR);
             base_bytes = withheld_bytes;
         }
-        let mut excess_bytes = get_active_bytes().saturating_sub(max_active_bytes);
+        // After an outage of the store, a checkpoint allocates faster than the cache can shrink.
+        let expected_bytes = get_active_bytes() + engine.estimate_checkpoint_bytes();
+        let mut excess_bytes = expected_bytes.saturating_sub(max_active_bytes);
         // A failure, as when descriptors are exhausted, skips this one check.
         if let Ok(resident_bytes) = get_resident_bytes()
             && resident_bytes > max_resident_bytes

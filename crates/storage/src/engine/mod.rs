@@ -411,6 +411,11 @@ impl StorageEngine {
         self.files.memory.set_withheld_bytes(byte_count);
     }
 
+    /// Returns the memory that the next checkpoint of the commit log will allocate.
+    pub fn estimate_checkpoint_bytes(&self) -> u64 {
+        self.attachments.log.estimate_checkpoint_bytes()
+    }
+
     /// Returns the keys of up to `max_count` layer objects that are corrupt or missing.
     pub fn list_damaged_objects(&self, max_count: usize) -> Vec<String> {
         self.files.remote.damaged_keys.lock().iter().take(max_count).cloned().collect()

@@ -217,3 +217,19 @@ async fn failed_seal_leaves_no_copy_of_the_tail() {
     assert!(cluster.store.take_requests().iter().any(|request| request.key.ends_with(".pack")));
     assert_eq!(cluster.list_keys(".pack"), [""; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn memory_of_the_next_checkpoint_is_known_during_a_store_outage() {
+    let cluster = Cluster::start().await;
+    cluster.store.set_outage(true);
+    // This checkpoint lasts for the whole outage.
+    cluster.measure_commits(1..=1).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(cluster.log.estimate_checkpoint_bytes(), 0);
+    cluster.measure_commits(2..=1001).await;
+    let byte_count = cluster.log.estimate_checkpoint_bytes();
+    assert!((200_000..cluster.log.get_statistics().tail_bytes).contains(&byte_count));
+    cluster.store.set_outage(false);
+    advance_until_idle().await;
+    assert_eq!(cluster.log.estimate_checkpoint_bytes(), 0);
+}
