@@ -253,3 +253,21 @@ async fn partial_trim_keeps_exactly_the_uncovered_databases() {
         assert_eq!(fixture.list_keys(""), keys);
     }
 }
+
+/// The corrupt entry cannot be copied, and its segment is kept so that it can be repaired.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the covered database is still in the log")]
+async fn partial_trim_erases_covered_databases_beside_a_corrupt_entry() {
+    let fixture = Fixture::new().await;
+    fixture.write_commits(FIRST, 1..=1).await;
+    fixture.write_commits(SECOND, 1..=1).await;
+    let (recovery, log_id) = (fixture.create_recovery(), fixture.log.get_id());
+    recovery.seal(log_id).await.unwrap();
+    fixture.store_manifest(SECOND, |manifest| manifest.generation = Generation(2));
+    let mut segment = fixture.store.get_object(&fixture.get_segment_key(0)).unwrap().to_vec();
+    *segment.last_mut().unwrap() ^= 1;
+    fixture.store.set_object(&fixture.get_segment_key(0), segment);
+    _ = recovery.trim_covered_databases(log_id).await;
+    let segment = fixture.store.get_object(&fixture.get_segment_key(1));
+    assert!(segment.is_none(), "the covered database is still in the log");
+}
