@@ -6,3 +6,5 @@
 - **Fix:** fixed messages for the key, certificate and CA files and for the key of a generated authority. PEM text in place of a path is not printed either.
 - **Cost:** the error does not name the line.
 - **Test:** `errors_never_quote_a_private_key`.
+- **Later:** a tester of the fixes, a model, still saw the key in the usage error for a flag, in the error for `s3_ca_file`, and in Base64. The command now refuses PEM text in any
+  argument, option variable or configuration file before it parses them (`an_error_quotes_no_private_key`).

@@ -6,7 +6,8 @@
 //! its flag is `--NAME-file`.
 
 use std::{
-    ffi::OsString,
+    env,
+    ffi::{OsStr, OsString},
     fs,
     path::{Path, PathBuf},
 };
@@ -21,6 +22,8 @@ use clap::{
 
 use crate::values::expand_home;
 
+/// The start of a PEM block, as text and in Base64.
+const PEM_MARKERS: [&str; 2] = ["-----BEGIN ", "LS0tLS1CRUdJTi"];
 const CONFIG_OPTION: &str = "config";
 /// Its file may be the nodes' `admin_token_file`, which has a second line during a rotation.
 const TOKEN_OPTION: &str = "token";
@@ -69,6 +72,16 @@ pub fn add_secret_files(mut command: Command) -> Command {
 /// Parses `arguments`, and takes the options that they and the environment leave unset from the
 /// configuration file and from secret files. A usage error is returned as a [`clap::Error`].
 pub fn parse_arguments(root: &Command, mut arguments: Vec<OsString>) -> Result<ArgMatches> {
+    for (index, argument) in arguments.iter().enumerate() {
+        refuse_pem_text(&argument.to_string_lossy())
+            .with_context(|| format!("argument {index}"))?;
+    }
+    for (name, value) in env::vars_os() {
+        if is_option_variable(root, &name) {
+            refuse_pem_text(&value.to_string_lossy())
+                .with_context(|| name.display().to_string())?;
+        }
+    }
     let mut lenient_root = root.clone().ignore_errors(true);
     lenient_root.build();
     let mut config_path = None;
@@ -93,6 +106,20 @@ pub fn parse_arguments(root: &Command, mut arguments: Vec<OsString>) -> Result<A
         }
         error.into()
     })
+}
+
+/// No option takes PEM text, and the error for such a path or flag would quote a private key.
+fn refuse_pem_text(text: &str) -> Result<()> {
+    ensure!(
+        !PEM_MARKERS.iter().any(|marker| text.contains(marker)),
+        "it has PEM text; store that in a file, and give its path"
+    );
+    Ok(())
+}
+
+fn is_option_variable(command: &Command, name: &OsStr) -> bool {
+    command.get_arguments().any(|option| option.get_env() == Some(name))
+        || command.get_subcommands().any(|subcommand| is_option_variable(subcommand, name))
 }
 
 /// Returns the flags that are equivalent to the configuration file and the secret files.
@@ -172,6 +199,7 @@ fn read_secret_file(path: &Path, allows_more_lines: bool) -> Result<String> {
 
 fn read_config_file(command: &Command, path: &Path) -> Result<toml::Table> {
     let text = fs::read_to_string(path)?;
+    refuse_pem_text(&text)?;
     // The parser's own rendering quotes the line, which may hold a secret.
     let settings: toml::Table = text.parse().map_err(|error: toml::de::Error| {
         let offset = error.span().map_or(0, |span| span.start);
@@ -304,5 +332,21 @@ mod tests {
         assert_eq!(parse_options(&text, &[]).unwrap().test_secret.as_deref(), Some("hunter2"));
         let error = get_error("test_count = 1", &["--test-secret=hunter2"]);
         assert!(error.contains("--test-secret-file") && !error.contains("hunter2"), "{error}");
+    }
+
+    #[test]
+    fn an_error_quotes_no_private_key() {
+        for key in ["-----BEGIN PRIVATE KEY----- secret", "LS0tLS1CRUdJTiBQUklWQVRFsecret"] {
+            let config_text = format!("test_count = 1\ntest_secret_file = '{key}'");
+            for result in
+                [parse_options("", &["--test-count", key]), parse_options(&config_text, &[])]
+            {
+                let message = format!("{:#}", result.unwrap_err());
+                assert!(
+                    message.contains("has PEM text") && !message.contains("secret"),
+                    "{message}"
+                );
+            }
+        }
     }
 }
