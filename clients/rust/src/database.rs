@@ -18,8 +18,10 @@ use pagestore_types::{
     ErrorCode, Lsn, PageSize, ReservationOutcome, ServerAddress, VersionQuery, WriterEpoch,
     WriterToken, WrittenPages,
 };
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::{
     ClientConfig, Writer,
@@ -63,6 +65,8 @@ struct Shared {
     config: Arc<ClientConfig>,
     /// The highest LSN that a server has reported as durable through this handle.
     durable_lsn: AtomicU64,
+    /// The version at which the last result of [`Database::read_changes`] ended.
+    feed_version: Mutex<Option<(Lsn, WriterEpoch)>>,
     /// One permit for each read that may wait in the server.
     wait_permits: Semaphore,
     read_window: ReadWindow,
@@ -91,6 +95,7 @@ impl Database {
             route,
             config,
             durable_lsn: 0.into(),
+            feed_version: Mutex::default(),
             read_window: ReadWindow::default(),
             wait_permits,
         };
@@ -227,12 +232,15 @@ impl Database {
 
     /// Returns what changed after `after_lsn`, including every commit that was acknowledged before
     /// the call. It waits up to `timeout` for a later commit.
+    ///
+    /// If `after_lsn` is the `lsn` of this handle's last result, and a restore of the bucket has
+    /// discarded that version, `pages` is `None`.
     pub async fn read_changes(
         &self,
         after_lsn: Lsn,
         timeout: Duration,
     ) -> Result<ChangeSet, ApiError> {
-        self.query_changes(ChangeQuery { after_lsn, timeout, ..ChangeQuery::default() }).await
+        self.continue_feed(after_lsn, timeout, false).await
     }
 
     /// Like [`Self::read_changes`], but it costs the server no object store request. A former
@@ -242,8 +250,32 @@ impl Database {
         after_lsn: Lsn,
         timeout: Duration,
     ) -> Result<ChangeSet, ApiError> {
-        self.query_changes(ChangeQuery { after_lsn, after_epoch: None, timeout, may_lag: true })
-            .await
+        self.continue_feed(after_lsn, timeout, true).await
+    }
+
+    async fn continue_feed(
+        &self,
+        after_lsn: Lsn,
+        timeout: Duration,
+        may_lag: bool,
+    ) -> Result<ChangeSet, ApiError> {
+        let start_time = Instant::now();
+        let mut version = self.shared.feed_version.lock().filter(|(lsn, _)| *lsn == after_lsn);
+        loop {
+            let after_epoch = version.map(|(_, epoch)| epoch).filter(|epoch| epoch.0 > 0);
+            let timeout = timeout.saturating_sub(start_time.elapsed());
+            let query = ChangeQuery { after_lsn, after_epoch, timeout, may_lag };
+            let changes = self.query_changes(query).await?;
+            version = Some((changes.lsn, changes.writer_epoch));
+            // A new epoch ends the server's wait, but not that of the caller.
+            let has_only_new_epoch = changes.lsn == after_lsn
+                && !changes.is_start_unknown
+                && after_epoch.is_some_and(|epoch| epoch != changes.writer_epoch);
+            if !has_only_new_epoch || timeout.is_zero() {
+                *self.shared.feed_version.lock() = version;
+                return Ok(changes);
+            }
+        }
     }
 
     /// The general form of [`Self::read_changes`].

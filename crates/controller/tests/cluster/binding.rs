@@ -16,7 +16,7 @@ use pagestore_protocol::{
 use pagestore_types::{ApiError, ErrorCode, LogId, Lsn, ServerAddress};
 use tokio::time::sleep;
 
-use crate::harness::*;
+use crate::{branches::add_value, harness::*};
 
 const COPY_CONTROLLER: &str = "copy-controller";
 
@@ -380,4 +380,34 @@ async fn without_a_controller_a_server_serves_its_own_store_but_no_copy() {
         counter.verify().await;
         cluster.crash_controller(CONTROLLER);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_feed_notices_a_restored_store_and_waits_through_a_new_epoch() {
+    let mut cluster = Cluster::start(1).await;
+    let database = cluster.create_counter("orders", 0).await.database;
+    let copy = copy_store(&cluster.store);
+    add_value(&database, 0..1, 1, 2).await;
+    let lsn = database.read_changes(Lsn::ZERO, Duration::ZERO).await.unwrap().lsn;
+    let (timeout, start_time) = (Duration::from_secs(5), tokio::time::Instant::now());
+    let open_writer = async {
+        sleep(timeout / 2).await;
+        database.open_writer().await.unwrap()
+    };
+    let changes = futures::join!(database.read_changes(lsn, timeout), open_writer).0.unwrap();
+    assert!(changes.pages == Some(Vec::new()) && start_time.elapsed() >= timeout);
+
+    cluster.kill_server(0).await;
+    cluster.crash_controller(CONTROLLER);
+    cluster.store.list_keys("").iter().for_each(|key| cluster.store.remove_object(key));
+    for key in copy.list_keys("") {
+        cluster.store.set_object(&key, copy.get_object(&key).unwrap());
+    }
+    cluster.start_controller(CONTROLLER).await;
+    cluster.start_server(0);
+    let restored = cluster.client.open_database(database.get_id()).await.unwrap();
+    for _ in 0..3 {
+        add_value(&restored, 1..2, 1, 2).await;
+    }
+    assert_eq!(database.read_changes(lsn, Duration::ZERO).await.unwrap().pages, None);
 }
