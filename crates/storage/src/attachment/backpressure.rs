@@ -6,7 +6,8 @@
 //! backlog thus settles where that rate equals the rate of flushes or compactions, whatever that is.
 //!
 //! One step of compaction can take minutes, as the image of a sparse partition does. The rate then also
-//! falls with the duration of that step, so that the remaining read depth lasts until its end.
+//! falls with the duration of that step, so that the remaining read depth lasts until its end. Such a step
+//! can begin at the limit for pacing, so commits stop only at [`STOP_DEPTH_FACTOR`] times that depth.
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -34,6 +35,8 @@ const LONG_STEP_S: u32 = 5;
 /// The remaining read depth is then spread over this many times the step's duration so far. A layer
 /// can be several times as large as its records.
 const LONG_STEP_FACTOR: f64 = 8.0;
+/// Commits are admitted at the lowest paced rate up to this many times the limit on the read depth.
+const STOP_DEPTH_FACTOR: usize = 2;
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(super) enum ThrottlingCause {
@@ -261,10 +264,14 @@ impl Attachment {
         let duration_s = self.store.disk_cache.get_clock_s().saturating_sub(start_s + LONG_STEP_S);
         let is_paced = read_depth as f64 > PACING_START * max_read_depth as f64;
         (start_s > 0 && duration_s > 0 && is_paced).then(|| {
-            let run_count = max_read_depth.saturating_sub(read_depth).max(1) as u64;
+            let run_count = self.get_stop_depth().saturating_sub(read_depth).max(1) as u64;
             (run_count * config.get_max_open_bytes_per_database()) as f64
                 / (LONG_STEP_FACTOR * f64::from(duration_s))
         })
+    }
+
+    fn get_stop_depth(&self) -> usize {
+        STOP_DEPTH_FACTOR * self.store.config.compaction.get_max_read_depth()
     }
 
     pub(super) fn find_throttling_cause(
@@ -277,7 +284,7 @@ impl Attachment {
             Some(ThrottlingCause::StreamedCommit)
         } else if let Some(cause) = admission.memory.find_shortage(&self.store, byte_count) {
             Some(cause)
-        } else if read_depth >= self.store.config.compaction.get_max_read_depth() {
+        } else if read_depth >= self.get_stop_depth() {
             Some(ThrottlingCause::Compaction(read_depth))
         } else {
             admission.is_queue_full().then_some(ThrottlingCause::Queue)

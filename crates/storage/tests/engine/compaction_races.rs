@@ -144,7 +144,7 @@ async fn a_sender_that_outruns_compaction_is_throttled() {
     let pause = a.pause_at("compaction.before_upload", &database);
     while database.attachment.has_ingest_capacity(0) {
         database.create_deltas(1).await;
-        assert!(database.attachment.describe().read_depth <= 18);
+        assert!(database.attachment.describe().read_depth <= 2 * 18);
     }
     pause.wait_until_reached().await;
     assert_eq!(database.submit_next().1.unwrap_err().code, ErrorCode::Throttled);

@@ -165,8 +165,18 @@ async fn a_requested_compaction_ends_although_streamed_commits_continue() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_compaction_slows_a_sender_down_without_stopping_it() {
+    assert_commits_continue_during_compaction(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_compaction_that_begins_near_the_read_depth_limit_does_not_stop_a_sender() {
+    assert_commits_continue_during_compaction(46).await;
+}
+
+async fn assert_commits_continue_during_compaction(initial_read_depth: usize) {
     let (_cluster, a, _, mut database) = start_cluster(StorageConfig::new(256 << 20, 0)).await;
     let _pause = a.pause_at("compaction.before_upload", &database);
+    database.create_deltas(initial_read_depth).await;
     let start_time = Instant::now();
     while start_time.elapsed() < Duration::from_secs(120) {
         let attachment = database.attachment.clone();
