@@ -4,6 +4,7 @@
 //! that fails a checksum is an error, never a page.
 
 use std::{
+    future::pending,
     io::ErrorKind,
     ops::Range,
     sync::{Arc, atomic::Ordering},
@@ -75,13 +76,25 @@ impl Layer {
                     store.remote.reads.check_overload(store.get_consumer(priority))?;
                 }
                 // The refusal of one block drops the fetches of its whole read. Those that have begun
-                // still cache their blocks, so that a retry makes progress.
-                let (layer, (caller, _receiver)) = (self.clone(), oneshot::channel::<()>());
+                // still cache their blocks, so that a retry makes progress, but only a limited number.
+                let (layer, (mut caller, _receiver)) = (self.clone(), oneshot::channel::<()>());
                 let fetch = async move {
                     if caller.is_closed() {
                         return Err(layer.store.create_refusal());
                     }
-                    let block = layer.clone().fetch_remote_block(priority, address).await?;
+                    let cancellation = async {
+                        caller.closed().await;
+                        let consumer = layer.store.get_consumer(priority);
+                        let fetches = &layer.store.remote.abandoned_fetches;
+                        if let Some(_permit) = fetches.try_acquire(consumer, 1) {
+                            pending::<()>().await;
+                        }
+                    };
+                    let block = tokio::select! {
+                        biased;
+                        block = layer.clone().fetch_remote_block(priority, address) => block?,
+                        () = cancellation => return Err(layer.store.create_refusal()),
+                    };
                     layer.cache_block(address, block.clone(), None);
                     Ok(block)
                 };

@@ -210,6 +210,32 @@ async fn assert_long_reads_wait_for_memory(
 }
 
 #[tokio::test(start_paused = true)]
+async fn cancelled_reads_of_a_stalled_store_retain_a_bounded_amount_of_memory() {
+    // The reads of a small layer wait for its download, and those of a large one for a shared window.
+    for page_count in [100, 4000] {
+        let config =
+            StorageConfig { is_compression_enabled: false, ..StorageConfig::new(1 << 30, 0) };
+        let (cluster, server, _, mut database) = start_cluster(config).await;
+        let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
+        let records = (0..page_count).map(|page| Record { page, operation: operation.clone() });
+        database.commit(reference::Commit { lsn: 1, page_count, records: records.collect() }).await;
+        database.attachment.flush().await.unwrap();
+        database.attachment.evict().await.unwrap();
+        let stall = cluster.intercept(&server, RequestKind::Get, "/layers/", Interception::Stall);
+        let peak_bytes = measure_peak_bytes(async {
+            for _ in 0..1000 {
+                let reads = (0..20).map(|page| database.attachment.read_page(page, Lsn(1)));
+                _ = timeout(Duration::from_millis(1), join_all(reads)).await;
+            }
+        });
+        let peak_bytes = peak_bytes.await;
+        assert!(peak_bytes < 8 << 20, "{peak_bytes} bytes at page_count {page_count}");
+        drop(stall);
+        expect_timely(database.verify(&[0, 99])).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cancelled_read_caches_the_blocks_that_it_has_requested() {
     let mut config = StorageConfig::new(1 << 30, 0);
     config.is_compression_enabled = false;
