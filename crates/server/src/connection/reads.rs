@@ -38,6 +38,10 @@ const PAGE_FETCH_COST_BYTES: usize = 20 << 10;
 /// learns that the database is deleted or elsewhere.
 const MIN_ATTACH_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Queued reads that cannot start are refused once no fetch of their connection has succeeded for this
+/// long. The periodic timer of the connection causes the turn that notices it.
+const FETCH_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub(super) type PageList = SmallVec<[Bytes; 1]>;
 
 #[derive(Default)]
@@ -48,6 +52,8 @@ pub(super) struct ReadState {
     pub is_window_full: bool,
     /// The sum of [`DurableRead::get_fetch_bytes`] over the reads that are fetching.
     fetch_bytes: usize,
+    /// When a fetch last succeeded or `queue` was last empty, by the clock of the load shedder.
+    progress_time: Option<Instant>,
     /// The reads of this turn that were answered from memory.
     cached_read_count: u64,
     /// Shared with the reads of several pages.
@@ -206,6 +212,7 @@ impl Connection {
                 self.reads.fetch_bytes -= read.get_fetch_bytes();
                 match result {
                     Ok(pages) => {
+                        self.record_fetch_progress();
                         self.send_pages(&read, &pages);
                         self.metrics.uncached_read_latency.record(read.arrival_time.elapsed(), 1);
                     }
@@ -252,6 +259,15 @@ impl Connection {
         Ok(())
     }
 
+    fn record_fetch_progress(&mut self) {
+        self.reads.progress_time = Some(self.shedder.get_queue_time(self.turn.start_time));
+    }
+
+    fn are_fetches_stalled(&self) -> bool {
+        let now = self.shedder.get_queue_time(self.turn.start_time);
+        self.reads.progress_time.is_some_and(|time| now - time >= FETCH_STALL_TIMEOUT)
+    }
+
     pub(super) fn queue_fetch(&mut self, read: DurableRead) {
         if self.reads.queue.count_reads() == 0
             && self.has_time_for_fetch()
@@ -265,6 +281,9 @@ impl Connection {
         } else if let Err(error) = self.reserve_queue_entry(self.reads.queue.get_retained_bytes()) {
             self.send_error(read.request_id, &error);
         } else {
+            if self.reads.queue.count_reads() == 0 {
+                self.record_fetch_progress();
+            }
             self.reads.queue.push_read(read);
         }
     }
@@ -276,10 +295,13 @@ impl Connection {
             && self.has_time_for_fetch()
         {
             let (database_id, fetch_bytes) = (read.request.database_id, read.get_fetch_bytes());
-            let is_refused = self.refuses_queued_read(database_id, read.queue_entry_time);
+            let mut is_refused = self.refuses_queued_read(database_id, read.queue_entry_time);
             if !is_refused && !self.reserve_fetch_window(database_id, fetch_bytes) {
-                self.reads.is_window_full = true;
-                return;
+                is_refused = self.are_fetches_stalled();
+                if !is_refused {
+                    self.reads.is_window_full = true;
+                    return;
+                }
             }
             let Some(read) = self.reads.queue.pop_read() else { return };
             if is_refused {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagestore_bucket::{MemoryFaults, MemoryStore};
+use pagestore_bucket::{Interception, MemoryFaults, MemoryStore, RequestFilter, RequestKind};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::{ReadRequest, Request, Response, control::ServerRequest};
 use pagestore_types::{
@@ -248,7 +248,46 @@ async fn cached_reads_are_served_while_the_uncached_ones_of_their_database_are_r
         assert_pages(client.call(create_read(id, 2, [0])).await, 2, [0]);
         sleep(Duration::from_millis(10)).await;
     }
-    assert_error(client.receive(request_ids[50]).await, Throttled, "overloaded");
+    for index in [50, 99] {
+        assert_error(client.receive(request_ids[index]).await, Throttled, "overloaded");
+    }
+}
+
+/// Returns a database whose 128 pages are only in the store.
+async fn create_uncached_database(node: &TestServer) -> DatabaseId {
+    let (id, mut client) = (node.create_database(128).await, node.connect().await);
+    for request in [ServerRequest::Flush, ServerRequest::Evict] {
+        client.call(create_control(id, request)).await.unwrap();
+    }
+    id
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_reads_are_refused_in_bounded_time_during_a_store_outage() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let (id, mut client) = (create_uncached_database(&node).await, node.connect().await);
+    let _stall = node
+        .store
+        .intercept_requests(RequestFilter::new(RequestKind::Get, "/layers/"), Interception::Stall);
+    let request_ids = client.send_batch((0..30).map(|_| create_read(id, 1, 0..128))).await;
+    let start_time = Instant::now();
+    assert_error(client.receive(request_ids[29]).await, Throttled, "overloaded");
+    assert!(start_time.elapsed() < Duration::from_secs(11), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_reads_are_served_however_long_slow_fetches_make_them_wait() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let mut ids = Vec::new();
+    for _ in 0..30 {
+        ids.push(create_uncached_database(&node).await);
+    }
+    node.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(1500)));
+    let (mut client, start_time) = (node.connect().await, Instant::now());
+    for request_id in client.send_batch(ids.iter().map(|&id| create_read(id, 1, 0..128))).await {
+        assert_pages(client.receive(request_id).await, 1, 0..128);
+    }
+    assert!(start_time.elapsed() > Duration::from_secs(10), "{:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
