@@ -8,7 +8,8 @@
 - **Tried:** a reserve of a quarter, for any flush up to 1 MiB, broke `slow_final_flushes_stay_within_max_final_flush_bytes`, because a resource grants one request above its capacity.
 - **Rejected:** cancelling a holder after a timeout. A slow store looks the same, and every upload would then be made twice.
 - **Limit:** the commits of a store outage and the log's tail can take two thirds of the memory, so there is no room to copy all at once. If the uploads of nearly all of them are stuck, a large flush waits.
+  The expected failure `stuck_uploads_beyond_max_final_flush_bytes_do_not_delay_a_large_final_flush` reaches that state with a lower limit.
 - **Other resources:** a shutdown uses none of `file_buffer_bytes`, `compactions` and `replay_bytes`, and cancels its own tasks that wait for them. Stuck holders of these delay other
   databases' flushes, compactions and recoveries until their store requests time out.
 - **Cost:** a burst of large final flushes shrinks the cache, and each that borrows starts 100 ms later.
-- **Tests:** in `shared_resources`, the four whose names start with `stuck`.
+- **Tests:** in `shared_resources`, those whose names start with `stuck`.

@@ -75,6 +75,29 @@ async fn stuck_uploads_of_all_unflushed_commits_do_not_delay_a_large_final_flush
     healthy.verify(&[0]).await;
 }
 
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the move has waited for other databases")]
+async fn stuck_uploads_beyond_max_final_flush_bytes_do_not_delay_a_large_final_flush() {
+    // With the default limit, only the commits of a store outage can exceed it.
+    let config = StorageConfig { max_final_flush_bytes: 100_000, ..create_manual_config() };
+    let (cluster, a, b, _) = start_cluster(config).await;
+    let (mut stalls, mut releases) = (Vec::new(), Vec::new());
+    for index in 0..3 {
+        let mut database = cluster.create_database(&a).await;
+        // The memory layer takes about 45,000 bytes.
+        database.commit(create_additions(1, 4, std::iter::repeat_n(0, 1000))).await;
+        if index < 2 {
+            let key = format!("{}/layers/", database.id);
+            stalls.push(cluster.intercept(&a, RequestKind::Put, &key, Interception::Stall));
+        }
+        releases.push(a.start_release(&database, &b));
+        sleep(Duration::from_millis(200)).await;
+    }
+    sleep(Duration::from_secs(2)).await;
+    assert!(releases[2].is_finished(), "the move has waited for other databases");
+}
+
 #[tokio::test(start_paused = true)]
 async fn stuck_flushes_and_compactions_do_not_delay_a_move() {
     let (cluster, a, b, mut healthy) = start_cluster(create_small_config()).await;
