@@ -11,3 +11,7 @@ Found by the tester of the clients, a model.
 **Cost.** A server that is slower than that gives an unknown outcome where the call used to wait. That also applies to rewinds, HTTP and SQLite.
 
 **Tests.** `streaming::stream_that_the_server_never_finishes_times_out` and `stream_times_out_behind_a_commit_that_is_still_resent`.
+
+**The queue of merges.** That time included the wait for the merges of other streams, so dozens that ended at once on a slow store could time out. `finish_stream` now has an optional
+counter of successful merges while the stream is queued, and the client starts its time again when that changes. In an outage it does not change. Tests:
+`stream_waits_for_its_merge_only_while_the_queue_advances`, `a_stream_reports_the_progress_of_the_merges_that_it_waits_for`.

@@ -3,7 +3,10 @@
 use std::{pin::pin, time::Duration};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use pagestore_protocol::{Request, control::ServerRequest};
+use pagestore_protocol::{
+    Request,
+    control::{ServerRequest, StreamProgress},
+};
 use pagestore_types::{
     ApiError, CommitHasher, CommitHeader, ErrorCode, Lsn, MAX_STREAM_PART_BYTES, RecordBatch,
     StreamId, StreamState, WriterEpoch,
@@ -17,7 +20,8 @@ const MAX_PARTS_IN_FLIGHT: usize = 4;
 /// Each move, restart or failover of the database costs one attempt.
 const MAX_ATTEMPT_COUNT: usize = 8;
 /// After the last part the server merges the records and reports no progress. It has
-/// `request_timeout` for that, plus the time that they take at this rate.
+/// `request_timeout` for that, plus the time that they take at this rate. The time starts again whenever
+/// the merge of another stream, for which this one waits, has succeeded.
 const MIN_MERGE_BYTES_PER_S: u64 = 1 << 20;
 
 #[derive(Default)]
@@ -66,7 +70,6 @@ impl Database {
         Records: Stream<Item = Result<Vec<RecordBatch>, ApiError>>,
     {
         let request_timeout = self.get_config().request_timeout;
-        let call_server = |request| self.call_server(request, request_timeout);
         let has_reached_lsn = |error: &ApiError| {
             error.code == ErrorCode::LsnExpired || error.final_lsn == Some(header.lsn)
         };
@@ -87,7 +90,7 @@ impl Database {
                 has_stable_records: true,
                 rewind_target_lsn,
             };
-            let mut state = match call_server(request).await {
+            let mut state = match self.call_server(request, request_timeout).await {
                 Err(error) if is_only_writer && digest.is_some() && has_reached_lsn(&error) => {
                     StreamState::Committed { durable_lsn: header.lsn }
                 }
@@ -98,7 +101,8 @@ impl Database {
                 (state, sent_parts) =
                     self.send_parts(stream_id, header, read_records(), &mut hasher).await?;
             }
-            let (SentParts { part_count, byte_count }, start_time) = (sent_parts, Instant::now());
+            let SentParts { part_count, byte_count } = sent_parts;
+            let (mut start_time, mut queue_progress) = (Instant::now(), None);
             let merge_time = Duration::from_secs(byte_count / MIN_MERGE_BYTES_PER_S);
             while state == StreamState::Open {
                 if start_time.elapsed() > request_timeout.saturating_add(merge_time) {
@@ -109,7 +113,12 @@ impl Database {
                     return Err(describe_timeout(start_time.elapsed(), &cause));
                 }
                 digest = Some(hasher.compute_digest().hash);
-                state = call_server(ServerRequest::FinishStream { stream_id, part_count }).await?;
+                let request = ServerRequest::FinishStream { stream_id, part_count };
+                let progress: StreamProgress = self.call_server(request, request_timeout).await?;
+                state = progress.state;
+                if progress.merge_queue_progress != queue_progress {
+                    (start_time, queue_progress) = (Instant::now(), progress.merge_queue_progress);
+                }
             }
             if let StreamState::Committed { durable_lsn } = state {
                 self.record_durable_lsn(durable_lsn);

@@ -8,7 +8,10 @@ use pagestore_lifecycle::{Spawner, TaskError};
 use pagestore_protocol::{
     CallHeader, ControllerLink, Fence, FencingNumber, MAX_TOKEN_GENERATION, Principal, Response,
     WriterState,
-    control::{ControllerRequest, DatabaseInfo, DatabaseState, ServerRequest, WithNameVersion},
+    control::{
+        ControllerRequest, DatabaseInfo, DatabaseState, ServerRequest, StreamProgress,
+        WithNameVersion,
+    },
 };
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{AttachMode, Attachment, ChangeQuery, TokenValidity, WriterCondition};
@@ -314,7 +317,10 @@ async fn execute_request(
             encode_result(Ok(state))
         }
         ServerRequest::FinishStream { stream_id, part_count } => {
-            encode_result(get_attachment().await?.finish_stream(stream_id, part_count).await)
+            let attachment = get_attachment().await?;
+            let state = attachment.finish_stream(stream_id, part_count).await?;
+            let merge_queue_progress = attachment.get_merge_queue_progress(stream_id);
+            encode_result(Ok(StreamProgress { state, merge_queue_progress }))
         }
         ServerRequest::ListWrittenPages { first_page, lsn } => {
             principal.authorize_lsn(lsn)?;

@@ -47,6 +47,8 @@ pub(crate) struct MemoryPool {
     pub stream_jobs: Resource,
     /// The part of `stream_jobs` for merges that can take minutes.
     pub long_stream_merges: Resource,
+    /// How many merges of streamed commits have succeeded. It shows that their queue advances.
+    pub stream_merge_count: AtomicU64,
     has_store_outage: AtomicBool,
     withheld_bytes: AtomicU64,
     peak_borrowed_bytes: AtomicU64,
@@ -78,6 +80,7 @@ impl MemoryPool {
             ),
             large_reads: create_resource("large_read_bytes", shared_memory_bytes / 8),
             log_tail: create_resource("log_tail_bytes", config.get_max_outage_bytes()),
+            stream_merge_count: AtomicU64::new(0),
             has_store_outage: AtomicBool::new(false),
             pressure: Notify::new(),
             flushed: Notify::new(),

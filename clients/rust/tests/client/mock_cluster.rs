@@ -61,6 +61,8 @@ pub struct Model {
     pub unfinished_operation_count: usize,
     /// The answers to the next requests that begin or finish a stream. Later ones get `Open`.
     pub stream_answers: VecDeque<Result<StreamState, ApiError>>,
+    /// While it is set, those answers are `Open` instead, and have this `merge_queue_progress`.
+    pub merge_queue_progress: Option<u64>,
 }
 
 impl Model {
@@ -123,8 +125,12 @@ impl Model {
                     ServerRequest::BeginStream { .. } | ServerRequest::FinishStream { .. }
                 ) =>
             {
-                let state = self.stream_answers.pop_front().unwrap_or(Ok(StreamState::Open))?;
-                Ok(Response::encode_json(&state))
+                let merge_queue_progress = self.merge_queue_progress;
+                let answer = self.stream_answers.pop_front_if(|_| merge_queue_progress.is_none());
+                let state = answer.unwrap_or(Ok(StreamState::Open))?;
+                let progress =
+                    pagestore_protocol::control::StreamProgress { state, merge_queue_progress };
+                Ok(Response::encode_json(&progress))
             }
             // This is the answer of release 0.1.0.
             Request::Server { request, .. }

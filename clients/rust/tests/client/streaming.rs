@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::stream;
 use pagestore_client::*;
 use pagestore_types::StreamState;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::mock_cluster::MockCluster;
 
@@ -62,6 +62,25 @@ async fn stream_that_the_server_never_finishes_times_out() {
     let (_cluster, writer) = start_writer().await;
     assert!(commit_empty_stream(&writer, 1).await.unwrap_err().is_retryable());
     assert_writer_has_ended(&writer).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stream_waits_for_its_merge_only_while_the_queue_advances() {
+    for is_advancing in [true, false] {
+        let (cluster, writer) = start_writer().await;
+        cluster.lock_model().stream_answers =
+            [Ok(StreamState::Committed { durable_lsn: Lsn(1) })].into();
+        let run_merges = async {
+            for merge_count in 0..HANG_TIMEOUT.as_secs() - 10 {
+                let progress = if is_advancing { merge_count } else { 0 };
+                cluster.lock_model().merge_queue_progress = Some(progress);
+                sleep(Duration::from_secs(1)).await;
+            }
+            cluster.lock_model().merge_queue_progress = None;
+        };
+        let ((), outcome) = tokio::join!(run_merges, commit_empty_stream(&writer, 1));
+        assert_eq!(outcome.is_ok(), is_advancing, "{outcome:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use pagestore_platform::FailpointAction;
 use pagestore_types::{
     ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ProcessId, ReservationOutcome,
-    ServerAddress, StreamId, VersionQuery, WriterEpoch, WriterToken,
+    ServerAddress, StreamId, StreamState, VersionQuery, WriterEpoch, WriterToken,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -227,6 +227,16 @@ pub struct WithNameVersion<T> {
     pub result: T,
     #[serde(default)]
     pub name_version: u64,
+}
+
+/// The result of `FinishStream`.
+#[derive(Serialize, Deserialize)]
+pub struct StreamProgress {
+    #[serde(flatten)]
+    pub state: StreamState,
+    /// Present while the stream's merge waits for those of others. It changes whenever one succeeds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub merge_queue_progress: Option<u64>,
 }
 
 /// Controls the failpoint `name` for the frame's database, or for [`Self::ANY_DATABASE`].

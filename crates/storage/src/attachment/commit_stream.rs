@@ -100,6 +100,7 @@ struct StoredCommit {
 struct Progress {
     part_count: u64,
     is_complete: bool,
+    is_merge_queued: bool,
     outcome: Option<Result<StreamState>>,
 }
 
@@ -260,6 +261,12 @@ impl Attachment {
         };
         self.wait_while_active(wait, REQUEST_TIMEOUT).await?.transpose()?;
         stream.get_state()
+    }
+
+    /// Returns how many merges of this server have succeeded, if that of the stream waits for others.
+    pub fn get_merge_queue_progress(&self, id: StreamId) -> Option<u64> {
+        let is_merge_queued = self.find_stream(id).ok()??.progress.borrow().is_merge_queued;
+        is_merge_queued.then(|| self.store.memory.stream_merge_count.load(Ordering::Relaxed))
     }
 
     fn find_stream(&self, id: StreamId) -> Result<Option<Arc<CommitStream>>> {
@@ -445,14 +452,18 @@ impl Attachment {
         let barrier = self.enqueue(&mut self.admission.lock(), None);
         barrier.await?;
         self.flush().await?;
+        stream.progress.send_modify(|progress| progress.is_merge_queued = true);
         let _permits = memory.acquire_for_merge(byte_count).await;
+        stream.progress.send_modify(|progress| progress.is_merge_queued = false);
         let map = self.load_map()?;
         if map.flushed.lsn != previous_lsn {
             return Err(create_superseded_error());
         }
         let commit = CommitInfo { lsn, time: now.max(map.flushed.time), page_count };
         let uploader = Uploader::new(store, options).into_provisional();
-        Ok((commit, large_commit.merge_slices(&map, commit, uploader).await?, byte_count))
+        let layers = large_commit.merge_slices(&map, commit, uploader).await?;
+        store.memory.stream_merge_count.fetch_add(1, Ordering::Relaxed);
+        Ok((commit, layers, byte_count))
     }
 
     /// Makes `commit`, which the stored manifest and the map have, the end of the log.

@@ -7,7 +7,7 @@ use pagestore_bucket::MemoryFaults;
 use pagestore_reference::{Operation, Record, encode_records};
 use pagestore_storage::StorageConfig;
 use pagestore_types::{CommitHeader, DatabaseId, ErrorCode, Lsn, StreamId, StreamState};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{memory::measure_peak_bytes, support::*};
 
@@ -178,6 +178,30 @@ async fn streams_that_outrun_the_store_all_finish_within_their_memory() {
     let peak_bytes = measure_peak_bytes(async { drop(streams.await) }).await;
     // The clients' parts are 10 MB of it. All streams together have 120 MB.
     assert!(peak_bytes < 40 << 20, "{peak_bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_reports_the_progress_of_the_merges_that_it_waits_for() {
+    let (cluster, a, _, _) = start_cluster(StorageConfig::new(64 << 20, 0)).await;
+    let databases = join_all((0..40).map(|_| cluster.create_database(&a))).await;
+    let max_wait = Duration::from_secs(5);
+    let streams =
+        join_all(databases.iter().map(|it| send_parts(it, 12, Duration::ZERO, max_wait))).await;
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(100)));
+    let finish_stream = async |(database, (id, part_count)): (&Database, _)| {
+        let (mut progress, mut progress_time) = (None, Instant::now());
+        while database.attachment.finish_stream(id, part_count).await == Ok(StreamState::Open) {
+            let new_progress = database.attachment.get_merge_queue_progress(id);
+            if new_progress != progress {
+                (progress, progress_time) = (new_progress, Instant::now());
+            }
+            assert!(progress_time.elapsed() < Duration::from_secs(15), "no progress is reported");
+        }
+        assert_eq!(database.attachment.get_durable_lsn(), Lsn(1));
+    };
+    let start_time = Instant::now();
+    join_all(databases.iter().zip(streams).map(finish_stream)).await;
+    assert!(start_time.elapsed() > Duration::from_secs(20), "{:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
