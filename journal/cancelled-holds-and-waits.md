@@ -16,3 +16,6 @@ after `lsn_not_durable` (`progress::changes_after_a_later_lsn_are_awaited_for_th
 **Cost.** One request per 2 s or 10 s of a long wait.
 
 **Tests.** `request_memory::holds_do_not_delay_a_flush_or_a_change_of_settings`, `http_overload::cancelled_waits_soon_return_the_credit_of_their_connection`.
+
+**Limits and revocations.** A tester of the fixes, a model, found that cancelled `update_limits` requests queued for the manifest in the same way. They now have a queue of their own.
+The test is `cancelled_changes_of_settings_do_not_delay_a_flush`.

@@ -30,6 +30,7 @@ struct Proxy {
     /// Makes the next commit lose its response, and sets `is_partitioned`.
     loses_commit_response: AtomicBool,
     is_partitioned: AtomicBool,
+    drops_status_requests: AtomicBool,
     /// Holds back a large frame, and with it the rest of its connection.
     delays_large_frames: AtomicBool,
     large_frame_count: AtomicUsize,
@@ -131,7 +132,9 @@ impl Proxy {
                 self.is_partitioned.store(true, SeqCst);
                 client.shutdown(Shutdown::Write)?;
             }
-            server.write_all(&frame)?;
+            if !(is_observed && frame[4] == 7 && self.drops_status_requests.load(SeqCst)) {
+                server.write_all(&frame)?;
+            }
         }
     }
 
@@ -267,6 +270,18 @@ fn a_snapshot_is_held_beside_an_expired_one_and_through_a_change_of_the_token() 
     reader.execute_batch(&format!("PRAGMA pagestore_token = '{new_token}'")).unwrap();
     wait_until("the new token holds LSN 2", || count_requests(r#""lsn":2"#) >= 2);
     assert_eq!(count_requests(r#""duration_s":0"#), 0);
+}
+
+#[test]
+fn a_snapshot_is_held_although_no_status_arrives() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    let database = cluster.open_database("items");
+    cluster.runtime.block_on(database.set_retention(Some(4))).unwrap();
+    let reader = cluster.open_connection_with_access("items", Access::Read, "");
+    proxy.drops_status_requests.store(true, SeqCst);
+    reader.execute_batch("BEGIN").unwrap();
+    query_value::<i64>(&reader, "SELECT value FROM items");
+    wait_until("the snapshot is held", || !proxy.hold_requests.lock().is_empty());
 }
 
 #[test]

@@ -38,16 +38,18 @@ const MAX_DURABILITY_MARK_COUNT: usize = 256;
 /// A flush or a revocation waits for the manifest behind at most this many updates of each queue.
 const MAX_CONCURRENT_HISTORY_UPDATES: usize = 4;
 
-/// Where changes of holds and retention wait while their requests can still be cancelled.
+/// Where changes of holds, the retention and other settings wait while their requests can still be cancelled.
 pub(super) struct HistoryUpdateQueues {
     database_tokens: Arc<Semaphore>,
     admin: Arc<Semaphore>,
+    /// Separate, so that a revocation does not wait for holds.
+    pub settings: Arc<Semaphore>,
 }
 
 impl Default for HistoryUpdateQueues {
     fn default() -> Self {
         let create_queue = || Arc::new(Semaphore::new(MAX_CONCURRENT_HISTORY_UPDATES));
-        Self { database_tokens: create_queue(), admin: create_queue() }
+        Self { database_tokens: create_queue(), admin: create_queue(), settings: create_queue() }
     }
 }
 
@@ -144,7 +146,7 @@ impl Attachment {
         };
         let token_generation = token.map(|token| token.generation);
         let stores_generation = self.store.get_format_level() >= FormatLevel::V3;
-        let HistoryUpdateQueues { database_tokens, admin } = &self.history_update_queues;
+        let HistoryUpdateQueues { database_tokens, admin, .. } = &self.history_update_queues;
         let queue = if token_generation.is_some() { database_tokens } else { admin };
         let hold = VersionHold { id: hold_id, lsn, expiration_time };
         if !duration.is_zero() {
@@ -213,7 +215,7 @@ impl Attachment {
     }
 
     /// Also stores a copy, so that a manifest that is rebuilt, or goes back, cannot undo `change`.
-    async fn update_history_settings(
+    pub(super) async fn update_history_settings(
         self: &Arc<Self>,
         queue: &Arc<Semaphore>,
         change: impl FnOnce(&mut Manifest) -> Result<()> + Send + 'static,
@@ -227,6 +229,7 @@ impl Attachment {
             change(manifest)
         })
         .await?;
+        self.refresh_limits();
         let attachment = self.clone();
         let copy = async move {
             let _permit = permit;

@@ -17,7 +17,7 @@ use pagestore_types::{ApiError, DatabaseLimits, DatabaseSettings, envelope::Form
 use parking_lot::Mutex;
 
 use super::{Attachment, ingest::AdmissionState};
-use crate::{Result, files::FLUSH_TASK, process::Priority};
+use crate::Result;
 
 /// A database that was idle may use this much of its rate at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
@@ -106,15 +106,11 @@ impl Attachment {
                 "the setting needs format level 2; run `pagestore cluster finalize` first",
             ));
         }
-        self.update_settings(move |manifest| {
+        self.update_history_settings(&self.history_update_queues.settings, move |manifest| {
             change(manifest);
             Ok(())
         })
-        .await?;
-        self.refresh_limits();
-        let attachment = self.clone();
-        let copy = async move { attachment.replace_copies(Priority::Foreground).await };
-        self.run_task(&self.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy).await
+        .await
     }
 
     pub fn get_generation(&self) -> pagestore_types::Generation {

@@ -221,18 +221,17 @@ impl<'a> RecordComparison<'a> {
     async fn replay_page(&self, records: &[Record<'_>]) -> Result<(u64, Option<Bytes>)> {
         let (page, CommitHeader { previous_lsn, lsn, .. }) = (records[0].page, self.header);
         let stored = self.read_page(page, lsn).await?;
+        // Records that only overwrite leave their own result as it is, so they can still prove a conflict.
+        let has_expired = previous_lsn < self.attachment.load_map()?.oldest_lsn;
+        let reads_page = |record: &Record| {
+            matches!(record.operation, Operation::Add { .. } | Operation::Copy { .. })
+        };
+        if has_expired && records.iter().any(reads_page) {
+            return Err(self.create_expiry_error());
+        }
         let mut content = match self.pages.get(&page) {
             Some(Some(content)) => content.to_vec(),
-            _ if previous_lsn < self.attachment.load_map()?.oldest_lsn => {
-                // Records that only overwrite leave their own result as it is.
-                let reads_page = |record: &Record| {
-                    matches!(record.operation, Operation::Add { .. } | Operation::Copy { .. })
-                };
-                if records.iter().any(reads_page) {
-                    return Err(self.create_expiry_error());
-                }
-                stored.to_vec()
-            }
+            None if has_expired => stored.to_vec(),
             Some(None) => stored.to_vec(),
             None => self.read_page(page, previous_lsn).await?.to_vec(),
         };

@@ -276,3 +276,14 @@ async fn an_image_of_very_many_pages_lists_them_in_parts() {
     // Each 1,500 pages have 1,000 with data.
     assert!([1500, 3000, 4500].iter().all(|page| first_pages.contains(page)), "{first_pages:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_changes_of_settings_do_not_delay_a_flush() {
+    let (cluster, _server, _, mut database) = start_cluster(create_manual_config()).await;
+    database.commit_additions(4).await;
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(5)));
+    let attachment = &database.attachment;
+    let changes = (0..1000).map(|_| attachment.change_settings(|it| it.token_generation += 1));
+    _ = timeout(Duration::from_millis(100), join_all(changes)).await;
+    expect_prompt(attachment.flush()).await.unwrap();
+}

@@ -212,3 +212,21 @@ async fn a_resend_of_the_same_effect_must_change_every_page_that_the_stored_comm
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_exact_resend_in_several_parts_gets_no_conflict_after_its_previous_version_has_expired()
+{
+    let (_cluster, a, b, mut database) = start_at_level(FormatLevel::V2).await;
+    database.commit_additions(4).await;
+    let operations = [
+        Operation::Write { offset: 0, data: b"draft".to_vec() },
+        Operation::Add { offset: 96, value: 1 },
+        Operation::Write { offset: 0, data: b"final".to_vec() },
+    ];
+    let records = operations.map(|operation| Record { page: 0, operation }).into();
+    let commit = Commit { lsn: 2, page_count: 4, records };
+    database.commit(commit.clone()).await;
+    database.attachment.expire_versions(Lsn(2)).await.unwrap();
+    database.move_between(&a, &b).await;
+    assert_eq!(resend(&database, 1, &commit).await, Err(ErrorCode::LsnExpired));
+}
