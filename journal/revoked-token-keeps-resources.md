@@ -8,3 +8,11 @@
 - **Rejected:** dropping all holds, which ends those of backups. Refusing parts until the database is attached, which sends a healthy commit twice.
 - **Cost:** a field of manifest version 3, so holds from below format level 3 still run to their end. An optional field of `adopt_reservation`.
 - **Test:** `commit_parts_hold_memory_only_for_a_valid_token_on_the_owner`, `revocation_ends_only_the_holds_of_revoked_tokens`, `write_lock_ends_with_its_token_also_after_a_wait_and_a_move`.
+
+## Undelete and rotation
+
+A tester of the fixes, a model, found two other ends of a token.
+
+- **An undelete** gives the database a new id, but copied the holds of its tokens. It now keeps only those of the admin token (`an_undelete_ends_the_holds_of_database_tokens`).
+- **A rotation of the admin token** is still open. A hold and a lock do not know which key has signed their token. A fix needs an id of that key in the grant, the manifest and
+  `adopt_reservation`, and was not built. Expected failure: `rotation_ends_the_holds_of_the_database_tokens_that_it_ends`.

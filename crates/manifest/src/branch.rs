@@ -80,8 +80,6 @@ impl Manifest {
             usage,
             schema_rewind_lsn,
             version_holds: self.version_holds.clone(),
-            // The token generations of the new database start at 0.
-            hold_token_generations: self.hold_token_generations.keys().map(|&id| (id, 0)).collect(),
             ..self.create_branch(database, self.flushed, layers.iter().copied())
         };
         if let Some(point) = branch_point.filter(|_| format_level >= FormatLevel::V3) {
@@ -94,7 +92,11 @@ impl Manifest {
                 .map(|layer| layer.get_database_id(self.database_id))
                 .collect();
         }
-        manifest.version_holds.retain(|hold| hold.id != self.get_undelete_hold_id());
+        // A database token is invalid for the new id, so its holds end.
+        manifest.version_holds.retain(|hold| {
+            hold.id != self.get_undelete_hold_id()
+                && !self.hold_token_generations.contains_key(&hold.id)
+        });
         if let Some(retention_s) = self.retention_s {
             let duration = Duration::from_secs(retention_s.max(MIN_UNDELETE_HOLD_S));
             let (id, expiration_time) =

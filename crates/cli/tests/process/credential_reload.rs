@@ -1,12 +1,12 @@
 //! Every kind of node follows changes of its admin tokens and certificates without a restart.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
-use pagestore_client::ClientConfig;
+use pagestore_client::{Client, ClientConfig};
 use pagestore_local_cluster::{CertificateAuthority, Node, Role};
 use pagestore_platform::Environment;
 use pagestore_protocol::Connection;
-use pagestore_types::{ApiError, ErrorCode};
+use pagestore_types::{ApiError, DatabaseName, ErrorCode, Lsn};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -75,6 +75,46 @@ async fn admin_token_is_rotated_without_a_restart() {
     cluster.processes.get_server(0).kill().await.unwrap();
     cluster.increment_counter("a", 4).await;
     cluster.assert_counter("a", 4).await;
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the hold has outlasted its token")]
+async fn rotation_ends_the_holds_of_the_database_tokens_that_it_ends() {
+    let directory = tempfile::tempdir().unwrap();
+    let token_file = directory.path().join("admin-token");
+    let cluster =
+        TestCluster::start_with(1, |config| config.admin_token_file = Some(token_file.clone()))
+            .await;
+    cluster.create_database("a", "server-0").await;
+    for lsn in 1..=2 {
+        cluster.increment_counter("a", lsn).await;
+    }
+    let open_database = async |token: &str| {
+        let client = Client::new(ClientConfig::new(&cluster.url, token)).unwrap();
+        client.open_database("a".parse::<DatabaseName>().unwrap()).await.unwrap()
+    };
+    let tenant = open_database(cluster.run_command("db token a").await.trim()).await;
+    tenant.hold_version(1, Lsn(1), Duration::from_secs(3000)).await.unwrap();
+
+    let old_token = &cluster.api.token;
+    let steps = [
+        format!("{old_token}\n{NEW_TOKEN}"),
+        format!("{NEW_TOKEN}\n{old_token}"),
+        NEW_TOKEN.into(),
+    ];
+    for (content, step_number) in steps.iter().zip(1..) {
+        fs::write(&token_file, content).unwrap();
+        for role in [Role::Controller, Role::Server] {
+            for node in cluster.processes.list_nodes(role) {
+                wait_for_log_lines(node, "reloaded the admin tokens", step_number).await;
+            }
+        }
+    }
+    let outcome = open_database(NEW_TOKEN).await.expire_versions(Lsn(2)).await;
+    let is_held = outcome.as_ref().is_err_and(|error| error.message.contains("held LSN 1"));
+    assert!(!is_held, "the hold has outlasted its token");
+    outcome.unwrap();
 }
 
 async fn is_signed_by(node: &Node, ca_file: &Path) -> bool {

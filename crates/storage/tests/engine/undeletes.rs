@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagestore_manifest::{LayerCatalog, NewDatabase, create_manifest};
-use pagestore_storage::{AttachMode, WriterCondition};
+use pagestore_storage::{AttachMode, TokenValidity, WriterCondition};
 use pagestore_types::{DatabaseId, ErrorCode, Lsn, WriterEpoch, WriterToken};
 use tokio::time::sleep;
 
@@ -77,6 +77,24 @@ async fn an_undeleted_database_keeps_its_version_holds() {
     assert_eq!(compute_oldest_lsn(&database).await, 1);
     sleep(Duration::from_secs(1000)).await;
     assert_eq!(compute_oldest_lsn(&database).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undelete_ends_the_holds_of_database_tokens() {
+    let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.attachment.set_retention(Some(1)).await.unwrap();
+    let duration = Duration::from_secs(3600);
+    let expiration_time = a.environment.get_wall_time().saturating_add(duration);
+    let token = Some(TokenValidity { generation: 0, expiration_time });
+    for hold_id in 0..63 {
+        database.attachment.hold_version(hold_id, Lsn(1), duration, token).await.unwrap();
+    }
+    database.attachment.hold_version(63, Lsn(2), duration, None).await.unwrap();
+    database.create_deltas(3).await;
+    delete_and_undelete(&cluster, &a, &mut database, 0).await;
+    database.attachment.hold_version(64, Lsn(3), duration, token).await.unwrap();
+    sleep(Duration::from_secs(1000)).await;
+    assert_eq!(compute_oldest_lsn(&database).await, 2);
 }
 
 #[tokio::test(start_paused = true)]
