@@ -17,5 +17,5 @@
 - **Fix:** a restarted server that fails with `EAGAIN` executes itself again after 1 s, which also frees the threads that it has created. It retries the log thread
   in place. tokio's panic at the first thread of a pool becomes that error. A first start still reports the limit and exits.
 - **Cost:** under a limit that stays, the server logs a warning every second and does not exit.
-- **Remains:** a host name in `listen` is resolved in the blocking pool, which panics.
+- **Also:** a host name in `listen` was resolved in tokio's blocking pool, which panics. It now uses the same resolver as connections.
 - **Test:** `a_restart_outlasts_a_thread_limit_and_a_first_start_reports_it`.

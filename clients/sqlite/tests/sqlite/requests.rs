@@ -12,7 +12,7 @@ use std::{
 };
 
 use pagestore_client::{Access, Lsn};
-use pagestore_local_cluster::{ClusterConfig, Role};
+use pagestore_local_cluster::{ClusterConfig, Role, Signal};
 use parking_lot::Mutex;
 use rusqlite::{Connection, backup::Backup, ffi::*};
 
@@ -33,7 +33,8 @@ struct Proxy {
     drops_status_requests: AtomicBool,
     /// Holds back a large frame, and with it the rest of its connection.
     delays_large_frames: AtomicBool,
-    large_frame_count: AtomicUsize,
+    /// The client's port for each large frame.
+    large_frame_ports: Mutex<Vec<u16>>,
     renewal_count: AtomicUsize,
     /// Makes it observe the new connections of the admin token too.
     observes_admin: AtomicBool,
@@ -99,7 +100,9 @@ impl Proxy {
             let payload = String::from_utf8_lossy(&frame[16..]);
             is_observed |=
                 frame[4] == 1 && (payload.contains("psdb") || self.observes_admin.load(SeqCst));
-            self.large_frame_count.fetch_add((is_observed && length > 100_000).into(), SeqCst);
+            if is_observed && length > 100_000 {
+                self.large_frame_ports.lock().push(client.peer_addr()?.port());
+            }
             if is_observed && let Some((_, token)) = payload.split_once(r#""writer_token":""#) {
                 self.writer_ids.lock().push(token[..16].to_owned());
             }
@@ -328,18 +331,20 @@ fn the_write_lock_is_renewed_while_a_large_commit_is_being_sent() {
 fn commits_that_together_would_delay_the_renewals_use_both_connections() {
     let (cluster, proxy) = Proxy::start_cluster();
     proxy.observes_admin.store(true, SeqCst);
-    proxy.delays_large_frames.store(true, SeqCst);
     let commits = ["first", "second"].map(|name| {
         let connection = cluster.open_connection(name, "&timeout_ms=120000");
         connection.execute_batch(SCHEMA).unwrap();
         connection.execute_batch("BEGIN; UPDATE items SET value = randomblob(200000)").unwrap();
         connection
     });
+    let object_server = cluster.processes.get_node(Role::ObjectServer, 0);
+    object_server.send_signal(Signal::STOP).unwrap();
     let commits =
         commits.map(|connection| thread::spawn(move || connection.execute_batch("COMMIT")));
-    // The proxy reads no further frame from a connection while it delays one.
-    wait_until("both commits are sent", || proxy.large_frame_count.load(SeqCst) == 2);
-    proxy.delays_large_frames.store(false, SeqCst);
+    wait_until("both commits are sent", || proxy.large_frame_ports.lock().len() >= 2);
+    object_server.send_signal(Signal::CONT).unwrap();
+    let ports = proxy.large_frame_ports.lock().clone();
+    assert_ne!(ports[0], ports[1]);
     commits.into_iter().for_each(|commit| commit.join().unwrap().unwrap());
 }
 

@@ -2,6 +2,7 @@
 
 use std::{fs, net::TcpListener};
 
+use pagestore_platform::{list_allowed_cpus, set_affinity};
 use tokio::process::Command;
 
 use crate::support::{create_command, expect_failure, expect_success, wait_until};
@@ -35,7 +36,7 @@ async fn a_restart_outlasts_a_thread_limit_and_a_first_start_reports_it() {
         let path = directory.path().join(name);
         fs::create_dir(&path).unwrap();
         let mut command = create_command(&format!(
-            "server --id a --listen 127.0.0.1:0 --controller {url} --s3-endpoints {url} \
+            "server --id a --listen localhost:0 --controller {url} --s3-endpoints {url} \
              --s3-access-key-id a --reactor-count 1 --data-dir data"
         ));
         for name in ["PAGESTORE_ADMIN_TOKEN", "PAGESTORE_S3_SECRET_ACCESS_KEY"] {
@@ -62,6 +63,23 @@ async fn a_restart_outlasts_a_thread_limit_and_a_first_start_reports_it() {
         })
         .await;
         assert!(path.join("failure").exists());
+        server.kill().await.unwrap();
+    }
+    // The later threads, among them those that resolve `listen`, until the server calls the store.
+    // On one CPU, which the servers inherit from this thread, few workers precede them.
+    set_affinity(None, &list_allowed_cpus().unwrap()[..1]);
+    listener.set_nonblocking(true).unwrap();
+    for thread_index in 3..12 {
+        while listener.accept().is_ok() {}
+        let (mut command, path) = create_server(&format!("restart-{thread_index}"), thread_index);
+        command.stderr(fs::File::create(path.join("log")).unwrap());
+        let mut server = command.env("PAGESTORE_RESTARTED_CLUSTER_ID", "").spawn().unwrap();
+        wait_until("the server calls the store", async || {
+            let log = fs::read_to_string(path.join("log")).unwrap();
+            assert_eq!(server.try_wait().unwrap(), None, "thread {thread_index}: {log}");
+            listener.accept().ok()
+        })
+        .await;
         server.kill().await.unwrap();
     }
 }

@@ -343,6 +343,22 @@ async fn older_copy_is_an_outage_although_a_new_node_has_written_to_it() {
     bucket.put("key", "content").await.unwrap();
 }
 
+/// A known issue: the store alone does not show whether a restore was deliberate.
+#[tokio::test]
+#[should_panic(expected = "the acknowledged write is lost")]
+async fn node_that_starts_on_an_older_copy_loses_no_write() {
+    let disk = TestServer::start().await;
+    let (store, config) = ThirdPartyStore::start(&disk).await;
+    let bucket = connect_node(&config).await;
+    let copy = copy_disk(&disk).await;
+    renew_sentinel(&bucket, &disk).await;
+    restart_store(&store, &bucket, &copy).await;
+    let is_acknowledged = connect_node(&config).await.put("key", "content").await.is_ok();
+    store.set_disk(Some(&disk));
+    let is_stored = bucket.get("key").await.unwrap().is_some();
+    assert!(is_stored || !is_acknowledged, "the acknowledged write is lost");
+}
+
 #[tokio::test]
 async fn foreign_store_is_an_outage_although_all_its_reads_fail() {
     let (disk, foreign_disk) = (TestServer::start().await, TestServer::start().await);

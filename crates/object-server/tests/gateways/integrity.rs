@@ -137,6 +137,34 @@ async fn upload_with_many_altered_bytes_and_a_lost_response_is_replaced() {
     create_with_lost_response("----------------------------").await;
 }
 
+/// A known issue: only the node that has sent an upload knows its content.
+#[tokio::test]
+#[should_panic(expected = "the altered upload stays")]
+async fn altered_upload_of_a_node_that_ends_does_not_stay() {
+    let (server, stored_signal) = (TestServer::start().await, Arc::new(tokio::sync::Notify::new()));
+    let gateway_signal = stored_signal.clone();
+    let config = start_gateway(&server, move |mut exchange| {
+        *exchange.request.body_mut() = "PSXX content wath a checksum".into();
+        exchange.remove_signed_header(CRC_HEADER);
+        let stored_signal = gateway_signal.clone();
+        async move {
+            exchange.forward_request().await;
+            stored_signal.notify_one();
+            std::future::pending().await
+        }
+    });
+    let bucket = Bucket::connect(&config.await).unwrap();
+    tokio::select! {
+        _ = bucket.create("key", "PSXX content with a checksum") => unreachable!(),
+        () = stored_signal.notified() => {}
+    }
+    let object = server.connect().get("key").await.unwrap();
+    assert!(
+        object.is_none_or(|it| it.content == "PSXX content with a checksum"),
+        "the altered upload stays"
+    );
+}
+
 #[tokio::test]
 async fn object_of_another_writer_is_not_taken_for_an_altered_upload() {
     let [own, other] = [1u8, 2].map(|number| encode_envelope(*b"PSXX", 1, &number));

@@ -3,7 +3,7 @@
 use std::{io, net::SocketAddr};
 
 use async_trait::async_trait;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::{
     AcceptedConnection, Listener, NameResolver, Network, Stream, migrating_stream::MigratingStream,
@@ -31,9 +31,13 @@ impl Network for TcpNetwork {
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        let socket_address = lookup_host(address).await?.next().ok_or_else(|| {
-            io::Error::new(io::ErrorKind::InvalidInput, format!("{address} resolves to no address"))
-        })?;
+        let socket_address =
+            self.resolver.resolve_address(address).await?.first().copied().ok_or_else(|| {
+                io::Error::new(
+                    io::ErrorKind::InvalidInput,
+                    format!("{address} resolves to no address"),
+                )
+            })?;
         let socket = match socket_address {
             SocketAddr::V4(_) => TcpSocket::new_v4()?,
             SocketAddr::V6(_) => TcpSocket::new_v6()?,

@@ -16,11 +16,12 @@ use std::{env, fmt::Display, io, path::Path, sync::Arc, thread, time::Duration};
 use pagestore_bucket::{Bucket, wait_for_cluster};
 use pagestore_node::{LogQueue, ProcessSignals};
 use pagestore_platform::{
-    Listener, Network, Runtimes, SystemDisk, raise_descriptor_limit, replace_process_image,
+    Listener, NameResolver, Network, Runtimes, SystemDisk, raise_descriptor_limit,
+    replace_process_image,
 };
 use pagestore_types::ApiError;
 use rustix::io::Errno;
-use tokio::{net::lookup_host, runtime::Builder, time::timeout};
+use tokio::{runtime::Builder, time::timeout};
 
 pub use self::{
     allocator::ALLOCATOR_OPTIONS, config::ServerConfig, resources::get_default_memory_limit,
@@ -186,7 +187,9 @@ async fn open_listener(
     network: &dyn Network,
 ) -> Result<Box<dyn Listener>, ServerError> {
     let wrap_error = |cause| ServerError::Listen { address: config.listen.clone(), cause };
-    for address in lookup_host(&config.listen).await.map_err(wrap_error)? {
+    for address in
+        NameResolver::default().resolve_address(&config.listen).await.map_err(wrap_error)?
+    {
         config.security.check_listen_address(address).map_err(wrap_config_error)?;
         if address.ip().is_unspecified() && config.advertise_address.is_none() {
             return Err(ServerError::InvalidConfig(format!(
