@@ -19,3 +19,4 @@ after `lsn_not_durable` (`progress::changes_after_a_later_lsn_are_awaited_for_th
 
 **Limits and revocations.** A tester of the fixes, a model, found that cancelled `update_limits` requests queued for the manifest in the same way. They now have a queue of their own.
 The test is `cancelled_changes_of_settings_do_not_delay_a_flush`.
+A revocation first shared that queue, and waited for all of them. It now has its own (`queued_changes_of_limits_do_not_delay_a_revocation`).

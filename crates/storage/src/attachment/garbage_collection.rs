@@ -42,14 +42,20 @@ const MAX_CONCURRENT_HISTORY_UPDATES: usize = 4;
 pub(super) struct HistoryUpdateQueues {
     database_tokens: Arc<Semaphore>,
     admin: Arc<Semaphore>,
-    /// Separate, so that a revocation does not wait for holds.
     pub settings: Arc<Semaphore>,
+    /// Separate, so that a revocation waits for no other queue.
+    pub revocations: Arc<Semaphore>,
 }
 
 impl Default for HistoryUpdateQueues {
     fn default() -> Self {
         let create_queue = || Arc::new(Semaphore::new(MAX_CONCURRENT_HISTORY_UPDATES));
-        Self { database_tokens: create_queue(), admin: create_queue(), settings: create_queue() }
+        Self {
+            database_tokens: create_queue(),
+            admin: create_queue(),
+            settings: create_queue(),
+            revocations: create_queue(),
+        }
     }
 }
 

@@ -15,6 +15,7 @@ use pagestore_manifest::Manifest;
 use pagestore_scheduler::TokenBucket;
 use pagestore_types::{ApiError, DatabaseLimits, DatabaseSettings, envelope::FormatLevel};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::{Attachment, ingest::AdmissionState};
 use crate::Result;
@@ -93,11 +94,13 @@ impl Attachment {
         self: &Arc<Self>,
         change: impl FnOnce(&mut DatabaseSettings) + Send + 'static,
     ) -> Result<()> {
-        self.change_manifest_settings(move |manifest| change(&mut manifest.settings)).await
+        let queue = &self.history_update_queues.settings;
+        self.change_manifest_settings(queue, move |manifest| change(&mut manifest.settings)).await
     }
 
     pub(super) async fn change_manifest_settings(
         self: &Arc<Self>,
+        queue: &Arc<Semaphore>,
         change: impl FnOnce(&mut Manifest) + Send + 'static,
     ) -> Result<()> {
         self.ensure_active()?;
@@ -106,7 +109,7 @@ impl Attachment {
                 "the setting needs format level 2; run `pagestore cluster finalize` first",
             ));
         }
-        self.update_history_settings(&self.history_update_queues.settings, move |manifest| {
+        self.update_history_settings(queue, move |manifest| {
             change(manifest);
             Ok(())
         })

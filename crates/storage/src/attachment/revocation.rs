@@ -77,7 +77,7 @@ impl Attachment {
 
     /// Refuses the tokens below `token_generation` from now on, and ends their version holds.
     pub async fn raise_token_generation(self: &Arc<Self>, token_generation: u64) -> Result<()> {
-        self.change_manifest_settings(move |manifest| {
+        self.change_manifest_settings(&self.history_update_queues.revocations, move |manifest| {
             let Manifest { settings, version_holds, hold_token_generations, .. } = manifest;
             settings.token_generation = settings.token_generation.max(token_generation);
             let is_valid = |generation: &u64| *generation >= settings.token_generation;

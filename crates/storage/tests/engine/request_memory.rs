@@ -287,3 +287,16 @@ async fn cancelled_changes_of_settings_do_not_delay_a_flush() {
     _ = timeout(Duration::from_millis(100), join_all(changes)).await;
     expect_prompt(attachment.flush()).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn queued_changes_of_limits_do_not_delay_a_revocation() {
+    let (cluster, _server, _, database) = start_cluster(create_manual_config()).await;
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(5)));
+    let attachment = &database.attachment;
+    let change_limit =
+        |rate| attachment.change_settings(move |it| it.limits.max_reads_per_s = Some(rate));
+    tokio::join!(join_all((1..1000).map(change_limit)), async {
+        sleep(Duration::from_millis(100)).await;
+        expect_prompt(attachment.raise_token_generation(1)).await.unwrap();
+    });
+}
