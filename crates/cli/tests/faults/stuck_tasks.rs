@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use pagestore_client::{ApiError, Database, Lsn, Secret};
+use pagestore_client::{ApiError, Database, Lsn, Secret, ServerId};
 use pagestore_local_cluster::Role;
 use pagestore_platform::{Environment, FailpointAction};
 use pagestore_protocol::{
@@ -54,8 +54,19 @@ struct Scenario {
 
 impl Scenario {
     async fn start(database_count: usize, shutdown_count: usize) -> Self {
+        let scenario = Self::start_with_controller(1, database_count, shutdown_count).await;
+        scenario.cluster.processes.get_node(Role::Controller, 0).kill().await.unwrap();
+        scenario
+    }
+
+    async fn start_with_controller(
+        server_count: usize,
+        database_count: usize,
+        shutdown_count: usize,
+    ) -> Self {
         let mut request_log_path = PathBuf::new();
         let cluster = TestCluster::start(|config| {
+            config.servers.resize(server_count, config.servers[0].clone());
             request_log_path = config.data_directory.join("requests.jsonl");
             let argument = format!("--request-log={}", request_log_path.display());
             config.object_servers[0].extra_arguments.push(argument);
@@ -73,7 +84,6 @@ impl Scenario {
             .collect()
             .await;
         let unused_databases = RefCell::new(other_databases.split_off(database_count - 1));
-        cluster.processes.get_node(Role::Controller, 0).kill().await.unwrap();
         Self {
             cluster,
             connection,
@@ -268,6 +278,39 @@ async fn check_failpoint(failpoint: &str) {
     let scenario = Scenario::start(SMALL_DATABASE_COUNT, ACTIONS.len()).await;
     for action in ACTIONS {
         scenario.check_stuck_task(failpoint, action).await;
+    }
+}
+
+#[tokio::test]
+async fn stuck_tasks_delay_no_drain_of_a_running_controller() {
+    let stuck_count = FAILPOINTS.len() * ACTIONS.len();
+    let scenario = Scenario::start_with_controller(2, SMALL_DATABASE_COUNT, stuck_count).await;
+    let (client, processes) = (&scenario.cluster.client, &scenario.cluster.processes);
+    let [source, destination] =
+        [0, 1].map(|index| processes.get_server(index).get_id().parse::<ServerId>().unwrap());
+    client.drain_server(destination.clone()).await.unwrap();
+    client.activate_server(destination).await.unwrap();
+    scenario.write_other_databases().await;
+    let mut stuck_tasks = Vec::new();
+    for failpoint in FAILPOINTS {
+        for action in ACTIONS {
+            stuck_tasks.push((failpoint, action, scenario.prepare_database(failpoint).await));
+        }
+    }
+    let mut responses = Vec::new();
+    for &(failpoint, action, (ref database, ref request)) in &stuck_tasks {
+        scenario.control_failpoint(database, failpoint, FailpointCommand::Arm { action }).await;
+        responses.push(scenario.connection.send(request, (Instant::now() + HANG_TIMEOUT).into()));
+        let wait = FailpointCommand::Wait { timeout_ms: HANG_TIMEOUT.as_millis() as u32 };
+        assert!(scenario.control_failpoint(database, failpoint, wait).await > 0, "{failpoint}");
+    }
+
+    let start_time = Instant::now();
+    client.drain_server(source).await.unwrap();
+    assert!(start_time.elapsed() < SHUTDOWN_LIMIT, "{:?}", start_time.elapsed());
+    let stuck_databases = stuck_tasks.iter().map(|(_, _, (database, _))| database);
+    for database in stuck_databases.chain(&scenario.other_databases) {
+        assert_content(database, database.get_status().await.unwrap().durable_lsn).await;
     }
 }
 
