@@ -4,6 +4,7 @@
 - **Cause:** only an image lets garbage collection drop a file, and an image needs every page of its partition. A damaged recent delta also kept all later ones, in every partition.
 - **Fix:** each erasure prunes the intact expired files that the damage keeps, newest first. The last expired records of a readable page become one image of it, and records
   below such an image are removed. An unreadable page keeps all its records, so restoring the object repairs it. A pruned file has the LSN range and the position of its input.
+- **Failed:** `db compact` reads damaged layers again, and ended at that error before it had pruned anything. A tester of the fixes, a model, found that. It now reports the error last.
 - **Rejected:** images of the ranges between unreadable pages. A missing file with scattered pages would leave thousands of tiny partitions, which never merge again.
 - **Remains:** the damaged object stays whole, since the manifest has the checksums of its original bytes. A readable page whose last change is in it keeps the records below that
   change until its next one expires. A damaged run of recent deltas is not split, so its expired part stays until all of it has expired. Files of version 1 cannot state that they are pruned, so this needs format level 2.

@@ -15,7 +15,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use pagestore_layers::CompactionPolicy;
+use pagestore_layers::{CompactionPolicy, LayerHandle};
 use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
 use pagestore_types::{ErrorCode, Lsn, envelope::FormatLevel};
@@ -124,12 +124,27 @@ impl Attachment {
             attachment.load_map()?.iter_files().for_each(|layer| layer.set_damaged(false));
             attachment.maintenance.is_erasure_requested.store(true, Ordering::Relaxed);
             attachment.clean_up_objects(true).await?;
-            attachment.run_compaction_steps(Some(flushed_lsn)).await?;
+            let damage_outcome = attachment.compact_around_damage(flushed_lsn).await?;
             attachment.reference_searches.set_delay(Duration::ZERO);
-            attachment.clean_up_objects(false).await
+            attachment.clean_up_objects(false).await.and(damage_outcome)
         };
         self.run_task(&self.scopes.maintenance, Priority::Compaction, COMPACTION_TASK, compaction)
             .await
+    }
+
+    /// Starts again after each newly found damage, which later plans avoid. The inner error is the first such.
+    async fn compact_around_damage(self: &Arc<Self>, forced_lsn: Lsn) -> Result<Result<()>> {
+        let (mut damage_outcome, mut damaged_count) = (Ok(()), 0);
+        while let Err(error) = self.run_compaction_steps(Some(forced_lsn)).await {
+            let count = self.load_map()?.iter_files().filter(|layer| layer.is_damaged()).count();
+            if error.code != ErrorCode::DataCorrupt || count <= damaged_count {
+                return Err(error);
+            }
+            (damage_outcome, damaged_count) = (damage_outcome.and(Err(error)), count);
+            // The error may have interrupted the pruning.
+            self.maintenance.is_damage_check_due.store(true, Ordering::Relaxed);
+        }
+        Ok(damage_outcome)
     }
 
     /// Drops every cached copy of the layer files, so that later reads use object storage.

@@ -49,6 +49,23 @@ async fn a_damaged_page_does_not_keep_the_expired_data_of_other_pages() {
     assert!(!has_secret(&cluster, &database), "the expired data is still stored");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_requested_compaction_reports_damage_after_it_has_erased_the_other_pages() {
+    let (cluster, _a, _, mut database) = start_cluster(create_manual_config()).await;
+    write_data(&mut database, [0], b"row").await;
+    database.attachment.flush().await.unwrap();
+    cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
+    database.attachment.evict().await.unwrap();
+    for lsn in [3, 5] {
+        write_data(&mut database, [1], SECRET).await;
+        write_data(&mut database, [1], &[0; SECRET.len()]).await;
+        database.attachment.expire_versions(Lsn(lsn)).await.unwrap();
+        assert_eq!(database.attachment.compact().await.unwrap_err().code, ErrorCode::DataCorrupt);
+        assert!(!has_secret(&cluster, &database));
+        database.verify(&[1]).await;
+    }
+}
+
 /// Returns the numbers of the markers in `content`.
 fn list_markers(content: &[u8]) -> impl Iterator<Item = u32> {
     let numbers = content.windows(MARKER_BYTES).filter_map(|it| it.strip_prefix(MARKER_PREFIX));
