@@ -107,15 +107,20 @@ impl<L: LayerHandle> LayerMap<L> {
                 }
             }
         }
-        if self.find_last_shrink(source, page, file.end_lsn, lsn)? > file.end_lsn {
+        let shrink_lsn = self.find_last_shrink(source, page, file.start_lsn, lsn)?;
+        if shrink_lsn > file.end_lsn {
             return Some(PageUse::Unused);
         }
         // An image that follows other records, or that only the origin of a truncated file has, does not count.
         let (summary, mut is_only_image) = (source.get_summary(layer)?, true);
         source.visit_chunks(layer, &summary, page, file.end_lsn, |_, entry| {
             is_only_image = entry.is_final_image();
+            is_hidden |= is_only_image && entry.get_first_lsn() < shrink_lsn;
             is_only_image
         })?;
+        if is_hidden {
+            return Some(PageUse::Unused);
+        }
         Some(if is_needed || is_only_image { PageUse::Needed } else { PageUse::Replaceable })
     }
 }

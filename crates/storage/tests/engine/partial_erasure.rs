@@ -66,6 +66,26 @@ async fn a_requested_compaction_reports_damage_after_it_has_erased_the_other_pag
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn pruning_removes_an_image_that_a_shrink_in_the_same_file_has_dropped() {
+    let config = StorageConfig { is_compression_enabled: false, ..create_manual_config() };
+    let (cluster, _a, _, mut database) = start_cluster(config).await;
+    write_data(&mut database, [0], b"row").await;
+    database.attachment.flush().await.unwrap();
+    cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
+    database.attachment.evict().await.unwrap();
+    let data = [SECRET, &[0; PAGE_BYTES - SECRET.len()]].concat();
+    let records = vec![Record { page: 5, operation: Operation::Image { data } }];
+    database.commit(Commit { lsn: 2, page_count: 6, records }).await;
+    database.commit(create_additions(3, 2, [])).await;
+    database.commit(create_additions(4, 6, [1])).await;
+    database.attachment.expire_versions(Lsn(4)).await.unwrap();
+    assert!(has_secret(&cluster, &database));
+    database.attachment.compact().await.unwrap_err();
+    assert!(!has_secret(&cluster, &database));
+    database.verify(&[1, 5]).await;
+}
+
 /// Returns the numbers of the markers in `content`.
 fn list_markers(content: &[u8]) -> impl Iterator<Item = u32> {
     let numbers = content.windows(MARKER_BYTES).filter_map(|it| it.strip_prefix(MARKER_PREFIX));
