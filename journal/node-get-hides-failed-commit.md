@@ -6,7 +6,7 @@ Found by the tester of the clients, a model.
 
 **Cause.** Such a statement commits in `sqlite3_reset`, whose result that method ignores. The VFS returns the right code, and is not called before the row exists.
 
-**Fix.** The recipe replaces `get` by one that runs a writing statement through `all`, which checks the result. The changelog has the upgrade step. Nothing in the extension can do it for a program that omits those lines.
+**Fix.** The recipe replaces `get` by one that runs a writing statement through `all`, which checks the result. A tester of the fixes, a model, showed the same for an `iterate` that ends early, so it replaces that too. The changelog has the upgrade step. Nothing in the extension can do it for a program that omits those lines.
 
 **Test.** `recipes::node_returns_no_row_of_a_statement_whose_commit_fails`.
 

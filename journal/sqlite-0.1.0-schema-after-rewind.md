@@ -25,6 +25,7 @@ An idle connection reloads its schema only if it reads another cookie. So withou
 
 **Cost.** Every manifest that is attached at level 3 has the field. A rewind, and a stream of a 0.2.0 client into a SQLite database, reads the schema and may write the
 manifest once more. A request of a 0.1.0 client from below the bound may read two schemas. Its process needs a restart after a refusal. A healthy one is refused if its
-version has expired, is below the bound, and another writer has made a single commit since.
+version has expired, is below the bound, and another writer has made a single commit since. A tester of the fixes, a model, showed the same without an expiry, if that commit
+changes an FTS5 setting. The refusal stays, because accepting it risks the wrong table.
 
 **Tests.** `earlier_clients::feed_of_release_0_1_0_*` in the controller's `cluster` tests.

@@ -16,3 +16,9 @@ That costs a transaction that used to succeed, and the changelog has the upgrade
 skips the first page, so `PRAGMA user_version` or `CREATE VIEW` would have committed to both databases. An unchanged database makes no call to its VFS in either phase.
 
 The tests are `attachments::a_failed_commit_keeps_no_temporary_change_beside_a_later_database_without_a_journal`, and the one after it for the healthy cases.
+
+**A regression of that.** A tester of the fixes, a model, found that an empty `:memory:` database got every such commit refused: `BEGIN IMMEDIATE` writes its first page, which opens
+the journal. A database that was empty no longer counts (`an_empty_temporary_database_gets_no_commit_refused`).
+
+**Open.** Its journal is the same with and without changes, so tables that the failed transaction has created there remain. A pragma could tell, but by SQLite's source the end of
+a statement inside the first phase would start the commit again.

@@ -6,11 +6,14 @@ const Database = require("better-sqlite3");
 new Database(":memory:").loadExtension(process.env.PAGESTORE_SQLITE_LIBRARY).close();
 const database = new Database("file:notes?vfs=pagestore");
 
-// The driver's get() ignores a failed commit of INSERT ... RETURNING, and its all() does not.
+// The driver's get() and iterate() can ignore a failed commit of INSERT ... RETURNING. Its all() does not.
 const statementPrototype = Object.getPrototypeOf(database.prepare("SELECT 1"));
-const getFirstRow = statementPrototype.get;
+const { get: getFirstRow, iterate: iterateRows } = statementPrototype;
 statementPrototype.get = function (...values) {
   return this.readonly ? getFirstRow.apply(this, values) : this.all(...values)[0];
+};
+statementPrototype.iterate = function (...values) {
+  return this.readonly ? iterateRows.apply(this, values) : this.all(...values).values();
 };
 
 database.exec("CREATE TABLE IF NOT EXISTS notes(text)");

@@ -6,7 +6,9 @@
 
 use std::{
     ffi::{CStr, c_int},
-    iter, ptr,
+    iter,
+    ops::Range,
+    ptr,
     sync::{
         Weak,
         atomic::{AtomicPtr, Ordering::Relaxed},
@@ -31,6 +33,8 @@ use crate::{
 };
 
 const JOURNAL_HEADER_BYTES: usize = 28;
+/// The field with the database's page count before the transaction.
+const JOURNAL_PAGE_COUNT_RANGE: Range<usize> = 16..20;
 
 /// A connection, as seen from one of its files. It is valid during that file's callbacks.
 #[derive(Clone, Copy)]
@@ -58,22 +62,35 @@ impl JournalHandle {
         !unsafe { AtomicPtr::<ffi::IoMethods>::from_ptr(self.0.cast()) }.load(Relaxed).is_null()
     }
 
-    /// Returns whether the current transaction has changed a page. A journal that stays open between
-    /// transactions is truncated, or its header is overwritten with zeros.
-    fn has_header(self) -> bool {
+    /// Returns `None` unless the current transaction has changed a page. A journal that stays open
+    /// between transactions is truncated, or its header is overwritten with zeros.
+    fn read_header(self) -> Option<[u8; JOURNAL_HEADER_BYTES]> {
+        if !self.is_open() {
+            return None;
+        }
         let mut header = [0_u8; JOURNAL_HEADER_BYTES];
         // SAFETY: the journal is open, belongs to the calling thread's connection, and fills `header`.
-        let mut read_header = || unsafe {
-            ((*(*self.0).methods).read)(
-                self.0,
-                header.as_mut_ptr().cast(),
-                header.len() as c_int,
-                0,
-            )
+        let result_code = unsafe {
+            let read = (*(*self.0).methods).read;
+            read(self.0, header.as_mut_ptr().cast(), header.len() as c_int, 0)
         };
-        self.is_open()
-            && (!matches!(read_header(), ffi::SQLITE_OK | ffi::SQLITE_IOERR_SHORT_READ)
-                || header != [0; JOURNAL_HEADER_BYTES])
+        match result_code {
+            ffi::SQLITE_OK | ffi::SQLITE_IOERR_SHORT_READ => {
+                Some(header).filter(|header| *header != [0; JOURNAL_HEADER_BYTES])
+            }
+            // An unreadable journal may have any change.
+            _ => Some([u8::MAX; JOURNAL_HEADER_BYTES]),
+        }
+    }
+
+    fn has_header(self) -> bool {
+        self.read_header().is_some()
+    }
+
+    /// Like [`Self::has_header`], but false for a database that was empty. SQLite writes the first page
+    /// of such a database whenever it locks it.
+    fn has_changed_existing_database(self) -> bool {
+        self.read_header().is_some_and(|header| header[JOURNAL_PAGE_COUNT_RANGE] != [0; 4])
     }
 }
 
@@ -266,7 +283,7 @@ impl Connection {
         self.list_databases().take_while(|&(_, file)| !ptr::eq(file, self.file)).any(
             |(schema, _)| {
                 self.is_temporary(schema)
-                    && JournalHandle(self.get_journal_file(schema)).has_header()
+                    && JournalHandle(self.get_journal_file(schema)).has_changed_existing_database()
             },
         )
     }

@@ -307,3 +307,42 @@ fn a_later_database_without_a_journal_gets_a_commit_refused_only_if_it_is_locked
         assert_eq!(count_rows(&connection), [1, 2]);
     }
 }
+
+/// Opens `main_uri` without tables, with `other` and a later local database in WAL mode.
+fn open_with_empty_main_database(cluster: &TestCluster, main_uri: &str) -> Connection {
+    let connection = Connection::open(main_uri).unwrap();
+    let sql = format!(
+        "ATTACH '{}' AS other; CREATE TABLE IF NOT EXISTS other.items(value); SELECT * FROM temp.sqlite_schema;
+         ATTACH '{}/local.db' AS local; PRAGMA local.journal_mode = WAL; CREATE TABLE IF NOT EXISTS local.notes(text)",
+        cluster.create_uri("first", ""),
+        cluster.directory.path().display()
+    );
+    connection.execute_batch(&sql).unwrap();
+    connection
+}
+
+#[test]
+fn an_empty_temporary_database_gets_no_commit_refused() {
+    let cluster = TestCluster::start(1);
+    for main_uri in [":memory:", ""] {
+        let connection = open_with_empty_main_database(&cluster, main_uri);
+        connection
+            .execute_batch("BEGIN IMMEDIATE; INSERT INTO other.items VALUES (1); COMMIT")
+            .unwrap();
+    }
+}
+
+/// A known issue: the journal of a database that was empty is the same with and without changes.
+#[test]
+#[should_panic(expected = "the new table has committed")]
+fn a_failed_commit_keeps_no_first_table_of_a_temporary_database() {
+    let cluster = TestCluster::start(1);
+    let connection = open_with_empty_main_database(&cluster, ":memory:");
+    let sql =
+        "BEGIN IMMEDIATE; CREATE TABLE main.staging(value); INSERT INTO other.items VALUES (1)";
+    connection.execute_batch(sql).unwrap();
+    cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
+    connection.execute_batch("COMMIT").unwrap_err();
+    let table_count: i64 = query_value(&connection, "SELECT count(*) FROM main.sqlite_schema");
+    assert_eq!(table_count, 0, "the new table has committed");
+}

@@ -184,6 +184,21 @@ async fn feed_of_release_0_1_0_passes_moves_and_expired_versions_without_a_rewin
     }
 }
 
+/// A known issue: below format level 3, nothing tells the only commit of an epoch from a rewind.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the healthy process is refused")]
+async fn feed_of_release_0_1_0_passes_a_changed_fts5_setting_after_a_move() {
+    let (cluster, database) = start_database(FormatLevel::V2).await;
+    commit_schema(&database, 1, 1).await;
+    commit_schema(&database, 1, 2).await;
+    cluster.client.move_database(database.get_id(), get_server_id(1)).await.unwrap();
+    assert_eq!(
+        get_feed_error(&cluster, &database, 2).await,
+        None,
+        "the healthy process is refused"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn feed_of_release_0_1_0_passes_other_rewinds() {
     let cluster = Cluster::start(1).await;

@@ -67,7 +67,8 @@ fn node_returns_no_row_of_a_statement_whose_commit_fails() {
     let script = fs::read_to_string(get_example_path("sqlite/notes.js")).unwrap()
         + "const insert = database.prepare('INSERT INTO notes VALUES (zeroblob(?)) RETURNING rowid').pluck();
            console.log(insert.get(1));
-           try { console.log(insert.get(500000)); } catch (error) { console.log(error.code); }";
+           try { console.log(insert.get(500000)); } catch (error) { console.log(error.code); }
+           try { const [row] = insert.iterate(500000); console.log(row); } catch (error) { console.log(error.code); }";
     let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
-    assert_eq!(String::from_utf8_lossy(&output.stdout), "1 notes\n2\nSQLITE_FULL\n");
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "1 notes\n2\nSQLITE_FULL\nSQLITE_FULL\n");
 }
