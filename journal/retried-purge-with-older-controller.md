@@ -6,6 +6,10 @@ Found by the tester of the operator's tools, a model.
 
 **Cause.** A regression: the client had left that case to the controller, through `is_retry`, which older ones ignore.
 
-**Fix.** If the controller is older and no database has the id any longer, the deletion has succeeded. The lookup by id keeps a renamed database from being reported as purged.
+**What failed.** The client reported success if the controller was older and no database had the id. A tester of the fixes, a model, showed that it then printed
+"Deleted permanently" while a branch had the data: the lost response had named that branch.
 
-**Test.** `purge_succeeds_when_the_response_of_an_older_controller_is_lost`.
+**Fix.** That success remains only at format level 1, which has no branches. Otherwise the error says that the database is deleted, and that its branches are unknown.
+Finding them would take the status of every database. The lookup by id keeps a renamed database from being reported as deleted.
+
+**Test.** `purge_has_a_true_result_when_the_response_of_an_older_controller_is_lost`.

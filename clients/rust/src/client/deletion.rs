@@ -4,7 +4,7 @@ use pagestore_protocol::control::{
     ControllerRequest, DatabaseInfo, DatabaseSelector, DeletedDatabase, DeletedDatabaseList,
     DeletionMode, DeletionResult,
 };
-use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, envelope::FormatLevel};
 
 use super::Client;
 
@@ -55,12 +55,10 @@ impl Client {
                     .call_controller(controller, request, self.1, ApiError::is_retryable)
                     .await
                 {
-                    Err(error)
-                        if error.code == ErrorCode::DatabaseNotFound
-                            && self.is_absent_in_older_controller(database.id).await? =>
-                    {
-                        Ok(None)
-                    }
+                    Err(error) if error.code == ErrorCode::DatabaseNotFound => self
+                        .check_deletion_by_older_controller(database.id, error)
+                        .await
+                        .map(|()| None),
                     result => result,
                 }
             }
@@ -70,18 +68,27 @@ impl Client {
         result.map(Option::unwrap_or_default)
     }
 
-    /// A controller of release 0.2.0 or earlier ignores `is_retry`, and reports no `process_id`.
-    async fn is_absent_in_older_controller(
+    /// Explains `error` if the controller runs release 0.2.0 or earlier, which ignores `is_retry` and
+    /// reports no `process_id`. It succeeds only if the lost result can have had no content.
+    async fn check_deletion_by_older_controller(
         &self,
         id: Option<DatabaseId>,
-    ) -> Result<bool, ApiError> {
-        if self.get_cluster().await?.process_id.is_some() {
-            return Ok(false);
+        error: ApiError,
+    ) -> Result<(), ApiError> {
+        let cluster = self.get_cluster().await?;
+        if cluster.process_id.is_some() {
+            return Err(error);
         }
-        // The name may be unbound because of a rename.
         match self.get_catalog_entry(DatabaseSelector { name: None, id }).await {
-            Err(error) if error.code == ErrorCode::DatabaseNotFound => Ok(true),
-            result => result.map(|_| false),
+            // The name is unbound because of a rename.
+            Ok(_) => Err(error),
+            Err(error) if error.code != ErrorCode::DatabaseNotFound => Err(error),
+            // That level has neither branches nor a grace period.
+            Err(_) if cluster.format_level == FormatLevel::V1 => Ok(()),
+            Err(_) => Err(ApiError::database_not_found(
+                "the database is deleted, but the response was lost, and a controller of release \
+                 0.2.0 cannot repeat it; its branches, if it has any, still have its data",
+            )),
         }
     }
 

@@ -42,8 +42,8 @@ pub struct Model {
     /// While set, each server names the other one as the owner.
     pub is_moving: bool,
     pub is_deleted: bool,
-    /// Whether the controller answers like one of release 0.2.0.
-    pub ignores_is_retry: bool,
+    /// Makes the controller answer like one of an earlier release, at this format level.
+    pub older_format_level: Option<u8>,
     pub faults: VecDeque<Fault>,
     pub commits: Vec<(WriterEpoch, Commit)>,
     /// The token and the start LSN of each epoch.
@@ -210,11 +210,16 @@ impl Model {
         }
         match request {
             ControllerRequest::DeleteDatabase { is_retry: true, .. }
-                if self.is_deleted && !self.ignores_is_retry =>
+                if self.is_deleted && self.older_format_level.is_none() =>
             {
                 Ok(Response::encode_json(&()))
             }
-            ControllerRequest::GetCluster => Ok(Response::Json(OLDER_CLUSTER_INFO.into())),
+            ControllerRequest::GetCluster => {
+                let level = self.older_format_level.unwrap_or(1);
+                Ok(Response::Json(
+                    format!(r#"{{{OLDER_CLUSTER_FIELDS}, "format_level": {level}}}"#).into(),
+                ))
+            }
             _ if self.is_deleted => Err(ApiError::database_not_found("deleted")),
             ControllerRequest::GetDatabase { .. } | ControllerRequest::MoveDatabase { .. } => {
                 Ok(Response::encode_json(&DatabaseInfo {
@@ -239,8 +244,8 @@ impl Model {
     }
 }
 
-const OLDER_CLUSTER_INFO: &str = r#"{"database_count": 0, "servers": [], "rebalance_state": "disabled",
-    "operation_count": 0, "operations": [], "pending_purge_count": 0, "retired_log_count": 0}"#;
+const OLDER_CLUSTER_FIELDS: &str = r#""database_count": 0, "servers": [], "rebalance_state": "disabled",
+    "operation_count": 0, "operations": [], "pending_purge_count": 0, "retired_log_count": 0"#;
 
 pub fn create_page(page: u64) -> Vec<u8> {
     page.to_le_bytes().repeat(PageSize::MIN.as_usize() / 8)
