@@ -32,17 +32,25 @@ pub(in crate::s3) struct RenewableCredentials {
 
 struct State {
     provider: AwsCredentialProvider,
+    /// Whether `provider` has replaced that of the last fetch.
+    is_provider_new: bool,
     discard_time: Option<Instant>,
     /// They may still be valid while the credential service is down.
     last_credential: Option<Arc<AwsCredential>>,
-    /// The start of the last fetch, and a channel that closes when it ends.
+    /// The start of the last overlapping fetches, and a channel that closes when the latest ends.
     fetch: Option<(Instant, watch::Receiver<()>)>,
 }
 
 impl RenewableCredentials {
     pub(super) fn new(builder: AmazonS3Builder, is_static: bool) -> object_store::Result<Self> {
         let provider = builder.clone().build()?.credentials().clone();
-        let state = State { provider, discard_time: None, last_credential: None, fetch: None };
+        let state = State {
+            provider,
+            is_provider_new: false,
+            discard_time: None,
+            last_credential: None,
+            fetch: None,
+        };
         Ok(Self { builder: (!is_static).then_some(builder), state: Arc::new(Mutex::new(state)) })
     }
 
@@ -57,17 +65,21 @@ impl RenewableCredentials {
             *discard_time = Some(Instant::now());
         }
         match builder.clone().build() {
-            Ok(client) => self.state.lock().provider = client.credentials().clone(),
+            Ok(client) => {
+                let mut state = self.state.lock();
+                (state.provider, state.is_provider_new) = (client.credentials().clone(), true);
+            }
             Err(error) => tracing::warn!(%error, "cannot renew the credentials"),
         }
     }
 
     /// Brings `last_credential` up to date if the provider has credentials. Otherwise it starts a
-    /// fetch, unless one is running, and returns that.
+    /// fetch, unless one is running for the same provider, and returns that.
     fn refresh_credential(&self) -> Option<(Instant, watch::Receiver<()>)> {
         let mut state = self.state.lock();
-        if state.fetch.as_ref().is_some_and(|(_, end)| end.has_changed().is_ok()) {
-            return state.fetch.clone();
+        let running_fetch = state.fetch.clone().filter(|(_, end)| end.has_changed().is_ok());
+        if !std::mem::take(&mut state.is_provider_new) && running_fetch.is_some() {
+            return running_fetch;
         }
         let provider = state.provider.clone();
         let mut fetch = async move { provider.get_credential().await.ok() }.boxed();
@@ -82,7 +94,9 @@ impl RenewableCredentials {
             }
             drop(sender);
         });
-        Some(state.fetch.insert((Instant::now(), end)).clone())
+        // Requests wait only once for a silent service, however many fetches overlap.
+        let start_time = running_fetch.map_or_else(Instant::now, |(start_time, _)| start_time);
+        Some(state.fetch.insert((start_time, end)).clone())
     }
 }
 
@@ -94,6 +108,10 @@ impl CredentialProvider for RenewableCredentials {
         if let Some((start_time, mut end)) = self.refresh_credential() {
             _ = timeout_at(start_time + MAX_FETCH_DELAY, end.changed()).await;
             if self.state.lock().last_credential.is_none() {
+                if start_time.elapsed() > MIN_DISCARD_INTERVAL {
+                    // No refusal can replace a first fetch that gets no response.
+                    self.discard_cache();
+                }
                 _ = end.changed().await;
             }
         }

@@ -238,3 +238,41 @@ async fn silent_credential_service_delays_requests_once() {
     };
     timeout(Duration::from_secs(2), requests).await.unwrap();
 }
+
+#[tokio::test]
+async fn unanswered_fetch_does_not_block_the_next_one() {
+    const NEW_CREDENTIALS: &str = r#"{"AccessKeyId": "new", "SecretAccessKey": "secret",
+        "Token": "token", "Expiration": "2999-01-01T00:00:00Z"}"#;
+    let exchanges = &[("GET", JSON_CREDENTIALS), ("GET", NEW_CREDENTIALS)];
+    let address = start_mock(TlsConfig::default(), exchanges).await;
+    // The second connection gets no response.
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/credentials", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let mut silent_clients = Vec::new();
+        for is_answered in [true, false, true] {
+            let mut client = listener.accept().await.unwrap().0;
+            if is_answered {
+                let mut service = tokio::net::TcpStream::connect(&address).await.unwrap();
+                _ = tokio::io::copy_bidirectional(&mut client, &mut service).await;
+            } else {
+                silent_clients.push(client);
+            }
+        }
+        std::future::pending::<()>().await;
+    });
+    let token_file = create_token_file();
+    let variables = [
+        ("AWS_CONTAINER_CREDENTIALS_FULL_URI", &*url),
+        ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", token_file.to_str().unwrap()),
+    ];
+    let provider = create_provider(CredentialSource::Container, None, &variables).unwrap();
+    let refuse_requests = async {
+        while provider.get_credential().await.unwrap().key_id != "new" {
+            provider.discard_cache();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    // The library ends the unanswered fetch after 30 s.
+    timeout(Duration::from_secs(25), refuse_requests).await.expect("no other fetch has started");
+}
