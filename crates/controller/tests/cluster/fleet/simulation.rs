@@ -10,6 +10,7 @@ use pagestore_protocol::control::{ClusterInfo, CreateOptions, ServerState};
 use pagestore_types::DatabaseName;
 use parking_lot::Mutex;
 use tokio::{
+    runtime::{Builder, RngSeed},
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
@@ -32,6 +33,14 @@ const CLEANUP_DURATION: Duration = Duration::from_secs(50);
 pub fn read_setting(name: &str, default_value: usize) -> usize {
     let value = std::env::var(format!("PAGESTORE_FLEET_{name}"));
     value.map_or(default_value, |value| value.parse().expect("the value must be an integer"))
+}
+
+/// Runs `scenario` with paused time. Unlike `#[tokio::test]` it seeds tokio's own generator, which
+/// determines the order in which `watch` channels wake their receivers.
+pub fn run_scenario(scenario: impl Future<Output = ()>) {
+    let mut builder = Builder::new_current_thread();
+    builder.rng_seed(RngSeed::from_bytes(&read_setting("SEED", 0).to_le_bytes()));
+    builder.enable_time().start_paused(true).build().unwrap().block_on(Box::pin(scenario));
 }
 
 #[derive(Clone, Copy)]
