@@ -25,7 +25,7 @@ pub(super) fn plan_fills(placement: Placement, batch: &mut MoveBatch) {
             && !(condition.is_degraded && condition.is_unstable)
     };
     let new_servers: Vec<_> = state.filling_servers.iter().filter(is_fillable).collect();
-    if new_servers.is_empty() || state.is_rebalance_paused || has_migration(placement) {
+    if new_servers.is_empty() || state.is_rebalance_paused || has_migration(placement, batch) {
         return;
     }
     let mut counts = predict_counts(state, &new_servers, batch);
@@ -58,12 +58,13 @@ pub(super) fn plan_fills(placement: Placement, batch: &mut MoveBatch) {
     }
 }
 
-/// A drain, a failover and a refill are about to change the counts, so a fill waits for them.
-fn has_migration(placement: Placement) -> bool {
+/// A drain, a failover and a refill are about to change the counts, so a fill waits for them. It does
+/// not wait for a database whose operation has failed, which may last until a repair.
+fn has_migration(placement: Placement, batch: &MoveBatch) -> bool {
     let state = placement.state;
     state.servers.values().any(|server| match server.process_state {
         ProcessState::Running if !server.is_drained => placement.count_returning(&server.id) > 0,
-        _ => state.hosted.count(&server.id) > 0,
+        _ => state.hosted.iter(&server.id).any(|id| !batch.table.has_failed_operation(id)),
     })
 }
 

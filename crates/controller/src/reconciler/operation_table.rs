@@ -213,6 +213,10 @@ impl OperationTable {
         self.entries.contains_key(&id)
     }
 
+    pub fn has_failed_operation(&self, id: DatabaseId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.last_error.is_some())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

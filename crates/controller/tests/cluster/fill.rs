@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use pagestore_protocol::control::{CreateOptions, DatabaseUpdate};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::*;
 
@@ -113,4 +113,16 @@ async fn a_fill_outlasts_a_restart_of_its_source() {
     cluster.start_server(0);
     sleep(FILL_DURATION).await;
     assert_eq!(cluster.list_database_counts().await, [32, 32, 32]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_does_not_wait_for_a_damaged_database() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.create_counters(120, 1).await;
+    let id = cluster.create_counter("damaged", 0).await.id;
+    cluster.store.remove_object(&format!("databases/{id}/manifest"));
+    _ = timeout(FILL_DURATION, cluster.client.drain_server(get_server_id(0))).await;
+    cluster.start_server(2);
+    sleep(FILL_DURATION).await;
+    assert_eq!(cluster.list_database_counts().await, [1, 60, 60]);
 }
