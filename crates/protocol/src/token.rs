@@ -148,7 +148,7 @@ impl Authenticator {
     }
 
     /// Fails if `peer_id` is not in this node's store. Release 0.1.0 presents no id.
-    pub(crate) async fn verify_peer(&self, peer_id: Option<ProcessId>) -> Result<(), ApiError> {
+    pub async fn verify_peer(&self, peer_id: Option<ProcessId>) -> Result<(), ApiError> {
         match self.store_binding.as_ref().zip(peer_id) {
             Some((binding, peer_id)) => binding.verify_peer(peer_id).await,
             None => Ok(()),

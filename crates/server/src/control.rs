@@ -358,7 +358,7 @@ async fn execute_request(
             Ok(describe_database(&server, &attachment))
         }
         ServerRequest::AnnounceController { process_id } => {
-            server.ownership_lease.record_controller(process_id);
+            server.ownership_lease.record_controller(process_id, &server.authenticator).await;
             encode_result(Ok(()))
         }
         ServerRequest::Failpoint(request) => {

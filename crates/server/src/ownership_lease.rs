@@ -15,10 +15,13 @@ use std::{
 };
 
 use pagestore_commit_log::CommitLog;
-use pagestore_protocol::ControllerLink;
-use pagestore_types::{ApiError, ProcessId};
+use pagestore_protocol::{Authenticator, ControllerLink};
+use pagestore_types::{ApiError, ErrorCode, ProcessId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 
 /// Counts from the start of the request that has confirmed the process.
 const LEASE_DURATION: Duration = Duration::from_secs(30);
@@ -32,8 +35,15 @@ pub(crate) struct OwnershipLease {
     start_time: Instant,
     /// The lease lasts until this long after `start_time`.
     deadline_ms: AtomicU64,
-    /// The controllers that may not be among the configured ones, with the time of their announcement.
-    unlisted_controllers: Mutex<BTreeMap<ProcessId, Instant>>,
+    /// The controllers that may not be among the configured ones.
+    unlisted_controllers: Mutex<BTreeMap<ProcessId, Announcement>>,
+    pub announcement_signal: Notify,
+}
+
+struct Announcement {
+    time: Instant,
+    /// The controller runs on another store, such as a copy, so it cannot take over.
+    is_foreign: bool,
 }
 
 impl OwnershipLease {
@@ -45,6 +55,7 @@ impl OwnershipLease {
             start_time: Instant::now(),
             deadline_ms: deadline_ms.into(),
             unlisted_controllers: Mutex::default(),
+            announcement_signal: Notify::new(),
         })
     }
 
@@ -54,23 +65,41 @@ impl OwnershipLease {
         self.deadline_ms.fetch_max(deadline.as_millis() as u64, Relaxed);
     }
 
-    pub fn record_controller(&self, process_id: ProcessId) {
-        self.unlisted_controllers.lock().insert(process_id, Instant::now());
+    /// While the store is unreachable, the last result of the controller's verification stays.
+    pub async fn record_controller(&self, process_id: ProcessId, authenticator: &Authenticator) {
+        let time = Instant::now();
+        let announcement = Announcement { time, is_foreign: false };
+        self.unlisted_controllers.lock().entry(process_id).or_insert(announcement).time = time;
+        self.announcement_signal.notify_one();
+        let is_foreign = match authenticator.verify_peer(Some(process_id)).await {
+            Ok(()) => false,
+            Err(error) if error.code == ErrorCode::PermissionDenied => true,
+            Err(_) => return,
+        };
+        if let Some(announcement) = self.unlisted_controllers.lock().get_mut(&process_id) {
+            announcement.is_foreign = is_foreign;
+        }
+    }
+
+    pub fn remove_configured_controllers(&self, link: &ControllerLink) {
+        self.unlisted_controllers.lock().retain(|&process_id, _| !link.has_controller(process_id));
     }
 
     /// Records that a controller has accepted the heartbeat of `request_time`.
-    pub fn record_accepted_heartbeat(&self, request_time: Instant, link: &ControllerLink) {
+    pub fn record_accepted_heartbeat(&self, request_time: Instant) {
         self.renew_lease(request_time);
-        self.unlisted_controllers.lock().retain(|&process_id, time| {
-            !link.has_controller(process_id) && time.elapsed() < ANNOUNCEMENT_VALIDITY
-        });
+        self.unlisted_controllers.lock().retain(|_, it| it.time.elapsed() < ANNOUNCEMENT_VALIDITY);
     }
 
     /// Renews a valid lease if no controller can be active, as in an outage of the store. Nothing fails
     /// over then.
     pub fn record_unaccepted_heartbeat(&self, request_time: Instant, link: &ControllerLink) {
         if link.have_all_answered()
-            && self.unlisted_controllers.lock().keys().all(|&id| link.has_controller(id))
+            && self
+                .unlisted_controllers
+                .lock()
+                .iter()
+                .all(|(&id, it)| it.is_foreign || link.has_controller(id))
             && self.is_valid_at(request_time)
         {
             self.renew_lease(request_time);

@@ -144,6 +144,7 @@ impl Server {
                 authenticator.clone(),
                 &settings.storage,
             ),
+            authenticator: authenticator.clone(),
             controllers: create_link(),
             token_revocations: watch::Sender::default(),
             request_metrics: RequestMetrics::new(reactors.len()),

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_platform::{Environment, Executor};
 use pagestore_protocol::{
-    ChangeSequencer, CompletedCalls, ConnectionLimits, ControllerLink, Principal,
+    Authenticator, ChangeSequencer, CompletedCalls, ConnectionLimits, ControllerLink, Principal,
 };
 use pagestore_storage::{AttachMode, Attachment, StorageEngine};
 use pagestore_types::{ApiError, DatabaseId};
@@ -39,6 +39,7 @@ pub(crate) struct ServerState {
     pub settings: ServerSettings,
     pub limits: ConnectionLimits,
     pub environment: Environment,
+    pub authenticator: Authenticator,
     pub completed_calls: CompletedCalls,
     pub change_sequencer: Arc<ChangeSequencer>,
     pub engine: Arc<StorageEngine>,

@@ -338,3 +338,35 @@ async fn a_controller_that_has_ended_stops_no_reads_in_a_later_outage_of_the_sto
     sleep(Duration::from_secs(100)).await;
     counter.check_value().await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn restarts_of_a_configured_standby_stop_no_reads_in_an_outage_of_the_store() {
+    let mut cluster = start_with_standby(1).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    for _ in 0..3 {
+        cluster.crash_controller(STANDBY);
+        cluster.start_controller(STANDBY).await;
+        sleep(Duration::from_millis(300)).await;
+    }
+    sleep(Duration::from_secs(6)).await;
+    cluster.store.set_outage(true);
+    sleep(Duration::from_secs(100)).await;
+    counter.check_value().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_on_a_copy_stops_no_reads_in_an_outage_of_the_store() {
+    let (original, counter) = start_server_with_one_controller().await;
+    let store = pagestore_bucket::MemoryStore::new();
+    for key in original.store.list_keys("") {
+        store.set_object(&key, original.store.get_object(&key).unwrap());
+    }
+    let mut copy = Cluster::with_parts(original.network.clone(), store);
+    for host in [STANDBY, "controller-2"] {
+        copy.start_controller(host).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    original.store.set_outage(true);
+    sleep(Duration::from_secs(100)).await;
+    counter.check_value().await.unwrap();
+}

@@ -184,7 +184,7 @@ impl Membership {
     ) {
         let _fence_guard = self.fenced.clone().drop_guard();
         let _connections =
-            AbortOnDropHandle::new(tokio::spawn(self.clone().keep_connections_open()));
+            AbortOnDropHandle::new(tokio::spawn(self.clone().keep_connections_open(lease.clone())));
         let mut interval = INITIAL_HEARTBEAT_INTERVAL;
         let (mut was_accepted, mut round_trip) = (None, None);
         while !self.fenced.is_cancelled() {
@@ -200,7 +200,7 @@ impl Membership {
             match result {
                 Ok(reply) if reply.is_fenced => return self.fenced.cancel(),
                 Ok(reply) => {
-                    lease.record_accepted_heartbeat(start_time, &self.link);
+                    lease.record_accepted_heartbeat(start_time);
                     interval = Duration::from_millis(reply.interval_ms);
                     self.takeover_memory_bytes.send_replace(reply.takeover_memory_bytes);
                     self.bucket.raise_format_level(reply.format_level);
@@ -239,10 +239,12 @@ impl Membership {
     }
 
     /// Lets a standby controller answer heartbeats during an outage of the store. It never returns.
-    async fn keep_connections_open(self: Arc<Self>) {
+    async fn keep_connections_open(self: Arc<Self>, lease: Arc<OwnershipLease>) {
         loop {
-            sleep(CONNECTION_CHECK_INTERVAL).await;
+            // Only a running controller can be recognized as a configured one.
+            _ = timeout(CONNECTION_CHECK_INTERVAL, lease.announcement_signal.notified()).await;
             self.link.open_connections().await;
+            lease.remove_configured_controllers(&self.link);
         }
     }
 
