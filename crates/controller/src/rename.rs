@@ -148,6 +148,7 @@ impl Leader {
         let state = self.routes.wait_for_route(&database_id.into(), None).await?;
         let owner = state.get_live_owner(state.select_database(&database_id.into())?)?.clone();
         drop(state);
+        self.term.reach_failpoint("rename.before_owner", database_id).await?;
         let calls = async {
             for request in requests.into_iter().flatten() {
                 self.fleet.call_server::<IgnoredAny>(&owner, database_id, request).await?;

@@ -165,13 +165,30 @@ impl Fleet {
             if connection.get_peer_id().is_none() {
                 self.check_verified(server)?;
             }
-            if let Request::Server { request, .. } = &request
-                && matches!(**request, ServerRequest::Release { .. } | ServerRequest::Attach)
-            {
-                // Otherwise a former leader would move a database behind its successor's catalog.
-                self.term.catalog.wait_for_lease().await;
+            let catalog = &self.term.catalog;
+            let (is_move, is_setting) = match &request {
+                Request::Server { request, .. } => (
+                    matches!(**request, ServerRequest::Release { .. } | ServerRequest::Attach),
+                    matches!(
+                        **request,
+                        ServerRequest::SetRetention { .. } | ServerRequest::UpdateLimits { .. }
+                    ),
+                ),
+                _ => (false, false),
+            };
+            if is_move || is_setting {
+                // Otherwise a former leader would change a database behind its successor's catalog.
+                catalog.wait_for_lease().await;
             }
-            let result = connection.send_call(request, CALL_TIMEOUT).await;
+            let confirm_term = || async {
+                if is_setting {
+                    // Unlike the lease, this holds even if a suspension has stopped the clock.
+                    return catalog.transact(|_| Ok(())).await;
+                }
+                catalog.wait_for_lease().await;
+                Ok(())
+            };
+            let result = connection.send_confirmed_call(request, CALL_TIMEOUT, confirm_term).await;
             if result.as_ref().is_err_and(|error| error.owner.is_some()) {
                 self.queue_route_check(database_id);
             }

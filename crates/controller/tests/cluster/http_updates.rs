@@ -3,6 +3,7 @@
 use std::{pin::pin, time::Duration};
 
 use futures::future::{Either, join, join_all, select};
+use pagestore_bucket::{Interception, RequestFilter};
 use pagestore_platform::Environment;
 use pagestore_protocol::control::{
     ControllerRequest, CreateOptions, DatabaseUpdate, OwnerSettingsUpdate,
@@ -274,4 +275,89 @@ async fn the_next_leader_keeps_the_new_name_for_the_retry_of_an_update() {
         cluster.restart_controller().await;
         cluster.client.delete_database(id).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_update_of_a_former_leader_reverts_no_later_retention() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.start_controller(STANDBY).await;
+    let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+    let pause = cluster.pause_at("rename.before_owner", None);
+    let replace_leader = async {
+        pause.wait_until_reached().await;
+        // The leader cannot learn of the takeover.
+        let filter = RequestFilter::for_keys("").with_client(CONTROLLER);
+        let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
+        cluster.get_controller(STANDBY).wait_until_active().await;
+        database.set_retention(None).await.unwrap();
+        pause.release();
+        sleep(Duration::from_secs(1)).await;
+    };
+    let owner_settings =
+        Some(OwnerSettingsUpdate { retention_s: Some(Some(0)), ..Default::default() });
+    let update =
+        DatabaseUpdate { name: Some(parse_name("archive")), owner_settings, ..Default::default() };
+    let request = ControllerRequest::UpdateDatabase { database: id.into(), update };
+    tokio::join!(cluster.call_controller::<Value>(CONTROLLER, request), replace_leader)
+        .0
+        .unwrap_err();
+    assert_eq!(database.get_status().await.unwrap().retention_s, None);
+}
+
+/// Sends an update while another caller waits for its new name. Once the owner has stored the retention,
+/// either the owner or the leader fails.
+async fn check_update_after_failure(level: FormatLevel, is_leader_failure: bool) {
+    let mut cluster = Cluster::new();
+    let environment = Environment::simulated(&cluster.network, "creator");
+    pagestore_bucket::create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
+    cluster = cluster.start_nodes(2).await;
+    cluster.start_controller(STANDBY).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let inject_failure = async {
+        let key = format!("databases/{id}/manifest");
+        let mut content = cluster.store.get_object(&key).unwrap();
+        // The first write raises the name version.
+        for _ in 0..2 {
+            while cluster.store.get_object(&key).unwrap() == content {
+                sleep(Duration::from_millis(1)).await;
+            }
+            content = cluster.store.get_object(&key).unwrap();
+        }
+        if is_leader_failure {
+            cluster.store.set_disconnected(CONTROLLER, true);
+            cluster.network.crash_host(CONTROLLER);
+        } else {
+            cluster.set_store_disconnected(0, true);
+            cluster.network.crash_host("server-0");
+        }
+        let options = CreateOptions { server: Some(get_server_id(1)), ..Default::default() };
+        let create = ControllerRequest::CreateDatabase { name: parse_name("archive"), options };
+        let host = if is_leader_failure { STANDBY } else { CONTROLLER };
+        while cluster
+            .call_controller::<Value>(host, create.clone())
+            .await
+            .is_err_and(|error| error.is_retryable())
+        {}
+    };
+    let send_update = cluster.call_http_api(STANDBY, "PATCH", "/v1/databases/orders", UPDATE);
+    let reply = tokio::join!(send_update, inject_failure).0;
+    assert_eq!(reply["name"], "archive", "the rename is refused after its retention: {reply}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_keeps_its_new_name_across_a_crash_of_the_owner() {
+    for level in [FormatLevel::V2, FormatLevel::V3] {
+        check_update_after_failure(level, false).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_keeps_its_new_name_across_a_crash_of_the_leader() {
+    check_update_after_failure(FormatLevel::V3, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the rename is refused after its retention")]
+async fn an_update_keeps_its_new_name_across_a_crash_of_the_leader_before_the_finalization() {
+    check_update_after_failure(FormatLevel::V2, true).await;
 }

@@ -220,6 +220,17 @@ impl Connection {
         request: Request,
         timeout: Duration,
     ) -> Result<Response, ApiError> {
+        self.send_confirmed_call(request, timeout, || async { Ok(()) }).await
+    }
+
+    /// Like [`Self::send_call`], but `confirm_caller` runs before each use of a fencing number. A change
+    /// that begins after it has returned therefore has a higher number.
+    pub async fn send_confirmed_call<F: Future<Output = Result<(), ApiError>>>(
+        &self,
+        request: Request,
+        timeout: Duration,
+        confirm_caller: impl Fn() -> F,
+    ) -> Result<Response, ApiError> {
         let mut header = CallHeader::new(&self.get_shared().environment);
         let deadline = Instant::now() + timeout;
         loop {
@@ -227,6 +238,7 @@ impl Connection {
             if let Some(response) = header.handle_response(response, deadline)? {
                 return Ok(response);
             }
+            confirm_caller().await?;
         }
     }
 }
