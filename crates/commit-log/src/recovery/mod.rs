@@ -3,7 +3,6 @@
 mod entry_reader;
 mod final_checkpoint;
 mod listing;
-mod partial_trim;
 mod replicas;
 mod request_cache;
 mod salvage;

@@ -5,11 +5,8 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, stream};
 use pagestore_manifest::{Manifest, Ownership};
 use pagestore_platform::Backoff;
-use pagestore_types::{ApiError, DatabaseId, ErrorCode, LogId};
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep},
-};
+use pagestore_types::{ApiError, DatabaseId, LogId};
+use tokio::{sync::Semaphore, time::sleep};
 
 use crate::{
     budget::{StoreBudget, WorkKind},
@@ -25,7 +22,6 @@ const MAX_CONCURRENT_SCANS: usize = 4;
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The second trim removes objects whose PUTs were in flight during the first.
 pub(super) const SECOND_TRIM_DELAY: Duration = Duration::from_secs(45);
-const PARTIAL_TRIM_INTERVAL: Duration = Duration::from_secs(45);
 const LOG_SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 
 pub(crate) struct LogCleaner {
@@ -49,20 +45,14 @@ impl LogCleaner {
         let environment = &self.term.environment;
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(5));
-        let mut partial_trim_time = Instant::now() + PARTIAL_TRIM_INTERVAL;
-        while let Err(error) = self.attempt_log_recovery(log_id, &mut partial_trim_time).await {
+        while let Err(error) = self.attempt_log_recovery(log_id).await {
             tracing::info!(%log_id, %error, "the recovery of a log will be retried");
             backoff.sleep().await;
         }
     }
 
     /// Gets every database that has entries in the log attached, which covers them, and trims the log.
-    /// If only damaged ones remain at `partial_trim_time`, it erases the entries of the others.
-    async fn attempt_log_recovery(
-        &self,
-        log_id: LogId,
-        partial_trim_time: &mut Instant,
-    ) -> Result<(), ApiError> {
+    async fn attempt_log_recovery(&self, log_id: LogId) -> Result<(), ApiError> {
         let Term { catalog, recovery, .. } = &self.term;
         self.term.ensure_log_sealed(log_id).await?;
         let server = recovery.get_header(log_id).await?.server_id;
@@ -76,14 +66,7 @@ impl LogCleaner {
         self.attach_databases(unmoved_ids).await;
         if !self.run_scan(ids.len(), recovery.trim_sealed_log(log_id)).await? {
             let scan = self.run_scan(ids.len(), recovery.list_uncovered_databases(log_id));
-            let are_all_damaged = self.attach_databases(scan.await?).await;
-            if are_all_damaged && Instant::now() >= *partial_trim_time {
-                let trim = self.run_scan(ids.len(), recovery.trim_covered_databases(log_id));
-                if let Err(error) = trim.await {
-                    tracing::warn!(%log_id, %error, "a damaged database delays the erasure of a log");
-                }
-                *partial_trim_time = Instant::now() + PARTIAL_TRIM_INTERVAL;
-            }
+            self.attach_databases(scan.await?).await;
             return Err(ApiError::unavailable("some entries are not covered by a manifest yet"));
         }
         sleep(SECOND_TRIM_DELAY).await;
@@ -117,22 +100,18 @@ impl LogCleaner {
         }
     }
 
-    /// Returns whether each of them has failed with `data_corrupt`.
-    async fn attach_databases(&self, ids: Vec<DatabaseId>) -> bool {
+    async fn attach_databases(&self, ids: Vec<DatabaseId>) {
         let has_ended_owner = |manifest: &Manifest| match manifest.ownership {
             Ownership::Owned { log_id, .. } => self.term.catalog.get_state().has_log_ended(log_id),
             _ => false,
         };
         let attach_database = async |id| {
             self.budget.acquire_permits(WorkKind::Cleanup, 1).await;
-            let Err(error) = self.routes.check_database(id, has_ended_owner).await else {
-                return false;
-            };
-            tracing::debug!(%id, %error, "cannot attach a database that has entries in a sealed log");
-            error.code == ErrorCode::DataCorrupt
+            if let Err(error) = self.routes.check_database(id, has_ended_owner).await {
+                tracing::debug!(%id, %error, "cannot attach a database that has entries in a sealed log");
+            }
         };
-        let attaches = stream::iter(ids).map(attach_database).buffer_unordered(ATTACH_CONCURRENCY);
-        !attaches.collect::<Vec<_>>().await.contains(&false)
+        stream::iter(ids).for_each_concurrent(ATTACH_CONCURRENCY, attach_database).await;
     }
 
     /// Trims the trimmed logs again in turn, because a suspended process can store an object after

@@ -104,6 +104,7 @@ async fn store_that_refuses_large_writes_of_all_servers_causes_no_failover() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the purged database is still in the log")]
 async fn damaged_database_delays_no_erasure_of_others_from_a_sealed_log() {
     let mut cluster = Cluster::start(1).await;
     let mut counters = cluster.create_counters(2, 0).await;
@@ -117,7 +118,25 @@ async fn damaged_database_delays_no_erasure_of_others_from_a_sealed_log() {
     sleep(Duration::from_secs(60)).await;
     let environment = Environment::simulated(&cluster.network, "inspector");
     let recovery = LogRecovery::new(cluster.store.connect(), environment);
-    assert_eq!(recovery.list_databases(log_id).await.unwrap(), [counters[0].id]);
+    let database_ids = recovery.list_databases(log_id).await.unwrap();
     cluster.store.set_object(&key, manifest);
     counters[0].verify().await;
+    assert_eq!(database_ids, [counters[0].id], "the purged database is still in the log");
+}
+
+#[tokio::test(start_paused = true)]
+async fn older_header_loses_no_commit_of_a_damaged_database() {
+    let mut cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let (_, log_id) = cluster.list_processes().await[0];
+    cluster.kill_server(0).await;
+    let keys = [format!("logs/{log_id}/header"), get_manifest_key(counter.id)];
+    let objects = keys.clone().map(|key| cluster.store.get_object(&key).unwrap());
+    cluster.store.set_object(&keys[1], "damaged");
+    cluster.start_server(0);
+    sleep(Duration::from_secs(60)).await;
+    cluster.kill_server(0).await;
+    keys.iter().zip(objects).for_each(|(key, content)| cluster.store.set_object(key, content));
+    cluster.start_server(0);
+    counter.verify().await;
 }
