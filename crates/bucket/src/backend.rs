@@ -142,6 +142,11 @@ pub(crate) trait Backend: Send + Sync {
         None
     }
 
+    /// Returns whether the last PUT has shown that a delete leaves a delete marker.
+    fn has_versioning(&self) -> bool {
+        false
+    }
+
     /// Returns whether the last PUT has shown that deleted objects stay in the store for good.
     fn retains_deleted_objects(&self) -> bool {
         false

@@ -17,6 +17,7 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use pagestore_types::ClusterId;
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -38,6 +39,8 @@ pub(crate) struct Sentinels {
     /// 0 until the first one has become current.
     current_number: AtomicU64,
     last_written_number: AtomicU64,
+    /// With versioning, listings start after this key, so that the store scans no delete markers.
+    pub last_deleted_key: Mutex<Option<String>>,
     /// The last check has had its result from a listing instead of a GET.
     pub prefers_listing: AtomicBool,
     /// The last GET of a sentinel has failed.
@@ -50,6 +53,7 @@ impl Default for Sentinels {
             prefix: format!("{SENTINEL_PREFIX}{:016x}/", rand::random::<u64>()),
             current_number: 0.into(),
             last_written_number: 0.into(),
+            last_deleted_key: Mutex::default(),
             prefers_listing: false.into(),
             has_read_failed: false.into(),
         }
@@ -125,7 +129,10 @@ impl Bucket {
             let keys: Vec<_> = obsolete_keys.iter().map(String::as_str).collect();
             let deletion = self.retry_policy.run_with_timeout(endpoint.backend.delete(&keys));
             // After a failure, the next renewal lists these keys again.
-            _ = self.count_request(endpoint, RequestKind::Delete, deletion).await;
+            if self.count_request(endpoint, RequestKind::Delete, deletion).await.is_ok() {
+                *endpoint.identity.sentinels.last_deleted_key.lock() =
+                    obsolete_keys.into_iter().max();
+            }
         }
         Ok(())
     }

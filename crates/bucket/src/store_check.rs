@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Bucket, CLUSTER_KEY, ClusterMarker, RequestKind,
-    backend::{ListPage, ListRequest, MAX_KEYS_PER_REQUEST, RequestError},
+    backend::{ListCursor, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, RequestError},
     routing::Endpoint,
 };
 
@@ -191,7 +191,12 @@ impl Bucket {
         endpoint: &Endpoint,
     ) -> Result<ListPage, RequestError> {
         let (prefix, page_size) = (&endpoint.identity.sentinels.prefix, MAX_KEYS_PER_REQUEST);
-        let request = ListRequest { prefix, is_delimited: false, page_size, cursor: None };
+        // Directory buckets have neither versioning nor `start-after`.
+        let start_key = endpoint.identity.sentinels.last_deleted_key.lock().clone();
+        let cursor =
+            start_key.filter(|_| endpoint.backend.has_versioning()).map(ListCursor::AfterKey);
+        let request =
+            ListRequest { prefix, is_delimited: false, page_size, cursor: cursor.as_ref() };
         let listing = self.retry_policy.run_with_timeout(endpoint.backend.list(request));
         self.count_request(endpoint, RequestKind::List, listing).await
     }

@@ -334,8 +334,12 @@ impl Backend for S3Backend {
         Some(&self.bucket_name)
     }
 
+    fn has_versioning(&self) -> bool {
+        self.has_versioning.load(Relaxed)
+    }
+
     fn retains_deleted_objects(&self) -> bool {
-        self.has_versioning.load(Relaxed) && !self.allows_versioning
+        self.has_versioning() && !self.allows_versioning
     }
 }
 
