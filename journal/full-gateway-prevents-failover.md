@@ -10,5 +10,7 @@
 - **Cost:** up to 2.5 small PUTs a second per probe and store, while a store reports a full disk. Each other server sends up to two large PUTs a second until the failover, or one
   every 5 s if the store is full for it too. Heartbeats and their replies have one more optional field.
 - **Remains:** refused writes above 16 MiB, which only a very large checkpoint has, are not probed. Servers and controllers of release 0.2.0 take no part.
+  A server whose gateway refuses only layers is not failed over, because its health covers only its log and its probes.
+  `server_whose_gateway_refuses_only_layers_is_failed_over` is an expected failure.
 - **Tests:** `full_store_is_a_stall_only_if_the_probes_fail`, `server_whose_gateway_refuses_large_writes_is_failed_over`,
   `store_that_refuses_large_writes_of_all_servers_causes_no_failover`.

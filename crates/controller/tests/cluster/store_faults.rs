@@ -140,3 +140,23 @@ async fn older_header_loses_no_commit_of_a_damaged_database() {
     cluster.start_server(0);
     counter.verify().await;
 }
+
+/// A server's health covers only the writes of its log and its probes.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the database is still on the server that cannot flush")]
+async fn server_whose_gateway_refuses_only_layers_is_failed_over() {
+    let cluster = Cluster::start(2).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    let filter =
+        RequestFilter::new(RequestKind::Put, "/layers/").with_client(cluster.get_store_client(0));
+    let refusal = cluster.store.intercept_requests(filter, Interception::RefuseAbove(0));
+    _ = timeout(Duration::from_secs(30), counter.database.flush()).await;
+    sleep(Duration::from_secs(120)).await;
+    assert!(refusal.get_match_count() > 0);
+    let server_id = cluster.client.get_database(counter.id).await.unwrap().server.id;
+    assert_eq!(
+        server_id,
+        get_server_id(1),
+        "the database is still on the server that cannot flush"
+    );
+}
