@@ -10,8 +10,12 @@
 - **Failed first:** only the request that got the response replaced the object. A tester, a model, showed that a retry or a hedged request took it for another writer's.
   The next version replaced a conflicting object that differed only within four consecutive bytes, so a wider change stayed.
   Now it is replaced if this process has sent the same write without learning the outcome, and the object has that length and fails its checksum in two equal reads.
-- **Rejected for that:** the checksum alone, because a former owner would overwrite its successor's damaged manifest. A digest in the object's metadata, which a store need not keep.
-- **Remains:** on a store that verifies no digest, the altered object is visible until it is replaced, and stays if the node ends first. Only the store can prevent that.
+- **Readers:** a tester, a model, showed that the owner of a log fenced itself on its own altered header, which ended the write before the replacement. A header check
+  that overlaps a header write now fails without a fence, so commits through the store wait for that write. A sealer also skipped another sealer's altered seal, and the log
+  then had a seal below its end. That attempt now fails. Neither change adds a request. A controller that starts while the catalog head is altered exits, and must be started again.
+- **Rejected for the replacement:** the checksum alone, because a former owner would overwrite its successor's damaged manifest. A digest in the object's metadata, which a store need not keep.
+- **Remains:** on a store that verifies no digest, the altered object is visible until it is replaced, and stays if the node ends or is failed over first. Only the store can prevent that.
   A competitor's object of the same length is replaced if it is damaged in the store between a request without a response and its retry.
 - **Tests:** `altered_upload_is_replaced_on_a_store_without_crc_and_sha256`, `upload_with_many_altered_bytes_and_a_lost_response_is_replaced`,
-  `second_request_replaces_an_altered_upload_whose_response_is_pending`, `object_of_another_writer_is_not_taken_for_an_altered_upload`.
+  `second_request_replaces_an_altered_upload_whose_response_is_pending`, `object_of_another_writer_is_not_taken_for_an_altered_upload`,
+  `header_that_is_corrupt_during_its_write_fences_the_log_only_if_it_stays_corrupt`, `log_does_not_end_above_the_altered_seal_of_another_sealer`.

@@ -27,6 +27,9 @@ pub enum LogError {
         "object storage has lost or rolled back data: {key} is not what this server wrote: {reason}"
     )]
     HeaderLost { key: String, reason: String },
+    /// The store may hold an altered upload, which that write replaces.
+    #[error("the header of commit log {0} is unreadable while this server is writing it")]
+    HeaderWriteInProgress(LogId),
     #[error("commit log {log_id} cannot be sealed yet: {reason}")]
     ReplicasUnavailable { log_id: LogId, reason: String },
     #[error(transparent)]

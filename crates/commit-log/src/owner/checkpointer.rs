@@ -225,6 +225,7 @@ async fn update_header(
     edit: impl Fn(&mut LogHeader),
 ) -> Result<StoredHeader, LogError> {
     let mut backoff = shared.create_backoff();
+    shared.store_check.record_header_write_start(current.header.version + 1);
     loop {
         match current.update(&shared.bucket, &edit).await {
             Ok(HeaderCas::Written(written)) => {

@@ -35,6 +35,8 @@ const RETRY_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) struct StoreCheck {
     /// The version of the last header that this process is known to have stored.
     header_version: AtomicU64,
+    /// The highest version whose write this process has started.
+    started_header_version: AtomicU64,
     start_time: Instant,
     /// Microseconds from `start_time` until which a write needs no header read.
     valid_until_us: AtomicU64,
@@ -49,12 +51,17 @@ impl StoreCheck {
     pub fn new() -> Self {
         Self {
             header_version: 0.into(),
+            started_header_version: 0.into(),
             start_time: Instant::now(),
             valid_until_us: 0.into(),
             stored_object_count: 0.into(),
             unconfirmed_attempt_count: 0.into(),
             pending_writes: Arc::default(),
         }
+    }
+
+    pub fn record_header_write_start(&self, version: u64) {
+        self.started_header_version.store(version, SeqCst);
     }
 
     pub fn record_header(&self, header: &LogHeader) {
@@ -93,6 +100,16 @@ impl SharedState {
     async fn check_header(&self, bucket: &Bucket) -> Result<LogHeader, LogError> {
         let min_version = self.store_check.header_version.load(SeqCst);
         let result = StoredHeader::read(bucket, self.log_id).await;
+        // A fence would cancel the write before it replaces an altered upload. The write itself
+        // fences the log if it fails, and so does the first check after its success.
+        let has_concurrent_write =
+            self.store_check.started_header_version.load(SeqCst) > min_version;
+        if matches!(result, Err(LogError::Corrupt { .. }))
+            && has_concurrent_write
+            && !self.stopped.is_cancelled()
+        {
+            return Err(LogError::HeaderWriteInProgress(self.log_id));
+        }
         let header = result.map_err(|error| self.fence_if_corrupt(error))?.header;
         if header.version < min_version || header.is_sealed() {
             return Err(self.fence_for_header(&header));

@@ -7,6 +7,9 @@
 //! 3. A CAS records the first seal as the end. If the log was sealed and trimmed in the meantime,
 //!    what step 2 saw is meaningless, and this CAS fails.
 //!
+//! Step 2 fails on a corrupt object of a seal's size. It may be an altered upload that another sealer
+//! is about to replace, and a log that ends above a seal stays unreadable.
+//!
 //! If the header names an ensemble, step 1 freezes that too. Step 2 then fences the log servers and
 //! copies their tail into a final checkpoint, which step 3 names. Segments in the store are ignored.
 
@@ -199,6 +202,10 @@ fn encode_seal(log_id: LogId, position: u64) -> Bytes {
     ContainerBuilder::new(log_id, ContainerKind::Seal { position }, 0).finish().chunks.remove(0)
 }
 
+fn get_seal_size(log_id: LogId, position: u64) -> u64 {
+    encode_seal(log_id, position).len() as u64
+}
+
 /// Returns a position such that the owner wrote every position from `trim_position` up to it.
 async fn skip_stored_segments(
     bucket: &Bucket,
@@ -208,34 +215,39 @@ async fn skip_stored_segments(
     let (log_id, sizes) = (header.log_id, &listing.segment_sizes);
     let mut position = header.trim_position;
     // A segment has at least one run, so it is larger than a seal at the same position.
-    while sizes
-        .get(&position)
-        .is_some_and(|&size| size > encode_seal(log_id, position).len() as u64)
-    {
+    while sizes.get(&position).is_some_and(|&size| size > get_seal_size(log_id, position)) {
         position += 1;
     }
 
     // A hole is normally a write that was in flight. If a later segment or a watermark proves that
     // the position was stored, the object has been lost. Sealing there would silently discard
     // acknowledged commits and would not fence the owner, so it stays for readers to report.
-    let later_positions: Vec<u64> = sizes.range(position..).map(|(&later, _)| later).collect();
-    let proven_ends: Vec<u64> = stream::iter(later_positions)
-        .map(|later| read_proven_end(bucket, log_id, later))
+    let later_objects: Vec<_> =
+        sizes.range(position..).map(|(&later, &size)| (later, size)).collect();
+    let proven_ends: Vec<u64> = stream::iter(later_objects)
+        .map(|(later, size)| read_proven_end(bucket, log_id, later, size))
         .buffer_unordered(MAX_CONCURRENT_READS)
         .try_collect()
         .await?;
     Ok(proven_ends.into_iter().fold(position.max(listing.watermark), u64::max))
 }
 
-/// Returns the lowest end of the log that the object at `position` allows.
-async fn read_proven_end(bucket: &Bucket, log_id: LogId, position: u64) -> Result<u64, LogError> {
+/// Returns the lowest end of the log that the object of `size` bytes at `position` allows.
+async fn read_proven_end(
+    bucket: &Bucket,
+    log_id: LogId,
+    position: u64,
+    size: u64,
+) -> Result<u64, LogError> {
     match read_container(bucket, log_id, ObjectName::Segment(position)).await {
         Ok(Some(Container { kind: ContainerKind::Segment { durable_position, .. }, .. })) => {
             Ok(durable_position)
         }
         Ok(_) => Ok(0),
         // A damaged object may have been the proof for any earlier position.
-        Err(LogError::Corrupt { .. }) => Ok(position + 1),
+        Err(LogError::Corrupt { .. }) if size != get_seal_size(log_id, position) => {
+            Ok(position + 1)
+        }
         Err(error) => Err(error),
     }
 }
@@ -255,8 +267,18 @@ async fn create_first_seal(
         }));
         for (position, outcome) in positions.zip(outcomes.await) {
             // All sealers write identical bytes, so another sealer's seal counts as written.
-            if let WriteOutcome::Written(_) = outcome? {
-                return Ok(position);
+            match outcome? {
+                WriteOutcome::Written(_) => return Ok(position),
+                WriteOutcome::Conflict(Some(object))
+                    if object.content.len() as u64 == get_seal_size(log_id, position) =>
+                {
+                    let key = ObjectName::Segment(position).get_key(log_id);
+                    return Err(LogError::corrupt(
+                        key,
+                        "it has the size of a seal, but other bytes",
+                    ));
+                }
+                WriteOutcome::Conflict(_) => {}
             }
         }
         first_position += width;

@@ -1,5 +1,6 @@
 //! Tests of the commit log over an in-memory store, with a paused clock.
 
+mod altered_uploads;
 mod checkpoints;
 mod corruption;
 mod durability;
