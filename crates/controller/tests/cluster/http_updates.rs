@@ -109,12 +109,54 @@ async fn an_update_in_progress_is_not_refused_and_keeps_the_settings_of_a_concur
             }
             call_orders(&cluster, "PATCH", r#"{"is_protected": true}"#).await;
             database.set_retention(retention_s).await.unwrap();
+            let expected = call_orders(&cluster, "GET", "").await;
             pause.release();
+            expected
         };
-        let reply = tokio::join!(call_orders(&cluster, "PATCH", body), send_concurrent_requests).0;
+        let (reply, mut expected) =
+            tokio::join!(call_orders(&cluster, "PATCH", body), send_concurrent_requests);
         assert_eq!(reply["name"], "archive");
+        expected["name"] = "archive".into();
+        assert_eq!(
+            cluster.call_http_api(CONTROLLER, "GET", "/v1/databases/archive", "").await,
+            expected
+        );
         assert!(cluster.client.get_database(id).await.unwrap().is_protected);
         assert_eq!(database.get_status().await.unwrap().retention_s, retention_s);
+    }
+}
+
+/// Only an update without a retention and limits can lose its new name after its request to the owner.
+#[tokio::test(start_paused = true)]
+async fn a_refused_rename_keeps_the_history_and_the_settings_of_a_concurrent_update() {
+    for retention_s in [None, Some(3600)] {
+        let cluster = Cluster::start(1).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        counter.verify().await;
+        let pause = cluster.pause_at("rename.before_catalog", None);
+        let update_and_take_name = async {
+            pause.wait_until_reached().await;
+            call_orders(&cluster, "PATCH", r#"{"is_protected": true}"#).await;
+            counter.database.set_retention(retention_s).await.unwrap();
+            cluster.create_counter("archive", 0).await;
+            sleep(Duration::from_secs(3)).await;
+            counter.database.compact().await.unwrap();
+            let expected = call_orders(&cluster, "GET", "").await;
+            pause.release();
+            expected
+        };
+        let body =
+            r#"{"name": "archive", "is_protected": false, "is_pinned": true, "request_id": 1}"#;
+        let (reply, expected) =
+            tokio::join!(call_orders(&cluster, "PATCH", body), update_and_take_name);
+        assert_eq!(reply["error"]["code"], "already_exists");
+        assert_eq!(
+            (&expected["is_protected"], &expected["is_pinned"]),
+            (&true.into(), &false.into())
+        );
+        assert_eq!(call_orders(&cluster, "GET", "").await, expected);
+        assert_eq!(read_value(&counter.database, 1).await, 1);
+        assert_eq!(cluster.get_manifest(counter.id).await.version_holds, []);
     }
 }
 

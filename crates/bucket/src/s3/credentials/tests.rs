@@ -68,6 +68,18 @@ async fn assert_credentials(provider: Result<RenewableCredentials, ConfigError>)
     );
 }
 
+/// The next request must get `expected_id`, unless it has waited in full for a fetch that a loaded
+/// machine delays.
+async fn assert_next_key_id(provider: &RenewableCredentials, expected_id: &str) {
+    let start_time = tokio::time::Instant::now();
+    while provider.get_credential().await.unwrap().key_id != expected_id {
+        let (elapsed, valid_range) =
+            (start_time.elapsed(), Duration::from_secs(1)..Duration::from_secs(30));
+        assert!(valid_range.contains(&elapsed), "key_id is not {expected_id:?} after {elapsed:?}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
 fn create_token_file() -> tempfile::TempPath {
     let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
     fs::write(&path, "token-from-file").unwrap();
@@ -162,13 +174,7 @@ async fn refused_credentials_are_fetched_again_and_outlast_their_service() {
             assert_eq!(provider.get_credential().await.unwrap().key_id, "id");
         }
         provider.discard_cache();
-        // On a loaded machine, the fetch can take longer than a request waits for it.
-        let wait_for_id = async {
-            while provider.get_credential().await.unwrap().key_id != expected_id {
-                tokio::time::sleep(Duration::from_millis(10)).await;
-            }
-        };
-        timeout(Duration::from_secs(30), wait_for_id).await.unwrap();
+        assert_next_key_id(&provider, expected_id).await;
     }
 }
 
@@ -200,13 +206,7 @@ async fn each_status_for_expired_credentials_starts_a_fetch() {
         let client = transport.connect(&ClientOptions::new()).unwrap();
         let request = http::Request::get(url.as_str()).body(HttpRequestBody::empty()).unwrap();
         tokio::join!(client.execute(request), refuse_request).0.unwrap();
-        let wait_for_id = async {
-            while provider.get_credential().await.unwrap().key_id != "new" {
-                tokio::time::sleep(Duration::from_millis(10)).await;
-            }
-        };
-        let result = timeout(Duration::from_secs(30), wait_for_id).await;
-        assert!(result.is_ok(), "status {status} starts no fetch");
+        assert_next_key_id(&provider, "new").await;
     }
 }
 
