@@ -3,7 +3,7 @@
 //! Invariant: a database moves only from a server above the mean count to a new server below it, so
 //! a fill makes no more moves than the new servers' shares.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pagestore_types::{DatabaseId, ServerId};
 
@@ -16,11 +16,19 @@ use crate::{
     placement::Placement,
 };
 
-pub(super) fn plan_fills(placement: Placement, batch: &mut MoveBatch) {
+/// `suspended_ids` has the new servers that have reached their share with databases of a stopped server.
+/// Their fills plan no move until those have left, since that could revert a requested one.
+pub(super) fn plan_fills(
+    placement: Placement,
+    suspended_ids: &mut BTreeSet<ServerId>,
+    batch: &mut MoveBatch,
+) {
     let Placement { state, view } = placement;
+    suspended_ids.retain(|id| placement.has_temporary_database(id));
     let is_fillable = |id: &&ServerId| {
         let condition = view.get_condition(id);
         state.is_schedulable(id)
+            && !suspended_ids.contains(*id)
             && condition.may_refill
             && !(condition.is_degraded && condition.is_unstable)
     };
@@ -52,7 +60,9 @@ pub(super) fn plan_fills(placement: Placement, batch: &mut MoveBatch) {
             batch.push_move(&queue_id, id, PlannedMove { source, destination, reason });
             is_finished = false;
         }
-        if is_finished && !placement.has_temporary_database(destination) {
+        if is_finished && placement.has_temporary_database(destination) {
+            suspended_ids.insert(destination.clone());
+        } else if is_finished {
             batch.finish_fill(destination.clone());
         }
     }

@@ -25,7 +25,7 @@ use std::{collections::BTreeSet, panic::AssertUnwindSafe, pin::pin, sync::Arc, t
 use futures::FutureExt;
 use imbl::ordmap::DiffItem;
 use pagestore_protocol::control::OperationInfo;
-use pagestore_types::{ApiError, DatabaseId};
+use pagestore_types::{ApiError, DatabaseId, ServerId};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -73,6 +73,7 @@ struct LoopState {
     state: Arc<CatalogState>,
     recovery: RecoveryPlanner,
     migration: MigrationPlanner,
+    suspended_fill_ids: BTreeSet<ServerId>,
     attempts: JoinSet<(DatabaseId, Result<(), ApiError>)>,
     /// The transaction that records the latest planned moves, until it is committed.
     admission: JoinSet<()>,
@@ -138,6 +139,7 @@ impl Reconciler {
             state: Arc::default(),
             recovery: RecoveryPlanner::new(),
             migration: MigrationPlanner::default(),
+            suspended_fill_ids: BTreeSet::new(),
             attempts: JoinSet::new(),
             admission: JoinSet::new(),
         };
@@ -275,7 +277,7 @@ impl Reconciler {
         loop_state.recovery.plan_moves(placement, &destinations, &mut batch);
         plan_evacuations(placement, &destinations, &mut batch);
         loop_state.migration.plan_moves(placement, &destinations, &mut batch);
-        plan_fills(placement, &mut batch);
+        plan_fills(placement, &mut loop_state.suspended_fill_ids, &mut batch);
         let Some(plan) = batch.into_plan() else { return };
         let (catalog, state) = (self.term.catalog.clone(), loop_state.state.clone());
         loop_state.admission.spawn(async move {

@@ -126,3 +126,27 @@ async fn a_fill_does_not_wait_for_a_damaged_database() {
     sleep(FILL_DURATION).await;
     assert_eq!(cluster.list_database_counts().await, [1, 60, 60]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_that_waits_for_a_stopped_server_reverts_no_requested_move() {
+    let mut cluster = Cluster::start(3).await;
+    let mut counters = Vec::new();
+    for index in 0..3 {
+        counters.extend(cluster.create_counters(60, index).await);
+    }
+    cluster.client.set_rebalance_paused(true).await.unwrap();
+    cluster.start_server(3);
+    cluster.kill_server(0).await;
+    sleep(FILL_DURATION).await;
+    cluster.client.set_rebalance_paused(false).await.unwrap();
+    sleep(FILL_DURATION).await;
+    assert_eq!(cluster.list_database_counts().await, [0, 60, 60, 60]);
+
+    let databases = cluster.client.list_all_databases(true).await.unwrap();
+    for info in databases.iter().filter(|info| info.server.id == get_server_id(3)).take(10) {
+        cluster.client.move_database(info.id, get_server_id(1)).await.unwrap();
+    }
+    sleep(FILL_DURATION).await;
+    assert_eq!(cluster.list_database_counts().await, [0, 70, 60, 50]);
+    verify_all(&mut counters).await;
+}
