@@ -116,9 +116,62 @@ Both commits missed the 12 ms limit on the p99 of `medium_commits` in their firs
 
 ## Not measured
 
-- Commits after 94731ea, and any fix by itself.
+- Any fix by itself. Commits after 94731ea have [their own section](#later-fixes-de01b1a-to-9c42fd7).
 - The last 35 s of the reference load, which include the move of a busy database. Its objects were on tmpfs, so it does not show the second `fdatasync` under load.
 - `reference-disk`, cold reads, peak read and ingest rates, failovers, restarts and TLS.
 - Third-party stores, with their [identity checks](one-endpoint-returns-empty.md) and [upload digests](altered-upload-accepted.md).
 - The [checks of database tokens](revoked-token-commits.md) by themselves, and the [pacing during a long compaction](long-image-stops-commits.md).
 - SQLite with several writers, [large commits](sqlite-write-lock-starvation.md), snapshot holds, `max_lag_ms`, or [an in-memory main database](sqlite-replaced-authorizer.md).
+
+## Later fixes: de01b1a to 9c42fd7
+
+Two cases are more than 1.3 times slower with ranges that do not overlap, each by the time of one store round trip: the first read of a cold database with log
+servers, and a version hold or its release. A move with log servers takes one more too. The likeliest causes are
+[the manifest copy in an attach](older-manifest-hides-logged-commits.md) and [fencing numbers](retransmitted-request.md); no fix was timed by itself.
+
+Release builds ran alternately on an otherwise idle machine of the kind above, each with its own generator and nodes. Cells have the median and the range of the
+runs, in ms unless noted. The reference load, the commits of one client and SQLite ran as above. No workload had a violation. The other cases were:
+
+- **Cold:** `workloads/roofline/cold-reads.toml`, with its objects on tmpfs and 20 ms of store latency. The variant with three log servers ran for 4 s, without the scan.
+- **Moves:** the Rust client on the `dev` cluster above, with a database of 256 pages. Each of 15 moves was followed by a read and a commit. Another 15 ran beside a loop of reads.
+- **Hold and stream:** 25 calls of `hold_version` on that database, each followed by its release, and then the example `stream_commit` with 131,072 pages.
+
+The first series had three runs each:
+
+| Figure | de01b1a | 072974e | Ratio |
+|---|---|---|---|
+| Reference: reads, p50 | 0.104 (0.0924–0.113) | 0.0983 (0.0952–0.103) | 0.94 |
+| The same, p99 | 1.26 (0.940–2.34) | 0.491 (0.427–0.592) | 0.39 |
+| The same, p99.9 | 6.11 (4.30–10.2) | 5.45 (4.16–6.83) | 0.89 |
+| Reference: `large_reads`, p99.9 from 3 s | 1.73 (1.63–7.38) | 2.54 (1.12–4.73) | 1.47 |
+| Reference: commits, p50 | 16.1 (16.1–16.1) | 15.7 (15.7–15.9) | 0.98 |
+| The same, p99 | 35.3 (33.8–289) | 33.6 (31.7–34.8) | 0.95 |
+| The same, p99.9 | 111 (46.8–510) | 97.1 (82.4–136) | 0.87 |
+| One client, object server on the disk, p50 | 1.06 (0.923–1.18) | 0.985 (0.979–1.27) | 0.93 |
+| The same, p99 | 2.21 (1.82–2.46) | 1.94 (1.92–2.64) | 0.88 |
+| One client, log servers, p50 | 0.786 (0.767–0.811) | 0.781 (0.725–0.832) | 0.99 |
+| The same, p99 | 1.15 (1.11–1.16) | 1.17 (1.05–1.29) | 1.02 |
+| Cold: first read without log servers, p50 | 43.8 (43.3–44.3) | 42.9 (42.8–43.9) | 0.98 |
+| The same, p99 | 111 (108–111) | 108 (107–110) | 0.97 |
+| Cold: scan, 16 pages, p99 | 0.237 (0.203–0.260) | 0.220 (0.183–0.222) | 0.93 |
+
+Two runs of each commit held all limits of the shortened reference load that had samples.
+
+The second series had four runs each. Its cases also ran in the first series, whose ratios are in the last column.
+
+| Figure | de01b1a | 9c42fd7 | Ratio | Ratio of 072974e |
+|---|---|---|---|---|
+| Cold: first read with log servers, p50 | 43.5 (43.0–44.1) | 64.1 (63.9–64.6) | 1.47 | 1.45 |
+| The same, p99 | 114 (109–127) | 138 (130–152) | 1.21 | 1.09 |
+| SQLite `SELECT`, p50 | 0.348 (0.344–0.378) | 0.355 (0.323–0.365) | 1.02 | 1.04 |
+| SQLite `UPDATE`, p50 | 1.20 (1.13–1.25) | 1.13 (1.07–1.20) | 0.94 | 1.24 |
+| SQLite open, `SELECT` and close, p50 | 1.27 (1.13–1.49) | 1.21 (1.19–1.24) | 0.95 | 1.16 |
+| Move, p50 | 353 (351–355) | 383 (381–385) | 1.08 | 1.09 |
+| First read after a move, p50 | 0.488 (0.424–0.593) | 0.463 (0.424–0.496) | 0.95 | 0.91 |
+| First commit after a move, p50 | 1.05 (0.980–1.19) | 0.996 (0.893–1.15) | 0.95 | 1.06 |
+| Longest read during a move, p50 | 0.783 (0.624–0.908) | 0.764 (0.734–1.03) | 0.97 | 1.30 |
+| Streamed commit of 1 GiB, s | 4.0 (3.9–4.1) | 4.0 (3.6–4.2) | 1.00 | 1.08 |
+| Version hold, p50 | 64.1 (63.9–64.3) | 96.2 (95.7–96.5) | 1.50 | 1.51 |
+
+Not measured: commits after 9c42fd7, the first table's cases after 072974e, the last 35 s of the reference load, reads from the local disk, peak rates,
+concurrent streams, overload, failovers and TLS.
