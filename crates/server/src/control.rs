@@ -270,16 +270,20 @@ async fn execute_request(
             let attachment = &get_attachment().await?;
             let change = |fence: Fence| async move {
                 // The duration counts from the start of the update, which can wait for the store.
+                // A repeated update therefore adds the time that the previous one has taken.
+                let mut stored_duration = duration;
                 for _ in 0..MAX_HOLD_ATTEMPT_COUNT {
                     let (fence, start_time) = (fence.clone(), Instant::now());
                     let check = move || fence.record_change(Setting::Hold(database_id, hold_id));
-                    attachment.hold_version_if(hold_id, lsn, duration, token, check).await?;
-                    if duration.is_zero() || start_time.elapsed() <= duration / 2 {
+                    attachment.hold_version_if(hold_id, lsn, stored_duration, token, check).await?;
+                    let update_duration = start_time.elapsed();
+                    if duration.is_zero() || update_duration + duration / 2 <= stored_duration {
                         return encode_result(Ok(()));
                     }
+                    stored_duration = duration + update_duration;
                 }
                 Err(ApiError::unavailable(format!(
-                    "storing the hold takes more than half of its duration_s {duration_s}"
+                    "less than half of duration_s {duration_s} remained when the hold was stored"
                 )))
             };
             sequencer.run_change(attachment.get_generation().0, header, change).await

@@ -211,6 +211,23 @@ async fn a_hold_whose_write_is_delayed_lasts_beyond_its_confirmation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hold_that_is_shorter_than_its_write_succeeds_and_ends() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    for (lsn, latency_ms) in [(1, 300), (2, 600)] {
+        counter.verify().await;
+        counter.database.flush().await.unwrap();
+        cluster.store.set_extra_latency("server", Duration::from_millis(latency_ms));
+        counter.database.hold_version(1, Lsn(lsn), Duration::from_secs(1)).await.unwrap();
+        cluster.store.set_extra_latency("server", Duration::ZERO);
+        sleep(Duration::from_millis(400)).await;
+        assert!(counter.database.expire_versions(Lsn(lsn + 1)).await.is_err(), "{latency_ms} ms");
+        sleep(Duration::from_secs(3)).await;
+        counter.database.expire_versions(Lsn(lsn + 1)).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "the late attempt has reverted the default")]
 async fn a_delayed_http_call_with_an_idempotency_key_has_no_effect_on_the_next_leader() {
     let mut cluster = Cluster::start(1).await;
