@@ -7,6 +7,8 @@
   shortens it and `expire_versions` raises it, so it never blocks an operator who wants data erased.
 - **Failed:** the hold started at the earlier of the controller's two clocks, so one that was behind voided it. The operations tester, a model, found that. It starts at the later one.
 - **Failed:** any change of the retention shortened the hold, so a higher one below a minute ended it early. A tester of the fixes, a model, found that. A higher one now extends it.
+- **Failed:** a retention that went from 8 s to an hour or to unlimited, and then to 9 s, counted as lowered and ended the minute. Another tester, a model, found that.
+  No retention ends the minute now. Its start is derived from the hold's end, so after several changes the hold can last up to a minute longer.
 - **Rejected:** subtracting the time spent deleted from the cutoff needs a new manifest field.
 - **Cost:** history can last up to one retention longer. A hold does not record its token, so those of earlier tokens are kept too, for at most 24 hours.
 - **Tests:** `history_expires_one_retention_after_an_undelete_unless_the_operator_ends_it`, `an_undeleted_database_keeps_its_version_holds`,

@@ -84,6 +84,30 @@ fn find_undelete_hold(manifest: &mut Manifest) -> Option<&mut VersionHold> {
     manifest.version_holds.iter_mut().find(|hold| hold.id == id)
 }
 
+/// Returns the new `end_time` of an undelete's hold after the retention changes from `old_s` to `new_s`.
+///
+/// Invariant: the hold lasts for at least one retention and [`MIN_UNDELETE_HOLD_S`] from the undelete.
+/// Its end therefore yields an upper bound on the time of the undelete, which the manifest does not store.
+fn compute_undelete_hold_end(
+    end_time: Timestamp,
+    old_s: Option<u64>,
+    new_s: u64,
+    now: Timestamp,
+) -> Timestamp {
+    // The upper bound keeps the sums below from saturating.
+    let get_period = |retention_s: u64| {
+        Duration::from_secs(retention_s.clamp(MIN_UNDELETE_HOLD_S, u32::MAX.into()))
+    };
+    let Some(old_s) = old_s else { return now.saturating_add(get_period(new_s)) };
+    let (old_period, new_period) = (get_period(old_s), get_period(new_s));
+    if new_s >= old_s {
+        return end_time.saturating_add(new_period - old_period);
+    }
+    let min_end_time =
+        end_time.saturating_sub(old_period - new_period).min(now.saturating_add(new_period));
+    end_time.min(now.saturating_add(Duration::from_secs(new_s))).max(min_end_time)
+}
+
 impl Attachment {
     /// Sets how long history is kept. `None` keeps all of it.
     pub async fn set_retention(self: &Arc<Self>, retention_s: Option<u64>) -> Result<()> {
@@ -99,16 +123,12 @@ impl Attachment {
         let now = self.store.process.environment.get_cluster_time().latest;
         self.update_history_settings(&self.history_update_queues.admin, move |manifest| {
             check_condition()?;
-            let old_s = manifest.retention_s.unwrap_or(u64::MAX);
-            if let Some((new_s, hold)) = retention_s.zip(find_undelete_hold(manifest)) {
-                let end_time = hold.expiration_time;
-                if new_s < old_s {
-                    hold.expiration_time =
-                        end_time.min(now.saturating_add(Duration::from_secs(new_s)));
-                } else if end_time > now {
-                    let added_s = new_s.saturating_sub(old_s.max(MIN_UNDELETE_HOLD_S));
-                    hold.expiration_time = end_time.saturating_add(Duration::from_secs(added_s));
-                }
+            let old_s = manifest.retention_s;
+            if let Some((new_s, hold)) = retention_s.zip(find_undelete_hold(manifest))
+                && hold.expiration_time > now
+            {
+                hold.expiration_time =
+                    compute_undelete_hold_end(hold.expiration_time, old_s, new_s, now);
             }
             manifest.retention_s = retention_s;
             Ok(())

@@ -193,3 +193,28 @@ async fn a_higher_retention_extends_the_period_after_an_undelete() {
         assert_eq!(compute_oldest_lsn(&database).await, expected_lsn);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_sequence_of_retentions_shortens_the_minute_after_an_undelete() {
+    let sequences: [&[Option<u64>]; 6] = [
+        &[Some(3600), Some(9)],
+        &[None, Some(9)],
+        &[None, Some(3600), Some(9)],
+        &[Some(3600), Some(100), Some(3600), Some(9)],
+        &[Some(0)],
+        &[Some(u64::MAX), Some(9)],
+    ];
+    for sequence in sequences {
+        let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+        database.attachment.set_retention(Some(8)).await.unwrap();
+        database.create_deltas(3).await;
+        delete_and_undelete(&cluster, &a, &mut database, 10).await;
+        for &retention_s in sequence {
+            database.attachment.set_retention(retention_s).await.unwrap();
+        }
+        for (delay_s, expected_lsn) in [(58, 0), (5, 3)] {
+            sleep(Duration::from_secs(delay_s)).await;
+            assert_eq!(compute_oldest_lsn(&database).await, expected_lsn, "{sequence:?}");
+        }
+    }
+}
