@@ -3,6 +3,7 @@
 use std::{
     fmt::Display,
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    pin::pin,
     time::Duration,
 };
 
@@ -11,7 +12,7 @@ use axum::{
     extract::{FromRef, FromRequest, FromRequestParts, Request},
     http::request::Parts,
 };
-use futures::StreamExt;
+use futures::{StreamExt, future::select};
 use pagestore_protocol::Principal;
 use pagestore_scheduler::{Consumer, Permit, Resource, WorkClass};
 use pagestore_types::{ApiError, Commit, DatabaseId, WriterEpoch};
@@ -36,6 +37,7 @@ const ADMIN_RESERVE_BYTES: usize = 16 * MIB;
 const STREAM_BUFFER_BYTES: usize = 6 * MIB;
 pub(crate) const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+const STREAM_DISCARD_TIMEOUT: Duration = Duration::from_secs(3600);
 const RETRY_AFTER_MS: u32 = 200;
 
 /// The memory for request bodies, in bytes. No database can take all of it.
@@ -211,11 +213,17 @@ pub(crate) fn discard_body(mut chunks: BodyDataStream) {
     }));
 }
 
-/// Like [`discard_body`], but for as long as the body makes progress, since a stream has no time limit.
-pub(crate) fn discard_stream_body(mut chunks: BodyDataStream) {
-    tokio::spawn(async move {
-        while let Ok(Some(Ok(_))) = timeout(DISCARD_TIMEOUT, chunks.next()).await {}
-    });
+/// Like [`discard_body`], but for a long upload: it continues while the body makes progress, until
+/// `token_end` completes or [`STREAM_DISCARD_TIMEOUT`] has passed.
+pub(crate) fn discard_stream_body(
+    mut chunks: BodyDataStream,
+    token_end: impl Future<Output = ()> + Send + 'static,
+) {
+    tokio::spawn(timeout(STREAM_DISCARD_TIMEOUT, async move {
+        let discard =
+            async { while let Ok(Some(Ok(_))) = timeout(DISCARD_TIMEOUT, chunks.next()).await {} };
+        select(pin!(discard), pin!(token_end)).await;
+    }));
 }
 
 /// `subject` names the content in errors.
@@ -278,13 +286,24 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn refused_stream_is_read_until_its_sender_is_silent() {
         let (sender, receiver) = futures::channel::mpsc::unbounded::<Result<&str, ApiError>>();
-        discard_stream_body(Body::from_stream(receiver).into_data_stream());
+        discard_stream_body(Body::from_stream(receiver).into_data_stream(), std::future::pending());
         for _ in 0..100 {
             tokio::time::sleep(DISCARD_TIMEOUT / 2).await;
             sender.unbounded_send(Ok("0123456789")).unwrap();
         }
         tokio::time::sleep(DISCARD_TIMEOUT * 2).await;
         assert!(sender.is_closed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn endless_refused_stream_times_out() {
+        let (sender, receiver) = futures::channel::mpsc::unbounded::<Result<&str, ApiError>>();
+        discard_stream_body(Body::from_stream(receiver).into_data_stream(), std::future::pending());
+        let start_time = tokio::time::Instant::now();
+        while sender.unbounded_send(Ok("0123456789")).is_ok() {
+            assert!(start_time.elapsed() <= STREAM_DISCARD_TIMEOUT);
+            tokio::time::sleep(DISCARD_TIMEOUT / 2).await;
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! Maps the bearer token of a request to a client that presents it.
 
 use std::{
+    future::pending,
     thread::{self, ThreadId},
     time::Duration,
 };
@@ -13,6 +14,7 @@ use pagestore_client::{Client, ClientConfig, Database, DatabaseInfo, DatabaseSel
 use pagestore_protocol::{Access, Authenticator, Principal, control::DatabaseState};
 use pagestore_types::ApiError;
 use quick_cache::sync::Cache;
+use tokio::time::sleep;
 
 use crate::{ApiState, LocalLookup, error::HttpError, models::DatabaseDetails};
 
@@ -23,6 +25,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each request opens its own database handle. When this many share a connection, the client opens
 /// another.
 const REQUESTS_PER_CONNECTION: usize = 256;
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct ClientCache {
     config: ClientConfig,
@@ -101,6 +104,21 @@ impl Caller {
                 Err(ApiError::permission_denied("the request requires write access"))
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Returns a future that completes once a database token has expired, was revoked or has lost its database.
+    pub(crate) fn wait_for_token_end(&self) -> impl Future<Output = ()> + use<> {
+        let (client, principal) = (self.client.clone(), self.principal);
+        async move {
+            let Principal::Database(grant) = principal else { return pending().await };
+            loop {
+                sleep(TOKEN_CHECK_INTERVAL).await;
+                if client.get_database(grant.database_id).await.is_err_and(|it| !it.is_retryable())
+                {
+                    return;
+                }
+            }
         }
     }
 

@@ -20,6 +20,12 @@ pub struct HttpError {
     error: Box<ErrorDetails>,
 }
 
+impl HttpError {
+    pub(crate) fn is_access_denied(&self) -> bool {
+        matches!(self.status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
+    }
+}
+
 #[derive(Debug, Default, Serialize, ToSchema)]
 struct ErrorDetails {
     #[schema(example = "database_not_found")]

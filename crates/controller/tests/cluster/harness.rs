@@ -300,6 +300,10 @@ impl Cluster {
         serde_json::from_slice(&content).unwrap()
     }
 
+    pub fn get_router(&self, host: &str) -> Router {
+        self.routers[host].clone()
+    }
+
     /// Sends a request and abandons it once the controller has reached `failpoint`.
     pub async fn run_until_failpoint(
         &self,

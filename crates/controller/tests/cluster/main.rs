@@ -21,6 +21,7 @@ mod gray_failures;
 mod harness;
 mod http_input;
 mod http_overload;
+mod http_streams;
 mod http_updates;
 mod imports;
 mod limits;

@@ -18,7 +18,7 @@ use super::databases::open_database;
 use crate::{
     body::{BodyReservation, JsonBody, discard_body, discard_stream_body, receive_commit},
     caller::Caller,
-    error::HttpResult,
+    error::{HttpError, HttpResult},
     models::{Version, parse_time},
     parameters::{DatabaseParameters, Parameters},
     record_stream::decode_record_stream,
@@ -197,7 +197,8 @@ pub(super) async fn stream_commit(
     body: Body,
 ) -> HttpResult<Json<Acknowledgement>> {
     let mut body = body.into_data_stream();
-    let is_writer = caller.ensure_write_access().is_ok();
+    let (has_write_access, token_end) =
+        (caller.ensure_write_access().is_ok(), caller.wait_for_token_end());
     let commit = async {
         let epoch = WriterEpoch(parameters.take_required("epoch")?);
         let header = CommitHeader {
@@ -219,8 +220,9 @@ pub(super) async fn stream_commit(
         HttpResult::Ok(Json(Acknowledgement { durable_lsn: durable_lsn.0 }))
     };
     let result = commit.await;
-    if is_writer {
-        discard_stream_body(body)
+    let is_denied = result.as_ref().is_err_and(HttpError::is_access_denied);
+    if has_write_access && !is_denied {
+        discard_stream_body(body, token_end)
     } else {
         discard_body(body)
     }
