@@ -10,3 +10,4 @@
   change until its next one expires. A damaged run of recent deltas is not split, so its expired part stays until all of it has expired. Files of version 1 cannot state that they are pruned, so this needs format level 2.
 - **Cost:** while the damage lasts, each erasure reads the indexes of those files, and rewrites the ones with unused records.
 - **Tests:** `a_damaged_page_does_not_keep_the_expired_data_of_other_pages`, `erasure_around_damage_spares_only_unreadable_pages_which_a_restore_repairs`.
+- **Expected failures:** `a_page_whose_last_change_is_in_a_damaged_file_loses_its_earlier_records`, `a_damaged_recent_delta_does_not_keep_the_expired_part_of_its_flush`.

@@ -319,3 +319,40 @@ async fn a_page_whose_last_change_is_in_a_damaged_file_loses_its_earlier_records
     database.verify(&[1]).await;
     assert!(!has_secret(&cluster, &database), "the expired data is still stored");
 }
+
+/// Expires the secret in one file of a flush that has retained commits and is a run of recent deltas.
+async fn is_secret_kept_in_recent_deltas(is_other_file_damaged: bool) -> bool {
+    let (cluster, server, _, mut database) = start_cluster(create_partitioned_config(1)).await;
+    create_partitions(&mut database).await;
+    // This flush would make many small files, so it and the next one become recent deltas.
+    write_data(&mut database, (1..200).step_by(40), b"row").await;
+    database.attachment.flush().await.unwrap();
+    let earlier_keys = cluster.list_layer_keys(&database);
+    write_data(&mut database, [0], SECRET).await;
+    write_data(&mut database, [0], &[0; SECRET.len()]).await;
+    write_data(&mut database, 1..200, &[2; 40]).await;
+    database.attachment.flush().await.unwrap();
+    let is_damage_target = |key: &String| {
+        let content = cluster.store.get_object(key).unwrap();
+        !earlier_keys.contains(key) && !content.windows(SECRET.len()).any(|it| it == SECRET)
+    };
+    let key = cluster.list_layer_keys(&database).into_iter().find(is_damage_target).unwrap();
+    if is_other_file_damaged {
+        cluster.store.corrupt_object(&key, 0);
+    }
+    database.attachment.evict().await.unwrap();
+    database.attachment.hold_version(1, Lsn(4), Duration::from_secs(3600), None).await.unwrap();
+    database.attachment.set_retention(Some(1)).await.unwrap();
+    wait_for_erasure(&server, &mut 0).await;
+    assert_eq!(database.attachment.describe().status.oldest_lsn, Lsn(4));
+    database.verify(&[0]).await;
+    has_secret(&cluster, &database)
+}
+
+/// A known issue: recent deltas have no partitions, so their run can only be split as a whole.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the expired data is still stored")]
+async fn a_damaged_recent_delta_does_not_keep_the_expired_part_of_its_flush() {
+    assert!(!is_secret_kept_in_recent_deltas(false).await, "an intact run is not erased");
+    assert!(!is_secret_kept_in_recent_deltas(true).await, "the expired data is still stored");
+}
