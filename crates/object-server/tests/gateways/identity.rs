@@ -302,7 +302,13 @@ async fn damaged_or_unreadable_evidence_stops_no_write() {
     let (store, config) = ThirdPartyStore::start(&disk).await;
     let bucket = connect_node(&config).await;
     for key in [&list_sentinels(&disk).await[0], CLUSTER_KEY] {
-        for content in ["", "damaged"] {
+        let original = disk.connect().get(key).await.unwrap().unwrap().content.to_vec();
+        let flips = (0..original.len()).flat_map(|index| {
+            let mut damaged = original.clone();
+            damaged[index] ^= 4;
+            [damaged, original.clone()]
+        });
+        for content in flips.chain([Vec::new(), b"damaged".to_vec()]) {
             disk.connect().put(key, content).await.unwrap();
             restart_store(&store, &bucket, &disk).await;
             bucket.put("key", "content").await.unwrap();

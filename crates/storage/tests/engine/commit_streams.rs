@@ -260,19 +260,35 @@ async fn start_stream(
     (database, outcome)
 }
 
+/// Returns the usage and the capacity of the memory for the parts of streams.
+fn get_part_memory(server: &Server) -> (u64, u64) {
+    let reports = server.engine.get_scheduler().list_reports();
+    let report = reports.iter().find(|it| it.name == "stream_part_bytes").unwrap();
+    let byte_count: u64 = report.usage_by_class.iter().map(|it| it.1).sum();
+    assert!(byte_count <= report.capacity, "the memory for streams has no limit");
+    (byte_count, report.capacity)
+}
+
+/// Starts streams with one part of 40,000 records each, until those parts exceed the memory for all parts.
+async fn saturate_part_memory(cluster: &Cluster, server: &Server) -> Vec<Database> {
+    let batch = reference::encode_records(&create_additions(2, 40, vec![0; 40_000]).records);
+    let stream_count = get_part_memory(server).1 / batch[0].0.len() as u64 + 1;
+    let mut databases = Vec::new();
+    for _ in 0..stream_count {
+        let (database, outcome) = expect_prompt(start_stream(cluster, server, 40_000)).await;
+        assert_eq!(outcome, Ok(StreamState::Open));
+        databases.push(database);
+    }
+    databases
+}
+
 #[tokio::test(start_paused = true)]
 async fn small_superseded_and_idle_streams_do_not_block_others() {
     let (cluster, a, _, _) = start_cluster(StorageConfig::new(1 << 30, 0)).await;
     for _ in 0..100 {
         assert_eq!(start_stream(&cluster, &a, 10).await.1, Ok(StreamState::Open));
     }
-    let get_part_bytes = || {
-        let reports = a.engine.get_scheduler().list_reports();
-        let report = reports.iter().find(|it| it.name == "stream_part_bytes").unwrap();
-        let byte_count: u64 = report.usage_by_class.iter().map(|it| it.1).sum();
-        assert!(byte_count <= report.capacity, "the memory for streams has no limit");
-        byte_count
-    };
+    let get_part_bytes = || get_part_memory(&a).0;
     let idle_bytes = get_part_bytes();
     let mut databases = Vec::new();
     for _ in 0..10 {
@@ -286,9 +302,11 @@ async fn small_superseded_and_idle_streams_do_not_block_others() {
     databases[1].attachment.open_writer(WriterToken(2)).await.unwrap();
     sleep(Duration::from_millis(1)).await;
     assert_eq!(get_part_bytes(), idle_bytes + 8 * stream_bytes);
-    for _ in 0..20 {
-        assert_eq!(start_stream(&cluster, &a, 40_000).await.1, Ok(StreamState::Open));
-    }
+    saturate_part_memory(&cluster, &a).await;
+    sleep(Duration::from_secs(6)).await;
+    // The idle streams are still open, and leave all the memory to new ones.
+    saturate_part_memory(&cluster, &a).await;
+    // A stream ends after 60 s without a part.
     sleep(Duration::from_secs(61)).await;
     assert_eq!(get_part_bytes(), 0);
 }
@@ -297,12 +315,7 @@ async fn small_superseded_and_idle_streams_do_not_block_others() {
 async fn slow_streams_block_no_other_and_still_commit() {
     const PART_COUNT: u64 = 40;
     let (cluster, a, _, _) = start_cluster(StorageConfig::new(1 << 30, 0)).await;
-    let mut databases = Vec::new();
-    for _ in 0..10 {
-        let (database, outcome) = start_stream(&cluster, &a, 40_000).await;
-        assert_eq!(outcome, Ok(StreamState::Open));
-        databases.push(database);
-    }
+    let databases = saturate_part_memory(&cluster, &a).await;
     let send_slowly = async |mut database: Database| {
         let batch = reference::encode_records(&create_additions(2, 40, [0]).records).remove(0);
         for index in 1..PART_COUNT {
@@ -328,8 +341,10 @@ async fn slow_streams_block_no_other_and_still_commit() {
         database.verify(&[0]).await;
     };
     let start_other_stream = async {
-        while start_stream(&cluster, &a, 40_000).await.1.is_err() {
-            sleep(Duration::from_secs(1)).await;
+        for _ in 0..3 {
+            let (_, outcome) = expect_prompt(start_stream(&cluster, &a, 40_000)).await;
+            assert_eq!(outcome, Ok(StreamState::Open));
+            sleep(Duration::from_secs(5)).await;
         }
     };
     tokio::join!(

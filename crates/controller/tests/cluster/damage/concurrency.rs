@@ -87,7 +87,7 @@ fn the_run_after_an_interrupted_recovery_reports_every_loss() {
     for key in [&segment_key.unwrap(), &manifest_key, "catalog/head", "cluster"] {
         objects.remove(key);
     }
-    sweep_interruptions(&damaged);
+    sweep_interruptions(&damaged, false);
 }
 
 #[test]
@@ -100,16 +100,17 @@ fn the_run_after_an_interrupted_recovery_of_every_manifest_finishes_it() {
                 || key == "cluster"
                 || is_catalog_lost && key.starts_with("catalog"))
         });
-        sweep_interruptions(&damaged);
+        sweep_interruptions(&damaged, is_catalog_lost);
     }
 }
 
 /// Interrupts the recovery of `damaged`, which must lack its marker, after each of its writes.
-fn sweep_interruptions(damaged: &MixedCluster) {
+fn sweep_interruptions(damaged: &MixedCluster, is_catalog_lost: bool) {
     let mut recovered = damaged.clone();
     let expected = run_paused(recovered.snapshot.run_recovery(false)).unwrap();
     // Without the catalog, a lost tombstone stays unknown.
     let remaining = run_paused(recovered.snapshot.run_recovery(false)).unwrap();
+    assert!(is_catalog_lost || remaining.is_empty(), "{remaining:?}");
     assert!(remaining.iter().all(|finding| finding.database_name.is_none()), "{remaining:?}");
     let mut previous_objects = Objects::new();
     for request_count in 0.. {
