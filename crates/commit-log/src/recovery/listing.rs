@@ -1,6 +1,9 @@
 //! The objects that a log has in the store, and what they prove about its header.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use pagestore_bucket::Bucket;
 use pagestore_types::{LogId, Lsn, WriterEpoch};
@@ -59,11 +62,28 @@ impl LogListing {
         bucket: &Bucket,
         sealing: &LogHeader,
     ) -> Result<NextCheckpoint, LogError> {
+        self.read_checkpoints(bucket, sealing.log_id, sealing.version..=sealing.version).await
+    }
+
+    /// Reads the intact checkpoints that earlier attempts to seal the log have stored, as one.
+    pub async fn read_final_checkpoints(
+        &self,
+        bucket: &Bucket,
+        log_id: LogId,
+    ) -> Result<NextCheckpoint, LogError> {
+        self.read_checkpoints(bucket, log_id, FIRST_RANDOM_NUMBER..=u64::MAX).await
+    }
+
+    async fn read_checkpoints(
+        &self,
+        bucket: &Bucket,
+        log_id: LogId,
+        numbers: RangeInclusive<u64>,
+    ) -> Result<NextCheckpoint, LogError> {
         let mut checkpoint = NextCheckpoint::default();
-        if self.checkpoints.contains(&sealing.version) {
-            let name = ObjectName::Checkpoint(sealing.version);
-            for run in read_runs_if_intact(bucket, sealing.log_id, name).await?.unwrap_or_default()
-            {
+        for &number in self.checkpoints.range(numbers) {
+            let name = ObjectName::Checkpoint(number);
+            for run in read_runs_if_intact(bucket, log_id, name).await?.unwrap_or_default() {
                 checkpoint.unmatched_bounds.entry(run.stream).or_default().extend(run.bounds);
             }
         }
@@ -71,7 +91,7 @@ impl LogListing {
     }
 }
 
-/// The checkpoint after the one that a header names. Either its owner never published it, and the
+/// The checkpoint after the one that a header names. Either its writer never published it, and the
 /// log still has all its entries, or the header has been replaced by the version before.
 #[derive(Default)]
 pub(super) struct NextCheckpoint {
@@ -116,4 +136,9 @@ pub(super) fn create_outdated_header_error(
     let checkpoint_key = ObjectName::Checkpoint(checkpoint_version).get_key(header.log_id);
     let reason = format!("it is older than {checkpoint_key}");
     LogError::corrupt(ObjectName::Header.get_key(header.log_id), reason)
+}
+
+pub(super) fn create_unsealed_header_error(log_id: LogId, evidence: &str) -> LogError {
+    let reason = format!("it is older than the seal of the log: {evidence}");
+    LogError::corrupt(ObjectName::Header.get_key(log_id), reason)
 }

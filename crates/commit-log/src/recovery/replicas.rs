@@ -296,12 +296,16 @@ impl<'a> FencedReplicas<'a> {
         Err(LogError::ReplicasUnavailable { log_id: self.log_id, reason: self.describe_answers() })
     }
 
+    /// Returns whether a quorum are still the processes that the header names.
+    pub fn has_unchanged_quorum(&self) -> bool {
+        let is_unchanged = |replica: &&Replica| replica.summary.standing == Standing::Unchanged;
+        self.replicas.iter().filter(is_unchanged).count() >= QUORUM_SIZE
+    }
+
     fn has_all_acknowledged_segments(&self) -> bool {
         let standings = self.replicas.iter().map(|replica| &replica.summary.standing);
-        let unchanged_count =
-            standings.clone().filter(|&next| *next == Standing::Unchanged).count();
         let lost_count = standings.filter(|next| matches!(next, Standing::DataLost { .. })).count();
-        unchanged_count >= QUORUM_SIZE
+        self.has_unchanged_quorum()
             || (self.replicas.len() == ENSEMBLE_SIZE && lost_count < QUORUM_SIZE)
     }
 

@@ -294,7 +294,14 @@ impl LogRecovery {
             let replicas = FencedReplicas::fence_any_members(self, log_id, &members).await?;
             index_replicas(replicas, 0, &mut candidates).await?;
         } else if let Some(ensemble) = header.ensemble.as_ref().filter(|_| !header.is_sealed()) {
-            let replicas = FencedReplicas::fence_members(self, log_id, &ensemble.members).await?;
+            let members = &ensemble.members;
+            let replicas = match FencedReplicas::fence_members(self, log_id, members).await {
+                // The header is older than the seal. If it has changed instead, the final CAS fails.
+                Err(LogError::Changed(_)) => {
+                    FencedReplicas::fence_any_members(self, log_id, members).await?
+                }
+                result => result?,
+            };
             index_replicas(replicas, header.trim_position, &mut candidates).await?;
         }
         Ok(DamagedLog { recovery: self.clone(), current, end, candidates, damage: damage.0 })

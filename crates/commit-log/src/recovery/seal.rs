@@ -26,7 +26,10 @@ use pagestore_types::{Ensemble, LogId};
 use super::{
     LogRecovery,
     final_checkpoint::FinalCheckpoint,
-    listing::{LogListing, create_outdated_header_error, read_runs_if_intact},
+    listing::{
+        LogListing, NextCheckpoint, create_outdated_header_error, create_unsealed_header_error,
+        read_runs_if_intact,
+    },
     replicas::FencedReplicas,
     salvage::LOST_CHECKPOINT,
     sealed_log::{read_container, read_runs},
@@ -80,9 +83,13 @@ impl LogRecovery {
                 Ok(outcome) => outcome.into_current(),
                 Err(error @ (LogError::Bucket(_) | LogError::Injected(_))) => return Err(error),
                 // What was found is meaningless if another sealer has finished in the meantime.
-                Err(error) => match StoredHeader::read(bucket, log_id).await? {
-                    latest if latest.header == current.header => return Err(error),
-                    latest => latest,
+                Err(error) => match (StoredHeader::read(bucket, log_id).await?, error) {
+                    (latest, _) if latest.header != current.header => latest,
+                    (_, LogError::Changed(_)) => {
+                        let evidence = "a log server has read a sealed header";
+                        return Err(create_unsealed_header_error(log_id, evidence));
+                    }
+                    (_, error) => return Err(error),
                 },
             };
         }
@@ -111,7 +118,14 @@ impl LogRecovery {
         let mut checkpoint = FinalCheckpoint::new(&self.bucket, &self.environment, log_id);
         let copy_tail = async {
             let mut next_checkpoint = listing.read_next_checkpoint(&self.bucket, header).await?;
+            // A member erases a sealed log, and forgets the seal when it restarts. Otherwise these
+            // prove nothing: an attempt may have copied unacknowledged segments of a silent member.
+            let mut final_checkpoints = match replicas.has_unchanged_quorum() {
+                true => NextCheckpoint::default(),
+                false => listing.read_final_checkpoints(&self.bucket, log_id).await?,
+            };
             next_checkpoint.match_runs(&checkpoint_runs);
+            final_checkpoints.match_runs(&checkpoint_runs);
             checkpoint.append_runs(checkpoint_runs).await?;
             let mut end = header.trim_position;
             loop {
@@ -122,6 +136,7 @@ impl LogRecovery {
                 end += segments.len() as u64;
                 for segment in segments {
                     next_checkpoint.match_runs(&segment.runs);
+                    final_checkpoints.match_runs(&segment.runs);
                     checkpoint.append_runs(segment.runs).await?;
                 }
             }
@@ -129,6 +144,10 @@ impl LogRecovery {
             listing.check_header_is_current(header, end)?;
             if !next_checkpoint.is_contained_in_log() {
                 return Err(create_outdated_header_error(header, header.version));
+            }
+            if !final_checkpoints.is_contained_in_log() {
+                let evidence = "a sealer's checkpoint has entries that no log server has";
+                return Err(create_unsealed_header_error(log_id, evidence));
             }
             Ok(end)
         };

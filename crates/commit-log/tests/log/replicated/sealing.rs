@@ -241,3 +241,43 @@ async fn stale_sealer_does_not_report_a_trimmed_checkpoint_as_corruption() {
     let sealer = cluster.create_sealer();
     assert_eq!(tokio::join!(sealer.seal(cluster.log.get_id()), close_log).0, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn header_from_before_the_seal_is_reported_and_salvaged() {
+    for restart_count in 0..=3 {
+        let mut cluster = Cluster::start().await;
+        cluster.store_manifest(FIRST, |_| ());
+        cluster.measure_commits(1..=3).await;
+        cluster.isolate_owner();
+        let key = cluster.list_keys("header").remove(0);
+        let open_header = cluster.store.get_object(&key).unwrap();
+        cluster.seal_and_read(FIRST).await.unwrap();
+        advance_until_idle().await;
+        cluster.store.set_object(&key, open_header);
+        for index in 0..restart_count {
+            cluster.restart_server(index).await;
+        }
+        let error = cluster.seal_and_read(FIRST).await.unwrap_err();
+        assert!(
+            matches!(&error, LogError::Corrupt { key: actual, .. } if *actual == key),
+            "{error}"
+        );
+        let (sealer, log_id) = (cluster.create_sealer(), cluster.log.get_id());
+        sealer.salvage_log(log_id, "server".parse().unwrap()).await.unwrap();
+        assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoint_of_an_interrupted_seal_is_no_damage_after_all_members_have_restarted() {
+    let (mut cluster, _) = start_with_uneven_replicas().await;
+    let filter = RequestFilter::new(RequestKind::Put, ".checkpoint").with_client("sealer");
+    let failure = cluster.store.intercept_requests(filter, Interception::LoseResponse);
+    cluster.seal_and_read(FIRST).await.unwrap_err();
+    drop(failure);
+    assert_eq!(cluster.list_keys(".checkpoint").len(), 2);
+    for index in 0..3 {
+        cluster.restart_server(index).await;
+    }
+    assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=9));
+}
