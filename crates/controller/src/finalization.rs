@@ -1,12 +1,12 @@
 //! Ends a rolling upgrade by raising the cluster's format level.
 //!
-//! Release 0.1.0 reads the marker only at start-up, so the level rises only after every process
+//! An older release reads the marker only at start-up, so the level rises only after every process
 //! that may be older has been fenced:
 //! 1. The catalog requires the level. An older controller can no longer read it, and an older
 //!    server can no longer register.
 //! 2. The markers require the level. An older process can no longer start.
 //! 3. Every log of an unregistered process is sealed. A server that is suspended or partitioned
-//!    can no longer acknowledge a commit, and restarts when it notices. A 0.1.0 server that has no
+//!    can no longer acknowledge a commit, and restarts when it notices. An older server that has no
 //!    log yet could attach the databases of its id, so their manifests get a format that it cannot read.
 //! 4. The markers allow the new formats, and heartbeat replies tell the servers.
 //!
@@ -54,9 +54,7 @@ impl Finalization<'_> {
             let require = bucket.raise_marker_levels(environment, level, marker.format_level);
             require.await.map_err(convert_error)?;
             self.seal_unregistered_logs().await?;
-            if marker.format_level == FormatLevel::V1 {
-                self.fence_databases_of_down_servers().await?;
-            }
+            self.fence_databases_of_down_servers().await?;
             bucket.raise_marker_levels(environment, level, level).await.map_err(convert_error)?;
         }
         let is_behind = |levels: Option<(_, _)>| levels.is_none_or(|(_, current)| current < level);
@@ -117,14 +115,15 @@ impl Finalization<'_> {
         updates.buffer_unordered(SEAL_CONCURRENCY).try_collect().await
     }
 
-    /// Sets `name_version`, a field of format version 2, unless a running server has the database.
+    /// Selects format version 3, unless a running server has the database. It does so with a token
+    /// generation for a hold that does not exist, which has no effect.
     async fn fence_database(&self, id: DatabaseId) -> Result<(), ApiError> {
         let Term { bucket, catalog, .. } = self.term;
         let mut stored = match read_existing_manifest(bucket, id).await {
             Err(error) if error.code == ErrorCode::DataCorrupt => return Ok(()),
             result => result?,
         };
-        while stored.manifest.name_version == 0 {
+        while stored.manifest.hold_token_generations.is_empty() {
             match &stored.manifest.ownership {
                 Ownership::Deleted => return Ok(()),
                 Ownership::Owned { server, log_id }
@@ -134,16 +133,15 @@ impl Finalization<'_> {
                 }
                 _ => {}
             }
-            let manifest = Manifest { name_version: 1, ..stored.manifest.clone() };
+            let is_unused = |id: &u64| stored.manifest.version_holds.iter().all(|it| it.id != *id);
+            let hold_token_generations =
+                (0..).filter(is_unused).take(1).map(|id| (id, 0)).collect();
+            let manifest = Manifest { hold_token_generations, ..stored.manifest.clone() };
             let (CasOutcome::Written(next) | CasOutcome::Conflict(next)) =
                 replace_manifest(bucket, &stored, manifest).await?;
             stored = next;
         }
-        let adoption = catalog.transact(|transaction| {
-            transaction.raise_name_version(id, stored.manifest.name_version);
-            Ok(())
-        });
-        adoption.await
+        Ok(())
     }
 
     /// A server of this release that has not registered yet is fenced too, and restarts.

@@ -8,7 +8,7 @@ use pagestore_platform::Environment;
 use pagestore_protocol::control::{
     ControllerRequest, HeartbeatReply, LogServerRequest, ServerRequest, ServerState,
 };
-use pagestore_types::{DiskId, ErrorCode, Incarnation, LogMember, envelope::FormatLevel};
+use pagestore_types::{DiskId, ErrorCode, Incarnation, LogMember, Lsn, envelope::FormatLevel};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -153,5 +153,32 @@ async fn the_finalization_makes_the_databases_of_a_down_server_unreadable_for_re
         assert!(get_envelope_version(&cluster, &key) > 1);
         cluster.start_server(0);
         counter.verify().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_finalization_makes_the_databases_of_a_down_server_unreadable_for_release_0_2_0() {
+    for level in [FormatLevel::V1, FormatLevel::V2] {
+        let cluster = Cluster::new();
+        let environment = Environment::simulated(&cluster.network, "old");
+        create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
+        let mut cluster = cluster.start_nodes(2).await;
+        cluster.client.drain_server(get_server_id(1)).await.unwrap();
+        let mut counter = cluster.create_counter("orders", 0).await;
+        counter.database.hold_version(0, Lsn(1), Duration::from_secs(3600)).await.unwrap();
+        cluster.kill_server(0).await;
+        cluster.wait_for_state(0, ServerState::Down).await;
+        let key = pagestore_manifest::get_manifest_key(counter.id);
+        assert!(get_envelope_version(&cluster, &key) < 3);
+        cluster.client.finalize_cluster().await.unwrap();
+        assert_eq!(get_envelope_version(&cluster, &key), 3);
+        cluster.start_server(0);
+        counter.verify().await;
+        let manifest = cluster.get_manifest(counter.id).await;
+        assert_eq!(manifest.version_holds.len(), 1);
+        assert!(
+            !manifest.hold_token_generations.contains_key(&0),
+            "a revocation would end the hold"
+        );
     }
 }
