@@ -354,19 +354,30 @@ async fn restarts_of_a_configured_standby_stop_no_reads_in_an_outage_of_the_stor
     counter.check_value().await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_standby_on_a_copy_stops_no_reads_in_an_outage_of_the_store() {
+async fn check_reads_beside_copy(is_started_in_outage: bool) {
     let (original, counter) = start_server_with_one_controller().await;
     let store = pagestore_bucket::MemoryStore::new();
     for key in original.store.list_keys("") {
         store.set_object(&key, original.store.get_object(&key).unwrap());
     }
     let mut copy = Cluster::with_parts(original.network.clone(), store);
+    original.store.set_outage(is_started_in_outage);
     for host in [STANDBY, "controller-2"] {
         copy.start_controller(host).await;
     }
     sleep(Duration::from_secs(10)).await;
     original.store.set_outage(true);
     sleep(Duration::from_secs(100)).await;
-    counter.check_value().await.unwrap();
+    counter.check_value().await.expect("the reads have ended");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_on_a_copy_stops_no_reads_in_an_outage_of_the_store() {
+    check_reads_beside_copy(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reads have ended")]
+async fn a_standby_that_starts_on_a_copy_during_an_outage_stops_no_reads() {
+    check_reads_beside_copy(true).await;
 }
