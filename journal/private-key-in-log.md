@@ -7,4 +7,4 @@
 - **Cost:** the error does not name the line.
 - **Test:** `errors_never_quote_a_private_key`.
 - **Later:** a tester of the fixes, a model, still saw the key in the usage error for a flag, in the error for `s3_ca_file`, and in Base64. The command now refuses PEM text in any
-  argument, option variable or configuration file before it parses them (`an_error_quotes_no_private_key`).
+  argument, option variable or configured value. Searching the whole file also refused comments (`an_error_quotes_no_private_key`).

@@ -7,7 +7,7 @@ Found by a tester of the fixes, a model.
 **Cause.** The server notices this only if the request has the epoch of `after_lsn`. Python could not send it, and Rust did so only in `query_changes`.
 
 **Fix.** A handle remembers the version at which its last result ended, and sends that epoch when a call continues from there. A new parameter would have left existing programs wrong.
-A new epoch alone ends the server's wait, so the client waits again.
+A rewind's own call at first replaced that version, as another tester found; it now uses `query_changes`. A new epoch alone ends the server's wait, so the client waits again.
 
 **Cost.** One more request per new epoch during a wait. After more than 1,024 epochs between two calls, the result can name no list.
 

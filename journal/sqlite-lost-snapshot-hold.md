@@ -13,7 +13,8 @@ released the old hold up to 250 ms before it took its own.
 
 **In an outage.** A tester of the fixes, a model, found that a store outage longer than the retention also lost the snapshot. The process waited for a status before it sent
 the hold, the hold needed a manifest write, and afterwards the expiry came before the next attempt. The server now keeps a hold in memory from its arrival, also after its request
-has timed out. The process sends it without a status once the last known retention requires it, or after 2 s if it knows none. Sending it after 250 ms was rejected, because a
+has timed out. The process sends it without a status once the last known retention requires it, or after 2 s if it knows none. At first a `timeout_ms` below 2 s restarted that wait, as another tester found.
+Sending it after 250 ms was rejected, because a
 loaded cluster would get needless holds, which block `expire_versions`. The hold in memory does not survive a restart or a move,
 as the expected failures `a_hold_that_waits_in_an_outage_outlasts_a_restart` and `..._a_move` show. The tests are
 `a_hold_protects_its_version_from_its_arrival_in_an_outage` and `requests::a_snapshot_is_held_although_no_status_arrives`.

@@ -18,7 +18,7 @@ use pagestore_types::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::{Database, WriterCondition, commit_stream::StreamSource};
+use crate::{ChangeQuery, Database, WriterCondition, commit_stream::StreamSource};
 
 /// For this long, an interrupted rewind keeps its version from expiring.
 const HOLD_DURATION: Duration = Duration::from_secs(120);
@@ -185,7 +185,8 @@ impl Rewind {
             }
         };
         // If it ends above `durable_lsn`, the epoch has been fenced, and the commit is refused.
-        let changes = database.read_changes(target.lsn, Duration::ZERO).await?;
+        let query = ChangeQuery { after_lsn: target.lsn, ..ChangeQuery::default() };
+        let changes = database.query_changes(query).await?;
         let lsn = durable_lsn.next();
         let header = CommitHeader { previous_lsn: durable_lsn, lsn, page_count: target.page_count };
         let read_records = || self.read_records(&changes).boxed();

@@ -158,9 +158,16 @@ impl SnapshotHolds {
             Some(retention_s) => reader.compute_hold_delay(retention_s).max(CHECK_INTERVAL),
             None => FIRST_STATUS_TIMEOUT,
         };
-        let Ok(status) = timeout(status_timeout, self.remote.get_status()).await else {
-            return Ok(true);
+        // A shorter `timeout_ms` ends one request, but not the wait.
+        let get_status = async {
+            loop {
+                match self.remote.get_status().await {
+                    Err(error) if error.is_retryable() => sleep(CHECK_INTERVAL).await,
+                    result => return result,
+                }
+            }
         };
+        let Ok(status) = timeout(status_timeout, get_status).await else { return Ok(true) };
         let retention_s = status?.retention_s;
         self.state.lock().last_retention_s = Some(retention_s);
         Ok(reader.compute_hold_delay(retention_s).is_zero())

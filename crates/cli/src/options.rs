@@ -199,13 +199,13 @@ fn read_secret_file(path: &Path, allows_more_lines: bool) -> Result<String> {
 
 fn read_config_file(command: &Command, path: &Path) -> Result<toml::Table> {
     let text = fs::read_to_string(path)?;
-    refuse_pem_text(&text)?;
     // The parser's own rendering quotes the line, which may hold a secret.
     let settings: toml::Table = text.parse().map_err(|error: toml::de::Error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
         anyhow::anyhow!("line {line_number}: {}", error.message())
     })?;
+    refuse_pem_text(&format!("{settings:?}"))?;
     let flags = command.get_arguments().filter_map(Arg::get_long);
     let known_keys: Vec<_> =
         flags.filter(|flag| ![CONFIG_OPTION, "help"].contains(flag)).map(convert_to_key).collect();
@@ -336,6 +336,7 @@ mod tests {
 
     #[test]
     fn an_error_quotes_no_private_key() {
+        parse_options("# -----BEGIN PRIVATE KEY-----\ntest_count = 1", &[]).unwrap();
         for key in ["-----BEGIN PRIVATE KEY----- secret", "LS0tLS1CRUdJTiBQUklWQVRFsecret"] {
             let config_text = format!("test_count = 1\ntest_secret_file = '{key}'");
             for result in

@@ -288,6 +288,25 @@ fn a_snapshot_is_held_although_no_status_arrives() {
 }
 
 #[test]
+fn a_snapshot_is_held_although_the_status_fails_at_a_short_timeout() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    cluster.runtime.block_on(cluster.open_database("items").set_retention(Some(3600))).unwrap();
+    let token = cluster.issue_token("items", Access::Read, 3600);
+    let uri = cluster.create_uri_with_token("items", &token, "&timeout_ms=1500");
+    // On a busy machine, each step can exceed that timeout.
+    let mut reader = None;
+    wait_until("the connection is open", || {
+        reader = Connection::open(&uri).ok();
+        reader.is_some()
+    });
+    let reader = reader.unwrap();
+    proxy.drops_status_requests.store(true, SeqCst);
+    reader.execute_batch("BEGIN").unwrap();
+    wait_until("the transaction has read", || reader.execute_batch("SELECT * FROM items").is_ok());
+    wait_until("the snapshot is held", || !proxy.hold_requests.lock().is_empty());
+}
+
+#[test]
 fn a_stored_commit_is_not_denied_by_the_size_limit_of_the_next_server() {
     let (cluster, proxy) = Proxy::start_cluster_with(2, |config| {
         config.servers[1].extra_arguments.push("--max-commit-size=64KiB".to_owned());

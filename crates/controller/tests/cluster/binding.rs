@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::MemoryStore;
-use pagestore_client::{Client, ClientConfig};
+use pagestore_client::{Client, ClientConfig, VersionQuery};
 use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
@@ -409,5 +409,7 @@ async fn a_change_feed_notices_a_restored_store_and_waits_through_a_new_epoch() 
     for _ in 0..3 {
         add_value(&restored, 1..2, 1, 2).await;
     }
+    // A rewind reads the changes too, which must not replace the version of the feed.
+    database.rewind_to_version(VersionQuery::Lsn(Lsn(3))).await.unwrap();
     assert_eq!(database.read_changes(lsn, Duration::ZERO).await.unwrap().pages, None);
 }
