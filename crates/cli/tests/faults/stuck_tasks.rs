@@ -73,6 +73,11 @@ impl Scenario {
             config.servers[0].extra_arguments.push("--enable-failpoints".to_owned());
         })
         .await;
+        // Every database starts on the first server, and stays there.
+        for index in 1..server_count {
+            let id = cluster.processes.get_server(index).get_id().parse().unwrap();
+            cluster.client.drain_server(id).await.unwrap();
+        }
         let (address, token) =
             (cluster.get_server().get_address(), cluster.processes.get_admin_token());
         let connection = Connection::connect(&Environment::system(), &address, &Secret::new(token))
@@ -288,8 +293,6 @@ async fn stuck_tasks_delay_no_drain_of_a_running_controller() {
     let (client, processes) = (&scenario.cluster.client, &scenario.cluster.processes);
     let [source, destination] =
         [0, 1].map(|index| processes.get_server(index).get_id().parse::<ServerId>().unwrap());
-    client.drain_server(destination.clone()).await.unwrap();
-    client.activate_server(destination).await.unwrap();
     scenario.write_other_databases().await;
     let mut stuck_tasks = Vec::new();
     for failpoint in FAILPOINTS {
@@ -305,6 +308,7 @@ async fn stuck_tasks_delay_no_drain_of_a_running_controller() {
         assert!(scenario.control_failpoint(database, failpoint, wait).await > 0, "{failpoint}");
     }
 
+    client.activate_server(destination).await.unwrap();
     let start_time = Instant::now();
     client.drain_server(source).await.unwrap();
     assert!(start_time.elapsed() < SHUTDOWN_LIMIT, "{:?}", start_time.elapsed());
