@@ -251,6 +251,32 @@ async fn a_first_manifest_copy_whose_upload_lands_late_is_swept() {
     assert!(cluster.store.get_object(&key).is_none(), "the late copy of version 0 still exists");
 }
 
+/// A known issue: only the database's next attach deletes it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the replaced copy still exists")]
+async fn a_manifest_copy_is_swept_if_its_owner_crashes_before_deleting_it() {
+    let mut cluster = Cluster::start(2).await;
+    let options = CreateOptions { server: Some(get_server_id(0)), ..Default::default() };
+    let id = cluster.client.create_database(parse_name("orders"), options).await.unwrap().id;
+    cluster.client.open_database(id).await.unwrap().get_status().await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    let filter = RequestFilter::new(RequestKind::Delete, ".manifest");
+    let deletions = cluster.store.intercept_requests(filter, Interception::Fail);
+    cluster.client.move_database(id, get_server_id(1)).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    for index in 0..2 {
+        cluster.set_store_disconnected(index, true);
+        cluster.kill_server(index).await;
+    }
+    cluster.restart_controller().await;
+    (0..2).for_each(|index| cluster.start_server(index));
+    drop(deletions);
+    sleep(Duration::from_secs(600)).await;
+    let keys = cluster.store.list_keys(&get_layer_prefix(id));
+    let copy_count = keys.iter().filter(|key| key.ends_with(".manifest")).count();
+    assert_eq!(copy_count, 1, "the replaced copy still exists");
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the prefetch has continued")]
 async fn a_deletion_ends_the_prefetch_of_a_move_that_an_earlier_leader_has_cancelled() {

@@ -62,6 +62,15 @@ fn create_log_error(error: LogError) -> ApiError {
 /// The layer objects of a database.
 type Listing<'a> = Shared<BoxFuture<'a, Result<Vec<ListedObject>>>>;
 
+/// Polls `listing` while `step` runs. It then adds no round trip, and a long replay cannot use up its timeout.
+async fn run_beside_listing<T>(step: impl Future<Output = T>, listing: Listing<'_>) -> T {
+    tokio::select! {
+        biased;
+        result = step => result,
+        never = listing.then(|_| std::future::pending()) => never,
+    }
+}
+
 /// Why one attempt did not attach.
 pub(crate) enum AttemptError {
     /// Another process wrote the manifest.
@@ -186,12 +195,9 @@ impl Takeover {
             let listing = async move { Ok(bucket.list(&get_layer_prefix(database_id)).await?) }
                 .boxed()
                 .shared();
-            // The listing runs beside the read, so that it adds no round trip.
-            let stored = tokio::select! {
-                biased;
-                stored = self.read_live_manifest(database_id, priority) => stored?,
-                never = listing.clone().then(|_| std::future::pending()) => never,
-            };
+            let stored =
+                run_beside_listing(self.read_live_manifest(database_id, priority), listing.clone())
+                    .await?;
             let manifest = &stored.manifest;
             let named_server = manifest.ownership.get_server();
             if mode != AttachMode::Ordered
@@ -204,7 +210,9 @@ impl Takeover {
             let store =
                 LayerStore::new(self.files.clone(), database_id, generation, manifest.page_size);
             let cancel_guard = store.cancel_on_drop();
-            let outcome = self.try_attach(&store, &stored, listing, mode, priority).await;
+            let attempt =
+                Box::pin(self.try_attach(&store, &stored, listing.clone(), mode, priority));
+            let outcome = run_beside_listing(attempt, listing).await;
             cancel_guard.disarm();
             let error = match outcome {
                 Ok(attachment) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestore_bucket::{Interception, MemoryFaults, RequestKind};
+use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
 use pagestore_manifest::{Ownership, purge_objects};
 use pagestore_platform::MemoryDisk;
 use pagestore_storage::{AttachMode, StorageConfig};
@@ -323,4 +323,16 @@ async fn a_late_release_is_not_contradicted_by_the_replay_of_a_commit_that_it_re
     assert_eq!(cluster.list_layer_keys(&database).len(), 1);
     database.commit_additions(4).await;
     cluster.verify_after_crash(&b, &mut database).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_replay_does_not_time_out_the_listing_of_its_attach() {
+    let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.commit_additions(4).await;
+    cluster.seal_log(&a).await;
+    let filter = RequestFilter::new(RequestKind::List, "/layers/").with_max_match_count(1);
+    let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_secs(2)));
+    database.attachment = b.engine.attach(database.id, AttachMode::Ordered).await.unwrap();
+    database.verify(&[0, 1, 2, 3]).await;
 }
