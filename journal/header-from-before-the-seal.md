@@ -10,3 +10,7 @@
 - **Cost:** one GET for each interrupted attempt, after two members have restarted. If the only member with such an unacknowledged segment has also lost its disk,
   the log needs `cluster recover` although no acknowledged commit is missing.
 - **Tests:** `header_from_before_the_seal_is_reported_and_salvaged`, `checkpoint_of_an_interrupted_seal_is_no_damage_after_all_members_have_restarted`.
+
+**Later.** A tester of the fix, a model, found that a header from before the move to log servers was still sealed as empty. The seal of stored segments now compares the sealers'
+checkpoints too (`header_from_before_the_ensemble_is_reported`). It also showed the false report after an interrupted seal on real processes. That stays, because the fault
+that the check finds is a silent loss. Adopting the intact checkpoint instead was not tried. `interrupted_seal_outlasts_the_loss_of_the_only_copy_of_an_unacknowledged_segment` is expected to fail.

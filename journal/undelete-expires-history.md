@@ -13,3 +13,6 @@
 - **Cost:** history can last up to one retention longer. A hold does not record its token, so those of earlier tokens are kept too, for at most 24 hours.
 - **Tests:** `history_expires_one_retention_after_an_undelete_unless_the_operator_ends_it`, `an_undeleted_database_keeps_its_version_holds`,
   `an_undelete_keeps_the_history_although_the_clock_of_the_store_is_behind`, `a_higher_retention_does_not_shorten_the_minute_after_an_undelete`.
+
+A database without a retention at first got no hold, so setting one ended the minute. A tester of the fixes, a model, found that, and
+`no_sequence_of_retentions_shortens_the_minute_after_an_undelete` now also starts without one.

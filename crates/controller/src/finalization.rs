@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_manifest::{
-    CasOutcome, Manifest, Ownership, read_existing_manifest, replace_manifest,
+    CasOutcome, Manifest, Ownership, find_latest_copy_version, read_existing_manifest,
+    replace_manifest,
 };
 use pagestore_protocol::control::FinalizationResult;
 use pagestore_types::{ApiError, DatabaseId, ErrorCode, ServerId, envelope::FormatLevel};
@@ -119,10 +120,15 @@ impl Finalization<'_> {
     /// generation for a hold that does not exist, which has no effect.
     async fn fence_database(&self, id: DatabaseId) -> Result<(), ApiError> {
         let Term { bucket, catalog, .. } = self.term;
+        let copy_version = find_latest_copy_version(bucket, id).await?;
         let mut stored = match read_existing_manifest(bucket, id).await {
             Err(error) if error.code == ErrorCode::DataCorrupt => return Ok(()),
             result => result?,
         };
+        // A write would give an outdated manifest the version of its copy, which hides the damage.
+        if copy_version > Some(stored.manifest.version) {
+            return Ok(());
+        }
         while stored.manifest.hold_token_generations.is_empty() {
             match &stored.manifest.ownership {
                 Ownership::Deleted => return Ok(()),

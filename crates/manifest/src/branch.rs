@@ -97,12 +97,10 @@ impl Manifest {
             hold.id != self.get_undelete_hold_id()
                 && !self.hold_token_generations.contains_key(&hold.id)
         });
-        if let Some(retention_s) = self.retention_s {
-            let duration = Duration::from_secs(retention_s.max(MIN_UNDELETE_HOLD_S));
-            let (id, expiration_time) =
-                (manifest.get_undelete_hold_id(), now.saturating_add(duration));
-            manifest.version_holds.push(VersionHold { id, lsn: oldest_lsn, expiration_time });
-        }
+        // Without a retention, the hold matters once one is set.
+        let duration = Duration::from_secs(self.retention_s.unwrap_or(0).max(MIN_UNDELETE_HOLD_S));
+        let (id, expiration_time) = (manifest.get_undelete_hold_id(), now.saturating_add(duration));
+        manifest.version_holds.push(VersionHold { id, lsn: oldest_lsn, expiration_time });
         manifest.writer_epochs[0].token = self.select_first_token(manifest.database_id);
         manifest
     }

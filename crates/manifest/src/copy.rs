@@ -99,7 +99,7 @@ pub async fn read_manifest_copy(
         .map_err(|source| ManifestError::Corrupt { key, source })
 }
 
-pub(crate) async fn find_latest_copy_version(
+pub async fn find_latest_copy_version(
     bucket: &Bucket,
     database_id: DatabaseId,
 ) -> Result<Option<u64>, ManifestError> {

@@ -17,8 +17,8 @@ pub use branch::{
     MAX_BRANCH_COUNT, MIN_UNDELETE_HOLD_S, NewDatabase, generate_first_epoch, has_had_no_writer,
 };
 pub use copy::{
-    ManifestCopy, get_copy_key, may_precede_restore, parse_copy_version, read_latest_copy,
-    read_manifest_copy, replace_copies, store_copy,
+    ManifestCopy, find_latest_copy_version, get_copy_key, may_precede_restore, parse_copy_version,
+    read_latest_copy, read_manifest_copy, replace_copies, store_copy,
 };
 pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, LayerOrigin};
 pub use keys::{ObjectName, RESTORED_GENERATION, get_layer_prefix, get_manifest_key};

@@ -173,32 +173,39 @@ async fn seal_stored_segments(
     environment.failpoints.reach("log.seal.before_create", None).await?;
     let end = create_first_seal(bucket, header.log_id, first_position).await?;
     listing.check_header_is_current(header, end)?;
-    check_next_checkpoint(bucket, header, &listing, end).await?;
+    let next_checkpoint = listing.read_next_checkpoint(bucket, header).await?;
+    if !contains_checkpoint(bucket, header, next_checkpoint, end).await? {
+        return Err(create_outdated_header_error(header, header.version));
+    }
+    let final_checkpoints = listing.read_final_checkpoints(bucket, header.log_id).await?;
+    if !contains_checkpoint(bucket, header, final_checkpoints, end).await? {
+        let evidence = "a sealer's checkpoint has entries that no segment has";
+        return Err(create_unsealed_header_error(header.log_id, evidence));
+    }
     environment.failpoints.reach("log.seal.before_end", None).await?;
     current.update(bucket, |header| header.state = LogState::Sealed { end }).await
 }
 
-/// Fails if the next checkpoint has an entry that a log of stored segments up to `end` lacks.
-async fn check_next_checkpoint(
+/// Returns false if `checkpoint` has an entry that a log of stored segments up to `end` lacks.
+async fn contains_checkpoint(
     bucket: &Bucket,
     header: &LogHeader,
-    listing: &LogListing,
+    mut checkpoint: NextCheckpoint,
     end: u64,
-) -> Result<(), LogError> {
-    let mut next_checkpoint = listing.read_next_checkpoint(bucket, header).await?;
+) -> Result<bool, LogError> {
     let segments = (header.trim_position..end).rev().map(ObjectName::Segment);
     let mut objects = stream::iter(segments.chain(header.checkpoint.map(ObjectName::Checkpoint)))
         .map(|name| read_runs_if_intact(bucket, header.log_id, name))
         .buffer_unordered(MAX_CONCURRENT_READS);
-    while !next_checkpoint.is_contained_in_log() {
+    while !checkpoint.is_contained_in_log() {
         match objects.try_next().await? {
-            Some(Some(runs)) => next_checkpoint.match_runs(&runs),
+            Some(Some(runs)) => checkpoint.match_runs(&runs),
             // Readers report the damaged object.
             Some(None) => break,
-            None => return Err(create_outdated_header_error(header, header.version)),
+            None => return Ok(false),
         }
     }
-    Ok(())
+    Ok(true)
 }
 
 /// Fences the owner of a log in which any object may be missing. Returns the position of a seal

@@ -127,7 +127,7 @@ async fn a_fill_does_not_wait_for_a_damaged_database() {
     assert_eq!(cluster.list_database_counts().await, [1, 60, 60]);
 }
 
-async fn check_requested_moves_stay(is_controller_restarted: bool) {
+async fn check_requested_moves_stay(action: impl AsyncFnOnce(&mut Cluster)) {
     let mut cluster = Cluster::start(3).await;
     let mut counters = Vec::new();
     for index in 0..3 {
@@ -145,21 +145,28 @@ async fn check_requested_moves_stay(is_controller_restarted: bool) {
     for info in databases.iter().filter(|info| info.server.id == get_server_id(3)).take(10) {
         cluster.client.move_database(info.id, get_server_id(1)).await.unwrap();
     }
-    if is_controller_restarted {
-        cluster.restart_controller().await;
-    }
+    action(&mut cluster).await;
     sleep(FILL_DURATION).await;
-    assert_eq!(cluster.list_database_counts().await, [0, 70, 60, 50], "the fill has resumed");
+    assert!(cluster.list_database_counts().await.ends_with(&[70, 60, 50]), "the fill has resumed");
     verify_all(&mut counters).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_fill_that_waits_for_a_stopped_server_reverts_no_requested_move() {
-    check_requested_moves_stay(false).await;
+    check_requested_moves_stay(async |_| {}).await;
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the fill has resumed")]
 async fn a_suspended_fill_reverts_no_requested_move_on_the_next_leader() {
-    check_requested_moves_stay(true).await;
+    check_requested_moves_stay(async |cluster| cluster.restart_controller().await).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the fill has resumed")]
+async fn a_suspended_fill_reverts_no_requested_move_after_the_removal_of_the_lost_server() {
+    check_requested_moves_stay(async |cluster| {
+        cluster.client.remove_server(get_server_id(0)).await.unwrap()
+    })
+    .await;
 }

@@ -182,3 +182,22 @@ async fn the_finalization_makes_the_databases_of_a_down_server_unreadable_for_re
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_finalization_does_not_make_an_outdated_manifest_look_current() {
+    let (mut cluster, _) = start_unfinalized_cluster().await;
+    cluster.client.drain_server(get_server_id(1)).await.unwrap();
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.database.detach().await.unwrap();
+    let key = pagestore_manifest::get_manifest_key(counter.id);
+    let released_manifest = cluster.store.get_object(&key).unwrap();
+    counter.increment().await.unwrap();
+    cluster.kill_server(0).await;
+    cluster.wait_for_state(0, ServerState::Down).await;
+    cluster.store.set_object(&key, released_manifest);
+    cluster.client.finalize_cluster().await.unwrap();
+    cluster.start_server(0);
+    let database = cluster.client.open_database(counter.id).await;
+    let status = async { database?.get_status().await }.await;
+    assert_eq!(get_error_code(status), Some(ErrorCode::DataCorrupt));
+}

@@ -204,9 +204,11 @@ async fn no_sequence_of_retentions_shortens_the_minute_after_an_undelete() {
         &[Some(0)],
         &[Some(u64::MAX), Some(9)],
     ];
-    for sequence in sequences {
+    for (sequence, first_retention_s) in
+        sequences.into_iter().flat_map(|it| [(it, Some(8)), (it, None)])
+    {
         let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
-        database.attachment.set_retention(Some(8)).await.unwrap();
+        database.attachment.set_retention(first_retention_s).await.unwrap();
         database.create_deltas(3).await;
         delete_and_undelete(&cluster, &a, &mut database, 10).await;
         for &retention_s in sequence {

@@ -281,3 +281,41 @@ async fn checkpoint_of_an_interrupted_seal_is_no_damage_after_all_members_have_r
     }
     assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=9));
 }
+
+#[tokio::test(start_paused = true)]
+async fn header_from_before_the_ensemble_is_reported() {
+    let cluster = Cluster::start_unfinalized(Default::default(), 0).await;
+    let key = cluster.list_keys("header").remove(0);
+    let first_header = cluster.store.get_object(&key).unwrap();
+    cluster.bucket.raise_format_level(pagestore_types::envelope::FormatLevel::V2);
+    cluster.wait_for_ensemble(Some([0, 1, 2])).await;
+    cluster.store_manifest(FIRST, |_| ());
+    cluster.measure_commits(1..=3).await;
+    cluster.isolate_owner();
+    cluster.seal_and_read(FIRST).await.unwrap();
+    cluster.store.set_object(&key, first_header);
+    let error = cluster.seal_and_read(FIRST).await.unwrap_err();
+    assert!(matches!(&error, LogError::Corrupt { key: actual, .. } if *actual == key), "{error}");
+}
+
+/// A known issue: the sealer's checkpoint then looks like that of a header from before the seal.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the log needs a recovery")]
+async fn interrupted_seal_outlasts_the_loss_of_the_only_copy_of_an_unacknowledged_segment() {
+    let mut cluster = Cluster::start().await;
+    cluster.measure_commits(1..=3).await;
+    (0..2).for_each(|index| cluster.network.partition_hosts("owner", &get_host(index)));
+    let append = cluster.append(FIRST, create_small_commit(4));
+    tokio::time::timeout(std::time::Duration::from_millis(20), append).await.unwrap_err();
+    cluster.isolate_owner();
+    for index in 0..3 {
+        cluster.restart_server(index).await;
+    }
+    let filter = RequestFilter::new(RequestKind::Put, ".checkpoint").with_client("sealer");
+    let failure = cluster.store.intercept_requests(filter, Interception::LoseResponse);
+    cluster.seal_and_read(FIRST).await.unwrap_err();
+    drop(failure);
+    cluster.restart_on_disk(2, SimulatedJournalDisk::default()).await;
+    let commits = cluster.seal_and_read(FIRST).await.expect("the log needs a recovery");
+    assert_eq!(commits[..3], create_small_commits(1..=3));
+}
