@@ -287,6 +287,20 @@ fn a_snapshot_is_held_although_no_status_arrives() {
     wait_until("the snapshot is held", || !proxy.hold_requests.lock().is_empty());
 }
 
+/// A known issue: a process that knows no retention yet waits for 2 s first.
+#[test]
+#[should_panic(expected = "the hold is later than the retention")]
+fn a_first_snapshot_is_held_within_a_short_retention_although_no_status_arrives() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    cluster.runtime.block_on(cluster.open_database("items").set_retention(Some(2))).unwrap();
+    let reader = cluster.open_connection_with_access("items", Access::Read, "");
+    proxy.drops_status_requests.store(true, SeqCst);
+    let start_time = std::time::Instant::now();
+    reader.execute_batch("BEGIN; SELECT * FROM items").unwrap();
+    wait_until("the snapshot is held", || !proxy.hold_requests.lock().is_empty());
+    assert!(start_time.elapsed() < Duration::from_secs(2), "the hold is later than the retention");
+}
+
 #[test]
 fn a_snapshot_is_held_although_the_status_fails_at_a_short_timeout() {
     let (cluster, proxy) = Proxy::start_cluster();

@@ -354,6 +354,25 @@ async fn restarts_of_a_configured_standby_stop_no_reads_in_an_outage_of_the_stor
     counter.check_value().await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reads have ended")]
+async fn a_standby_that_ends_before_the_server_connects_to_it_stops_no_reads() {
+    let mut cluster = start_with_standby(1).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    cluster.crash_controller(STANDBY);
+    // The server gets the announcement, and the process ends before the server's connection arrives.
+    cluster.network.set_latency_ms(100..=100);
+    cluster.start_controller(STANDBY).await;
+    sleep(Duration::from_millis(600)).await;
+    cluster.crash_controller(STANDBY);
+    cluster.network.set_latency_ms(1..=1);
+    cluster.start_controller(STANDBY).await;
+    sleep(Duration::from_secs(6)).await;
+    cluster.store.set_outage(true);
+    sleep(Duration::from_secs(100)).await;
+    counter.check_value().await.expect("the reads have ended");
+}
+
 async fn check_reads_beside_copy(is_started_in_outage: bool) {
     let (original, counter) = start_server_with_one_controller().await;
     let store = pagestore_bucket::MemoryStore::new();
