@@ -14,3 +14,6 @@
 **Later.** A tester of the fix, a model, found that a header from before the move to log servers was still sealed as empty. The seal of stored segments now compares the sealers'
 checkpoints too (`header_from_before_the_ensemble_is_reported`). It also showed the false report after an interrupted seal on real processes. That stays, because the fault
 that the check finds is a silent loss. Adopting the intact checkpoint instead was not tried. `interrupted_seal_outlasts_the_loss_of_the_only_copy_of_an_unacknowledged_segment` is expected to fail.
+
+Another tester showed that this comparison also refuses a right header that is put back after an interrupted recovery, whose checkpoint has a new writer epoch. Comparing only
+LSNs would miss a header that lacks only an epoch, so it stays. `header_that_is_put_back_after_an_interrupted_salvage_is_accepted` is expected to fail.
