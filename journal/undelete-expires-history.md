@@ -16,3 +16,6 @@
 
 A database without a retention at first got no hold, so setting one ended the minute. A tester of the fixes, a model, found that, and
 `no_sequence_of_retentions_shortens_the_minute_after_an_undelete` now also starts without one.
+
+**Open.** A tester of the fix, a model, found that release 0.2.0 takes the undelete's reserved hold for an ordinary one after a rollback, and refuses `expire_versions`
+until it ends. No fix was tried: without the hold, that release would erase the history. The scenario `undelete_hold_after_rollback` is expected to fail.
