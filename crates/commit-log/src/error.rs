@@ -5,6 +5,8 @@ use pagestore_manifest::ManifestError;
 use pagestore_platform::InjectedFailure;
 use pagestore_types::{ApiError, LogId};
 
+const MISSING_REASON: &str = "it does not exist";
+
 /// The log was fenced or closed before an entry was known to be durable. The entry may still be
 /// recovered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,7 +46,11 @@ impl LogError {
     }
 
     pub(crate) fn missing(key: impl Into<String>) -> Self {
-        Self::corrupt(key, "it does not exist")
+        Self::corrupt(key, MISSING_REASON)
+    }
+
+    pub(crate) fn is_missing(&self) -> bool {
+        matches!(self, Self::Corrupt { reason, .. } if reason == MISSING_REASON)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
 use pagestore_manifest::{Manifest, Ownership, read_manifest};
 use pagestore_types::{DatabaseId, Generation, LogId};
@@ -59,6 +59,9 @@ impl SealedLog {
             match scan.await {
                 Ok(()) => return Ok(Self { stored, runs, windows, _segment_permits }),
                 Err(LogError::Corrupt { .. }) if has_header_changed(bucket, &stored).await? => {}
+                Err(error) if error.is_missing() => {
+                    return Err(append_last_damage(error, objects).await);
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -122,6 +125,26 @@ pub(super) async fn read_runs(
         }
         Container { runs, .. } => Ok(runs),
     }
+}
+
+/// A sealer keeps a hole below a damaged segment, although the write of that position may never have
+/// arrived. Only the last object that fails is certain to be damaged, so `error` must name it too.
+async fn append_last_damage(
+    mut error: LogError,
+    mut later_objects: impl Stream<Item = Result<Vec<Run>, LogError>> + Unpin,
+) -> LogError {
+    let mut last_damage = None;
+    while let Some(result) = later_objects.next().await {
+        match result {
+            Ok(_) => {}
+            Err(damage @ LogError::Corrupt { .. }) => last_damage = Some(damage),
+            Err(other_error) => return other_error,
+        }
+    }
+    if let (LogError::Corrupt { reason, .. }, Some(damage)) = (&mut error, last_damage) {
+        *reason = format!("{reason}; {damage}");
+    }
+    error
 }
 
 /// Charges the segment that contains `runs` to `budget`, or drops it if it does not fit.

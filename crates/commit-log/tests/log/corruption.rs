@@ -70,6 +70,28 @@ async fn lost_segment_is_reported_although_the_last_one_is_damaged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn damaged_segment_above_writes_that_never_arrived_is_named() {
+    for hole_count in 1..=2 {
+        let fixture = Fixture::new().await;
+        fixture.write_commits(FIRST, 1..=1).await;
+        let _stalls: Vec<_> = (1..=hole_count)
+            .map(|it| {
+                fixture.intercept_owner_puts(&fixture.get_segment_key(it), Interception::Stall)
+            })
+            .collect();
+        for lsn in 2..=hole_count + 2 {
+            drop(fixture.append(FIRST, create_small_commit(lsn)));
+            sleep(Duration::from_millis(100)).await;
+        }
+        let damaged_key = fixture.get_segment_key(hole_count + 1);
+        fixture.store.corrupt_object(&damaged_key, 20);
+        let error = ApiError::from(fixture.recover(FIRST, 0).await.unwrap_err());
+        assert_eq!(error.code, ErrorCode::DataCorrupt);
+        assert!(error.message.contains(&damaged_key), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn older_header_is_reported() {
     for checkpoint_count in 1..=2 {
         let fixture = Fixture::new().await;
