@@ -9,6 +9,7 @@ use std::{
         atomic::{AtomicIsize, Ordering::Relaxed},
     },
     task::{Context, Poll, Waker},
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use pagestore_platform::{
 };
 use pagestore_scheduler::READ_QUEUE_TIMEOUT;
 use rustix::fs::{CWD, Mode, mkfifoat};
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{task::JoinSet, time::timeout};
 
 fn create_guard() -> OperationGuard {
     Box::new(())
@@ -44,29 +45,31 @@ async fn check_reads(disk: &dyn Disk) {
     // More concurrent reads than an io_uring and its queue hold.
     let mut ranges: Vec<_> = (0..1500).map(|index| index * 449..index * 450 + 8192).collect();
     ranges.extend([0..0, 0..700_001, 511..513, 4096..8192, 700_000..700_001]);
-    let mut reads = JoinSet::new();
-    let start_time = std::time::Instant::now();
-    for range in ranges {
-        let (file, expected) = (Arc::clone(&file), content.slice(range.clone()));
-        reads.spawn(async move {
-            // A disk refuses a read that has waited for its queue timeout, as on a busy machine.
-            for _ in 0..1000 {
+    // A disk refuses a read that has waited for its queue timeout, as on a busy machine.
+    while !ranges.is_empty() {
+        let (mut reads, start_time) = (JoinSet::new(), Instant::now());
+        for range in ranges.drain(..) {
+            let (file, expected) = (Arc::clone(&file), content.slice(range.clone()));
+            reads.spawn(async move {
                 match file.read_range(range.start as u64, range.len(), create_guard()).await {
                     Err(error) if error.kind() == ErrorKind::ResourceBusy => {
                         let max_wait = start_time.elapsed();
                         assert!(max_wait >= READ_QUEUE_TIMEOUT / 2, "refused after {max_wait:?}");
-                        sleep(READ_QUEUE_TIMEOUT / 2).await;
+                        Some(range)
                     }
                     actual => {
                         assert!(actual.unwrap() == expected, "wrong content in {range:?}");
-                        return;
+                        None
                     }
                 }
-            }
-            panic!("every read of {range:?} was refused");
-        });
+            });
+        }
+        let read_count = reads.len();
+        let outcomes = timeout(Duration::from_secs(10), reads.join_all()).await;
+        ranges
+            .extend(outcomes.expect("a read is neither served nor refused").into_iter().flatten());
+        assert!(ranges.len() < read_count, "an idle disk has refused all {read_count} reads");
     }
-    reads.join_all().await;
 
     for (offset, length) in [(699_000, 10_000), (u64::MAX, 2), (0, usize::MAX)] {
         let error = file.read_range(offset, length, create_guard()).await.unwrap_err();

@@ -70,6 +70,12 @@ impl Report {
     pub fn get_max_delay(&self) -> Duration {
         self.delays_during_commits.get_max_delay().max(self.delays_during_flood.get_max_delay())
     }
+
+    /// Returns the delay of a read in the reactor's CPU time, as the higher of the phases' medians.
+    /// Unlike [`Self::get_max_delay`], it needs no quiet machine.
+    pub fn get_median_cpu_delay(&self) -> Duration {
+        self.delays_during_commits.median_reactor.max(self.delays_during_flood.median_reactor)
+    }
 }
 
 impl fmt::Display for Report {
@@ -143,11 +149,11 @@ async fn measure_input(
     drop(client.open_database(id).await?.open_writer().await?);
     let status = database.get_status().await?;
     let address = cluster.get_server(0).get_address();
-    let flood = timeout(phase_duration, input.flood.send_requests(&address, &token, &status));
+    let flood = input.flood.send_requests(&address, &token, &status);
     Ok(Report {
         delays_during_commits,
         delays_during_flood: observer
-            .measure_delays(async { flood.await.unwrap_or(Ok(())) })
+            .measure_delays(async { timeout(phase_duration, flood).await.unwrap_or(Ok(())) })
             .await?,
         commit_count: status.durable_lsn.0,
         peak_resident_bytes: read_peak_resident_bytes(cluster.get_server(0))?,

@@ -1,15 +1,24 @@
 //! Reads from and commits to a small database, on a thread of its own, and checks every answer.
 
-use std::{cell::RefCell, fmt, fs, path::PathBuf, time::Duration};
+use std::{
+    cell::RefCell,
+    fmt, fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use pagestore_client::{
     Client, ClientConfig, CreateOptions, DatabaseId, Operation, RecordBatchBuilder,
 };
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 use tokio_util::sync::CancellationToken;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(1);
+const OWN_STATISTICS: &str = "/proc/thread-self/schedstat";
 const IDLE_MEASUREMENT_DURATION: Duration = Duration::from_millis(200);
 
 /// The most by which a latency has exceeded the idle median.
@@ -17,8 +26,12 @@ const IDLE_MEASUREMENT_DURATION: Duration = Duration::from_millis(200);
 pub(crate) struct Delays {
     read: Duration,
     commit: Duration,
-    /// The CPU time of the reactor during one read. Other processes do not lengthen it.
+    /// The CPU time of the reactor during one read, less the time for which the observer waited for
+    /// a CPU. Other processes do not lengthen it.
     reactor: Duration,
+    /// The median of that time, with each read weighted by its own time. A few long turns among
+    /// many short ones therefore raise it, if they take half of the reactor's time.
+    pub median_reactor: Duration,
 }
 
 impl Delays {
@@ -29,9 +42,12 @@ impl Delays {
 
 impl fmt::Display for Delays {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [read, commit, reactor] =
-            [self.read, self.commit, self.reactor].map(|it| it.as_millis());
-        write!(formatter, "read +{read} ms ({reactor} ms of CPU time), commit +{commit} ms")
+        let [read, commit, reactor, median] =
+            [self.read, self.commit, self.reactor, self.median_reactor].map(|it| it.as_millis());
+        write!(
+            formatter,
+            "read +{read} ms ({reactor} ms of CPU time, median {median}), commit +{commit} ms"
+        )
     }
 }
 
@@ -57,7 +73,8 @@ impl Observer {
             reactor.context("the server has no reactor thread")?.join("schedstat");
         let observer =
             Self { config, database_id, reactor_statistics, idle_medians: Default::default() };
-        let ((), latencies) = observer.observe_during(sleep(IDLE_MEASUREMENT_DURATION)).await?;
+        let ((), latencies) =
+            observer.observe_during(async { sleep(IDLE_MEASUREMENT_DURATION).await }).await?;
         Ok(Self { idle_medians: latencies.map(|sorted| sorted[sorted.len() / 2]), ..observer })
     }
 
@@ -68,7 +85,7 @@ impl Observer {
         let [read, commit, reactor] = std::array::from_fn(|index| {
             latencies[index][latencies[index].len() - 1].saturating_sub(self.idle_medians[index])
         });
-        Ok(Delays { read, commit, reactor })
+        Ok(Delays { read, commit, reactor, median_reactor: compute_weighted_median(&latencies[2]) })
     }
 
     /// Returns the result of `load`, and the sorted samples for the fields of [`Delays`].
@@ -78,21 +95,23 @@ impl Observer {
     ) -> Result<(T, [Vec<Duration>; 3])> {
         let (observer, stop) = (self.clone(), CancellationToken::new());
         let stop_guard = stop.clone().drop_guard();
+        let (start_sender, start_receiver) = oneshot::channel();
         let thread = tokio::task::spawn_blocking(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            runtime.block_on(observer.send_requests(&stop))
+            runtime.block_on(observer.send_requests(start_sender, &stop))
         });
+        // A delay of the observer's connection would not be measured. If that fails, so does `thread`.
+        let _ = start_receiver.await;
         let outcome = load.await;
         drop(stop_guard);
         Ok((outcome, thread.await??))
     }
 
-    fn read_reactor_time(&self) -> Result<Duration> {
-        let fields = fs::read_to_string(&self.reactor_statistics)?;
-        Ok(Duration::from_nanos(fields.split(' ').next().unwrap_or_default().parse()?))
-    }
-
-    async fn send_requests(self, stop: &CancellationToken) -> Result<[Vec<Duration>; 3]> {
+    async fn send_requests(
+        self,
+        start_sender: oneshot::Sender<()>,
+        stop: &CancellationToken,
+    ) -> Result<[Vec<Duration>; 3]> {
         let database =
             Client::connect(self.config.clone()).await?.open_database(self.database_id).await?;
         let writer = database.open_writer().await?;
@@ -104,13 +123,20 @@ impl Observer {
         };
         let reactor_times = RefCell::new(Vec::new());
         let check_counter = async || {
-            let (lsn, earlier_time) = (writer.get_durable_lsn(), self.read_reactor_time()?);
+            let lsn = writer.get_durable_lsn();
+            let [_, earlier_wait] = read_scheduler_times(OWN_STATISTICS.as_ref())?;
+            let [earlier_time, _] = read_scheduler_times(&self.reactor_statistics)?;
             let page = database.read_page(0, lsn).await?;
-            reactor_times.borrow_mut().push(self.read_reactor_time()? - earlier_time);
+            let [time, _] = read_scheduler_times(&self.reactor_statistics)?;
+            let [_, wait] = read_scheduler_times(OWN_STATISTICS.as_ref())?;
+            reactor_times
+                .borrow_mut()
+                .push((time - earlier_time).saturating_sub(wait - earlier_wait));
             ensure!(page[..8] == lsn.0.to_le_bytes(), "the observed page is wrong at lsn {lsn}");
             Ok(())
         };
         increment_counter().await?;
+        let _ = start_sender.send(());
         let (reads, commits) = tokio::try_join!(
             measure_latencies(check_counter, stop),
             measure_latencies(increment_counter, stop)
@@ -119,6 +145,24 @@ impl Observer {
         reactor_times.sort_unstable();
         Ok([reads, commits, reactor_times])
     }
+}
+
+/// Returns the CPU time of a thread, and the time for which it has waited for a CPU.
+fn read_scheduler_times(statistics: &Path) -> Result<[Duration; 2]> {
+    let text = fs::read_to_string(statistics)?;
+    let mut fields = text.split(' ');
+    let mut parse_next = || fields.next().unwrap_or_default().parse().map(Duration::from_nanos);
+    Ok([parse_next()?, parse_next()?])
+}
+
+fn compute_weighted_median(sorted_times: &[Duration]) -> Duration {
+    let half_total = sorted_times.iter().sum::<Duration>() / 2;
+    let mut sum = Duration::ZERO;
+    let median = sorted_times.iter().find(|&&time| {
+        sum += time;
+        sum >= half_total
+    });
+    median.copied().unwrap_or_default()
 }
 
 /// Returns at least one latency.

@@ -4,14 +4,18 @@ use pagestore_extreme_inputs::{Input, run_input};
 
 use crate::support::EXECUTABLE;
 
+/// Five times the limit of a release build. A replay that is not sliced takes 300 ms in that build.
+const MAX_CPU_DELAY: Duration = Duration::from_millis(100);
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn extreme_inputs_stay_within_the_memory_limit_and_fail_no_other_database() {
+async fn extreme_inputs_stay_within_the_memory_limit_and_delay_no_other_database() {
     // Scattered writes with the largest past reads, the largest reads and new writers, and long replays
-    // with the largest messages.
-    for input in [2, 12, 32, 11].map(Input::generate) {
+    // with the largest messages. Seeds 0 and 14 replay long histories from memory.
+    for input in [2, 12, 32, 11, 0, 14].map(Input::generate) {
         let report = run_input(EXECUTABLE.as_ref(), &temp_dir(), &input, Duration::from_secs(1))
             .await
             .unwrap();
         assert!(report.is_within_memory_limit(), "{input:?}: {report}");
+        assert!(report.get_median_cpu_delay() <= MAX_CPU_DELAY, "{input:?}: {report}");
     }
 }

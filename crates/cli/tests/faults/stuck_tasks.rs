@@ -308,10 +308,27 @@ async fn stuck_tasks_delay_no_drain_of_a_running_controller() {
         assert!(scenario.control_failpoint(database, failpoint, wait).await > 0, "{failpoint}");
     }
 
+    let server = scenario.cluster.get_server();
+    let mut observers: Vec<_> = (stuck_tasks.iter())
+        .map(|(_, _, (it, _))| Observer::start(server, &scenario.request_log_path, it.get_id()))
+        .collect();
+    let shutdown_count = scenario.cluster.get_metric("shutdowns_total").await;
+
     client.activate_server(destination).await.unwrap();
     let start_time = Instant::now();
     client.drain_server(source).await.unwrap();
     assert!(start_time.elapsed() < SHUTDOWN_LIMIT, "{:?}", start_time.elapsed());
+    // A failover of the source would have ended this process, and its count.
+    let expected_count = shutdown_count + (stuck_count + scenario.other_databases.len()) as u64;
+    scenario.cluster.wait_for_metric("shutdowns_total", |count| count >= expected_count).await;
+    for ((failpoint, _, (database, _)), observer) in stuck_tasks.iter().zip(&mut observers) {
+        assert!(!observer.take_file_events().is_empty(), "{failpoint}");
+        scenario.control_failpoint(database, failpoint, FailpointCommand::Release).await;
+    }
+    sleep(OBSERVATION_DURATION).await;
+    for observer in &mut observers {
+        assert_eq!(observer.take_file_events(), [""; 0]);
+    }
     let stuck_databases = stuck_tasks.iter().map(|(_, _, (database, _))| database);
     for database in stuck_databases.chain(&scenario.other_databases) {
         assert_content(database, database.get_status().await.unwrap().durable_lsn).await;
