@@ -148,7 +148,7 @@ impl RecoveryReport {
         let counts = [Outcome::Repaired, Outcome::PossibleLoss, Outcome::NotRecovered]
             .map(|outcome| format!("{}: {}", get_label(outcome), self.count_findings(outcome)));
         let findings: String = self.findings.iter().map(format_finding).collect();
-        let note = if self.is_dry_run { " This was a dry run; nothing was changed." } else { "" };
+        let note = if self.is_dry_run { " This was a dry run; nothing was repaired." } else { "" };
         format!("{findings}\nTotal {}.{note}", counts.join(", "))
     }
 }
